@@ -1,6 +1,7 @@
 """Rare bytes that pass for something else."""
 
 import random
+import struct
 
 import pytest
 import zstandard
@@ -57,3 +58,11 @@ def test_a_run_that_a_flip_has_made_a_stored_block_is_told_from_a_cut_wherever_p
     for cuts in [], [len(start) // 2], [len(start) + 4]:
         assert "damaged" in outcome(start + stored + ending, cuts)
         assert outcome(start + stored + ending[:-1] + bytes([ending[-1] ^ 1]), cuts)["cut_short"]
+
+
+def test_a_cut_packet_may_carry_a_far_time_and_small_numbers():
+    carried = struct.pack("<4I", NOON + 200 * 86_400, 7, 6, 6) + b"hello!" + bytes(300)
+    packets = wire.traffic(20)
+    counted = outcome(wire.pcap([*packets, wire.packet((NOON + 1) * 10**6, b"x" * 30 + carried)])[:-100])
+    assert not isinstance(counted, str), counted
+    assert (counted["cells"], counted["cut_short"]) == (wire.cells(packets), True)

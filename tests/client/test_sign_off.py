@@ -11,11 +11,13 @@ from contextlib import closing
 import pytest
 
 from hypersum.client import sent_log, tapfiles
+from hypersum.client.sending import Sender, send
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
 from tests.capture import forms
 from tests.client import test_watch
 from tests.client.commands import Traffic, run, write
+from tests.client.spools import NotingCluster
 from tests.client.test_live import Capture, tap  # noqa: F401
 from tests.client.test_removal import delete_day
 from tests.client.test_watch import MONDAY, TUESDAY, pcap
@@ -238,3 +240,36 @@ def test_a_tap_whose_clock_is_ahead_does_not_sign_off_a_day_that_is_still_going_
     tap.wait(10 * tapfiles.IDLE_S, steps=30)
     assert day in tap.link.signed and not tap.link.call(api.GetDay(day)).signed_off
     assert sum("hasn't ended" in note for note in tap.notes) == 1
+
+
+def test_a_file_that_crosses_midnight_may_come_back_in_appends_after_a_deletion(tap):
+    capture, tap.now_s = Capture(start_s(tap.day) + DAY_S - 20), start_s(tap.day) + DAY_S + 100
+    write(tap.folder / "a.pcap", capture.data())
+    assert signs_off(tap)
+    delete_day(tap)
+    tap.follow(capture, [300, 450, 600])
+    tap.close()
+    assert signs_off(tap)
+
+
+def test_a_busy_tap_does_not_hold_up_a_quiet_one_of_the_same_watcher(tmp_path):
+    spool = test_watch.Tap(tmp_path / "spool")
+    spool.add("west/a.pcap", pcap(MONDAY))
+    for number in range(1, 8):
+        spool.add(f"east/{number}.pcap", pcap(TUESDAY, number))
+        spool.wait(60)
+        assert number > 4 or not spool.signed
+    assert spool.signed == [("west", MONDAY)]
+
+
+@pytest.mark.parametrize("remove_sent", [False, True])
+def test_done_names_a_tap_whose_folder_has_no_captures(tmp_path, remove_sent):
+    for name in "east", ".hidden/x", "west/old":
+        (tmp_path / name).mkdir(parents=True)
+    write(tmp_path / "west/a.pcap", pcap(MONDAY))
+    said, cluster = [], NotingCluster()
+    sender = Sender(cluster, on_file=said.append, on_note=said.append)
+    result = send(sender, [tmp_path], done=[MONDAY], remove_sent=remove_sent)
+    [line] = [str(line) for line in said if "--tap" in str(line)]
+    assert "--tap east" in line and len(result.failures) == remove_sent
+    assert cluster.signed == [("west", MONDAY)]

@@ -290,8 +290,15 @@ def _can_be_cut(framing: Framing, rest: bytes, data: bytes) -> bool:
 
 
 def _carries(framing: Framing, cut: bytes, at: int, time_s: float) -> bool:
-    """Whether a cut pcap record is a sound packet, and the record at `at` an older one in its payload."""
-    if framing.format == Format.ERF or framing.time_s(cut[at : at + 8]) > time_s - 1:
+    """Whether a cut pcap record is a sound packet, and the record at `at` a part of its payload.
+
+    That one must be older, or be far off in time and hold no packet, as text beside small numbers is.
+    """
+    if framing.format == Format.ERF:
+        return False
+    inner_s, inner = framing.time_s(cut[at : at + 8]), cut[at : at + framing.size(cut[at : at + 16])]
+    is_chance = inner_s >= max(time_s, framing.time_s(cut)) + EARLIER_S and not is_real(framing.packet(inner))
+    if inner_s > time_s - 1 and not is_chance:
         return False
     proof = proof_of(packet := framing.completed(cut))
     if not packet or not proof.fits or not proof.addresses.stop <= at < proof.end:

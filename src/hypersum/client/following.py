@@ -30,7 +30,6 @@ from hypersum.client.transport import Untrusted
 from hypersum.client.workers import each
 from hypersum.errors import ChainEnded, Corrupt, Denied, HypersumError, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
-from hypersum.plan.receipt import Ack
 
 APPEND_S = 3.0  # With a round every four seconds, this puts a packet in a snapshot within ten.
 CHECK_BYTES = 2**27  # In one step, so that checking an hour's file holds up no append.
@@ -54,7 +53,7 @@ class _Track:
     sent_s: float = 0
     pause_s: float = 0
     unanswered: Append | None = None  # Sent again as it is, so that the cluster finds it equal.
-    unnoted: Ack | None = None  # Of the latest append.
+    new_days: tuple[str, ...] = ()  # Of the latest append, until they are noted.
 
 
 @dataclass
@@ -212,7 +211,7 @@ class Following:
                     parent=append.parent,
                 )
                 chain.advance(append, ack)
-                track.unanswered, track.unnoted = None, ack
+                track.unanswered, track.new_days = None, ack.days
                 chain.is_behind |= again
         except (HypersumError, OSError) as error:
             return error
@@ -237,11 +236,9 @@ class Following:
                 f"{track.path}: it waits to grow or be closed, since it may be written in place"
             )
         mark = chain.finished() if track.closed and not chain.is_behind else chain.mark
-        if track.unnoted:
-            self._log.note_days(track.tap, track.unnoted, anew=True)
-        elif chain.mark and not set(chain.days) <= set(self._log.days(track.tap)):  # Its notes were damaged.
-            self._log.note_days(track.tap, chain.mark.ack, anew=False)
-        track.unnoted = None
+        if ack := chain.mark.ack if chain.mark else chain.ack:  # An append vouches for its earlier days too.
+            self._log.note_days(track.tap, ack, anew=track.new_days)
+        track.new_days = ()
         if mark:
             self._log.put_mark(track.tap, mark)
         if chain.is_behind or track.closed:

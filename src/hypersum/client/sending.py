@@ -9,7 +9,7 @@ import os
 import stat
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import cache
@@ -290,6 +290,14 @@ class _Batch:
                     self._fail(HypersumError(f"{refusal} {item.path} {item.reason}; then send again"))
                 elif self._sender.tap or tap in taps:
                     self._sender.sign_off(tap, day, since)
+        known = taps | waiting_taps
+        for folder in () if self._sender.tap else _without_captures(paths, outcomes):
+            if (tap := self._sender.tap_of(folder / "a")) not in known:
+                text = (
+                    f"{folder} has no captures, so this signs nothing off for it: give --tap {tap} for that"
+                )
+                # An earlier run may have removed its files, and left its sign-off to this one.
+                self._fail(HypersumError(text)) if self._remove_sent else self._sender.on_note(text)
 
     def _look_again(self, paths: Sequence[Path]) -> tuple[list[Unfinished], list[Unfinished]]:
         """Return the closed files that are new or changed, and what else is unfinished."""
@@ -329,6 +337,18 @@ class _Batch:
             with suppress(OSError):
                 if tapfiles.is_being_written(path):
                     yield Unfinished(path, "is still being written: let it be closed", tap_of(path), stamp)
+
+
+def _without_captures(paths: Sequence[Path], outcomes: Iterable[Outcome]) -> Iterator[Path]:
+    """Yield the folders that would name a tap: they have no others in them, and lie in no tap's."""
+    taps_folders = {outcome.path.parent for outcome in outcomes}
+    for path in paths:
+        for name, folders, _ in os.walk(path):
+            folders[:] = sorted(one for one in folders if not one.startswith(".") and one != "lost+found")
+            if Path(name) in taps_folders:
+                folders.clear()
+            elif not folders:
+                yield Path(name)
 
 
 def _may_grow(path: Path, stamp: Stamp, looked_s: float, *, cut_short: bool) -> bool:

@@ -8,7 +8,7 @@ import hashlib
 import os
 import sqlite3
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -149,15 +149,16 @@ class SentLog:
         self._sent.pop(_key(path), None)
         self._write("DELETE FROM sent WHERE path = ?", [(_key(path),)])
 
-    def note_days(self, tap: str, ack: Ack, *, anew: bool) -> None:
+    def note_days(self, tap: str, ack: Ack, *, anew: Container[str]) -> None:
         """Days that were sent something `anew` are signed off again, since they may have been deleted."""
         for day in ack.days:
             held = _Held(ack.packets, ack.lives.get(day, 0))
             before = self._lives.get((tap, day), {}).get(ack.head)
+            is_news = not before or held.life > before.life or day in anew
             # A shorter copy doesn't make up for a file that went with an earlier life.
-            if is_news := not before or (held != before and held.packets >= before.packets):
+            if is_news := is_news and (not before or held.packets >= before.packets):
                 self._put_life(tap, day, ack.head, held)
-            if self._signed.get((tap, day)) is None or (self._signed[tap, day] and (anew or is_news)):
+            if (tap, day) not in self._signed or (self._signed[tap, day] and (day in anew or is_news)):
                 self._put_day(tap, day, signed=False)
 
     def _put_life(self, tap: str, day: str, head: str, held: _Held) -> None:

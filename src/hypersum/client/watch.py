@@ -75,7 +75,8 @@ class Watcher:
         self._unfinished: list[Unfinished] = []
         self._changes: dict[Path, int] = {}
         self._notes: set[str] = set()
-        self._changed_s, self._scan_cost_s = clock(), 0.0
+        self._began_s, self._scan_cost_s = clock(), 0.0
+        self._changed_s: dict[str, float] = {}  # When each tap's files last changed.
         self._finished: set[tuple[str, str]] = set()
         self._refused_s: dict[tuple[str, str], float] = {}  # When each sign-off was last refused.
         self._has_scanned, self._stepped_s = False, clock()
@@ -133,7 +134,7 @@ class Watcher:
         """What waits for a time must not wait for a clock that was set back to reach it again."""
         if (now_s := self._clock()) < self._stepped_s:
             self._following.hurry()
-            self._changed_s = now_s
+            self._began_s, self._changed_s = now_s, {}
             for file in self._files.values():
                 file.seen_s, file.retry_s, file.confirmed_s = now_s, 0, -inf
         self._stepped_s = now_s
@@ -187,7 +188,7 @@ class Watcher:
 
     def _meet(self, path: Path, stamp: Stamp, earlier: _File | None) -> _File:
         """`earlier` is what the last scan found in the same inode."""
-        self._changed_s = self._clock()
+        self._changed_s[self._sender.tap_of(path)] = self._clock()
         # Nothing is removed on the log's word alone: the cluster acknowledges it again first.
         sent = not self._remove_sent and self._log.was_sent(path, stamp)
         past = Past.EMPTIED if self._has_scanned else Past.UNKNOWN
@@ -236,7 +237,7 @@ class Watcher:
             file.retry_s = self._clock() + RETRY_S
         elif outcome.stamp:
             anew = bool(outcome.result.new_packets) or not self._log.was_sent(outcome.path, outcome.stamp)
-            self._log.note_days(outcome.tap, outcome.result, anew=anew)
+            self._log.note_days(outcome.tap, outcome.result, anew=outcome.result.days * anew)
             if outcome.was_open:
                 file.closed, file.retry_s = False, inf  # Until it changes, or is closed.
             elif outcome.stamp == file.stamp:
@@ -352,7 +353,7 @@ class Watcher:
         # A day that hasn't come yet is a wrong clock's, and proves nothing.
         if any(day < seen <= today for seen in seen_days):
             return True
-        return self._clock() - max(self._changed_s, start_s(day) + DAY_S) >= IDLE_S
+        return self._clock() - max(self._changed_s.get(tap, self._began_s), start_s(day) + DAY_S) >= IDLE_S
 
 
 def _heedless(report: Callable[[T], None], on_failure: Callable[[OSError], None]) -> Callable[[T], None]:
