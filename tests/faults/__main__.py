@@ -34,6 +34,7 @@ SCENARIOS = {
         runs.stripes,
         runs.backlogs,
         runs.upkeep,
+        runs.analysts,
         runs.rounds,
         runs.recoveries,
         runs.lopsided,

@@ -26,6 +26,7 @@ def summary(histories):
             "delete",
             "host",
             "diff",
+            "analysis",
             "salvage",
             "give-up",
             "lost-read",

@@ -9,6 +9,7 @@ from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from pathlib import Path
 
+from tests.faults.analysts import with_analysts
 from tests.faults.changes import Enlarging, Migration
 from tests.faults.episodes import Episodes, Unrecovered
 from tests.faults.history import History, Recorder
@@ -280,6 +281,17 @@ def upkeep(folder, seed, count, isolated):
             episodes.play(episode)
 
     return local(folder, seed, script, shape=Shape(), isolated=isolated)
+
+
+def analysts(folder, seed, count, isolated):
+    """At least `count` faults, while kept captures are read, and a day is hunted and exported."""
+
+    def script(episodes, _):
+        while episodes.count < count:
+            episodes.draw()
+
+    shape, settings = Shape(readers=1, files_per_s=2, reads_per_s=1), {"keep_captures_s": 86400}
+    return local(folder, seed, with_analysts(script), shape=shape, isolated=isolated, settings=settings)
 
 
 def rounds(folder, seed, count, isolated):
