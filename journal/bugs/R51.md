@@ -1,10 +1,8 @@
-# R51: A port, protocol or window size that comes from NumPy or pandas raises a `TypeError`
-
-Status: open. Rank 4.
+# R51: A port, protocol or window size that came from NumPy or pandas raised a `TypeError`
 
 - Found by: an independent tester of the clients and connectors.
-- Promise: docs/python.md says that failures raise `HypersumError`. `n=`, `version=` and `hour()` take such numbers.
-- How it showed: `day.drill("src", port=np.int64(53))`, as with a value from a table, raises "'numpy.int64' object is not iterable". So do `proto=` and `day.windows()`.
-- Cause: `_words` in `analysis/kept/conditions.py` and `parse_sizes` in `analysis/kept/windows.py` take all but `str` and `int` for a list.
-- **Fix:** None yet.
-- Test: `tests/finds/readers/r51_numpy_port_raises_a_type_error.py`.
+- How it showed: `day.drill("src", port=np.int64(53))` raised "'numpy.int64' object is not iterable". So did `proto=` and `day.windows()`.
+- Cause: All but `str` and `int` was taken for a list.
+- Fix: Whatever can't be iterated is one value, and is read or refused by its text.
+- Cost: None.
+- Test: `test_numbers_may_come_from_numpy` in `tests/kept/test_refusals.py`.

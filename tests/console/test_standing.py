@@ -97,6 +97,18 @@ def test_a_deleted_version_is_never_shown_as_current(browser, admin, running, pu
     wait_for(browser, ".figures", "Packets4L")
 
 
+def test_an_idle_page_says_that_its_day_was_deleted(browser, admin, running):
+    send(admin, MONDAY, 3)
+    admin.publish(MONDAY)
+    sign_in(browser, running)
+    wait_for(browser, ".figures", "Packets3L")
+    admin.call(api.Delete(MONDAY))
+    wait_for(browser, ".content a", "Open the newest version")
+    assert texts(browser, "#version.unfinished") == ["version 1, deleted"]
+    assert f"{MONDAY} has been deleted" in "".join(texts(browser, ".caveat"))
+    assert "deleted" in "".join(texts(browser, ".content .failure"))
+
+
 def test_a_withdrawn_sign_off_reaches_an_open_page(browser, admin, running):
     admin.call(api.SetTap("east", listed=True))
     send(admin, MONDAY, 3)

@@ -1,10 +1,12 @@
 """A question that can't be answered as it was meant says so, and destroys nothing."""
 
+import numpy as np
 import pytest
 
 import hypersum
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.tap import OfTaps, _Sums
+from hypersum.analysis.kept.windows import parse_sizes
 from hypersum.build import build
 from hypersum.errors import HypersumError, NotFound
 from tests.analysis.test_commands import run
@@ -50,3 +52,11 @@ def test_a_tap_s_expired_captures_are_no_damage(folder, monkeypatch):
     monkeypatch.setattr(OfTaps, "is_kept", lambda *_: False)
     with pytest.raises(NotFound, match="no damage"):
         run(folder, f"verify {DAY} --deep --tap east")
+
+
+def test_numbers_may_come_from_numpy():
+    number = np.int64(17)
+    assert Conditions.parse([DAY], proto=number, port=number) == Conditions.parse([DAY], proto=17, port=17)
+    assert parse_sizes(number) == parse_sizes(np.array([17])) == [17]
+    with pytest.raises(HypersumError, match="use ports"):
+        Conditions.parse([DAY], port=53.5)

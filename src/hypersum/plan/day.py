@@ -127,7 +127,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
                 if snapshot.version == version > 0:
                     return snapshot
             if 0 < version <= self.last_version:
-                raise NotFound(f"{self.day} version {version} has expired: read the newest version")
+                fate = "has expired, or was deleted with its day" if self.deleted else "has expired"
+                raise NotFound(f"{self.day} version {version} {fate}: read the newest version")
             raise NotFound(f"{self.day} has no version {version}: `hypersum days` shows the newest")
         if found := self.newest if so_far else self.publication:
             return found

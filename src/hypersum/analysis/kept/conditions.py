@@ -82,8 +82,13 @@ def second_text(second: int) -> str:
     return (datetime(1970, 1, 1) + timedelta(seconds=second)).isoformat()
 
 
+def as_list(items: object) -> list[object]:
+    """One value needs no list around it, whatever its type."""
+    return list(items) if isinstance(items, Iterable) and not isinstance(items, str) else [items]
+
+
 def _words(name: str, items: Items) -> list[str]:
-    listed = [] if items is None else [items] if isinstance(items, str | int) else items
+    listed = [] if items is None else as_list(items)
     words = [word.strip().lower() for item in listed for word in str(item).split(",")]
     if items is not None and not words:
         raise HypersumError(

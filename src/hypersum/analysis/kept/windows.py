@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import asdict
 
 from hypersum.analysis.kept import shapes
-from hypersum.analysis.kept.conditions import second_text
+from hypersum.analysis.kept.conditions import as_list, second_text
 from hypersum.analysis.kept.jobs import Run
 from hypersum.analysis.kept.reading import Reading, twice_if_need_be
 from hypersum.analysis.kept.resuming import resumed
@@ -43,7 +43,7 @@ class Window(Struct, frozen=True):
 def parse_sizes(items: Iterable[str | int] | str | int) -> list[int]:
     """Read `131072`, `2^17`, `1e5`, or `2^17..2^27` for every doubling, with commas between."""
     sizes: set[int] = set()
-    for word in ",".join(map(str, [items] if isinstance(items, str | int) else items)).split(","):
+    for word in ",".join(map(str, as_list(items))).split(","):
         least, _, most = word.partition("..")
         first, last = _parse_size(least), _parse_size(most or least)
         if first > last:

@@ -45,7 +45,9 @@ async function follow(link, signal) {
     drawing = false;
     if (signal.aborted) return;
     if (next.error?.denied) return deny(next.error);
-    page = { ...next, drawn: Date.now() };
+    // A deleted version can't be opened again, and its badge and notice say why.
+    const isGone = next.error && Object.values(page?.pins ?? {}).some((pin) => pin.check(days).deleted);
+    page = { ...next, ...(isGone && { badge: page.badge, pins: page.pins }), drawn: Date.now() };
     settle(page.link);
     link = page.link;
     frame.show(page.element);

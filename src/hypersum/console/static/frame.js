@@ -68,7 +68,7 @@ export class Frame {
 }
 
 function notice(state, { field, day, deleted, newer }) {
-  if (deleted) return h("p", { class: "caveat" }, `${day} has been deleted since these figures were read.`);
+  if (deleted) return h("p", { class: "caveat" }, `${day} has been deleted since this page was opened.`);
   return h("p", { class: "caveat" },
     h("a", { href: href({ ...state, [field]: newer }) }, `Version ${newer}`), ` of ${day} is newer than this.`);
 }
