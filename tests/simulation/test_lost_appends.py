@@ -10,7 +10,7 @@ from hypersum.control.compactor import Compactor
 from hypersum.control.running import are_in_place
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from tests.simulation.captures import File, file_of
+from tests.simulation.captures import File, file_of, truth
 from tests.simulation.judge import now_s
 from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate
@@ -77,14 +77,49 @@ def test_a_compaction_is_not_listed_if_a_holder_restarts_without_its_shard(tmp_p
     simulate(scenario(), 0)
 
 
-def test_a_salvage_tells_the_sound_appends_that_it_leaves_out_from_the_lost_one(tmp_path):
+def judged_as(packets):
+    """The judge would take an append for all of its file up to there."""
+    return patch("tests.simulation.judge.truth", lambda _, day: truth([File("", packets)], day))
+
+
+@pytest.mark.parametrize("resent", [105, 115, 130, 150])
+def test_a_salvage_adds_the_appends_after_a_lost_one_and_the_file_still_fills_the_gap(tmp_path, resent):
     async def scenario():
-        file = file_of(23, start_s=0, packets=130, cells=5)
+        file = file_of(23, start_s=0, packets=150, cells=5)
+        copies = [File("live", file.packets[:count]) for count in (resent, max(resent, 130))]
+        cluster = Followed([file], tmp_path, [file, *copies], "abca", Settings(audit_every_s=1))
+        with failing_rounds():
+            await send_in_four_parts(cluster, file)
+            await lose(cluster, cluster.judge.receipts(DAY)[1].segment.upload)
+        with judged_as(file.packets[:100] + file.packets[110:130]):
+            assert [one.packets for one in (await cluster.ask(api.Salvage(DAY))).left_out] == [10]
+        assert (await cluster.ask(api.GetDay(DAY))).included_packets == 120
+        for copy in copies:
+            await cluster.send(copy)
+            await asyncio.sleep(10)
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 60)
+        assert (cluster.judge.day(DAY).publication.packets, cluster.judge.broken) == (max(resent, 130), [])
+
+    simulate(scenario(), 0)
+
+
+def test_a_salvage_leaves_the_sound_appends_out_again_if_the_whole_file_comes_and_is_lost(tmp_path):
+    async def scenario():
+        file = file_of(23, start_s=0, packets=150, cells=5)
         cluster = Followed([file], tmp_path, [file], "abca", Settings(audit_every_s=1))
         with failing_rounds():
             await send_in_four_parts(cluster, file)
             await lose(cluster, cluster.judge.receipts(DAY)[1].segment.upload)
-        assert [one.lost for one in (await cluster.ask(api.Salvage(DAY))).left_out] == [True, False, False]
+        with judged_as(file.packets[:100] + file.packets[110:130]):
+            await cluster.ask(api.Salvage(DAY))
+        with failing_rounds():
+            await cluster.send(file)
+            cluster.lose_everywhere(cluster.judge.receipts(DAY)[-1].segment.upload)
+            await asyncio.sleep(10)
+        cluster.judge._may_lose_coverage = lambda _: True
+        left_out = (await asyncio.wait_for(cluster.ask(api.Salvage(DAY)), 60)).left_out
+        assert [one.lost for one in left_out] == [True, False, False, True]
+        assert (await cluster.ask(api.GetDay(DAY))).included_packets == 100
 
     simulate(scenario(), 0)
 

@@ -181,7 +181,9 @@ class Runner:
         # The nodes of a snapshot that couldn't be read may be back, and it may be all that has a capture.
         if (newest := index.day(name).newest) and not self.is_matrix_lost(name):
             dropped = set(contents.left_out).difference(newest.left_out)
-            if any(number <= newest.cutoff for number in dropped):
+            if any(
+                n <= newest.cutoff and ledger.receipts[n - 1].id in (failure.salvage or ()) for n in dropped
+            ):
                 raise Unavailable("its last snapshot has a capture that is lost, and may still be readable")
         # It would be the only place of something. Receipts that are archived already have an older snapshot.
         is_alone = not (index.day(name).keeps_all or index.day(name).footing) or running.compactions
@@ -216,6 +218,10 @@ class Runner:
         afresh, failure.afresh = rebuild or failure.afresh, False
         with self._or_afresh(day.day, afresh=afresh):
             base = await (self._footing(day) if afresh else self._base(day))
+        owed = {number - 1 for number in base.left_out}
+        if ledger.with_appends(owed, base.cutoff) != owed:
+            # A capture that has come since would skip the gap before the appends that a salvage added.
+            afresh, base = True, Contents()
         shape, cores = shape_of(state.settings), sum(member.cores for member in state.layout.ring)
         # What stands in for a missing capture may come much later. A new number needn't wait for that.
         if not (afresh or running.salvage or base.left_out) and (day.is_outnumbered or not failure.missing):

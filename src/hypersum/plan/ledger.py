@@ -187,13 +187,18 @@ class Ledger:
         return firsts
 
     def with_appends(self, indexes: Collection[int], cutoff: int) -> set[int]:
-        """An append counts as evidence of all the packets before it, so it can't precede its parent."""
+        """An append counts as evidence of all the packets before it, so it can't precede its parent.
+
+        That matters only if some other capture has been compared with one of them.
+        """
         found = set(indexes)
         for index in indexes:
             segment = (receipt := self.receipts[index]).segment
             first_end = segment.first + 1 if receipt.compacts_from else segment.end
             family = (other for other in self.family(segment.head) if index < other < cutoff)
-            found.update(other for other in family if self.receipts[other].segment.first >= first_end)
+            later = [other for other in family if self.receipts[other].segment.first >= first_end]
+            if any(self.shared_with(self.receipts[other].segment.key) for other in later):
+                found.update(later)
         return found
 
     def overlaps(self, receipt: Receipt) -> tuple[str, ...]:
