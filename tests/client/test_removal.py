@@ -4,10 +4,12 @@
 
 import mmap
 import os
+from pathlib import Path
 
 import pytest
 
 from hypersum.client import sending, tapfiles
+from hypersum.client.cluster import Cluster
 from hypersum.client.sent_log import SentLog
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
@@ -137,3 +139,14 @@ def test_a_file_that_was_open_when_it_was_read_is_not_removed(tmp_path):
 
     sending.send(sending.Sender(NotingCluster(), on_file=finish), [path], remove_sent=True)
     assert path.read_bytes() == capture.data()
+
+
+def test_a_descriptors_name_is_no_file_to_remove_even_in_a_bundle(cluster, past_day, tmp_path):
+    first, second = (write(tmp_path / f"{n}.pcap", Traffic(past_day, 20, n).pcap()) for n in range(2))
+    with first.open("rb") as file, Cluster(cluster.client_file) as link:
+        paths = [Path(f"/dev/fd/{file.fileno()}"), second]
+        outcomes = list(sending.Sender(link, "east").upload(paths))
+    assert {one.path: (one.result.packets, bool(one.stamp)) for one in outcomes} == {
+        paths[0]: (20, False),
+        second: (20, True),
+    }

@@ -155,16 +155,32 @@ def test_a_late_file_does_not_sign_off_a_day_that_was_deleted_after_its_sign_off
     assert not signs_off(tap)
 
 
-def test_a_day_that_was_deleted_before_the_first_file_is_signed_off(tap):
-    tap.link.upload("west", "a.pcap", Capture(tap.noon_s, seed=1).data())
-    tap.wait()
+def test_new_notes_do_not_vouch_for_a_day_that_was_deleted_before_they_knew_it(tap):
+    write(tap.folder / "a.pcap", Capture(tap.noon_s).data())
+    tap.wait(10, steps=10)
+    tap.lose_notes()
     delete_day(tap)
-    tap.follow(Capture(tap.noon_s), [50, 200, 600])
-    tap.close()
-    tap.restart()
     tap.now_s += DAY_S
+    write(tap.folder / "b.pcap", Capture(tap.noon_s + 100, seed=1).data())
     write(tap.folder / "next.pcap", Capture(tap.now_s).data())
-    assert signs_off(tap)
+    assert not signs_off(tap)
+    assert sum("--done" in note for note in tap.notes) == 1
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_packet_that_came_before_its_day_does_not_show_that_the_tap_has_moved_on(tmp_path, restarts):
+    spool = test_watch.Tap(tmp_path / "east")
+    spool.now_s = start_s(TUESDAY) - 60
+    spool.add("a.pcap", pcap(MONDAY))
+    spool.add("stray.pcap", pcap(TUESDAY, 1))
+    spool.wait()
+    if restarts:
+        spool.restart()
+    spool.wait(100)
+    assert spool.signed == []
+    spool.add("b.pcap", pcap(TUESDAY))
+    spool.wait()
+    assert spool.signed == [("east", MONDAY)]
 
 
 @pytest.mark.parametrize("name", ["bad.pcap", "b.pcap.part"])

@@ -57,6 +57,14 @@ class Outcome:
     was_open: bool = False  # Then its stamp doesn't show that all of it was sent.
 
 
+def _names_a_descriptor(path: Path) -> bool:
+    """/dev/stdin and its like are no files to remove or to look at again."""
+    whole = Path(os.path.abspath(path))  # noqa: PTH100 (links aren't followed)
+    return (
+        path == STDIN or whole == Path("/dev/stdin") or any(map(whole.is_relative_to, ("/dev/fd", "/proc")))
+    )
+
+
 def require_tap_name(tap: str | None) -> None:
     try:
         msgspec.json.decode(msgspec.json.encode(tap), type=api.Name | None)
@@ -148,7 +156,8 @@ class Sender:
         for (path, (stamp, data)), ack in zip(read.items(), acks, strict=True):
             if ack:
                 self.on_bytes(len(data))
-                done[path] = Outcome(path, tap, stamp, msgspec.structs.replace(ack, file=names.text_of(path)))
+                ack = msgspec.structs.replace(ack, file=names.text_of(path))
+                done[path] = Outcome(path, tap, None if _names_a_descriptor(path) else stamp, ack)
         return done
 
     def _upload(self, path: Path, tap: str, on_all_sent: Callable[[], None]) -> Outcome:
@@ -167,12 +176,7 @@ class Sender:
                 file = stack.enter_context(FileIO(0, closefd=False) if path == STDIN else FileIO(path))
                 if stat.S_ISREG(os.fstat(file.fileno()).st_mode) and file.tell() == 0:
                     body: FileSource | Body = (source := FileSource(file))
-                    # /dev/stdin and its like are no files to remove or to look at again.
-                    if (
-                        path != STDIN
-                        and not path.absolute().is_relative_to("/dev/fd")
-                        and path != Path("/dev/stdin")
-                    ):
+                    if not _names_a_descriptor(path):
                         stamp, was_open = Stamp.of(source.status), source.state.is_open
                 else:
                     body = stack.enter_context(stream_body(file))

@@ -27,6 +27,7 @@ PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS sent (path BLOB PRIMARY KEY, stamp TEXT);
 CREATE TABLE IF NOT EXISTS days (tap TEXT, day TEXT, signed INTEGER, PRIMARY KEY (tap, day));
 CREATE TABLE IF NOT EXISTS lives (tap TEXT, day TEXT, head TEXT, packets, life, PRIMARY KEY (tap, day, head));
+CREATE TABLE IF NOT EXISTS early (tap TEXT, day TEXT, PRIMARY KEY (tap, day));
 CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (tap, start));
 """
 CATCH_UP_S = 10.0
@@ -58,6 +59,7 @@ class SentLog:
         self._sent: dict[bytes, str] = {}
         self._signed: dict[tuple[str, str], bool] = {}  # By tap and day.
         self._lives: dict[tuple[str, str], dict[str, _Held]] = {}  # The same, and then by a file's head.
+        self._early: set[tuple[str, str]] = set()  # Days whose packets all came before they had begun.
         self._marks: dict[tuple[str, bytes], Mark] = {}
         self._is_saved = True  # Otherwise the file lacks something, and is written afresh.
         self._retry_s = 0.0
@@ -84,6 +86,7 @@ class SentLog:
         for tap, day, head, *held in db.execute("SELECT * FROM lives"):
             sound = all(isinstance(number, int) and number >= 0 for number in held)
             self._lives.setdefault((tap, day), {})[head] = _Held(*held) if sound else _Held(0, 0)
+        self._early.update(db.execute("SELECT * FROM early"))
         self._sent.update(db.execute("SELECT * FROM sent"))
         for tap, start, mark in db.execute("SELECT * FROM marks ORDER BY rowid"):
             with suppress(msgspec.DecodeError, TypeError, UnicodeError):
@@ -119,6 +122,7 @@ class SentLog:
             "lives VALUES (?, ?, ?, ?, ?)": (
                 (*key, head, *held) for key, files in self._lives.items() for head, held in files.items()
             ),
+            "early VALUES (?, ?)": self._early,
             "days VALUES (?, ?, ?)": ((*key, signed) for key, signed in self._signed.items()),
             "marks VALUES (?, ?, ?)": ((*key, msgspec.msgpack.encode(m)) for key, m in self._marks.items()),
         }
@@ -149,10 +153,18 @@ class SentLog:
         self._sent.pop(_key(path), None)
         self._write("DELETE FROM sent WHERE path = ?", [(_key(path),)])
 
-    def note_days(self, tap: str, ack: Ack, *, anew: Container[str]) -> None:
+    def note_days(self, tap: str, ack: Ack, today: str, *, anew: Container[str]) -> None:
         """Days that were sent something `anew` are signed off again, since they may have been deleted."""
         for day in ack.days:
             held = _Held(ack.packets, ack.lives.get(day, 0))
+            if (key := (tap, day)) not in self._signed and day > today:
+                self._early.add(key)
+                self._write("REPLACE INTO early VALUES (?, ?)", [key])
+            elif key in self._early and day in anew and day <= today:
+                self._early.remove(key)
+                self._write("DELETE FROM early WHERE tap = ? AND day = ?", [key])
+            if held.life and key not in self._lives:  # Other notes may have known of files that went with it.
+                self._put_life(tap, day, UNKNOWN, _Held(0, 0))
             before = self._lives.get((tap, day), {}).get(ack.head)
             is_news = not before or held.life > before.life or day in anew
             # A shorter copy doesn't make up for a file that went with an earlier life.
@@ -203,7 +215,8 @@ class SentLog:
         return [(tap, day) for (tap, day), signed in self._signed.items() if not signed and day < before]
 
     def days(self, tap: str) -> list[str]:
-        return [day for other, day in self._signed if other == tap]
+        """Return those that the tap has reached."""
+        return [day for other, day in self._signed if other == tap and (tap, day) not in self._early]
 
     def sign(self, tap: str, day: str) -> None:
         """Note that no sign-off is owed, until more of the day is sent."""

@@ -237,7 +237,9 @@ class Watcher:
             file.retry_s = self._clock() + RETRY_S
         elif outcome.stamp:
             anew = bool(outcome.result.new_packets) or not self._log.was_sent(outcome.path, outcome.stamp)
-            self._log.note_days(outcome.tap, outcome.result, anew=outcome.result.days * anew)
+            self._log.note_days(
+                outcome.tap, outcome.result, day_at(self._clock()), anew=outcome.result.days * anew
+            )
             if outcome.was_open:
                 file.closed, file.retry_s = False, inf  # Until it changes, or is closed.
             elif outcome.stamp == file.stamp:
@@ -302,8 +304,8 @@ class Watcher:
                 raise
             except NotFound:
                 self._sender.on_note(
-                    f"{tap} doesn't sign off {day}, which has been deleted with some of its files: "
-                    f"spool them all again, or run `hypersum send --tap {tap} --done {day}`"
+                    f"{tap} doesn't sign off {day}, which has been deleted and may lack some of its files: "
+                    f"once it has them all, run `hypersum send --tap {tap} --done {day}`"
                 )
             except HypersumError as error:
                 if (tap, day) not in self._refused_s:
