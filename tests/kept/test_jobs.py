@@ -10,11 +10,13 @@ from types import SimpleNamespace
 import pytest
 
 from hypersum.analysis.kept import jobs as kept_jobs
-from hypersum.analysis.kept import packets
+from hypersum.analysis.kept import packets, requests
 from hypersum.analysis.kept.conditions import Conditions
+from hypersum.analysis.kept.teams import Forget
 from hypersum.analysis.selection import Filter
-from hypersum.errors import DiskFull
+from hypersum.errors import DiskFull, HypersumError
 from hypersum.node import precedence
+from hypersum.plan import records
 from hypersum.server import jobs
 from hypersum.store.blobs import SCRATCH, Blobs
 from tests.kept.conftest import FILES
@@ -112,3 +114,10 @@ def test_a_job_that_fails_closes_its_piece_before_the_error_leaves_it(monkeypatc
         job = kept_jobs.ReadPieces((stretch,), Filter(), Conditions(), packets.Copy())
         job.run(SimpleNamespace(open=open_piece, keep=keep, pause=lambda: None))
     assert (events, str(failure.value)) == (["closed"], "no room")
+
+
+def test_a_job_of_release_0_5_is_refused_since_its_reader_would_misread_the_result():
+    site = SimpleNamespace(forget=lambda: None)
+    requests.run_job(records.encode(Forget()), site)
+    with pytest.raises(HypersumError, match="install the nodes' version"):
+        requests.run_job(records.encode({"type": "Forget"}), site)

@@ -17,7 +17,7 @@ from hypersum.protocol.messages import FoundCatalog
 from hypersum.protocol.view import Grant
 from hypersum.store import layout
 from hypersum.store.blobs import JOURNAL
-from hypersum.store.format1 import OldReceipt, OldStored
+from hypersum.store.format1 import OldDay, OldReceipt, OldStored
 from tests.releases import grown
 from tests.releases.edges import AFTER, BEFORE
 from tests.releases.history import EXPIRED, UNPUBLISHED
@@ -140,16 +140,26 @@ def test_a_matrix_that_has_lost_a_blob_keeps_the_others_if_its_captures_are_gone
     simulate(scenario(), 0)
 
 
-def test_captures_that_expired_after_the_backup_are_not_taken_for_lost():
+@pytest.mark.parametrize("deleted", [False, True])
+def test_captures_that_expired_after_the_backup_are_not_taken_for_lost(deleted):
     async def scenario():
         cluster = OldCluster("0.4.0-edges", "abc")
         data = cluster.disks[cluster.members[0]].blobs[blobs_of(cluster, BEFORE, ".archive")[-1]][0]
         [expired] = records.decode(data, list[OldReceipt])  # It crosses midnight.
         kept = replace(expired, stored=OldStored(Ref(f"{BEFORE}/1-a.capture", ("0", "1", "2"), 0, 9), b""))
         backup = {layout.receipt_key(BEFORE, 1): records.encode(kept)}
+        if deleted:  # Only a marker is left of its first day, and its second has not recorded the expiry.
+            lose(cluster, *blobs_of(cluster, BEFORE, ""), *blobs_of(cluster, AFTER, ".archive"))
+            marker = records.encode(OldDay(BEFORE, deleted=2))
+            for disk in cluster.disks.values():
+                disk.blobs[f"{BEFORE}/2-a.deleted"] = marker, records.digest(marker)
+            backup = {layout.receipt_key(AFTER, 2): records.encode(kept)}
         await restored_from_disks(cluster, backup)
         assert not any(usage.lost for usage in (await cluster.migrated()).usage)
-        assert [await cluster.kept(day) for day in (BEFORE, AFTER)] == [[False], [True, False, True]]
+        assert [await cluster.kept(day) for day in (BEFORE, AFTER)] == [
+            [False] * (not deleted),
+            [True, False, True],
+        ]
 
     simulate(scenario(), 0)
 

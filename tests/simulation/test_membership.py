@@ -11,6 +11,7 @@ from hypersum.protocol.config import Control, Settings
 from hypersum.protocol.messages import Join
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import decode_head
+from tests.simulation.captures import draw_files
 from tests.simulation.disks import Disk
 from tests.simulation.loop import simulate
 from tests.simulation.machines import Running
@@ -31,6 +32,22 @@ def grown(cluster, *added, **changes):
 async def drain(cluster, member):
     while not await cluster.ask(api.Drain(member.id)):
         await asyncio.sleep(1)
+
+
+def test_of_two_dead_nodes_the_first_that_is_drained_leaves_too():
+    async def scenario():
+        cluster = await started(6, files := draw_files(6, midnight=False), audit_every_s=1)
+        for file in files:
+            await cluster.send(file)
+        for member in (dead := cluster.members[4:]):
+            cluster.host(member).kill(silent=False)
+        await asyncio.sleep(10)
+        for member in dead:
+            await drain(cluster, member)
+        await asyncio.sleep(30)
+        assert not (await cluster.ask(api.GetStatus())).roster.down
+
+    simulate(scenario(), 0)
 
 
 def test_during_a_grow_the_settings_are_those_of_most_of_the_five():

@@ -7,14 +7,20 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from hypersum.control.histories import histories
 from hypersum.control.state import HALTED
+from hypersum.control.tables import token_key
 from hypersum.errors import Busy, Denied, Unavailable
 from hypersum.node.storage import Storage
 from hypersum.plan import records
+from hypersum.plan.changes import Changes
 from hypersum.plan.day import Day
 from hypersum.protocol import api
 from hypersum.protocol.messages import FoundCatalog
+from hypersum.protocol.view import Grant
+from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store.blobs import JOURNAL
+from hypersum.store.journal import Batch
 from tests.simulation.captures import file_of, spliced
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_absent_witnesses import holding, lose_catalog, override, refusal, start
@@ -351,3 +357,40 @@ def test_a_withdrawal_of_an_earlier_release_outweighs_only_a_sign_off_that_did_n
         assert (await cluster.ask(api.GetDay(DAY))).signed_off == (() if again else (tap,))
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("revoked", ["leaver", "admin"])
+def test_a_token_that_an_earlier_release_revoked_in_the_side_history_stays_revoked(revoked):
+    def with_no_term(record, **changes):
+        return record if isinstance(record, Grant) else replace(record, **changes)
+
+    async def scenario():
+        no_traces = patch.multiple(
+            "hypersum.control.tables", replace=with_no_term, revoked_key=lambda _: "no"
+        )
+        with as_release_0_5(), no_traces:
+            cluster, fork = await forked()
+            await create(cluster, "leaver", "admin")
+            await fork.true_history()
+            await create(cluster, "joiner")
+            await fork.side_history()
+            await cluster.ask(api.RevokeToken(revoked))
+        await stop(cluster, fork.old, 5)
+        await start(cluster, fork.old)
+        await fork.restore()
+        assert set(await names(cluster)) == {"admin", "leaver", "joiner"} - {revoked}
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("after", [20, 25], ids=["whole", "gap"])
+def test_a_token_that_a_terms_first_batch_repeats_is_not_taken_for_one_made_then(after):
+    old, new = ({token_key(name): b"a grant"} for name in ("old", "new"))
+    lineage = records.encode(Lineage((Witness("first", 25),)))
+    batches = [
+        Batch("first", 0, 20, records.encode(Lineage()), Changes(old if after == 20 else {})),
+        Batch("second", after, 30, lineage, Changes(old)),
+        Batch("second", 30, 40, lineage, Changes(new)),
+    ]
+    lost, _ = histories(Batch("side", 0, 50, lineage, Changes()), batches, [Witness("second", 40)])
+    assert lost.made == {token_key("new"): 40}

@@ -32,6 +32,19 @@ class Draining:
                 "would stop the cluster: first start or replace the others that are off or drained"
             )
 
+    def _is_empty(self, node: str) -> bool:
+        state, redundancy = self._state, self._redundancy
+        if state.members[node].state != "draining" or state.layout.groups_of(node):
+            return False
+        is_leaving = any(node in group.leaving for group in state.groups.values())
+        return redundancy.has_seen_all and not is_leaving and node not in redundancy.owed_nodes
+
+    def finish(self) -> None:
+        """A dead node's drain may have returned while copies were missing, so nobody may ask again."""
+        for node in sorted(self._state.down):
+            if not self._state.members[node].drained and self._is_empty(node):
+                self._term.handle(events.Emptied(node))
+
     async def drain(self, call: api.Drain) -> bool:
         state, redundancy, node = self._state, self._redundancy, call.node
         if not (member := state.members.get(node)):
@@ -49,7 +62,7 @@ class Draining:
         if member.state != "draining" or state.layout.groups_of(node) or not redundancy.has_seen_all:
             return False
         groups = {group.id for group in state.groups.values() if node in group.leaving}
-        if not groups and node not in redundancy.owed_nodes:
+        if self._is_empty(node):
             self._term.handle(events.Emptied(node))
             return True
         # A dead node gives nothing, so waiting won't bring what others can't. One that fell silent

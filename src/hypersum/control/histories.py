@@ -5,12 +5,12 @@ there are two. Their commits' numbers can be compared only up to where they part
 """
 
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 from msgspec.structs import replace
 
-from hypersum.control.tables import GROUPS
+from hypersum.control.tables import GROUPS, TOKENS
 from hypersum.plan import records
 from hypersum.plan.changes import Changes
 from hypersum.protocol.witness import Lineage, Witness
@@ -49,6 +49,7 @@ class History:
     past: Past
     whole: bool  # No batch is missing between its checkpoint and its end.
     told: bool = True  # It has batches of its own, and so may have answered somebody since it parted.
+    made: Mapping[str, int] = field(default_factory=dict)  # By key, the end of a token's first batch.
 
     @cached_property
     def _groups(self) -> set[str]:
@@ -100,8 +101,12 @@ def _replay(past: Past, batches: Sequence[Batch]) -> History:
     checkpoints = [batch for batch in batches if not batch.after]
     base = max(checkpoints, key=lambda batch: batch.through, default=None)
     state, reached, whole = (base.changes, base.through, True) if base else (Changes(), 0, False)
+    made, term_id = dict[str, int](), ""
     for batch in sorted(batches, key=lambda batch: (batch.through, batch.after)):
         if batch.through > reached:
             whole &= batch.after <= reached
-            state, reached = state.then(batch.changes), batch.through
-    return History(state.puts, past, whole)
+            if whole or batch.term_id == term_id:  # A term's first batch may repeat older changes.
+                tokens = (item for item in batch.changes.puts.items() if item[0].startswith(TOKENS))
+                made |= {key: batch.through for key, value in tokens if state.puts.get(key) != value}
+            state, reached, term_id = state.then(batch.changes), batch.through, batch.term_id
+    return History(state.puts, past, whole, made=made)

@@ -77,7 +77,8 @@ class Janitor:
         rounds.runner.is_matrix_lost = lambda day: bool((loss := self.redundancy.loss(day)) and loss.snapshot)
         self._auditor = Auditor(term, journal, holdings, self._reader, self.redundancy)
         self._balancer = Balancer(term, holdings, self.redundancy)
-        self.drain = Draining(term, heartbeats, self.redundancy).drain
+        self._draining = Draining(term, heartbeats, self.redundancy)
+        self.drain = self._draining.drain
         self.wants = Wants(term.state, index, self._why_no_room)
         self._waiting: dict[str, _Waiting] = {}
         self._moved_at: dict[str, int] = {}  # By group, a commit by which every node knew its placement.
@@ -183,6 +184,7 @@ class Janitor:
         for name in [name for name in redundancy.damaged_days() if name not in self._reader.unread]:
             with suppress(HypersumError):  # Its receipts tell which lost captures it needs.
                 await self._index.ledger(name)
+        self._draining.finish()
         self._let_go()
         await self._make_room()
         if routine:

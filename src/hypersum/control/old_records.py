@@ -91,7 +91,7 @@ async def recovered_day(
 ) -> tuple[OldDay, list[OldReceipt]]:
     """`entries` are an old catalog's or a backup's. Whatever is older than the last deletion is ignored."""
     known = records.decode(data, OldDay) if (data := entries.get(layout.day_key(name))) else OldDay(name)
-    markers = [records.decode(data, OldDay) for _, data in await _each(disks, name, "deleted", 0)]
+    markers = await _markers(disks, name)
     day = max([known, *markers], key=lambda day: day.deleted)
     found = await _archived(disks, name, day.deleted)
     if day is known:
@@ -143,10 +143,19 @@ async def _archived(disks: OldDisks, day: str, since: int) -> list[OldReceipt]:
 async def _expired(
     disks: OldDisks, day: str, found: Sequence[OldReceipt], noted: Collection[bytes]
 ) -> set[bytes]:
-    """Return the digests that any record says are let go. Only a capture's first day had to archive that."""
-    firsts = {r.days[0] for r in found if r.days and r.stored and r.census.digest not in noted} - {day}
-    others = [receipt for first in sorted(firsts) for receipt in await _archived(disks, first, 0)]
-    return {receipt.census.digest for receipt in (*found, *others) if not receipt.stored}
+    """Return the digests that any record says are let go. Only a capture's first day had to record that."""
+    unnoted = [r for r in found if r.days and r.stored and r.census.digest not in noted]
+    expired = {receipt.census.digest for receipt in found if not receipt.stored}
+    for first in sorted({receipt.days[0] for receipt in unnoted} - {day}):
+        expired |= {r.census.digest for r in await _archived(disks, first, 0) if not r.stored}
+        deleted = max((marker.deleted for marker in await _markers(disks, first)), default=0)
+        blobs = ((r.census.digest, r.stored.whole.blob) for r in unnoted if r.stored and r.days[0] == first)
+        expired |= {digest for digest, blob in blobs if epoch_of(owner_of(blob)) < deleted}
+    return expired
+
+
+async def _markers(disks: OldDisks, day: str) -> list[OldDay]:
+    return [records.decode(data, OldDay) for _, data in await _each(disks, day, "deleted", 0)]
 
 
 async def _versions(disks: OldDisks, day: OldDay, numbered: Sequence[bytes]) -> list[_Version]:

@@ -37,6 +37,15 @@ def _made_in(side: History, first: History) -> list[Grant]:
     return [grant for grant in others if grant.term_id]
 
 
+def _revoked_in(side: History, first: History) -> list[Grant]:
+    """Return the tokens that an earlier release may have revoked in another history, without a trace."""
+    if not side.told or side.is_foreign_to(first) or side.was_upgraded_within(first):
+        return []
+    digests, parted = {grant.digest for grant in _grants(side)}, side.parted_from(first)
+    lacking = (grant for grant in _grants(first) if not grant.term_id and grant.digest not in digests)
+    return [g for g in lacking if parted is None or first.made.get(token_key(g.token.name), 0) <= parted]
+
+
 def _is_changed(admin_token: str, history: History) -> bool:
     """An unknown digest needn't be new: earlier releases left no trace of a token that they revoked."""
     first = under(history.entries, FIRST_TOKEN, bytes)
@@ -59,6 +68,9 @@ def restored_tokens(
         grants = [*remembered.admins, *filter(remembered.has, known)]
     grants += made
     revoked = {key for history in found for key in history.entries if key.startswith(REVOKED)}
+    unmarked = (grant for side in found[1:] for grant in _revoked_in(side, first))
+    tombstones = {revoked_key(grant.digest): records.encode((grant.token.name, "")) for grant in unmarked}
+    explained, revoked = revoked, revoked | tombstones.keys()
     grants = [grant for grant in grants if revoked_key(grant.digest) not in revoked]
     if not any(grant.token.role == "admin" for grant in grants):
         if revoked_key(fallback.digest) in revoked:
@@ -73,10 +85,10 @@ def restored_tokens(
     if not (is_known or remembered) and _is_changed(admin_token, first):
         grants.append(replace(fallback, token=replace(fallback.token, name=f"admin-{digest[:3].hex()}")))
     kept = {grant.token.name: grant for grant in reversed(grants)}
-    settled = revoked | {revoked_key(grant.digest) for grant in kept.values()}
+    settled = explained | {revoked_key(grant.digest) for grant in kept.values()}
     if dropped := sorted({grant.token.name for grant in known if revoked_key(grant.digest) not in settled}):
         log.warning("these tokens are dropped, so create again any that is needed: %s", ", ".join(dropped))
-    return _entries(kept.values())
+    return _entries(kept.values()) | {key: value for key, value in tombstones.items() if key not in explained}
 
 
 def interim_tokens(grants: Iterable[Grant]) -> dict[str, bytes]:

@@ -32,6 +32,7 @@ from hypersum.protocol.messages import PieceSource
 R = TypeVar("R")
 C = TypeVar("C", bound="Collector")
 
+LAYOUT = 2  # Of all jobs and their results. A reader with another is refused, or it would misread them.
 MAX_PIECES = 512  # In one job. Looking in their leaves takes about a millisecond each.
 FETCHED_BYTES = 256 << 20  # The most that a job holds of its inputs. A reader's own plans need half of that.
 FRAMES_CHUNK_BYTES = 2 << 20
@@ -41,7 +42,7 @@ INLINE_BYTES = 1 << 16  # Of one job's results, so much comes back in its reply.
 BLOCK_BYTES, _CHECKSUM_BYTES = 1 << 13, 4
 
 
-class Job(Struct, Generic[R], frozen=True, tag=True):
+class Job(Struct, Generic[R], frozen=True, tag=lambda name: f"{name}-{LAYOUT}"):
     computes: ClassVar[bool] = True  # A job that mostly waits for others must not keep them from a core.
 
     def run(self, site: JobSite) -> R:

@@ -39,4 +39,6 @@ def run_job(request: bytes, site: JobSite) -> bytes:
         IndexError,
         OverflowError,
     ) as error:
-        raise HypersumError(f"a job is malformed ({error}): use the nodes' version") from None
+        raise HypersumError(
+            f"a job is malformed, or of another release ({error}): install the nodes' version"
+        ) from None
