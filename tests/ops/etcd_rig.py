@@ -225,10 +225,10 @@ async def supervise(directory, node_id, kind=EtcdMember):
 
     async def advert(request):
         assert request.headers["Authorization"] == f"Bearer {config.secret}"
-        return web.Response(body=member.advert())
+        return web.Response(body=member.advert(await request.read()))
 
     app = web.Application()
-    app.router.add_get(ADVERT_ROUTE, advert)
+    app.router.add_route("*", ADVERT_ROUTE, advert)
     runner = web.AppRunner(app, access_log=None)
     await runner.setup()
     port = int(config.control[int(node_id)].address.rpartition(":")[2])

@@ -20,10 +20,10 @@ UNRECORDED = Progress("unrecorded", revision=1)  # Release 0.4.0 kept no record.
 
 def read_progress(folder: Path) -> Progress:
     # etcd makes this folder in one step, and starts afresh without it.
-    return _recorded(folder) if (folder / "member/wal").exists() else Progress()
+    return recorded(folder) if (folder / "member/wal").exists() else Progress()
 
 
-def _recorded(folder: Path) -> Progress:
+def recorded(folder: Path) -> Progress:
     try:
         _, record = unseal(PROGRESS_FILE.encode(), (folder / PROGRESS_FILE).read_bytes())
     except (FileNotFoundError, Corrupt):
@@ -58,7 +58,7 @@ def give_up_suspect(folder: Path) -> None:
 
 def set_aside(folder: Path) -> None:
     """Keep the folder for an operator to look into, in place of the last, unless it never served."""
-    if folder.exists() and _recorded(folder).revision:
+    if folder.exists() and recorded(folder).revision:
         discarded = folder.with_suffix(".discarded")
         log.warning("%s is set aside as %s", folder, discarded)
         remove(discarded)

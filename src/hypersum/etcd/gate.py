@@ -5,14 +5,16 @@ a bare majority starts, the members that are furthest on. Each of them must vote
 wins. The others then join behind the leader.
 
 If some members stay away, a majority goes on without them, but no disk that is empty or known to be
-old counts towards it. An old disk that only the absent members could have exposed may then lose
-commits. The nodes notice that, and halt the cluster until it is restored.
+old counts towards it. An old disk that only absent members and onlookers (`onlooker.py`) could have exposed
+may then lose commits. The nodes notice that, and halt the cluster until it is restored.
 """
 
 from collections.abc import Sequence
+from itertools import zip_longest
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 ABSENT_S = 15.0  # How long a majority waits for the rest, whose disks may hold more.
 STUCK_S = 60.0  # After this, the members that started first evidently can't elect a leader alone.
@@ -110,6 +112,24 @@ def needs_founding(adverts: Sequence[Advert | None]) -> bool:
     return len(present) == len(adverts) and not _holders(present, majority(len(adverts))) and len(served) != 1
 
 
+def remembered(memory: Progress, adverts: Sequence[Advert | None]) -> Progress:
+    """Return what an onlooker knows after these. A partial start may use revisions again, so it forgets."""
+    served = [a.progress if a and a.state == "running" else Progress() for a in adverts]
+    for one in (one for one in served if one.revision):
+        if one.founding != memory.founding or one.partial_starts > memory.partial_starts:
+            memory = Progress(one.founding, partial_starts=one.partial_starts)
+    era = memory.founding, memory.partial_starts
+    seen = (one.revision * ((one.founding, one.partial_starts) == era) for one in served)
+    return reminded(memory, replace(memory, seen=tuple(seen)))
+
+
+def reminded(progress: Progress, memory: Progress) -> Progress:
+    """Add what an onlooker has seen, unless that is of another founding, or from before a partial start."""
+    if memory.founding != progress.founding or memory.partial_starts < progress.partial_starts:
+        return progress
+    return replace(progress, seen=tuple(map(max, zip_longest(progress.seen, memory.seen, fillvalue=0))))
+
+
 def _holders(present: dict[int, Advert], needed: int) -> dict[int, Advert]:
     """Return the members whose folders are of the founding that a majority has, if one has."""
     foundings = [advert.progress.founding for advert in present.values()]
@@ -121,6 +141,6 @@ def _holders(present: dict[int, Advert], needed: int) -> dict[int, Advert]:
 
 
 def _is_old(member: int, holders: dict[int, Advert]) -> bool:
-    """Whether another member remembers this one further on than its disk is."""
-    remembered = (seen for advert in holders.values() for seen in advert.progress.seen[member : member + 1])
-    return max(remembered, default=0) > holders[member].progress.revision
+    """Whether a member remembers, or has been reminded, that this one was further on than its disk is."""
+    known = (seen for advert in holders.values() for seen in advert.progress.seen[member : member + 1])
+    return max(known, default=0) > holders[member].progress.revision

@@ -21,14 +21,14 @@ from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, HypersumError, Unavailable
 from hypersum.etcd import folder as etcd_folder
-from hypersum.etcd import gate, joining, upkeep
+from hypersum.etcd import gate, joining, onlooker, upkeep
 from hypersum.etcd import process as etcd_process
 from hypersum.etcd.gate import Advert, Progress, Start
 from hypersum.etcd.members import ASK_S, Members, Status
 from hypersum.protocol.config import ClusterConfig, host_of
 from hypersum.protocol.tls import Identity
 from hypersum.store.catalog import Catalog
-from hypersum.store.etcd import EtcdCatalog, EtcdReply
+from hypersum.store.etcd import EtcdCatalog, EtcdReply, parse
 from hypersum.store.sqlite import SqliteCatalog
 
 log = logging.getLogger(__name__)
@@ -61,7 +61,7 @@ def open_catalog(config: ClusterConfig, config_dir: Path, identity: Identity) ->
 
 
 class EtcdMember:
-    """Any node may make and run one. It does nothing on a node that `config.etcd_members` omits."""
+    """Any node may make and run one. On a node that `config.etcd_members` omits, it only looks on."""
 
     def __init__(
         self, config: ClusterConfig, config_dir: Path, data_dir: Path, node_id: str, identity: Identity
@@ -72,11 +72,13 @@ class EtcdMember:
         # Whether the control node on that host has been drained. The node sets this.
         self.is_retired: Callable[[str], bool] = lambda _: False
         self.waiting = bool(self._named)  # While it is, this member adds nothing to the catalog's safety.
+        self.is_onlooker: Callable[[], bool | None] = lambda: None  # The node sets this too.
         self._advert = Advert()
+        self._at_gate = Progress()  # Its folder's, with what onlookers have added during the last wait.
+        self._config, self._identity, self._folder = config, identity, data_dir / "etcd"
         if not self._named:
             return
-        self._config, self._identity, self._me = config, identity, ids.index(node_id)
-        self._folder = data_dir / "etcd"
+        self._me = ids.index(node_id)
         self._program = etcd_process.find_program(config, config_dir)
         etcd_process.command(self._program, etcd_process.flags(config, self._me, self._folder, identity))
         with contextlib.suppress(OSError):  # A node serves with a folder that can't be read, and says so.
@@ -86,11 +88,17 @@ class EtcdMember:
         self._failures = 0  # In a row.
         self._backoff_s = 0.0  # Grows with each failure, until etcd is found sound.
 
-    def advert(self) -> bytes:
+    def advert(self, memory: bytes = b"") -> bytes:
+        """An onlooker brings its `memory`."""
+        if memory:
+            self._at_gate = gate.reminded(self._at_gate, parse(memory, Progress))
         return msgspec.json.encode(self._advert)
 
     async def run(self) -> NoReturn:
         if not self._named:
+            if len(self._config.etcd_members) > 1:
+                folder = self._folder.with_suffix(".seen")
+                await onlooker.look_on(self._config, folder, self._identity.peer_context, self.is_onlooker)
             await asyncio.Future()
         lock_path = self._folder.with_suffix(".lock")
         async with contextlib.aclosing(self._members), etcd_process.locked(lock_path) as lock:
@@ -145,13 +153,13 @@ class EtcdMember:
         return progress
 
     async def _pass_gate(self, progress: Progress) -> Start | Behind:
-        members = self._members
+        members, self._at_gate = self._members, progress
         waiting = Advert("waiting", secrets.token_hex(8), progress, self._failures > 0)
         # Each join moves the leadership, so a member that keeps failing would disturb the others.
         join_at = monotonic() + (self._backoff_s if self._failures else 0)
         excused_at, report_at = monotonic(), monotonic() + REPORT_EVERY_S
         while True:
-            self._advert = waiting
+            self._advert = waiting = replace(waiting, progress=self._at_gate)
             adverts = await members.adverts(waiting)
             # Asked last, so that a cold start doesn't meet a leader that remembers a longer log of ours.
             serving = await members.serving(members.other_addresses)

@@ -25,6 +25,7 @@ from hypersum.control import coordinator
 from hypersum.control.election import Election
 from hypersum.control.state import shape_of
 from hypersum.errors import DiskFull, HypersumError, Unavailable
+from hypersum.etcd import onlooker
 from hypersum.etcd.member import EtcdMember, open_catalog
 from hypersum.node import memory, reach, relay
 from hypersum.node.bundles import Bundles
@@ -130,7 +131,7 @@ class Node:
         bundles = Bundles(self.ingest, self.counting, shape_of(config.settings).sample_stride)
         importer = Importer(self.ingest)
         self.etcd = EtcdMember(config, config_dir, folder, me.id, self.identity)
-        self.etcd.is_retired = self.follower.is_retired
+        self.etcd.is_retired, self.etcd.is_onlooker = self.follower.is_retired, self._is_onlooker
         self.election: Election | None = None
         self.handlers[messages.Join] = self._refuse_join
         if me.control:
@@ -276,6 +277,11 @@ class Node:
         else:
             # Such a copy can be made again only elsewhere, which the smallest cluster doesn't have.
             self._failing = self.blobs.has_stuck_names and len(self.follower.layout.members) > COPIES
+
+    def _is_onlooker(self) -> bool | None:
+        if not (self.follower.view and self.follower.is_trusting):
+            return None
+        return self.me.id in onlooker.chosen(self.follower.layout.members.values())
 
     async def listen(self, runner: web.AppRunner, host: str, port: int) -> asyncio.Server:
         loop, door = asyncio.get_running_loop(), Door(runner, self.identity.server_context)

@@ -83,7 +83,8 @@ class Routes:
             add("POST", peer_route(kind), "node", partial(self._peer_call, kind, handler))
         add("PUT", "/peer/blobs/{day}/{name}", "node", self._put_blob)
         add("GET", "/peer/blobs/{day}/{name}", "node", self._get_blob)
-        add("GET", ADVERT_ROUTE, "node", self._advert)
+        for method in "GET", "POST":
+            add(method, ADVERT_ROUTE, "node", self._advert)
         for kind in coordinator.CALLS:
             if kind.__module__ == api.__name__:
                 add("POST", kind.route(), kind.role, partial(self._forward, kind))
@@ -195,8 +196,8 @@ class Routes:
     async def _unknown(self, request: web.Request) -> web.Response:
         raise NotFound(f"this node has no {request.method} {request.path[:100]}: see docs/http-api.md")
 
-    async def _advert(self, _: web.Request) -> web.Response:
-        return web.Response(body=self._node.etcd.advert())
+    async def _advert(self, request: web.Request) -> web.Response:
+        return web.Response(body=self._node.etcd.advert(await self._body(request)))
 
     async def _peer_call(
         self, kind: type[api.Call[Any]], handler: Callable[[Any], Awaitable[Any]], request: web.Request

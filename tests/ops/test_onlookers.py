@@ -1,0 +1,82 @@
+"""Workers expose an old disk of which no present control node knows."""
+
+import os
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.deploy import local
+from hypersum.deploy.local_processes import spawn
+from hypersum.etcd import gate, onlooker
+from hypersum.etcd.folder import read_progress, recorded
+from hypersum.etcd.gate import ABSENT_S, Progress
+from hypersum.protocol import api
+from tests.client.commands import wait_for
+from tests.ops.days import Day, connect, end
+from tests.ops.etcd_rig import needs_etcd
+from tests.ops.test_etcd_gate import at, running, starters, waiting
+
+
+def seen_at(*disks, memory=Progress()):  # noqa: B008
+    return gate.remembered(memory, [a and replace(a, state="running") for a in waiting(*disks)])
+
+
+def test_a_reminder_to_either_member_keeps_both_waiting_for_the_best():
+    lagging, old, memory = at(3, seen=(3, 3, 3)), at(5, seen=(3, 5, 5)), seen_at(None, at(9), at(9))
+    for two in (gate.reminded(lagging, memory), old), (lagging, gate.reminded(old, memory)):
+        assert not starters(waiting(*two, None), 1e9)
+        assert set(starters(waiting(*two, at(9)))) == {0, 2}
+    assert set(starters(waiting(gate.reminded(lagging, memory), at(9), None), ABSENT_S)) == {0, 1}
+
+
+def test_an_onlooker_keeps_the_highest_revisions_until_they_may_be_used_again():
+    memory = seen_at(at(3), at(9), at(9))
+    assert gate.remembered(memory, running(waiting(at(99), at(5), None), 1)) == memory
+    assert seen_at(at(0, "never served"), None, None, memory=memory) == memory
+    for later in at(4, "second"), replace(at(4), partial_starts=1):
+        assert seen_at(later, later, None, memory=memory).seen == (4, 4, 0)
+        assert gate.reminded(later, memory) == later
+
+
+def test_the_onlookers_are_a_few_workers_of_every_zone():
+    members = [api.Member(f"{zone}{n}", "", zone, 1, n == 0) for zone in "abc" for n in range(9)]
+    members[1] = replace(members[1], state="out")
+    assert onlooker.chosen(members) == ["a2", "b1", "c1", "a3", "b2", "c2"]
+
+
+@needs_etcd
+@pytest.mark.slow
+def test_a_lagging_member_and_an_old_disk_wait_for_the_best_and_need_no_restore(start_cluster, tmp_path):
+    cluster, day = start_cluster(6, "etcd"), Day("2027-01-04")
+    lagging, old, best, *workers = cluster.nodes
+    folder, image, memory = Path(old.dir, "etcd"), tmp_path / "image", Path(workers[0].dir, "etcd.seen")
+    with connect(cluster) as client:
+        end(lagging)
+        day.send(client)
+        os.killpg(old.pid, signal.SIGSTOP)
+        shutil.copytree(folder, image, ignore=shutil.ignore_patterns("*.tmp", ".*"))
+        os.killpg(old.pid, signal.SIGCONT)
+        day.send(client, 3)
+        client.publish(day.day)
+        wait_for(lambda: sum(recorded(memory).seen[1:2]) > read_progress(image).revision, "a worker sees it")
+        end(old, best, *workers)
+        shutil.rmtree(folder)
+        shutil.move(image, folder)
+        before = len(old.log.read_text())
+        for node in lagging, old, workers[0]:
+            spawn(node.command, node.log)
+
+        def has_said(text):
+            return text in old.log.read_text()[before:]
+
+        wait_for(lambda: has_said("neither old nor empty") or has_said("starting etcd"), "it decides")
+        time.sleep(ABSENT_S)
+        assert not has_said("starting etcd")
+        assert not local.up(cluster.directory).status.halted
+        day.send(client)
+        client.publish(day.day)
+        day.check(client)
