@@ -3,8 +3,6 @@
 import asyncio
 from unittest.mock import patch
 
-import pytest
-
 from hypersum.node.recounting import NodePieces
 from hypersum.protocol import api
 from tests.placement.site import STRIPED, capture, day_after, run
@@ -38,9 +36,6 @@ def test_a_file_that_lacks_its_carries_and_its_first_piece_is_named_after_few_tr
         run(scenario, tmp_path)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="J18: a rebuild starts from nothing under each new coordinator"
-)
 def test_a_rebuild_ends_though_no_coordinator_lasts_as_long_as_it_takes(tmp_path):
     count = NodePieces._count_here
 

@@ -160,6 +160,7 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         day,
         last_version=last_version,
         rebuild=last_version + 1 if any(owed) and day.receipts and day.keeps_all else day.rebuild,
+        draft=None,
         signed_off=tuple(sorted(signed)),
         withdrawals=tuple(sorted({tap for version in alive for tap in version.day.withdrawals})),
         withdrawal_ids=tuple(dict.fromkeys(pair for version in alive for pair in version.day.withdrawal_ids)),

@@ -1,8 +1,8 @@
 """Keeps the holdings up with the catalog. Only a day that has changed is read again.
 
 A day's newest snapshot is listed whole. Each older one lists only the blobs that the next one has dropped,
-so of a day that is filling, only the pages that changed are read. However a read fails or ends, a day stays
-marked as unread until all that it names is in the holdings.
+so of a day that is filling, only the pages that changed are read. A rebuild's draft counts as the oldest.
+However a read fails or ends, a day stays marked as unread until all that it names is in the holdings.
 """
 
 import logging
@@ -78,7 +78,7 @@ class CatalogReader:
         return self.unread_matrices | self.unread_ledgers
 
     def _stamp(self, day: Day) -> tuple[object, ...]:
-        return day.snapshots, day.receipts, day.expired, self._index.edits[day.day]
+        return day.snapshots, day.draft, day.receipts, day.expired, self._index.edits[day.day]
 
     def has_read(self, day: Day) -> bool:
         return self._stamps.get(day.day) == self._stamp(day)
@@ -107,7 +107,7 @@ class CatalogReader:
         failed, before = self.unread_snapshots.get(name, set()), self._successors.get(name, {})
         unread, lists = set[Part](), self.list_blobs(name)
         tables, successors, later = dict[Part, Packed](), dict[Part, Part | None](), None
-        for root in (snapshot.manifest for snapshot in reversed(day.snapshots)):
+        for root in (snapshot.manifest for snapshot in (*reversed(day.snapshots), day.draft) if snapshot):
             sound = root in known and root in before and root not in failed
             if sound and before[root] == later:
                 tables[root], successors[root], later = known[root], later, root

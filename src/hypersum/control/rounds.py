@@ -252,6 +252,8 @@ class Rounds:
             failure.missing = error.ids if isinstance(error, CapturesMissing) else failure.missing
             failure.reason, self._failed_s = str(as_error(error)), monotonic()
             failure.tries, failure.absent = failure.tries + 1, absent.union(self._state.down)
+            if failure.alarm or failure.tries >= QUICK_TRIES:  # The draft may be the cause, and takes room.
+                self.runner.drafts.drop(name)
             rest_s = min(MAX_RETRY_S, 2 * (monotonic() - running.started_s)) * (failure.tries >= QUICK_TRIES)
             failure.retry_s = inf if failure.alarm else monotonic() + max(RETRY_S, rest_s)
             log.log(

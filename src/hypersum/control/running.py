@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from hypersum.control import events
 from hypersum.control.compactor import Compactor
+from hypersum.control.drafts import Drafts
 from hypersum.control.readable import Unreadable, are_in_place, require_copies
 from hypersum.control.round_order import Need, step_of
 from hypersum.control.speeds import STALLING, slower_than
@@ -25,7 +26,7 @@ from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
 from hypersum.plan.bands import Band, Worker
 from hypersum.plan.compaction import Compaction
-from hypersum.plan.day import Day
+from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Piece, Receipt, Ref
 from hypersum.plan.schedule import InputLost
@@ -77,6 +78,15 @@ class Running:
     is_quick: bool = False  # It can't be published, and has little to lose.
     is_step: bool = False  # It stops short of the day's receipts.
 
+    @property
+    def rebuilds(self) -> bool:
+        return self.day.rebuild > self.day.last_version
+
+    @property
+    def draft(self) -> Snapshot | None:
+        """What a rebuild goes on from."""
+        return self.day.draft if self.rebuilds and not self.salvage else None
+
 
 def _may_merge(running: Running, new: Gathered, tile_cells: int) -> bool:
     """Not in a close, which a sign-off announces, nor for a small late file."""
@@ -102,7 +112,7 @@ class Runner:
     ) -> None:
         self._term, self._state, self._index, self._pieces = term, term.state, index, pieces
         self._failures = failures
-        self.compactor = Compactor(term, index)
+        self.compactor, self.drafts = Compactor(term, index), Drafts(term.storage, index)
         self.is_lost: Callable[[str, Receipt], bool] = lambda *_: False  # Of a day, by the audits.
         self.is_matrix_lost: Callable[[str], bool] = lambda _: False  # By audits since a node came or went.
         self._turn = asyncio.Lock()
@@ -131,14 +141,20 @@ class Runner:
             raise
 
     async def run(self, running: Running, new_id: Callable[[], str]) -> None:
-        """Return once the day points at a new snapshot, or the one that seemed damaged is found whole."""
+        """Return once the day has a new snapshot or draft, or one that seemed damaged is found whole."""
         state, index, name = self._state, self._index, running.day.day
         failure = self._failures.get(name) or Failure()
         if failure.damaged and not (failure.afresh or running.day.is_behind or running.day.awaited):
             with self._or_afresh(name, afresh=False):
                 return await self.require_copies(running.day)
-        afresh = failure.afresh or running.day.rebuild > running.day.last_version
+        afresh = failure.afresh or running.rebuilds
         round_, new, contents = await self._add(running, new_id)
+        if running.rebuilds and running.is_step:
+            draft, _ = await round_.write(contents, version=0, now_s=self._term.now_s())
+            if state.halted:
+                raise Unavailable(state.halted)
+            log.info("draft", extra={"fields": {"day": name, "cutoff": draft.cutoff}})
+            return self.drafts.keep(name, draft)
         ledger = await index.ledger(name)
         sent_since = {receipt.tap for receipt in ledger.receipts[contents.cutoff :]}
         day = index.day(name)
@@ -164,7 +180,8 @@ class Runner:
             r for r in (pointer.manifest.ref, *contents.refs(changed)) if len(r.holders) < state.layout.copies
         )
         weak = any(owner_of(ref.blob) in own for ref in few)
-        if not (weak or afresh) and day.newest and day.newest.weak:  # It takes over that one's blobs.
+        # It takes over the blobs of what it has added to.
+        if not weak and (running.draft or (not afresh and day.newest and day.newest.weak)):
             try:
                 await require_copies(self._term, name, contents.refs(), state.layout.copies)
             except Unreadable:
@@ -213,7 +230,7 @@ class Runner:
         state, day, failure = self._state, running.day, self._failures.get(running.day.day) or Failure()
         started_s = asyncio.get_running_loop().time()
         started_s -= max(0, self._term.now_s() - day.requested_s) if running.awaited else 0
-        ledger, rebuild = await self._index.ledger(day.day), day.rebuild > day.last_version
+        ledger, rebuild = await self._index.ledger(day.day), running.rebuilds
         # Trying each way in turn covers both a tile that is gone and nodes that come back.
         afresh, failure.afresh = rebuild or failure.afresh, False
         with self._or_afresh(day.day, afresh=afresh):
@@ -222,6 +239,11 @@ class Runner:
         if ledger.with_appends(owed, base.cutoff) != owed:
             # A capture that has come since would skip the gap before the appends that a salvage added.
             afresh, base = True, Contents()
+        cutoff, drafted = day.receipts, list[Receipt]()
+        if rebuild and not (running.salvage or failure.missing):
+            cutoff = self.drafts.cutoff(day)
+        if running.draft:
+            base, drafted = await self.drafts.read(running.draft)
         shape, cores = shape_of(state.settings), sum(member.cores for member in state.layout.ring)
         # What stands in for a missing capture may come much later. A new number needn't wait for that.
         if not (afresh or running.salvage or base.left_out) and (day.is_outnumbered or not failure.missing):
@@ -230,8 +252,8 @@ class Runner:
                 cores * (AWAITED_STEPS if day.awaited else 1),
                 shape.tile_cells,
             )
-            if cutoff < day.receipts:
-                day, running.is_step, running.awaited = replace(day, receipts=cutoff), True, False
+        if cutoff < day.receipts:
+            day, running.is_step, running.awaited = replace(day, receipts=cutoff), True, False
         lost, recounted = failure.lost_leaves, dict[tuple[str, int, int], Piece]()
 
         def distrusts(leaf: Ref) -> bool:
@@ -264,13 +286,13 @@ class Runner:
             if len(fewer := await sums.fewer(new.leaves, round_.id)) < len(new.leaves):
                 new = Gathered(new.receipts, fewer, new.left_out)
                 round_.note("summed")
-            earlier, homes = ledger.receipts[: base.cutoff], state.layout.homes
+            earlier, homes = drafted or ledger.receipts[: base.cutoff], state.layout.homes
             merge = _may_merge(running, new, shape.tile_cells)
             running.is_quick = _is_quick(running, base, new, QUICK_TILES * shape.tile_cells * cores)
             if not (running.awaited or day.awaited or running.salvage or base.left_out):
                 running.compactions = self.compactor.ready(day.day, ledger, base.cutoff)
             try:
-                added = round_.add(
+                contents = await round_.add(
                     base,
                     earlier,
                     new,
@@ -281,7 +303,9 @@ class Runner:
                     quick=running.is_quick,
                     compactions=running.compactions,
                 )
-                return round_, new, await added
+                if drafted:  # The ledger has yet to hear what the earlier steps counted.
+                    round_.listed = [*drafted[: contents.cutoff - len(round_.listed)], *round_.listed]
+                return round_, new, contents
             except Unavailable as error:
                 if isinstance(error, InputLost):
                     if not any(leaf.ref.blob == error.ref.blob for leaf in new.leaves):

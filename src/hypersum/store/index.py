@@ -65,6 +65,8 @@ class DayIndex:
     def put(self, day: Day, stale_keys: Sequence[str] = ()) -> None:
         """Replace a day's record. Receipts leave the catalog with their captures, if not before."""
         name, before = day.day, self.day(day.day)
+        if day.rebuild <= day.last_version:
+            day = replace(day, draft=None, step=0)
         if (day := replace(day, archived=max(day.archived, day.expired))) != before:
             self.days[name] = day
             deletes = layout.prefixes_up_to(name, day.archived) if day.archived > before.archived else []
