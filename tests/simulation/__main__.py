@@ -16,7 +16,7 @@ import sys
 import traceback
 from collections import Counter
 
-from tests.simulation import live, losses, restores, rounds, sets, whole_nodes
+from tests.simulation import drafts, live, losses, restores, rounds, sets, whole_nodes
 from tests.simulation.loop import running_process, simulate
 from tests.simulation.plants import PLANTS
 
@@ -31,6 +31,7 @@ TIERS = {
     "quick": live.run_quick,
     "steps": whole_nodes.run_in_steps,
     "drains": restores.run_with_drains,
+    "drafts": drafts.run,
 }
 
 
