@@ -74,6 +74,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [quiet-nodes](quiet-nodes.md) | Everybody is told who missed the last heartbeat, so a close leaves a paused node without waiting until it is found down |
 | [reading-by-the-old-rule](reading-by-the-old-rule.md) | A stored capture is read by the counting rule that took it, so its receipts hold |
 | [reading](reading.md) | Every query is one kind of scan, run beside the tiles, so no reader has to hold a day |
+| [rebuild-steps](rebuild-steps.md) | A coordinator that inherits a rebuild adds to a hidden draft, in steps that halve until one fits a term |
 | [rebuild](rebuild.md) | Each node adds up its own leaves before a large round, so the reads follow the number of nodes and not of pieces. Pieces are counted where they lie, since moving one costs more. Copies pass over a node that lags. Evening out the pieces gained little, and slowed a backlog |
 | [rebuild-against-peers](rebuild-against-peers.md) | A rebuild was 1.4 to 1.7 times as fast as Dask and 3.4 times as fast as Spark. The aim of twice Dask leaves too little beyond decompression |
 | [redundancy](redundancy.md) | A capture is kept as four pieces and two parity shards, made by the sender or by idle nodes. It takes 1.64 times its size, against 2.3 |

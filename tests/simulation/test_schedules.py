@@ -53,6 +53,7 @@ def test_any_history_of_a_set_of_captures_gives_its_matrix(tier, first):
         ("restores", {"restores", "days deleted", "publications", "crash", "spoil_disk"}),
         ("steps", {"publications", "snapshots", "crash", "pause"}),
         ("drains", {"restores", "days deleted", "publications"}),
+        ("drafts", {"restores", "publications", "crash"}),
     ],
 )
 def test_operators_keep_the_promises(tier, met):
