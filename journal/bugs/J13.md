@@ -11,3 +11,6 @@ Status: open
 
 Every machine still has `ca.key` and the nodes' secret, with which it can call the coordinator as a node, and reach etcd. Ending that takes a certificate for each machine that
 something else issues and renews, a right for each kind of call between nodes, and a new way to add a machine. That is a new design, and wasn't attempted.
+
+A second authority for etcd alone was weighed, and not built. Control machines would need two more files, so every script that sets one up would break, and an existing site would have to stop all its control nodes
+to change over. A worker's secret would still read every capture, and pass for the coordinator with the other nodes. The manual's table of ports already opens etcd's two only between control nodes.
