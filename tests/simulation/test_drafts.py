@@ -66,7 +66,8 @@ def test_a_draft_outlasts_audits_unseen_and_one_that_is_lost_costs_only_time(los
             owner = owner_of(day.draft.manifest.ref.blob)
             assert (day.draft.cutoff, day.newest.cutoff, day.newest.version) == (1, len(OTHERS), 1)
             if lost is not None:
-                assert (doomed := [name for name in blobs() if lost in name])
+                doomed = [name for name in blobs() if lost in name]
+                assert doomed
                 cluster.lose_everywhere(*doomed)
             go.set()
             await asyncio.wait_for(rebuilding, 90)
