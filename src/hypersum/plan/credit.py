@@ -34,5 +34,5 @@ def credited(receipts: Sequence[Receipt], heads: set[bytes]) -> list[Receipt]:
         ]
         heir = next((r for r in longer if r.first == end < r.segment.end), early)
         if heir.tap != early.tap and any(r.tap == early.tap and r.first <= early.first for r in longer):
-            result[at] = early.labelled_as(heir)
+            result[at] = early.credited_to(heir.tap)
     return result

@@ -381,8 +381,8 @@ class Receipt(Struct, frozen=True, gc=False):
         hours = join_hours(hour for piece in pieces for hour in piece.census.hours)
         return replace(self, first=first, hours=hours, rules=tuple(sorted({p.census.rule for p in pieces})))
 
-    def labelled_as(self, other: "Receipt") -> "Receipt":
-        return replace(self, segment=replace(self.segment, tap=other.tap, name=other.name))
+    def credited_to(self, tap: str) -> "Receipt":
+        return replace(self, segment=replace(self.segment, tap=tap))
 
     def relocated(self, copy: Segment) -> "Receipt":
         """Return it with the bytes of a later upload of the same packets. Its labels and facts stay."""

@@ -212,7 +212,7 @@ class DayIndex:
 def _changed(receipts: Sequence[Receipt], snapshot: Snapshot, added: Sequence[Receipt]) -> dict[int, Receipt]:
     """Return the receipts that a round added otherwise than was foreseen, each with its newest bytes."""
     return {
-        index: replace(new, segment=old.segment).labelled_as(new)
+        index: replace(new, segment=old.segment).credited_to(new.tap)
         for index, new in enumerate(added, snapshot.cutoff - len(added))
         if new is not VOID
         if (new.first, new.hours, new.rules) != ((old := receipts[index]).first, old.hours, old.rules)
