@@ -5,6 +5,7 @@ The first argument names the bug.
 
 import os
 import sys
+import threading
 from pathlib import Path
 from unittest.mock import patch
 
@@ -23,32 +24,25 @@ def revocation_forgotten():
 def captures_expire_early():
     from hypersum.control.expiry import expired
 
-    return [
-        patch("hypersum.control.expiry.expired", lambda days, at_s, *rest: expired(days, at_s + 10, *rest))
-    ]
+    def early(days, before_s, *rest, **named):
+        return expired(days, before_s + 10, *rest, **named)
+
+    return [patch("hypersum.control.expiry.expired", early)]
 
 
 def named_shard_swept():
-    """Audits take a shard of some stripes for garbage, once. A repair hides that, so no answer is wrong."""
-    from hypersum.control.audit import Audit
-    from hypersum.control.holdings import Holdings
+    """A shard of each stripe is deleted once, after a while. A repair hides that, so no answer is wrong."""
+    from hypersum.store import durable
 
-    add, days_keeping, doomed = Audit.add, Holdings.days_keeping, {}
+    settle, seen = durable.settle, set()
 
-    def careless(self, kept):
-        nodes = self.unclaimed.get(blob := kept.blobs[-1])
-        size = add(self, kept)
-        if nodes and len(kept.stripe.sizes) > 1 and doomed.setdefault(blob, True):
-            self.unclaimed[blob] = nodes
-        return size
+    def doomed(file, temporary, path, **named):
+        settle(file, temporary, path, **named)
+        if ".stripe-0-5-" in path.name and path not in seen:
+            seen.add(path)
+            threading.Timer(5, path.unlink, [True]).start()
 
-    def forgetful(self, blob):
-        if doomed.get(blob):
-            doomed[blob] = False
-            return ()
-        return days_keeping(self, blob)
-
-    return [patch.object(Audit, "add", careless), patch.object(Holdings, "days_keeping", forgetful)]
+    return [patch.object(durable, "settle", doomed)]
 
 
 def migration_drops_a_capture():
@@ -57,8 +51,13 @@ def migration_drops_a_capture():
     return [patch("hypersum.control.migration.migrate_day", lambda *given: migrate_day(*given[:-1], 1))]
 
 
-def mute_node_unnoticed():
-    return [patch("hypersum.node.reach.SILENCE_S", 10**6)]
+def deaf_coordinator_kept():
+    """No control node agrees that a coordinator which can't be called should be replaced."""
+
+    async def never(*_):
+        return False
+
+    return [patch("hypersum.node.reach.on_canvass", never)]
 
 
 def shard_not_synced():
@@ -87,7 +86,7 @@ PLANTS = {
     plant.__name__.replace("_", "-"): plant
     for plant in (
         *(late_calls_obeyed, revocation_forgotten, captures_expire_early, named_shard_swept),
-        *(migration_drops_a_capture, mute_node_unnoticed, shard_not_synced, catalog_not_synced),
+        *(migration_drops_a_capture, deaf_coordinator_kept, shard_not_synced, catalog_not_synced),
     )
 }
 
