@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from unittest.mock import patch
 
 import pytest
 
@@ -12,6 +13,7 @@ from hypersum.plan.bands import TEAM
 from hypersum.protocol import api, uploads
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import ListFolders
+from hypersum.store.whole import WholeCatalog
 from tests.simulation.captures import draw_files
 from tests.simulation.loop import simulate
 from tests.simulation.whole_nodes import Cluster
@@ -66,6 +68,25 @@ def test_a_coordinator_that_most_nodes_cannot_work_with_is_replaced_for_good(fau
         second = coordinators(cluster)
         await asyncio.sleep(60)
         assert coordinators(cluster) == second and len(second) == 1 and not cluster.judge.broken
+
+    simulate(scenario(), 0)
+
+
+def test_a_deaf_coordinator_is_replaced_though_it_commits_faster_than_the_catalog_loads():
+    load = WholeCatalog.load
+
+    async def slowly(*arguments):
+        await asyncio.sleep(3)
+        await load(*arguments)
+
+    async def scenario():
+        cluster = await started(7, files := draw_files(1, midnight=False))
+        [first] = coordinators(cluster)
+        cluster.dropped = links(cluster.members, [first])
+        with patch.object(WholeCatalog, "load", slowly):
+            await until(lambda: coordinators(cluster).keys() - {first}, 40)
+            await asyncio.wait_for(cluster.send(files[0]), 60)
+        assert first not in coordinators(cluster) and not cluster.judge.broken
 
     simulate(scenario(), 0)
 

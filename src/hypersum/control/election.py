@@ -10,6 +10,8 @@ import random
 from time import monotonic
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from hypersum.control.canvass import Canvassing
 from hypersum.control.coordinator import Coordinator
 from hypersum.control.heartbeat import HEARTBEAT_S
@@ -116,12 +118,10 @@ class Election:
             except Unavailable:
                 reads = 0  # The coordinator couldn't commit either, and gets a moment to.
             else:
-                if (
-                    head is None
-                    or self._is_own(last := decode_head(head))
-                    or last.term_id == canvassing.outvoted
-                ):
+                if head is None or self._is_own(last := decode_head(head)):
                     return head
+                if last.term_id == canvassing.outvoted:
+                    return await self._unseat(head)
                 canvassing.incumbent = last.term_id, last.machine
                 if told:  # Any later commit came before the next heartbeat was due, or more will follow.
                     later = last.commit != told[0].commit
@@ -132,6 +132,16 @@ class Election:
                 if (reads := reads + 1) > 2 and monotonic() - changed_s > stale_s:
                     return head
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1))
+
+    async def _unseat(self, head: bytes) -> bytes:
+        """Stop a writer that is still at work, and return the new head.
+
+        Otherwise it would commit again before this node had loaded the catalog, at every try.
+        """
+        vacant = records.encode(replace(decode_head(head), writer=""))
+        if not await self._catalog.commit(old_head=head, new_head=vacant, puts={}, deletes=()):
+            raise Unavailable("the last coordinator is still at work")
+        return vacant
 
     def _is_own(self, head: Head) -> bool:
         return head.writer == self._me and head.machine in ("", self._storage.follower.me.endpoint)
@@ -171,7 +181,7 @@ class Election:
                 await move_aside(commits)
                 if restored:
                     await restored.write(commits)
-                absent = before.writer if before and before.writer != self._me else None
+                absent = before.writer if before and before.writer not in ("", self._me) else None
                 self.coordinator = await Coordinator.load(
                     self._storage, self._pieces, commits, self._admin_token, absent
                 )
