@@ -38,7 +38,6 @@ class Judge:
         self.days, self.ledgers = {}, {}
         self._stored, self._files = stored, {file.name: file for file in files}
         self._deleted, self._snapshots, self._versions, self._named = set(), {}, {}, {}
-        self._sent = {}  # Receipts by id, with the labels that they came with.
         self._reports = defaultdict(lambda: {(0, 0)})
         stored.on_commit = self._committed
 
@@ -92,18 +91,7 @@ class Judge:
         prefixes = layout.receipts_prefix(day.day), layout.resent_prefix(day.day)
         keys = (key.decode() for prefix in prefixes for key, _ in self._stored.under(prefix))
         lists = list(map(self._read, self.lists_of(day.newest))) if day.archived else []
-        return self._as_sent(layout.each_receipt(day, lists, {key: self._stored.get(key) for key in keys}))
-
-    def _as_sent(self, receipts):
-        """Files are known by name, and an early copy may take that of one which goes on from it."""
-        receipts, found = list(receipts), []
-        heirs = {(r.name, r.segment.head, r.first) for r in receipts if 0 < r.first < r.segment.end}
-        for one in receipts:
-            if one.name and (one.name, one.segment.head, one.segment.end) not in heirs:
-                self._sent[one.id] = one
-            sent = self._sent.get(one.id, one) if one.name and not one.segment.parent else one
-            found.append(one if sent.name == one.name else one.labelled_as(sent))
-        return found
+        return list(layout.each_receipt(day, lists, {key: self._stored.get(key) for key in keys}))
 
     def _committed(self, puts):
         self.trace.update(repr((now_s(), puts)).encode())
@@ -158,7 +146,7 @@ class Judge:
     def _check_snapshot(self, name, snapshot):
         self.tally["publications" if snapshot.version else "snapshots"] += 1
         manifest, lists = records.decode_manifest(self._read(snapshot.manifest.ref)), self.lists_of(snapshot)
-        listed = self._as_sent(receipt for ref in lists for receipt in records.each_listed(self._read(ref)))
+        listed = [receipt for ref in lists for receipt in records.each_listed(self._read(ref))]
         self._check_listed(name, listed, snapshot.cutoff)
         self.require(not (snapshot.version and manifest.left_out), "P5", f"{name} is published with a gap")
         files = self.files_of(r for n, r in enumerate(listed, 1) if n not in manifest.left_out)
