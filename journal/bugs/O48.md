@@ -1,5 +1,7 @@
 # O48: a restore drops a sign-off because of a withdrawal that came before it
 
+Status: open in part. If 0.5.0 ran both histories, an acknowledged sign-off is still dropped. `test_a_sign_off_outlasts_the_withdrawal_before_it_if_an_earlier_release_ran_both_histories` is expected to fail.
+
 - **Found by** an independent tester of restores and upgrades.
 - **Promise:** Every sign-off "comes back as it was", and of an old catalog that has been used, a restore adds only the withdrawals "made since" (docs/operations.md).
 - **How it showed:** A sign-off is withdrawn and given again. A catalog from in between serves for a moment, and takes one file of another day. After "Restored.", the sign-off is gone. The day waits for a tap that has been told that it signed off, and readers are told that it hasn't.

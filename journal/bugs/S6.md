@@ -1,5 +1,7 @@
 # S6: every kept version is in its day's one record, so etcd swelled
 
+Status: open in part. The record still lists every kept version, and files that come over 10 s apart make a version each. So only `keep_versions_s` bounds it: an hour allows about 360 of those, and a day 8,640. `test_a_days_record_stays_small_however_often_it_is_published` is expected to fail.
+
 - **Found by** an independent tester of load.
 - **How it showed:** Files that kept coming for a published day made a version every 2 s. At 450 versions each etcd held about 480 MiB, and at 1,640 it held 2.1 GiB.
 - **Cause:** A day's record lists each kept version, in 190 bytes. Every receipt writes the whole record, and etcd holds its last thousands of writes in memory.

@@ -1,5 +1,7 @@
 # T38: A folder that has counted a spoiled copy refuses the sound file under that name for good
 
+Status: open in part. A copy that was spoiled before its last packet still keeps the sound file out, though the manual says that both count. `test_the_sound_file_is_taken_under_the_name_of_a_copy_that_was_spoiled_earlier` is expected to fail.
+
 - Found by: an independent tester of the clients and connectors.
 - Promise: CLI-5 and SEND-3.
 - How it showed: The first copy of a file has 1,000 of its 3,000 packets, and stale bytes in the last. It is built, and then copied again. Every later `build` refuses the sound file, publishes nothing, and says that it may have been counted already, which is false for 2,000 packets. A folder has no `delete`.

@@ -1,5 +1,7 @@
 # T74: A watcher with new notes signs off a day that was deleted with its files
 
+Status: open in part. New notes that saw a day before its deletion sign it off without the files that the old ones knew. One case of `test_a_deleted_day_waits_for_a_file_that_was_sent_before_the_watchers_restart` is expected to fail.
+
 - Found by: an independent tester of the clients and connectors.
 - Promise: docs/taps.md says that the watcher signs a deleted day off only once it has sent all its files again. It is a variant of C53.
 - How it showed: A watcher sent and removed a file, and the day was deleted. It was started again with one more folder, sent the day's last file, and signed off a day that had 500 of the tap's 1,000 packets. With the same folders it refuses.

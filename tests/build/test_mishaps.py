@@ -267,3 +267,12 @@ def test_the_sound_file_is_taken_under_the_name_of_a_copy_with_a_spoiled_last_pa
     assert not build([write(spool / "a.pcap", TRAFFIC.pcap())], store).refused
     shared = TRAFFIC.cells(count - 1 if count > 100 else 0)
     assert cells_of(store, DAY) == spoiled + TRAFFIC.cells() - shared
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T38: the bytes to compare with are gone")
+def test_the_sound_file_is_taken_under_the_name_of_a_copy_that_was_spoiled_earlier(spool, store):
+    start, whole = TRAFFIC.pcap(150), TRAFFIC.pcap()
+    build([write(spool / "a.pcap", start[:-2] + b"12" + TRAFFIC.pcap(160)[len(start) :])], store)
+    spoiled = cells_of(store, DAY)
+    assert not build([write(spool / "a.pcap", whole)], store, skip_refused=True).refused
+    assert cells_of(store, DAY) == spoiled + TRAFFIC.cells() - TRAFFIC.cells(149)

@@ -472,3 +472,9 @@ def test_a_damaged_mark_is_reported_and_its_file_sent_from_the_beginning(tap, da
     tap.wait()
     assert (tap.link.sent[1:], tap.names(), tap.cells()) == ([("a.pcap", 0, 600)], [], capture.cells())
     assert sum("notes" in note for note in tap.notes) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T72: each sending would cost a receipt")
+def test_the_packets_of_a_short_file_are_sent_within_seconds(tap):
+    tap.follow(Capture(tap.noon_s, step_s=4), range(1, 21))
+    assert [packets for *_, packets in tap.link.sent] == [*range(1, 21)]

@@ -167,6 +167,28 @@ def test_new_notes_do_not_vouch_for_a_day_that_was_deleted_before_they_knew_it(t
     assert sum("--done" in note for note in tap.notes) == 1
 
 
+@pytest.mark.parametrize(
+    "notes",
+    [
+        "kept",
+        pytest.param(
+            "new", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="T74: they lack a file")
+        ),
+    ],
+)
+def test_a_deleted_day_waits_for_a_file_that_was_sent_before_the_watchers_restart(tap, notes):
+    write(tap.folder / "a.pcap", Capture(tap.noon_s).data())
+    tap.wait(10, steps=10)
+    tap.lose_notes() if notes == "new" else tap.restart()
+    write(tap.folder / "b.pcap", second := Capture(tap.noon_s + 100, seed=1).data())
+    tap.wait(10, steps=10)
+    delete_day(tap)
+    tap.now_s += DAY_S
+    write(tap.folder / "b.pcap", second)
+    write(tap.folder / "next.pcap", Capture(tap.now_s).data())
+    assert not signs_off(tap)
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_packet_that_came_before_its_day_does_not_show_that_the_tap_has_moved_on(tmp_path, restarts):
     spool = test_watch.Tap(tmp_path / "east")

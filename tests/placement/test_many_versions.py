@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from hypersum.control import rounds
 from hypersum.protocol import api
 from tests.placement.site import capture, day_after, run
@@ -54,5 +56,18 @@ def test_a_day_keeps_few_versions_however_often_it_is_published(tmp_path, monkey
             await asyncio.sleep(2)
         assert await seconds_until_published(site) < 1.5 * rounds.SETTLE_S
         assert 7 <= (await site.ask(api.GetDay(DAY))).version <= 10
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S6: a day's record lists every kept version")
+def test_a_days_record_stays_small_however_often_it_is_published(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        for stream in range(20):
+            await site.send(capture(DAY, stream, 2))
+            await site.ask(api.Publish(DAY))
+            await seconds_until_published(site)
+        assert len((await site.ask(api.Backup()))[f"day/{DAY}"]) < 1000
 
     run(scenario, tmp_path)

@@ -1,11 +1,13 @@
 """The migration takes nothing for lost that a node which it hasn't heard may have."""
 
 import asyncio
+from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
 
 from hypersum.control.old_disks import OldDisks
+from hypersum.errors import Busy
 from hypersum.protocol import api
 from tests.releases.history import MISCOUNTED, UNPUBLISHED
 from tests.releases.simulated import OldCluster
@@ -124,7 +126,8 @@ def test_a_cluster_of_three_migrates_with_one_node_off():
         cluster = OldCluster("0.4.0-edges", "abc")
         cluster.start_some(range(2))
         await asyncio.sleep(10)
-        await cluster.ask(api.Restore(without=1))  # Any start of so small a cluster waits for all three.
+        with suppress(Busy):  # Any start of so small a cluster waits for all three.
+            await cluster.ask_once(api.Restore(without=1))
         assert not await cluster.halt_after(120)
 
     simulate(scenario(), 0)

@@ -125,6 +125,7 @@ def test_a_node_that_knows_more_than_the_old_disks_of_a_restore_halts_the_cluste
         lose_catalog(cluster)
         await start(cluster, control)
         await override(cluster)
+        assert not (await cluster.ask(api.GetDay(DAY))).doubtful  # So the mark below is the second's.
         await start(cluster, cluster.members[3:])
         assert "gone backwards" in (await cluster.ask(api.GetStatus())).halted
         await override(cluster)

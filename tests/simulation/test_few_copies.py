@@ -1,12 +1,14 @@
 """A cluster of three publishes with a node off, and the day's receipts stay on all three."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store import index
+from tests.simulation.captures import File, file_of, spliced
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_lost_data import FILES, failing_rounds
 from tests.simulation.test_present_state import is_readable
@@ -79,5 +81,29 @@ def test_a_day_whose_captures_have_expired_publishes_a_late_file_with_a_node_off
         assert [snapshot.version for snapshot in cluster.judge.day(DAY).snapshots] == [2 + loses_both]
         assert is_readable(cluster) and cluster.judge.covered(DAY) == FILES[:2]
         assert not cluster.judge.broken and not cluster.judge.at_risk()
+
+    simulate(scenario(), 0)
+
+
+NEEDS_THREE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="C19: a receipt changes its tap")
+
+
+@pytest.mark.parametrize("early_tap", [pytest.param("tap0", marks=NEEDS_THREE), "tap1"])
+def test_a_day_whose_taps_files_begin_alike_publishes_with_a_node_off(early_tap):
+    async def scenario():
+        own, other = (file_of(stream, start_s=0, packets=60, cells=5) for stream in range(2))
+        files = [File(early_tap, own.packets[:20]), spliced(own, 20, other), own]
+        await (cluster := Cluster(files, "abc", Settings(audit_every_s=1))).start_all()
+        with failing_rounds():
+            for file in files:
+                await cluster.send(file)
+            cluster.host(cluster.members[2]).kill(silent=False)
+            await asyncio.sleep(10)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+        meanwhile = cluster.judge.day(DAY).publication
+        cluster.start(cluster.members[2])
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+        assert meanwhile and not cluster.judge.broken
 
     simulate(scenario(), 0)

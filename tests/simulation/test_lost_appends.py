@@ -116,10 +116,12 @@ def test_a_salvage_leaves_the_sound_appends_out_again_if_the_whole_file_comes_an
             await cluster.send(file)
             cluster.lose_everywhere(cluster.judge.receipts(DAY)[-1].segment.upload)
             await asyncio.sleep(10)
+        assert not cluster.judge.broken
         cluster.judge._may_lose_coverage = lambda _: True
         left_out = (await asyncio.wait_for(cluster.ask(api.Salvage(DAY)), 60)).left_out
         assert [one.lost for one in left_out] == [True, False, False, True]
         assert (await cluster.ask(api.GetDay(DAY))).included_packets == 100
+        assert not cluster.judge.broken
 
     simulate(scenario(), 0)
 

@@ -359,6 +359,26 @@ def test_a_withdrawal_of_an_earlier_release_outweighs_only_a_sign_off_that_did_n
     simulate(scenario(), 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O48: 0.5.0 doesn't say when it withdrew")
+def test_a_sign_off_outlasts_the_withdrawal_before_it_if_an_earlier_release_ran_both_histories():
+    async def scenario():
+        with as_release_0_5():
+            (cluster, fork), tap = await forked(), FILES[0].tap
+            await cluster.send(FILES[0])
+            await cluster.ask(api.SignOff(tap, DAY))
+            await cluster.ask(api.WithdrawSignOff(tap, DAY))
+            await fork.true_history()
+            await cluster.ask(api.SignOff(tap, DAY))
+            await fork.side_history()
+            await cluster.send(FILES[1])
+        await stop(cluster, fork.old, 5)
+        await start(cluster, fork.old)
+        await fork.restore()
+        assert (await cluster.ask(api.GetDay(DAY))).signed_off == (tap,)
+
+    simulate(scenario(), 0)
+
+
 @pytest.mark.parametrize("revoked", ["leaver", "admin"])
 def test_a_token_that_an_earlier_release_revoked_in_the_side_history_stays_revoked(revoked):
     def with_no_term(record, **changes):
