@@ -217,3 +217,31 @@ def test_waiting_for_one_full_disk_does_not_fill_the_others(monkeypatch):
         assert len(tiles_of(cluster, BEFORE)) <= 2 * len(old)
 
     simulate(scenario(), 0)
+
+
+def test_a_migrated_day_that_lacks_a_tile_keeps_its_captures_on_full_disks(monkeypatch):
+    """0.5.0 left such a day its note of a clean audit, and no audit runs until the migration ends."""
+
+    async def scenario():
+        migrate_day, stuck = Migration._migrate_day, []
+
+        async def all_but_one(migration, disks, name, *rest, **named):
+            if name == LATE:
+                raise DiskFull("no room")
+            await migrate_day(migration, disks, name, *rest, **named)
+
+        monkeypatch.setattr(Migration, "_migrate_day", all_but_one)
+        monkeypatch.setattr(Migration, "_is_stuck", lambda *_: bool(stuck))
+        cluster = with_disks_used(0.1)
+        assert "are full" in await cluster.halt_after(60)
+        lost = min(tiles_of(cluster, EARLY))
+        for disk in cluster.disks.values():
+            disk.swap({name: blob for name, blob in disk.blobs.items() if name != lost})
+        stuck.append(True)
+        await asyncio.sleep(30)
+        monkeypatch.setattr(Migration, "_migrate_day", migrate_day)
+        await cluster.migrated()
+        assert [sum(await cluster.kept(day)) for day in (EARLY, LARGE)] == [FILES, 0]
+        assert (await cluster.reach(api.Rebuild(EARLY))).included_packets == FILES * PACKETS
+
+    simulate(scenario(), 0)

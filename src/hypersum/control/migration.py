@@ -22,12 +22,14 @@ from hypersum.control.listing import list_blobs, list_folders
 from hypersum.control.old_disks import ADOPTED, IMPORTED, OldDisks, absence
 from hypersum.control.old_records import Noted, noted_receipts, recovered_day
 from hypersum.control.proving import is_tolerated
+from hypersum.control.readable import require_copies
 from hypersum.control.state import HALTED, MIGRATING
 from hypersum.control.tables import MEMBERS, under
 from hypersum.control.term import Term
-from hypersum.errors import Busy, Corrupt, DiskFull, HypersumError, NotFound
+from hypersum.errors import Busy, Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.periods import day_of, start_s
 from hypersum.plan import records
+from hypersum.plan.day import Day
 from hypersum.plan.receipt import Segment
 from hypersum.protocol import api
 from hypersum.store import layout
@@ -38,6 +40,7 @@ from hypersum.store.index import DayIndex
 from hypersum.store.journal import UNJOURNALLED, Journal
 from hypersum.work.migrating import migrate_day, migrate_matrix
 from hypersum.work.pieces import Pieces
+from hypersum.work.round import read_contents
 
 log = logging.getLogger(__name__)
 
@@ -193,11 +196,22 @@ class Migration:
     async def _let_oldest_go(self, disks: OldDisks) -> bool:
         """Expire the captures of one day that has been migrated, if there is one whose matrix is whole."""
         for name, day in sorted(self._index.days.items()):
-            if (count := day.secured_before(inf)) > day.expired and not day.awaited:
+            count = day.secured_before(inf)
+            if count > day.expired and not day.awaited and await self._has_all_copies(day):
                 receipts = (await self._index.ledger(name)).receipts[:count]
                 log.warning(GO_EARLY, name)
                 self._index.put(replace(day, expired=count))
                 await disks.drop_uploads({one.segment.upload for one in receipts if not one.other_days})
+                return True
+        return False
+
+    async def _has_all_copies(self, day: Day) -> bool:
+        """Its note of a clean audit may be of format 1's copies, and no audit runs during the migration."""
+        with suppress(Unavailable, NotFound, Corrupt):
+            if day.newest:
+                root = day.newest.manifest
+                refs = [root.ref, *(await read_contents(self._term.storage, root)).refs()]
+                await require_copies(self._term, day.day, refs, self._state.layout.copies)
                 return True
         return False
 
