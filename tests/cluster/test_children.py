@@ -95,20 +95,19 @@ def test_every_child_learns_of_tokens(alone):
                 reader.days()
 
 
-def create_token(cluster, name, stack):
-    """Ask two children, since one may stand still."""
-    call = {"name": name, "secret": name * 16, "grants": "tap"}
+def ask_two_children(cluster, route, call, stack):
+    """One may stand still."""
 
     def ask():
-        with request(cluster, "POST", "/v1/create-token", json.dumps(call)) as link:
+        with request(cluster, "POST", route, json.dumps(call)) as link:
             return link.getresponse().status
 
     pool = stack.enter_context(ThreadPoolExecutor(2))
     assert 200 in (done.result() for done in as_completed([pool.submit(ask), pool.submit(ask)]))
-    return call["secret"]
 
 
-def test_a_child_that_is_late_does_not_call_a_new_token_unknown(alone):
+@pytest.mark.parametrize(("change", "right"), [("create", 200), ("revoke", 403)])
+def test_a_child_that_is_late_neither_denies_a_new_token_nor_takes_a_revoked_one(alone, change, right):
     cluster, node = alone
     context, statuses = ssl.create_default_context(cafile=cluster.directory / "ca.pem"), set()
     for number, child in enumerate(children_of(node)):
@@ -116,13 +115,17 @@ def test_a_child_that_is_late_does_not_call_a_new_token_unknown(alone):
             links = [HTTPSConnection(node.address, context=context, timeout=60) for _ in range(2 * CORES)]
             for link in links:  # They are dealt to the children in turn.
                 stack.enter_context(closing(link)).connect()
+            call = {"name": f"t{number}", "secret": (secret := f"t{number}" * 16), "grants": "tap"}
+            if change == "revoke":
+                ask_two_children(cluster, "/v1/create-token", call, stack)
+                call = {"name": call["name"]}
             os.kill(child, signal.SIGSTOP)
-            secret = create_token(cluster, f"t{number}", stack)
+            ask_two_children(cluster, f"/v1/{change}-token", call, stack)
             for link in links:
                 link.request("POST", "/v1/get-roster", "{}", {"Authorization": f"Bearer {secret}"})
             os.kill(child, signal.SIGCONT)
             statuses |= {link.getresponse().status for link in links}
-    assert 200 in statuses <= {200, 503}
+    assert right in statuses <= {right, 503}
 
 
 def test_a_carry_reaches_whichever_process_counts_the_next_piece(alone, monkeypatch):

@@ -20,10 +20,11 @@ import aiohttp
 from aiohttp import web
 from msgspec.structs import replace
 
-from hypersum.errors import HypersumError
+from hypersum.errors import HypersumError, Unavailable
 from hypersum.node.follower import Follower
 from hypersum.node.transport import PROTOCOL_HEADER, Peers
 from hypersum.protocol import api, messages
+from hypersum.protocol.view import View
 from hypersum.protocol.witness import Witness
 from hypersum.server.node import BACKLOG, ROUTINE_S, Node
 from hypersum.store.blobs import Blobs
@@ -131,13 +132,27 @@ class LinkedFollower(Follower):
     def share_tokens(self) -> None:
         """The front's echo speaks for a late child too, so that one must be able to tell that it is late."""
         self._fronts_tokens = _forking.RawValue("q")
+        self._revoked_at = _forking.RawValue("q", -1)  # The commit at which the front last saw a token go.
 
     def _tokens_hash(self) -> int:
         return hash(frozenset(self._grants))  # Forked processes hash alike.
 
+    def _is_late(self) -> bool:
+        return bool(self.front and self._fronts_tokens.value != self._tokens_hash())
+
     def _knows_all_tokens(self) -> bool:
-        is_late = self.front and self._fronts_tokens.value != self._tokens_hash()
-        return not is_late and super()._knows_all_tokens()
+        return not self._is_late() and super()._knows_all_tokens()
+
+    def token(self, secret: str) -> api.Token:
+        if self.epoch() <= self._revoked_at.value and self._is_late():
+            raise Unavailable(f"node {self.me.id} has yet to hear which token was revoked: try again")
+        return super().token(secret)
+
+    def _follow(self, heartbeat: messages.Heartbeat, view: View) -> None:
+        before = self._grants
+        super()._follow(heartbeat, view)
+        if self.children and before is not self._grants and before.keys() - self._grants.keys():
+            self._revoked_at.value = heartbeat.witness.commit
 
     async def on_heartbeat(self, heartbeat: messages.Heartbeat) -> messages.Echo:
         echo = await super().on_heartbeat(heartbeat)
