@@ -9,6 +9,7 @@ import logging
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
+from math import inf
 from typing import Any
 
 from msgspec.structs import replace
@@ -47,6 +48,7 @@ LONG_COUNT_BYTES = 2**24
 LONG_COUNTS = 2  # Of large files that can't be cut, so that they leave threads for pieces.
 TRIALS = 2  # Of files that lack room. Each takes a thread for as long as its sender does.
 ROOM_PATIENCE_S = 40.0  # A tap that tried again at once would only make more garbage.
+FAILING_S = 8.0  # Two failures so far apart, with no step forward between them, end an upload.
 TICK_S = 0.5
 PROMPT_LEASE_S = 2.0
 FEW_SENDERS, REFERRALS = 12, 3
@@ -210,6 +212,15 @@ class Ingest:
         return made[-1]
 
 
+def _step_of(job: Job) -> object:
+    """Return what takes an upload further when it first succeeds. To store a shard again doesn't."""
+    if isinstance(job, Put):
+        return job.offset, job.head.index, job.node
+    if isinstance(job, Ask) and isinstance(job.call, uploads.CountPiece):
+        return "count", job.call.index
+    return job if isinstance(job, Reach) else None
+
+
 class _Relay:
     """Drives a sender's jobs on the event loop."""
 
@@ -229,6 +240,8 @@ class _Relay:
         self._changed = asyncio.Event()
         self._came = time.monotonic(), ingest.follower.epoch()
         self._began: int | None = None
+        self._done: set[object] = set()  # The steps that have succeeded once.
+        self._failing_since_s = inf
 
     async def run(self) -> Ack:
         spreading = self._spreading
@@ -263,10 +276,15 @@ class _Relay:
         except HypersumError as error:
             if not isinstance(job, Put | Ask):
                 raise
-            if self._spreading.setbacks > MAX_SETBACKS:  # A 404 would tell the tap not to try again.
+            self._failing_since_s = min(self._failing_since_s, now_s := time.monotonic())
+            if self._spreading.setbacks > MAX_SETBACKS or now_s > self._failing_since_s + FAILING_S:
+                # A 404 would tell the tap not to try again.
                 raise Unavailable(str(error)) if isinstance(error, NotFound | Corrupt) else error from None
-            self._spreading.on_failure(job, error, time.monotonic())
+            self._spreading.on_failure(job, error, now_s)
         else:
+            if (step := _step_of(job)) and step not in self._done:
+                self._done.add(step)
+                self._failing_since_s = inf
             self._spreading.on_reply(job, reply, time.monotonic())
 
     async def _perform(self, job: Job) -> object:
