@@ -2,13 +2,17 @@
 
 import asyncio
 from contextlib import suppress
+from math import inf
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
+from hypersum.control import expiry
 from hypersum.control.running import Runner
 from hypersum.errors import HypersumError, Stale, Unavailable
 from hypersum.protocol import api
+from hypersum.store.blobs import owner_of
 from tests.simulation.captures import File
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_absent_witnesses import holding, override
@@ -181,5 +185,42 @@ def test_a_delete_that_has_waited_for_a_restore_deletes_a_day_that_was_deleted_o
         await restored(cluster)
         assert (await deleting).captures == 1
         assert not await cluster.ask(api.ListDays())
+
+    simulate(scenario(), 0)
+
+
+def past_their_time():
+    """Captures expire as soon as an audit allows it."""
+    expired = expiry.expired
+    return patch.object(expiry, "expired", lambda days, _, *rest, now_s: expired(days, inf, *rest, now_s=inf))
+
+
+@pytest.mark.parametrize("loses_tiles", [False, True])
+def test_captures_that_only_an_old_catalog_has_let_expire_stay_in_a_matrix(loses_tiles):
+    async def owner_of_matrix(cluster):
+        return owner_of((await cluster.ask(api.FindManifest(DAY))).ref.blob)
+
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history(FILES[:1])
+        first = await owner_of_matrix(cluster)
+        await publish(cluster, FILES[1:2], DAY)
+        second = await owner_of_matrix(cluster)
+        index = cluster.host(fork.old[0]).node.election.coordinator.index
+        index.put(replace(day := index.day(DAY), snapshots=day.snapshots[-1:]))  # As in time.
+        await cluster.ask(api.SetTap("new", True))
+        await fork.side_history()
+        with past_their_time():
+            await asyncio.sleep(60)
+            assert not (await cluster.ask(api.ListReceipts(DAY)))[0].stored
+            if loses_tiles:
+                cluster.lose_everywhere(second)
+            await fork.restore()
+            await asyncio.sleep(60)
+        if loses_tiles:
+            assert holding(cluster, first)
+        else:
+            assert await packets(cluster) == 10
+            assert [usage.lost for usage in (await cluster.ask(api.GetStatus())).usage] == [()]
 
     simulate(scenario(), 0)
