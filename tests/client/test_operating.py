@@ -7,10 +7,12 @@ import subprocess
 import pytest
 import typer
 
+from hypersum.analysis.receipts import NotKept, Receipts
 from hypersum.cli.main import COMMANDS, make_app
 from hypersum.cli.status import usage_row
 from hypersum.client.cluster import Cluster
 from hypersum.client.windows import progress
+from hypersum.errors import NotFound
 from hypersum.protocol import api
 from hypersum.store.folder import Folder
 from tests.client.commands import COMMAND, Traffic, json_lines, run, wait_for, write
@@ -81,6 +83,19 @@ def test_delete_refuses_an_unpublished_day(client, day):
     assert client.receipts(day)[0].stored is None and client.manifest(day).version == 1
     run("delete", day)
     assert day not in [info.day for info in client.days()]
+
+
+def test_a_reader_is_told_that_its_day_has_been_deleted(client, day):
+    client.upload("east", "a", Traffic(day).pcap())
+    client.publish(day)
+    pinned = Receipts(client, client.manifest(day))
+    run("delete", day)
+
+    def read(_):
+        raise NotFound("its shards are gone")
+
+    with pytest.raises(NotKept, match=f"{day} has since been deleted"):
+        pinned.use(pinned.included[0], read)
 
 
 def test_usage_gives_no_size_before_a_day_is_audited(day):

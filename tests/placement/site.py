@@ -47,6 +47,7 @@ class Machine:
     control: bool = False
     capacity: int = CAPACITY
     foreign_bytes: int = 0  # What other programs have put on its disk.
+    volume: str = ""  # Those with the same one share a disk, whose size and foreign bytes they all state.
     read_only: bool = False
     settings: Settings | None = None
     host: Running | None = None
@@ -89,13 +90,18 @@ class Site:
         stack.enter_context(on_network(self.network, self.stored, PIECE_BYTES))
         stack.enter_context(patch.multiple("os", fsync=lambda _: None, fdatasync=lambda _: None))
         stack.enter_context(patch("shutil.disk_usage", self._disk_usage))
+        stack.enter_context(patch("hypersum.node.storage.volume_of", self._volume_of))
+
+    def _volume_of(self, folder):
+        return self._by_folder[folder].volume or folder.name
 
     def _disk_usage(self, folder):
         machine = self._by_folder[folder]
         used = machine.foreign_bytes
-        if machine.host:
-            blobs = machine.host.node.blobs
-            used += blobs.used_bytes + blobs.claims.held_bytes - blobs.claims.unwritten_bytes
+        for one in [m for m in self.machines if m.volume == machine.volume] if machine.volume else [machine]:
+            if one.host:
+                blobs = one.host.node.blobs
+                used += blobs.used_bytes + blobs.claims.held_bytes - blobs.claims.unwritten_bytes
         return machine.capacity, used, machine.capacity - used
 
     def machine(self, zone, *, copy_of=None, **details):

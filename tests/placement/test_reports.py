@@ -1,11 +1,13 @@
 """What an operator is told of full disks, of losses, and of a drain that can't end."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
 from hypersum.client import health
-from hypersum.errors import HypersumError
+from hypersum.control.auditor import Auditor
+from hypersum.errors import HypersumError, Unavailable
 from hypersum.protocol import api
 from tests.placement.site import day_after, run
 
@@ -65,5 +67,21 @@ def test_a_drain_that_waits_for_a_lost_day_names_it(tmp_path):
             await site.drain(holder, patience_s=60)
         await site.ask(api.Delete(OLD))
         await site.drain(holder, patience_s=60)
+
+    run(scenario, tmp_path)
+
+
+def test_a_deletion_says_when_no_audit_has_measured_the_day(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        await site.fill([-1], sizes=[20])
+        with patch.object(Auditor, "audit_sections", side_effect=Unavailable("it is slow")):
+            site.stop(coordinator := await site.coordinator())
+            await site.start(coordinator)
+            assert await site.ask(delete := api.Delete(day_after(-1), dry_run=True)) == api.Deletion(
+                1, 0, 0, 1
+            )
+        await asyncio.sleep(15)
+        assert (gone := await site.ask(delete)).capture_bytes and not gone.unmeasured_days
 
     run(scenario, tmp_path)

@@ -28,6 +28,7 @@ from tests.placement.disks import kept_captures, until
 from tests.placement.site import STRIPED, capture, day_after, run
 
 DAY = day_after(-1)
+REPORT = api.NodeReport("disk", "boot", 0, 0, False, (), 0, 0, 0, 0)
 
 
 def fill_to(share, machines):
@@ -339,7 +340,7 @@ def test_more_room_is_made_for_a_file_that_seems_to_fit_and_is_refused_again(tmp
 def test_a_file_does_not_fit_in_room_that_is_scattered_over_many_groups():
     members = [api.Member(str(n), f"n{n}:1", "a", 1) for n in range(12)]
     groups = [api.Group(name, tuple(map(str, range(3 * at, 3 * at + 3)))) for at, name in enumerate("abcd")]
-    reports = {m.id: SimpleNamespace(spare_bytes=1000, free_bytes=10**9) for m in members}
+    reports = {m.id: replace(REPORT, spare_bytes=1000, free_bytes=10**9) for m in members}
     state = SimpleNamespace(layout=Layout(members, groups), reports=reports, settings=Settings())
     file = request_for("tap", "file", iter([capture(DAY, 1, 4000)]))
     assert not would_make_room(state, dict.fromkeys("0369", 10**9), file)
@@ -538,18 +539,25 @@ def test_a_disk_that_has_lost_its_room_costs_no_capture_until_it_is_drained(tmp_
     run(scenario, tmp_path)
 
 
-def test_a_quota_that_is_too_low_on_most_nodes_costs_no_capture(tmp_path):
+@pytest.mark.parametrize(("nodes", "sound"), [(7, 3), (5, 1), (3, 1)])
+def test_a_quota_that_is_too_low_on_most_nodes_costs_no_capture(tmp_path, nodes, sound):
     async def scenario(site):
-        machines = await site.found("aaaaaaa")
+        machines = await site.found("a" * nodes)
         await site.fill(range(-4, 0), sizes=[600] * 6)
         await asyncio.sleep(15)
-        await restart_with_quota(site, machines[3:], 100_000)
+        quota = 100_000 if sound == 3 else 1_200_000
+        await restart_with_quota(site, machines[sound:], quota)
         await asyncio.sleep(60)
-        await fill_evenly(site, machines[:3])
-        for machine in machines[3:]:
-            await hold_leaves(site, machine, max(0, 88_000 - machine.used_bytes()))
+        if sound == 3:
+            await fill_evenly(site, machines[:sound])
+        for machine in machines[sound:]:
+            await hold_leaves(site, machine, max(0, int(0.88 * quota) - machine.used_bytes()))
         await asyncio.sleep(40)
         assert not await expired(site) and "has lost much" in (await site.health())["full-disk"]
+        if sound == 1:  # Once all have that quota, it is meant.
+            await restart_with_quota(site, machines[:1], quota)
+            await asyncio.sleep(60)
+            assert await expired(site)
 
     run(scenario, tmp_path, disk_bytes=2_000_000)
 

@@ -58,10 +58,14 @@ class Receipts:
                 current = self._current(receipt, since_s=monotonic())
                 if current.stored == receipt.stored:
                     if isinstance(error, NotFound) and receipt.segment.key not in self._known:
-                        cause = "its appends have since been compacted: read the newest snapshot"
-                        raise NotKept(f"{receipt.segment.origin}: {cause}") from None
+                        raise NotKept(f"{receipt.segment.origin}: {self._why_unlisted(receipt)}") from None
                     raise
                 receipt = current
+
+    def _why_unlisted(self, receipt: Receipt) -> str:
+        if any(other.compacts_from and other.segment.head == receipt.segment.head for other in self._now):
+            return "its appends have since been compacted: read the newest snapshot"
+        return f"{self._day} has since been deleted"
 
     def use_or_compacted(self, receipt: Receipt, action: Callable[[Receipt], T]) -> T:
         """The same, or else act on the receipt that has since taken in this append's packets."""

@@ -141,10 +141,13 @@ def delete(
     day = days[0] if len(days) == 1 else f"{len(days):,} days from {days[0]} to {days[-1]}"
     if as_json:
         return print_json(gone)
+    sizes = [
+        "" if gone.unmeasured_days else f" ({size_text(n)})" for n in (gone.capture_bytes, gone.matrix_bytes)
+    ]
     print(
-        f"{day}: {'would delete' if dry_run else 'deleted'} {count_text(gone.captures, 'capture')} "
-        f"({size_text(gone.capture_bytes)})"
-        + ("" if captures else f" and the matrices ({size_text(gone.matrix_bytes)})")
+        f"{day}: {'would delete' if dry_run else 'deleted'} {count_text(gone.captures, 'capture')}{sizes[0]}"
+        + ("" if captures else f" and the matrices{sizes[1]}")
+        + (", of a size that no audit has measured yet" if gone.unmeasured_days else "")
     )
 
 

@@ -171,11 +171,12 @@ def health(store: Store, as_json: Json = False) -> None:
 def usage(store: Store, as_json: Json = False) -> None:
     """Show the space that each day takes in a cluster, with all its copies, and the space left."""
     from hypersum.client.health import moving_text
-    from hypersum.protocol import api
+    from hypersum.protocol import api, volumes
 
     cluster = connect(store).call(api.GetStatus())
-    live = [report for node, report in cluster.reports.items() if node not in cluster.roster.down]
-    used, free = sum(report.used_bytes for report in live), sum(report.free_bytes for report in live)
+    live = {node: report for node, report in cluster.reports.items() if node not in cluster.roster.down}
+    used = sum(report.used_bytes for report in live.values())
+    free = round(sum(volumes.free_shares(live).values()))
     moving = {"moving_bytes": cluster.upkeep.moving_bytes, "moving_s": cluster.upkeep.moving_s}
     if as_json:
         return print_json({"days": cluster.usage, "used_bytes": used, "free_bytes": free, **moving})

@@ -10,7 +10,7 @@ from msgspec import Struct
 from hypersum.client.cluster import Cluster
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.periods import DAY_S
-from hypersum.protocol import api
+from hypersum.protocol import api, volumes
 from hypersum.protocol.placement import Layout
 
 SILENT_TAP_S = 2 * 3600  # Two of the longest usual rotations.
@@ -263,7 +263,7 @@ def _disks(status: api.ClusterStatus) -> Iterator[Reason]:
         yield Reason(level, "full-disk", f"no room for uploads on {_some(full)}: {remedy}{why}")
     if filling := [
         node
-        for node, report in reports.items()
+        for node, report in volumes.wholes(reports).items()
         if not report.full and report.used_bytes > FILLING_SHARE * (report.used_bytes + report.free_bytes)
     ]:
         yield Reason(

@@ -10,6 +10,7 @@ from statistics import median
 from hypersum.control.fullness import LIKE_SIZE
 from hypersum.control.state import State
 from hypersum.plan import records
+from hypersum.protocol import volumes
 from hypersum.store.commits import Commits
 
 CAPACITIES = "state/capacity/"
@@ -26,9 +27,9 @@ class Capacities:
         }
 
     def _present(self) -> dict[str, int]:
-        state = self._state
-        reports = ((m, state.reports.get(m.id)) for m in state.layout.ring)
-        return {m.id: r.used_bytes + r.free_bytes for m, r in reports if r and r.disk == m.disk}
+        state, wholes = self._state, volumes.wholes(self._state.reports)
+        reports = ((m, wholes.get(m.id)) for m in state.layout.ring)
+        return {m.id: int(r.used_bytes + r.free_bytes) for m, r in reports if r and r.disk == m.disk}
 
     def _before(self, node: str) -> int:
         disk, most = self._most.get(node, ("", 0))
@@ -51,12 +52,23 @@ class Capacities:
                 self._commits.stage({f"{CAPACITIES}{node}/": self._most[node]})
 
     def shrunk(self) -> list[str]:
-        """Return those that have lost much more and have much less than most, or than a few to take over."""
+        """Return those that have lost much more and have much less than most, or than a few to take over.
+
+        One that its quota limits is compared with the best, since a quota that is meant is set on all.
+        """
         sizes, copies = self._present(), self._state.layout.copies
-        if len(sizes) <= copies:
+        if not sizes:
             return []
         kept = {node: min(1, (size + 1) / (self._before(node) + 1)) for node, size in sizes.items()}
-        usual_size, usual_kept = (
-            max(median(some.values()), nlargest(copies, some.values())[-1]) for some in (sizes, kept)
-        )
-        return [n for n in sizes if LIKE_SIZE * sizes[n] < usual_size and LIKE_SIZE * kept[n] < usual_kept]
+        best = max(sizes.values()), max(kept.values())
+        usual = [
+            max(median(some.values()), nlargest(copies, some.values())[-1]) if len(sizes) > copies else 0
+            for some in (sizes, kept)
+        ]
+
+        def has_shrunk(node: str) -> bool:
+            report = self._state.reports[node]
+            other_size, other_kept = best if report.free_bytes == report.quota_left_bytes else usual
+            return LIKE_SIZE * sizes[node] < other_size and LIKE_SIZE * kept[node] < other_kept
+
+        return list(filter(has_shrunk, sizes))

@@ -18,6 +18,7 @@ from hypersum.control.redundancy import Redundancy
 from hypersum.control.state import State
 from hypersum.control.term import Term
 from hypersum.node.storage import RESERVE_LEFT
+from hypersum.protocol import volumes
 from hypersum.protocol.api import AskForRoom, NodeReport
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
 
@@ -82,24 +83,25 @@ def would_make_room(state: State, freed: Mapping[str, float], file: AskForRoom |
     The cluster never takes a disk's last byte. One without any has had its quota lowered, or been filled by
     another program, and doesn't say by how much.
     """
-    reports = ((member.id, state.reports.get(member.id)) for member in state.layout.ring)
-    spares = {node: r.spare_bytes + freed.get(node, 0) for node, r in reports if r and r.free_bytes}
-    spares = {node: size for node, size in spares.items() if size > 0}
-    return can_upload(state.layout, spares) and (not file or _fits(state, spares, file))
+    then = volumes.after(state.reports, freed)
+    roomy = {n: then[n] for n, r in ring_reports(state).items() if r.free_bytes and then[n].spare_bytes > 0}
+    return can_upload(state.layout, roomy) and (not file or _fits(state, roomy, file))
 
 
-def _fits(state: State, spares: dict[str, float], file: AskForRoom) -> bool:
+def _fits(state: State, roomy: dict[str, NodeReport], file: AskForRoom) -> bool:
     """A node takes one copy or shard of each piece at most, so a large disk can't stand in for small ones."""
     layout, reports = state.layout, state.reports
     if file.size > MAX_FILE_BYTES:
         return False
     if file.held:
-        roomiest = max(spares, key=spares.__getitem__)
-        spares[roomiest] -= max(0, file.size - _leeway(reports[roomiest]))
-        if spares[roomiest] <= 0:
+        roomiest = max(roomy, key=lambda node: roomy[node].spare_bytes)
+        roomy = volumes.after(roomy, {roomiest: -max(0, file.size - _leeway(reports[roomiest]))})
+        if roomy[roomiest].spare_bytes <= 0:
             return False
     piece = max(map(max, cut(file.size)))
-    spares = {node: size for node, size in spares.items() if size > max(0, piece - _leeway(reports[node]))}
+    spares = volumes.spare_shares(
+        {node: r for node, r in roomy.items() if r.spare_bytes > max(0, piece - _leeway(reports[node]))}
+    )
 
     def fits_as(pieces: int, shards: int, some: Mapping[str, float]) -> bool:
         each = file.size / pieces * (UNEVEN_SHARDS if len(layout.ring) > shards else 1)
@@ -126,18 +128,21 @@ def _leeway(report: NodeReport) -> float:
 
 def odd_machine(state: State, file: AskForRoom) -> str:
     """Return why a file that doesn't fit is no sign that the whole cluster lacks room, if it isn't."""
-    reports = [state.reports[member.id] for member in state.layout.ring if member.id in state.reports]
+    spares = volumes.spare_shares(reports := ring_reports(state))
     piece, share = max(map(max, cut(file.size))), least_stored(state, file.size) / len(state.layout.ring)
     share = UNEVEN_SHARDS * share + UNEVEN_LEAVES * file.leaf_bytes
     tight = [
-        r for r in reports if r.spare_bytes < max(share + file.held * (file.size - _leeway(r)), share, piece)
+        node
+        for node, r in reports.items()
+        if spares[node] < share or r.spare_bytes < max(share + file.held * (file.size - _leeway(r)), piece)
     ]
     return why_roomy(state.layout, reports, tight)
 
 
 def is_short(state: State, garbage: Mapping[str, float]) -> bool:
     """Whether room would be short even without the garbage."""
-    reports = {n: replace(r, full=r.spare_bytes + garbage.get(n, 0) < 0) for n, r in state.reports.items()}
+    then = volumes.after(state.reports, garbage)
+    reports = {node: replace(r, full=then[node].spare_bytes < 0) for node, r in state.reports.items()}
     return state.short_of_room and fullness(state.layout, reports).short
 
 
@@ -155,10 +160,8 @@ def least_stored(state: State, size: int) -> float:
     return size * (SHARDS / DATA_SHARDS if is_coded else state.layout.copies)
 
 
-def spare_bytes(state: State) -> list[int]:
-    return [
-        state.reports[member.id].spare_bytes for member in state.layout.ring if member.id in state.reports
-    ]
+def ring_reports(state: State) -> dict[str, NodeReport]:
+    return {member.id: state.reports[member.id] for member in state.layout.ring if member.id in state.reports}
 
 
 def days_to_go(

@@ -8,6 +8,7 @@ from collections.abc import Collection, Mapping
 
 from msgspec import Struct
 
+from hypersum.protocol import volumes
 from hypersum.protocol.api import NodeReport
 from hypersum.protocol.placement import Layout
 
@@ -31,25 +32,26 @@ def can_upload(layout: Layout, roomy: Collection[str]) -> bool:
 def fullness(layout: Layout, reports: Mapping[str, NodeReport]) -> Fullness:
     ring = layout.ring
     known = {member.id: report for member in ring if (report := reports.get(member.id))}
-    if not (full := [report for report in known.values() if report.full]):
+    if not (full := [node for node, report in known.items() if report.full]):
         return Fullness()
     stopped = not can_upload(layout, {m.id for m in ring if m.id not in known or not known[m.id].full})
-    why = why_roomy(layout, list(known.values()), full) if stopped else "uploads go on"
+    why = why_roomy(layout, known, full) if stopped else "uploads go on"
     several = len(full) >= min(2, len(ring)) and (stopped or 3 * len(full) >= len(ring))
     return Fullness(stopped, not why, several or not why, why)
 
 
-def why_roomy(layout: Layout, reports: list[NodeReport], full: list[NodeReport]) -> str:
+def why_roomy(layout: Layout, known: Mapping[str, NodeReport], full: Collection[str]) -> str:
     """No one machine has anything deleted, by its quota, its zone or another program's files."""
     count = len(layout.ring)
     if 2 * len(full) > count:
         return ""
-    rooms = [report.used_bytes + report.spare_bytes for report in reports]
+    reports = volumes.wholes(known)
+    rooms = {node: report.used_bytes + report.spare_bytes for node, report in reports.items()}
     # The cluster never takes a disk's last byte, so one without any doesn't show how much it could hold.
-    largest = max((report.used_bytes + report.spare_bytes for report in full if report.free_bytes), default=0)
-    if 2 * sum(room <= LIKE_SIZE * largest for room in rooms) <= count:
+    largest = max((rooms[node] for node in full if reports[node].free_bytes), default=0)
+    if 2 * sum(room <= LIKE_SIZE * largest for room in rooms.values()) <= count:
         return "the full disks have less room for data than most, so check their size, quota and other files"
     is_lone = len(full) == 1 and count > layout.copies  # Only its zone can make it needed.
-    if is_lone or sum(report.used_bytes for report in reports) < TAKEN_SHARE * sum(rooms):
+    if is_lone or sum(report.used_bytes for report in reports.values()) < TAKEN_SHARE * sum(rooms.values()):
         return "the other disks have room, so check that the zones are of like size"
     return ""

@@ -80,7 +80,9 @@ class Losses:
             )
         if call.captures_only and day.expired < day.receipts:
             await self._require_redundant(day)
-        usage = self._redundancy.usage(day)
+        usage, captures = self._redundancy.usage(day), day.receipts - day.expired
+        lacks_size = (captures and not usage.capture_bytes) or not (call.captures_only or usage.matrix_bytes)
+        is_unmeasured = lacks_size and not self._redundancy.is_audited(day)
         if not call.dry_run:
             self._rounds.forget(day.day)
             if call.captures_only:
@@ -90,7 +92,7 @@ class Losses:
                 log.info("deleted %s, with %d acknowledged captures", day.day, day.receipts)
             self._redundancy.hurry(day.day)
         matrix_bytes = 0 if call.captures_only else usage.matrix_bytes
-        return api.Deletion(day.receipts - day.expired, usage.capture_bytes, matrix_bytes)
+        return api.Deletion(captures, usage.capture_bytes, matrix_bytes, int(is_unmeasured))
 
     def _require_stuck(self, day: Day) -> None:
         name, loss = day.day, self._require_loss(day.day)

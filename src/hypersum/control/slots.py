@@ -9,7 +9,7 @@ from time import monotonic
 from typing import NamedTuple
 
 from hypersum.client.progress import is_small
-from hypersum.control.crowding import least_stored, spare_bytes
+from hypersum.control.crowding import least_stored, ring_reports
 from hypersum.control.lasting import Lasting
 from hypersum.control.loads import Loads
 from hypersum.control.speeds import STALLING, slowness
@@ -21,6 +21,7 @@ from hypersum.protocol.messages import Place
 from hypersum.protocol.placement import COPIES, Layout
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
 from hypersum.protocol.uploads import COMPACTION, Lease, OpenUpload, Placement, Target
+from hypersum.protocol.volumes import spare_shares
 
 STEP_S = 0.6  # About how long a tap takes to send four pieces.
 CHOICES = 8  # Groups to compare, unless all are busy. Looking at all would cost nodes times stripes.
@@ -118,7 +119,7 @@ class Slots:
         if monotonic() - self._timed_s > STEP_S:
             self._slowness, self._timed_s = slowness(state.reports), monotonic()
             self._loads.forget_before(step)
-            self._room = sum(max(0, size) for size in spare_bytes(state))
+            self._room = int(sum(spare_shares(ring_reports(state)).values()))
         self._step = step
         return step
 

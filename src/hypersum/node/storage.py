@@ -8,10 +8,10 @@ from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, asynccontextmanager, suppress
-from functools import partial
+from functools import cached_property, partial
 from heapq import nsmallest
 from itertools import chain, islice
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from xxhash import xxh3_64_intdigest
 
@@ -29,7 +29,7 @@ from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Read
 from hypersum.protocol.placement import GROUP_SLOTS, Layout
 from hypersum.store.blobs import JOURNAL, TRAILER_BYTES, Blobs, Draft, folder_of, purpose_of, trailer
-from hypersum.store.room import Purpose
+from hypersum.store.room import Purpose, volume_of
 
 T = TypeVar("T")
 SLOW_READ_S = 0.7
@@ -57,6 +57,20 @@ def reserve_bytes(total: int) -> float:
     return min(total * RESERVE_SHARE, MAX_RESERVE_BYTES)
 
 
+class Limits(NamedTuple):
+    on_volume: int
+    in_quota: int | None
+    reserve: float
+
+    @property
+    def free(self) -> int:
+        return self.on_volume if self.in_quota is None else min(self.on_volume, self.in_quota)
+
+    @property
+    def room(self) -> tuple[int, int]:
+        return max(0, self.free), max(0, self.free) - int(self.reserve)
+
+
 class Storage:
     """The `Site` of a node."""
 
@@ -70,8 +84,12 @@ class Storage:
         self.cores = ThreadPoolExecutor(follower.me.cores, "compute")
         self._computing = asyncio.Semaphore(follower.me.cores)
 
-    def _space(self, *, claimed: bool, purpose: Purpose = "upload") -> tuple[int, float]:
-        """Return the bytes that may yet be taken, with or without those `claimed`, and the reserve.
+    @cached_property
+    def volume(self) -> str:
+        return volume_of(self.blobs.root)
+
+    def limits(self, *, claimed: bool = False, purpose: Purpose = "upload") -> Limits:
+        """Return the bytes that may yet be taken, with or without those `claimed`.
 
         Nothing is deleted until the journal is written. So it passes a quota, and shares the catalog's room.
         """
@@ -83,16 +101,19 @@ class Storage:
         if (quota := self.settings.disk_bytes) and not is_journal:
             # In this order, since a draft that is committed is added to one before it leaves the other.
             taken = claimed * claims.held_bytes + self.blobs.used_bytes
-            total, free = min(total, quota), min(free, quota - taken)
-        return free, reserve_bytes(total)
+            return Limits(free, quota - taken, reserve_bytes(min(total, quota)))
+        return Limits(free, None, reserve_bytes(total))
 
     def room(self, *, claimed: bool = False) -> tuple[int, int]:
         """Return the free bytes, and how many of them uploads may take, which is negative if it is full.
 
         Claims pass within seconds, so a disk isn't called full for them.
         """
-        free, reserve = self._space(claimed=claimed)
-        return max(0, free), max(0, free) - int(reserve)
+        return self.limits(claimed=claimed).room
+
+    def _space(self, *, claimed: bool, purpose: Purpose = "upload") -> tuple[int, float]:
+        limits = self.limits(claimed=claimed, purpose=purpose)
+        return limits.free, limits.reserve
 
     def _check_claim(self, size: int, purpose: Purpose) -> None:
         free, reserve = self._space(claimed=True, purpose=purpose)

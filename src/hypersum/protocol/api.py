@@ -188,6 +188,9 @@ class NodeReport(Struct, frozen=True, gc=False):
     waiting: int = 0  # Senders that wait for it to take a shard.
     busy: float = 0  # The share of its machine's time that has lately not been idle.
     detoured: bool = False  # It can call the coordinator only through another node.
+    volume: str = ""  # Its file system, which others may share: see `volumes.py`.
+    volume_free_bytes: int = 0  # `free_bytes` is the lesser of these two.
+    quota_left_bytes: int | None = None
 
     @property
     def is_stuck(self) -> bool:
@@ -361,6 +364,7 @@ class Deletion(Struct, frozen=True):
     captures: int
     capture_bytes: int
     matrix_bytes: int
+    unmeasured_days: int = 0  # No audit has found their sizes yet, as just after a restore.
 
 
 class LostCapture(Struct, frozen=True):

@@ -196,7 +196,8 @@ class Node:
         return messages.Refusal(f"node {self.me.id} isn't a control node yet")
 
     def report(self) -> api.NodeReport:
-        (free_bytes, spare_bytes), used = self.storage.room(), resource.getrusage(resource.RUSAGE_SELF)
+        limits, used = self.storage.limits(), resource.getrusage(resource.RUSAGE_SELF)
+        free_bytes, spare_bytes = limits.room
         return api.NodeReport(
             disk=self.follower.me.disk,
             boot=self.storage.boot,
@@ -215,6 +216,9 @@ class Node:
             busy=self._usage.share,
             probe_s=statistics.median(self._probes_s),
             spare_bytes=spare_bytes,
+            volume=self.storage.volume,
+            volume_free_bytes=max(0, limits.on_volume),
+            quota_left_bytes=limits.in_quota and max(0, limits.in_quota),
             clock_s=self.clock_s(),
             failing=self._failing,
             hung=self.is_hung(),

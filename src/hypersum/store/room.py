@@ -5,11 +5,20 @@ A claim lasts until its bytes are a blob, which `Blobs.used_bytes` counts, or ar
 
 import threading
 from collections.abc import Callable, MutableSequence
+from pathlib import Path
 from typing import Literal, Self
 
 # What bytes are for, which decides how much of a disk they may take: see `node.storage.RESERVE_LEFT`.
 Purpose = Literal["spare", "upload", "spool", "read", "repair", "count", "round", "journal"]
 SUMS = 3  # For each process: the bytes held, those unwritten, and those held for spools.
+
+
+def volume_of(folder: Path) -> str:
+    """Return a name that only the folders of one file system on one machine have, or none."""
+    try:
+        return f"{Path('/proc/sys/kernel/random/boot_id').read_text()[:13]}-{folder.stat().st_dev}"
+    except OSError:
+        return ""
 
 
 class Claims:
