@@ -597,18 +597,19 @@ def test_health_is_critical_whenever_the_coordinator_can_place_no_upload(tmp_pat
     run(scenario, tmp_path)
 
 
-@pytest.mark.parametrize(("packets", "streams"), [(1500, 2), (12_000, 1)])
-def test_room_is_made_for_whole_files_that_their_node_must_hold_on_its_disk(tmp_path, packets, streams):
+@pytest.mark.parametrize(("packets", "days"), [(1500, [-2]), (14_000, [-2, -1])])
+def test_room_is_made_for_whole_files_that_their_node_must_hold_on_its_disk(tmp_path, packets, days):
     async def scenario(site):
         machines = await site.found("aaa")
         await site.fill([-2, -1], sizes=[20_000])
         await asyncio.sleep(15)
-        files = [capture(day_after(0), stream, packets) for stream in range(streams)]
+        files = [capture(day_after(0), stream, packets) for stream in range(2)]
         leave_spare(len(files[0]) // 2, machines)
         await asyncio.sleep(3)
         with patch("hypersum.node.spooling.SPOOL_MEMORY_BYTES", 1000):
-            for data in files:
-                await site.send(data)
-        assert await expired(site) == [day_after(-2)]
+            await site.send(files[0])
+            assert await expired(site) == [day_after(-2)]
+            await site.send(files[1])
+        assert await expired(site) == [*map(day_after, days)]  # One day is too little for two large files.
 
     run(scenario, tmp_path)
