@@ -64,3 +64,23 @@ Another reader checked the first one's own changes, and every change to an exist
 | `client/spools.py`: the stand-in cluster gives stamps | It follows a new call, and notes the same sign-offs |
 
 The checks that had been loosened before 0.5.0 are in `bugs/`, from [J34](bugs/J34.md) on.
+
+## A third review
+
+A third reader checked every change to an existing test from 21cf84e to 0293ea0. Each test whose expected failure was taken off fails on 21cf84e, and the deleted scripts of O39, T38 and T46 pass.
+
+| Change | Verdict |
+| --- | --- |
+| The simulation's judge put back the name of a receipt that had been renamed | Looser, and it crashed ([J76](bugs/J76.md)). It is as it was |
+| S6's expected failure gave way to a bound on the number of versions | Looser. The old test still fails, so it is back beside the new one, and [S6](bugs/S6.md) is open in part |
+| C36's large case became one smaller file | Looser. Both files are back. The old test was wrong to expect that one day makes room for both, so it now says what each may cost |
+| O24's expected failure first runs a restore | It then failed by repeating that call for ever. It now fails at its assertion |
+| O37: a restore from old disks must be refused, where a marked day would also do | Stricter. The test of a second halt now has to override, so it also demands that this first override marks no day |
+| O39's tests give the judge the true packets of a salvage | Fair, since they come from the file, and every cell is still compared. The second test ignored the judge's complaints, and now demands none |
+| O48's test also makes the cluster as 0.5.0 did | Fair. The old one had a withdrawal of 0.5.0 after the upgrade, which can't happen. The case that [remains](bugs/O48.md) now has an expected failure |
+| O49's new token begins with `new-` | As strict, since the old test's token did too, and that test passes unchanged. The fix depends on that beginning, which the manual asks for |
+| C19's test also loses both new copies | Stricter. The old one passes unchanged |
+| `salvage_patiently` ends each schedule of `losses` | Stricter. It comes after all the earlier checks, and must leave out exactly the lost capture |
+| Six inputs of `analysis/test_lists.py` | The old tests asserted [R60](bugs/R60.md) and [R61](bugs/R61.md). `test_list_extents.py` demands the new outcome for such headings, and the new inputs keep the old checks |
+| `faults/disks.py` excuses a failed listing | Fair, since it does so only if the day was deleted meanwhile. The other changes in `faults/` add scenarios and checks, and ease no limit, workload or seed |
+| `placement/site.py` counts held files and shared disks as used | Fair, since a real file system does |
