@@ -7,7 +7,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | --- | --- |
 | [addition](addition.md) | Sorted cells are added by a tree of two-way merges in C, which is 3.3 to 4.6 times as fast as NumPy |
 | [additions](additions.md) | A round stores its new cells beside the tiles, so a late file of 2,000 packets writes 88 kB and not 119 MB |
-| [address-lists](address-lists.md) | A list's columns are decided from its first rows, and a line with two meanings is refused. Masks are no longer misread, and a million entries take a tenth of the time and memory |
+| [address-lists](address-lists.md) | A list's columns are decided from all its rows, and a line with two meanings is refused. Masks are no longer misread, and a million entries take a tenth of the time and memory |
 | [associative-array](associative-array.md) | Python's arrays are lazy, and stream in key order, so algebra works on a day that doesn't fit in memory |
 | [bad-disks](bad-disks.md) | A disk call that lasts 10 s takes its node down, and every byte is claimed before it is written |
 | [band-weights](band-weights.md) | An IPv6 cell weighs four when a round is shared out. The busiest team went from about twice the mean CPU to 1.4 times |

@@ -11,7 +11,7 @@ semicolon vanished, and feeds with other columns were refused. A million entries
 | --- | --- |
 | Pick out whatever looks like an address | It takes every feed, but drops a mistyped address in silence, and takes a reporter's address for an indicator |
 | Refuse all but plain lists | It is safe, but users then convert feeds by hand, which is where the masks go wrong |
-| Decide what each column is from the first 1,000 rows, and hold every row to that (chosen) | A bad cell in an address column is still refused with its line. Where two readings are plausible, it refuses and names both |
+| Decide what each column is from all its cells, and hold every row to that (chosen) | A bad cell in an address column is still refused with its line. Where two readings are plausible, it refuses and names both |
 
 A mapped address selects both its IPv4 and its IPv6 form, since packets can carry the second. The whole block `::ffff:0:0/96` doesn't: it is in lists of
 bogons, and as `--exclude` it would have removed all of IPv4.
@@ -19,6 +19,21 @@ bogons, and as `--exclude` it would have removed all of IPv4.
 **A wrong guess.** We first decoded with charset-normalizer, limited to five encodings. It read the ASCII line `10.0.0.1 ; 10.0.0.2` as UTF-16. Without that
 encoding it still read a UTF-8 table with one Cyrillic name as Windows-1252. Columns of numbers give a statistical detector nothing to work with. ftfy's
 `guess_bytes` has fixed rules: a byte-order mark, then UTF-8, then Windows-1252.
+
+## Four rules in place of lists of words
+
+Three patches in a row added words to the lists of known headings, and each let a variant through or caused a new bug (R4, R60 to R62, R80 to R84).
+A list of exceptions fails towards a wrong answer, since an unknown word gets the usual guess. These rules fail towards a refusal.
+
+| Rule | What it replaced |
+| --- | --- |
+| Headings that a link may have too make a range only if the values bear them out. Otherwise a chosen column is read alone | Any `_from` and `_to` was a range, unless the name was on a list of paths |
+| An address outside the columns that are read needs a heading over it, or the user's choice of a column | It was looked for only in a row that had no other |
+| An address inside its network is a host or the network only if a heading says so | A mask without a known heading always meant the network |
+| Numbers that fit their addresses as sizes are refused under any heading | Only under `size` or the like |
+
+No rule can tell `deny,10.0.0.5,10.0.0.9` from `lab,10.0.0.5,10.0.0.9` under `ip_from,ip_to`, so both are refused.
+`tests/analysis/test_list_rules.py` holds generated lines and tables to these rules. It found that a title between spaces passed for headings.
 
 ## Speed
 

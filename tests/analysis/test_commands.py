@@ -7,10 +7,12 @@ import subprocess
 from collections import Counter
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
+from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.query.taps import taps
 from hypersum.analysis.query.verify import verify
 from hypersum.analysis.selection import Selection, hours_text
@@ -155,6 +157,23 @@ def test_a_view_stays_on_its_version(tmp_path):
     assert [read(store, f"manifest {DAY}{old}")["packets"] for old in ("", " --version 1")] == [13, 8]
     assert read(store, f"verify {DAY} --version 1 --deep")["recounted"] == 2
     assert [c["src"] for c in read(store, f"diff {DAY} --against {DAY} --against-version 1")] == ["10.0.0.9"]
+
+
+def test_a_snapshot_without_a_publication_has_nothing_to_differ_from(tmp_path, monkeypatch):
+    def manifest(self, day, real=Folder.manifest, *, so_far=False, version=None):
+        if not so_far:
+            raise NotFound("read it with --so-far")
+        return real(self, day, so_far=True)
+
+    store = publish(tmp_path, SMALL)
+    monkeypatch.setattr(Folder, "manifest", manifest)
+    monkeypatch.setattr(Folder, "days", lambda _: [])
+    with pytest.raises(NotFound, match="no publication to compare"):
+        run(store, f"diff {DAY} --so-far --against {DAY}")
+
+
+def test_an_array_of_no_dimensions_is_one_port():
+    assert Conditions.parse([DAY], port=np.array(53)) == Conditions.parse([DAY], port=53)
 
 
 def test_diff_without_a_second_day_stays_on_the_first(tmp_path):

@@ -1,17 +1,28 @@
 """A tap that has died is as quiet in a hunt of that tap as in one of all."""
 
+from contextlib import closing
+
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from hypersum.analysis.hunt.follow import Follower
+from hypersum.analysis.hunt.search import hunt
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.store import open_source
 from hypersum.build import build
+from hypersum.errors import NotFound
 from hypersum.periods import start_s
 from hypersum.store.folder import Folder
 from tests.analysis.stores import write_captures
-from tests.analysis.test_commands import DAY, DAYS, read
+from tests.analysis.test_commands import DAY, DAYS, read, run
 
 
-@pytest.mark.parametrize(("lived", "now_h", "quiet"), [(0, 24, range(24)), (3, 11, range(3, 10))])
-def test_a_hunt_of_one_tap_finds_that_it_is_dead(tmp_path, monkeypatch, lived, now_h, quiet):
+@pytest.mark.parametrize(
+    ("lived", "now_h", "quiet", "signed"),
+    [(0, 24, range(24), ("east",)), (0, 24, range(24), ()), (3, 11, range(3, 10), ("east",))],
+)
+def test_a_hunt_of_one_tap_finds_that_it_is_dead(tmp_path, monkeypatch, lived, now_h, quiet, signed):
     for tap, hours in ("east", lived), ("west", now_h):
         periods = [*((DAYS[0], hour) for hour in range(24)), *((DAY, hour) for hour in range(hours))]
         cells = {(f"10.0.{ord(tap[0])}.{n}", "10.1.0.1"): 20 for n in range(50)}
@@ -20,9 +31,25 @@ def test_a_hunt_of_one_tap_finds_that_it_is_dead(tmp_path, monkeypatch, lived, n
 
     def manifest(self, day, real=Folder.manifest, **options):
         made_s = start_s(day) + 3600 * (now_h if day == DAY else 24)
-        return replace(real(self, day, **options), created_s=made_s, signed_off=("east",))
+        return replace(real(self, day, **options), created_s=made_s, signed_off=signed)
 
     monkeypatch.setattr(Folder, "manifest", manifest)
     for options, expected in ("", [list(quiet)]), ("--tap east", [list(quiet)]), ("--tap west", []):
         found = read(store, f"hunt {DAY} {options}")
         assert [each["hours"] for each in found if each["kind"] == "quiet-tap"] == expected
+    with pytest.raises(NotFound, match="no tap 'eats'"):
+        run(store, f"hunt {DAY} --tap eats")
+
+    found = []
+    follower = Follower(
+        open_source(store),
+        Selection((DAY,), taps=("east",)),
+        lambda view: msgspec.to_builtins(hunt(view)),
+        tmp_path / "state",
+        webhook=None,
+        on_finding=found.append,
+        on_note=print,
+    )
+    with closing(follower):
+        follower.turn()
+    assert [each["address"] for each in found if each["kind"] == "quiet-tap"] == ["east"]

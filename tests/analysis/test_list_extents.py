@@ -46,7 +46,6 @@ def test_a_host_with_a_length_is_refused_if_no_heading_says_which_is_meant(tmp_p
     [
         "ip_from,ip_to",
         "ipFrom,ipTo",
-        "guest_from,guest_to",
         "x_start,x_end",
         "labstart,labend",
         "# a_start,a_end",
@@ -93,7 +92,8 @@ def test_what_is_in_no_doubt_is_read(tmp_path, data, column, meant):
         ("tunnel_start,tunnel_end" + ENDS, "ends of ranges"),
         ("from_ip,to_ip" + ENDS, "may be a range"),
         ("ip_from,ip_to,packets\n10.0.0.5,10.0.0.9,3\n", "may be a range"),
-        ("ip_from,ip_to\n10.0.0.9,10.0.0.5\n", "line 2: '10.0.0.9-"),
+        ("ip_from,ip_to\n10.0.0.9,10.0.0.5\n", "may be a range"),
+        ("guest_from,guest_to" + ENDS, "may be a range"),
     ],
 )
 def test_what_may_reach_further_than_one_address_is_refused(tmp_path, data, message):

@@ -94,6 +94,14 @@ def test_an_export_can_be_read_after_two_in_a_row_were_killed(tmp_path, monkeypa
             assert total(out) in (before, totals[2])
 
 
+def test_what_a_killed_export_leaves_in_a_folder_is_not_added(tmp_path, monkeypatch):
+    export(view_of(HOURS), "mtx", out := tmp_path / "day.mtx")
+    for state in states(tmp_path, monkeypatch, lambda: export(view_of(HOURS, hour="7"), "mtx", out)):
+        lay_out(tmp_path, state)
+        assert total(tmp_path.glob("*")) == total(out) > 0
+        assert all(total(hidden) is None for hidden in tmp_path.glob(".*"))
+
+
 def test_an_export_that_is_interrupted_just_after_its_matrix_is_replaced_gets_its_rest(tmp_path, monkeypatch):
     def interrupt(_):
         if out.read_bytes() != old:

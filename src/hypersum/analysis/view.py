@@ -83,11 +83,14 @@ class View:
         """Those that sent any of these days, or were expected to."""
         return {tap for m in self.manifests.values() for tap in (*m.taps, *m.unsigned_taps, *m.signed_off)}
 
-    def of_taps(self, taps: Iterable[str]) -> "View":
-        """Keep the packets of these taps. Reading them raises NotFound once their captures have expired."""
+    def of_taps(self, taps: Iterable[str], *, expected: Iterable[str] = ()) -> "View":
+        """Keep the packets of these taps. Reading them raises NotFound once their captures have expired.
+
+        So does a tap that is neither known to these days nor `expected`, since it may be mistyped.
+        """
         from hypersum.analysis.kept.tap import OfTaps  # It is built on views.
 
-        known = self.known_taps
+        known = self.known_taps.union(expected)
         if not (chosen := tuple(sorted(set(taps)))) or not known.issuperset(chosen):
             name, days = min(set(chosen) - known, default=""), days_text(self.selection.days)
             raise NotFound(f"{days} has no tap {name!r}: the taps are {', '.join(sorted(known)) or 'none'}")

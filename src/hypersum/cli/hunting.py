@@ -89,8 +89,9 @@ def diff(
     """List the links whose packets differ between two days, in order of source."""
     from hypersum.analysis.query import listing
     from hypersum.analysis.query.diff import changes, largest_changes
-    from hypersum.analysis.selection import parse_days, parse_hours
+    from hypersum.analysis.selection import days_text, parse_days, parse_hours
     from hypersum.analysis.view import View
+    from hypersum.errors import NotFound
 
     if against is None and against_hour is None and against_version is None:
         raise typer.BadParameter("give --against, --against-hour or --against-version")
@@ -105,7 +106,19 @@ def diff(
         other = view.where(days=days, hours=hours)
     else:
         chosen = replace(view.selection, days=days, hours=hours, so_far=False, version=against_version)
-        other = announced(View.open(view.source, chosen))
+        try:
+            other = announced(View.open(view.source, chosen))
+        except NotFound as error:
+            if (
+                not is_itself
+                or against_version is not None
+                or not set(days) - {info.day for info in view.source.days()}
+            ):
+                raise
+            raise NotFound(
+                f"{days_text(days)} has no publication to compare its snapshot with: "
+                "give another day, or --against-hour"
+            ) from error
     columns, names = ("packets", "against", "change"), open_labels(labels)
     if n is None:
         batches = listing.compared(changes(view, other, new=new, gone=gone))
@@ -184,10 +197,9 @@ def hunt(
         taps = [word for tap in choice.tap or () for word in ("--tap", tap)]
         identity = [str(choice.store.resolve()), choice.days, choice.hour, options + taps, days, webhook]
         _follow(choice, findings, state or _state_file(identity), webhook)
-    elif as_json:
-        print_json(findings(choice.open()))
-    else:
-        _print_findings(findings(choice.open()))
+        return
+    view = choice.open(narrow=lambda whole, taps: search.of_taps(whole, taps, days))
+    (print_json if as_json else _print_findings)(findings(view))
 
 
 def _print_findings(findings: list[dict[str, Any]]) -> None:

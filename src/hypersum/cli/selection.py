@@ -77,14 +77,18 @@ class Choice:
             note("--exclude: the list has no address, so nothing is left out")
         return selection
 
-    def open(self) -> "View":
+    def open(self, narrow: "Callable[[View, Sequence[str]], View] | None" = None) -> "View":
+        """`narrow` stands in for `View.of_taps`."""
+        from msgspec.structs import replace
+
         from hypersum.analysis.store import open_source
         from hypersum.analysis.view import View
         from hypersum.matrix.cells import reuse_memory
 
         selection = self.selection()
         reuse_memory()
-        return announced(View.open(open_source(self.store), selection))
+        view = View.open(open_source(self.store), replace(selection, taps=()))
+        return announced((narrow or View.of_taps)(view, selection.taps) if selection.taps else view)
 
 
 def announced(view: "View") -> "View":

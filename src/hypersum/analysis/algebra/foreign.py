@@ -20,7 +20,7 @@ import pyarrow.parquet
 from hypersum.analysis.addresses import Words, words_of
 from hypersum.analysis.algebra.assoc import Assoc
 from hypersum.analysis.algebra.terms import Held, Values, check_size, collected, extra, in_range, valued
-from hypersum.analysis.export.pairs import digest_of, find_rest
+from hypersum.analysis.export.pairs import digest_of, find_rest, is_leftover
 from hypersum.analysis.export.provenance import REST_SUFFIX, is_own, noted_digest, noted_rest, noted_rollup
 from hypersum.analysis.notation import V4, V6, parse_range, prefix_length
 from hypersum.analysis.rows import join
@@ -53,13 +53,20 @@ def read(source: object, byte_order: ByteOrder | None, max_cells: int) -> Assoc:
 
 
 def _rests_last(sources: Iterable[object]) -> Iterator[object]:
-    """By then it is known whether their matrices have brought them."""
-    rests = []
+    """By then it is known whether their matrices have brought them. Only a matrix brings a hidden rest."""
+    rests, leftover, is_alone = [], None, True
     for each in sources:
-        if isinstance(each, str | os.PathLike) and REST_SUFFIX in Path(each).name:
+        path = Path(each) if isinstance(each, str | os.PathLike) else None
+        if path and is_leftover(path):  # `Path.glob` lists hidden files.
+            leftover = path
+            continue
+        is_alone = False
+        if path and REST_SUFFIX in path.name:
             rests.append(each)
         else:
             yield each
+    if leftover and is_alone:
+        raise HypersumError(f"{leftover} is left from an export that didn't finish: export again")
     yield from rests
 
 

@@ -7,6 +7,7 @@ a matrix that a kill has left alone finds its rest among the hidden files.
 
 import glob
 import os
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from hashlib import file_digest
@@ -69,6 +70,11 @@ def find_rest(matrix: Path, digest: str) -> Path:
     return next(
         (own for own in found if (digest_of(own) == digest if digest else own.suffix == ".old")), rest
     )
+
+
+def is_leftover(path: Path) -> bool:
+    """Whether it has a name that an export gives a file only while it runs."""
+    return bool(re.fullmatch(rf"(?s)\..+\.[0-9a-f]{{{2 * _TOKEN_BYTES}}}\.(?:old|new|tmp)", path.name))
 
 
 def digest_of(path: Path) -> str:

@@ -172,9 +172,7 @@ class Follower:
         stamp = day, manifest.version, manifest.created_s
         if stamp == self._db.execute("SELECT * FROM hunted WHERE day = ?", [day]).fetchone():
             return
-        if taps := wanted & view.known_taps:
-            view = view.of_taps(taps)
-        for finding in self._search(view) if taps or not wanted else ():
+        for finding in self._search(view.of_taps(wanted, expected=wanted) if wanted else view):
             if not self._db.execute("SELECT 1 FROM findings WHERE id = ?", [finding["id"]]).fetchone():
                 self._on_finding(finding)
                 with self._db:

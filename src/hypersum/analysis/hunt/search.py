@@ -56,6 +56,19 @@ def parse_baseline(text: str) -> int:
     return int(found[1])
 
 
+def of_taps(view: View, taps: Sequence[str], baseline_days: int) -> View:
+    """Narrow a view for `hunt`. A tap that only the baseline knows has been dead since."""
+    if view.known_taps.issuperset(taps):
+        return view.of_taps(taps)
+    published = [info.day for info in view.source.days()]
+    earlier = {old for day in view.selection.days for old in _baseline(day, published, baseline_days)}
+    return view.of_taps(taps, expected=View.open(view.source, Selection(tuple(sorted(earlier)))).known_taps)
+
+
+def _baseline(day: str, published: Iterable[str], days: int) -> list[str]:
+    return [old for old in published if 0 < (date.fromisoformat(day) - date.fromisoformat(old)).days <= days]
+
+
 def hunt(
     view: View,
     baseline_days: int = 7,
@@ -72,23 +85,20 @@ def hunt(
     """
     hours, on_note = set(view.selection.hours), cache(on_note)  # Each note once.
     narrowed = _options_of(view.selection.filter, on_note) if narrowed is None else narrowed
-    narrowed = [*narrowed, *(word for tap in view.selection.taps for word in ("--tap", tap))]
     view = view.where(hours=tuple(HOURS), rollup=Rollup(), min_packets=1)
     published = [info.day for info in view.source.days()] if baseline_days else []
     findings: list[Finding] = []
     for day in view.selection.days:
-        earlier = [
-            old
-            for old in published
-            if 0 < (date.fromisoformat(day) - date.fromisoformat(old)).days <= baseline_days
-        ]
+        earlier = _baseline(day, published, baseline_days)
         if isinstance(view.source, OfTaps) and (gone := [d for d in earlier if not view.source.is_kept(d)]):
             on_note(f"{day}: {', '.join(gone)} can't be a baseline for a tap, since captures have expired")
             earlier = [old for old in earlier if old not in gone]
         opened = View.open(view.source, Selection(tuple(earlier), filter=view.selection.filter))
         for caveat in opened.caveats():
             on_note(caveat)
-        findings += _hunt_day(view.where(days=(day,)), opened, narrowed, most, on_note, on_baseline)
+        own = view.where(days=(day,))  # A command fails if it names a tap that its day lacks.
+        taps = [word for tap in view.selection.taps if tap in own.known_taps for word in ("--tap", tap)]
+        findings += _hunt_day(own, opened, [*narrowed, *taps], most, on_note, on_baseline)
     findings = [finding for finding in findings if hours.intersection(finding.hours)]
     return sorted(findings, key=_rank)
 

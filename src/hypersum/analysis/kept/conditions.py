@@ -84,6 +84,8 @@ def second_text(second: int) -> str:
 
 def as_list(items: object) -> list[object]:
     """One value needs no list around it, whatever its type."""
+    if isinstance(items, np.ndarray):  # One of no dimensions only claims to be iterable.
+        items = items.tolist()
     return list(items) if isinstance(items, Iterable) and not isinstance(items, str) else [items]
 
 

@@ -1,6 +1,7 @@
 """Which columns of a list hold addresses, their lengths and their ranges' ends. Every row has a say.
 
-A heading decides. Without one, values that leave any doubt are a reason to refuse.
+A heading decides only if it has one meaning. Otherwise values that leave any doubt are a reason to refuse.
+An address outside the columns that are read needs a heading over it, or the user's choice of a column.
 """
 
 import re
@@ -21,7 +22,9 @@ from hypersum.analysis.lists.words import (
     host_of,
     is_block,
     is_mask,
+    is_near,
     is_whole_block,
+    mentions_address,
     starts_network,
     starts_with_address,
     words_in,
@@ -34,6 +37,8 @@ MAY_BE_RANGE = (
     "or else put one on each line or choose @FILE:COLUMN"
 )
 LISTED_COLUMNS = 8
+# The least number that hints at a network's size. Counts of packets are often smaller, and fit by chance.
+LEAST_SIZE, LEAST_SIZE_OF_COUNT = 4, 128
 _PLAIN = re.compile(r"(?!0|255)[0-9]{1,3}(?:\.[0-9]{1,3}){3}(?<!\.0)").fullmatch  # No mask.
 
 
@@ -50,6 +55,8 @@ class _Tally:
     slashes: int = 0
     odd_lengths: int = 0
     blanks: int = 0  # Those that say that they are empty.
+    has_mention: bool = False  # Of an address, amid text.
+    has_size: bool = False  # That a network could have.
     line: int = 0  # Of the first that holds addresses and nothing else.
 
     def add(self, cell: str, line: int) -> None:
@@ -69,6 +76,8 @@ class _Tally:
             self.odd_lengths += 1
         else:
             self.numbers += cell.lstrip("/+- ")[:1].isdigit()
+            self.has_mention = self.has_mention or mentions_address(cell)
+            self.has_size = self.has_size or _size(cell, bytes(4)) >= LEAST_SIZE
             if LIKE_LENGTH(cell):
                 self.lengths += 1
                 self.slashes += cell.startswith("/")
@@ -78,7 +87,7 @@ class Columns:
     def __init__(self, grid: Grid, chosen: str | None, of_text: Collection[str] = ()) -> None:
         """Columns whose headings are in `of_text` hold no addresses, if any other does."""
         self._grid, self._tallies = grid, defaultdict[int, _Tally](_Tally)
-        self._line, width = 0, 0
+        self._line, self._of_text, width = 0, of_text, 0
         for number, cells in grid:
             self._line, width = self._line or number, max(width, len(cells))
             for at, cell in enumerate(cells) if len(cells) > 1 else ():  # A lone cell is read as it is.
@@ -91,10 +100,11 @@ class Columns:
         masks = [at for at in found if self._holds_masks(at)]
         masks = masks if masks != found else masks[1:]
         self._all = sorted({*found} - {*masks})
+        self.others = sorted({*self._tallies} - {*found})
+        self._chosen = None if chosen is None else self._named(chosen, width)
         self.lasts = self._headed_ranges()  # For the column of a range's first addresses.
         self._all = sorted({*self._all} - {*self.lasts.values()})
-        self.others = sorted({*self._tallies} - {*found})
-        self.read = self._all if chosen is None else [self._named(chosen, width)]
+        self.read = self._all if self._chosen is None else [self._chosen]
         self._are_apart = len(self._all) < 2 or not any(self._pairs())
         is_unexplained = (
             chosen is None and len(self._all) == 2 and not (self._are_apart or masks or self.lasts)
@@ -111,15 +121,18 @@ class Columns:
         self._require_no_extent_left()
         if chosen is None and not self._are_apart:
             self._require_no_choice()
+        if chosen is None:
+            self._require_no_stray()
 
     def is_named(self, at: int) -> bool:
         return self._is_headed and bool(self._grid.heading(at))
 
     def means_hosts(self, at: int) -> bool | None:
         """Whether an address inside its row's network means itself alone. None if no heading tells."""
-        if headings.is_of_networks(self._grid.heading(at)):
-            return False
-        return any(map(headings.is_of_hosts, self._grid.header)) or None
+        heading, has_hosts = self._grid.heading(at), any(map(headings.is_of_hosts, self._grid.header))
+        if headings.is_of_networks(heading):
+            return None if has_hosts and not headings.is_of_networks(heading, alone=True) else False
+        return has_hosts or None
 
     def _holds_addresses(self, at: int) -> bool:
         """A column of text under a heading may mention some, but has no cell with addresses alone."""
@@ -130,7 +143,8 @@ class Columns:
         tally = self._tallies[at]
         if tally.masks < tally.addresses:
             return False
-        return headings.is_length(self._grid.heading(at)) or (tally.sure_masks > 0 and self.is_named(at))
+        heading = self._grid.heading(at)
+        return headings.is_length(heading) or (tally.sure_masks > 0 and bool(heading))
 
     def _of_lengths(self) -> list[int]:
         """Return the columns of prefix lengths. Raises if numbers may or may not be that."""
@@ -140,8 +154,12 @@ class Columns:
             tally, heading = self._tallies[at], self._grid.heading(at)
             if tally.slashes == tally.filled or (tally.filled > tally.blanks and headings.is_length(heading)):
                 found.append(at)
-            elif (tally.numbers and headings.may_be_size(heading)) or (
-                tally.lengths and (self._is_likely(at) or (at > read[0] and not headings.is_count(heading)))
+            elif heading.lower() in self._of_text:
+                continue
+            elif (
+                tally.has_size
+                or (tally.numbers and headings.may_be_size(heading))
+                or (tally.lengths and self._may_be_lengths(at))
             ):
                 doubtful[at] = Counter()
         lines = dict[int, int]()  # For each column, the first whose number fits as a length.
@@ -149,7 +167,9 @@ class Columns:
             host = host_of(next(filter(None, (cell_at(cells, at) for at in read)), ""))
             for at, count in doubtful.items() if host else ():
                 count["rows"] += bool(cell := cell_at(cells, at))
-                count["sizes"] += _is_size(cell, host)
+                count["sizes"] += bool(size := _size(cell, host))
+                is_count = at < read[0] or self.is_named(at)
+                count["large"] += size >= (LEAST_SIZE_OF_COUNT if is_count else LEAST_SIZE)
                 length = LIKE_LENGTH(cell)
                 count["words"] += bool(cell) and not (length or cell[0].isdigit())
                 if length and (bits := int(length[1])) <= 8 * len(host):
@@ -159,22 +179,34 @@ class Columns:
                         lines.setdefault(at, number)
         for at, count in doubtful.items():
             doubts = count["fit"] if self._is_likely(at) else at in lines and count["networks"]
-            sizes = count["sizes"] * headings.may_be_size(self._grid.heading(at))
-            if self._is_likely(at) and count["networks"] == count["rows"] > sizes:
+            doubts *= self._may_be_lengths(at)
+            is_size = headings.may_be_size(self._grid.heading(at))
+            is_all = count["large"] and count["sizes"] + count["networks"] >= count["rows"]
+            sizes = count["sizes" if is_all or is_size else "large"]
+            # Under a heading, words show that it isn't one of numbers. Otherwise they are other hosts' names.
+            rows = count["rows"] + count["words"] * (
+                1 if self.is_named(at) and not self._is_likely(at) else -1
+            )
+            if self._is_likely(at) and count["networks"] == count["rows"] > sizes * is_size:
                 found.append(at)
-            elif sizes and 2 * sizes >= count["rows"]:
+            elif sizes and 2 * (sizes + doubts) >= rows and (is_size or sizes > doubts):
                 raise Unreadable(
                     f"column {self._name(at)} may give numbers of addresses: write ADDRESS/LENGTH "
-                    "or FIRST-LAST, or head it prefix_length if it has lengths",
+                    "or FIRST-LAST, head it prefix_length if it has lengths, or drop it",
                     self._line,
                 )
-            elif doubts and 2 * doubts >= count["rows"] - count["words"]:
+            elif doubts and 2 * (doubts + sizes) >= rows:
                 raise Unreadable(
                     f"the numbers in column {self._name(at)} may be prefix lengths: write ADDRESS/LENGTH, "
                     "or give the columns headings such as address,prefix_length or address,count",
                     lines.get(at, self._line),
                 )
         return found
+
+    def _may_be_lengths(self, at: int) -> bool:
+        heading = self._grid.heading(at)
+        is_after = at > min(self.read) and not headings.is_count(heading)
+        return self._is_likely(at) or headings.may_be_size(heading) or is_after
 
     def _is_likely(self, at: int) -> bool:
         return headings.may_be_length(self._grid.heading(at)) or bool(self._tallies[at].slashes)
@@ -189,7 +221,7 @@ class Columns:
             ]
         if len(found) < 2 or self._are_apart:
             return found
-        if at - 1 in found and at - 2 not in found:
+        if at - 1 in found and (at - 2 not in found or self._is_only_network(at - 1, found)):
             return [at - 1]
         if set(found) & set(self.read):
             raise Unreadable(
@@ -197,6 +229,9 @@ class Columns:
                 self._line,
             )
         return found
+
+    def _is_only_network(self, at: int, among: list[int]) -> bool:
+        return [own for own in among if headings.is_of_networks(self._grid.heading(own))] == [at]
 
     def _headed_ranges(self) -> dict[int, int]:
         heading = self._grid.heading
@@ -207,9 +242,35 @@ class Columns:
             firsts, lasts = sorted(firsts, key=names.__getitem__), sorted(lasts, key=names.__getitem__)
         known = dict(zip(firsts, lasts, strict=True)) if len(firsts) == len(lasts) else {}
         pairs = permutations((at for at in self._all if heading(at)), 2)
-        return known | {
-            a: b for a, b in pairs if headings.are_ends(heading(a), heading(b), self._grid.header)
+        return known | {a: b for a, b in pairs if known.get(a) != b and self._are_shown_as_ends(a, b)}
+
+    def _are_shown_as_ends(self, first: int, last: int) -> bool:
+        """Headings that a link or a path may have too make a range only if the values bear them out."""
+        names = self._grid.heading(first), self._grid.heading(last)
+        is_from = headings.are_from_and_to(*names)
+        if not (is_from or headings.are_ends(*names)):
+            return False
+        rows = ((host_of(cell_at(cells, first)), host_of(cell_at(cells, last))) for _, cells in self._grid)
+        # Whether a row rises, is a whole block, and stays within a site.
+        kinds = {
+            (len(a) == len(b) and a <= b, is_whole_block((a, b)), is_near((a, b))) for a, b in rows if a and b
         }
+        are_rising, has_block = all(kind[0] for kind in kinds), any(kind[1] for kind in kinds)
+        are_near = all(kind[2] for kind in kinds)
+        if not is_from:
+            return has_block or are_near
+        if any(map(headings.is_of_traffic, self._grid.header)):
+            has_block = are_near = False
+        is_bare = len(self._grid.header) == 2 and headings.is_of_any_address(names[0])
+        if (are_rising and has_block) or (are_near and is_bare):
+            return True
+        if self._chosen is None or (self._chosen == first and (has_block or are_near)):
+            raise Unreadable(
+                f"a row of {self._names([first, last])} may be a range or a link: "
+                "head the columns first and last for ranges, or src and dst for links",
+                self._line,
+            )
+        return False
 
     def _require_no_doubtful_range(self, is_chosen: bool) -> None:
         """Columns that are headed as a range's ends are never read as separate addresses."""
@@ -236,6 +297,30 @@ class Columns:
                     is_last and tally.lengths and headings.is_of_addresses(heading(at))
                 ):
                     raise self._may_be_ends(own, at)
+
+    def _is_text(self, at: int) -> bool:
+        """Whether it is known that the addresses in a column's text are no entries."""
+        heading = self._grid.heading(at)
+        if self._of_text and (heading or at > min(self.read, default=0)):  # A label.
+            return True
+        # Between spaces, the words of a title look like headings.
+        is_sure = self._grid.has_arrays or (self._is_headed and not self._grid.is_spaced)
+        return is_sure and bool(heading) and not headings.is_of_addresses(heading)
+
+    def _require_no_stray(self) -> None:
+        unexplained = [
+            at
+            for at in self.others
+            if (self._tallies[at].has_mention or self._tallies[at].addresses) and not self._is_text(at)
+        ]
+        for number, cells in self._grid if unexplained and self.read else ():
+            for at in unexplained if len(cells) > 1 else ():
+                if mentions_address(cell := cell_at(cells, at)):
+                    raise Unreadable(
+                        f"{cell[:80]!r} has an address amid text, which may be an entry or a note: "
+                        "drop the text, or leave the cell out by choosing a column, as in @FILE:COLUMN",
+                        number,
+                    )
 
     def _may_be_ends(self, first: int, last: int) -> Unreadable:
         return Unreadable(
@@ -279,9 +364,7 @@ class Columns:
             return False
         has_block = any(is_block(a, b, least_bits=2) or is_block(b, a) for a, b in ends)
         # As ranges they would name more addresses, and no more than a site has.
-        are_near = all(a[: len(a) // 2] == b[: len(b) // 2] for a, b in ends) and any(
-            int.from_bytes(b) - int.from_bytes(a) > 1 for a, b in ends
-        )
+        are_near = all(map(is_near, ends)) and any(int.from_bytes(b) - int.from_bytes(a) > 1 for a, b in ends)
         are_apart = all(a[1] < b[0] for a, b in pairwise(sorted(ends)))
         is_all = 1 < len(ends) == max(self._tallies[at].filled for at in self._all)
         are_pairs = (is_all or self._grid.has_arrays) and not (first and second)
@@ -312,12 +395,9 @@ class Columns:
         )
 
 
-def _is_size(cell: str, host: bytes) -> bool:
-    """Whether it is the size of a network that starts there, with or without its two reserved addresses."""
-    if not (found := re.fullmatch(r"([0-9]{1,39})(?:\.0)?", cell.replace(",", ""))) or not (
-        size := int(found[1])
-    ):
-        return False
-    return any(not n & (n - 1) and not host[-1] % min(n, 256) for n in (size, size + 2)) or not (
-        size % 256 or host[-1]
-    )
+def _size(cell: str, host: bytes) -> int:
+    """Return the number if a network that starts there has so many addresses, or usable ones, or else 0."""
+    found = cell[:1].isdigit() and re.fullmatch(r"([0-9]{1,39})(?:\.0)?", cell.replace(",", ""))
+    size = int(found[1]) if found else 0
+    is_prefix = size and any(not n & (n - 1) and not host[-1] % min(n, 256) for n in (size, size + 2))
+    return size if is_prefix or not (size % 256 or host[-1]) else 0

@@ -1,7 +1,6 @@
 """What a column's heading says. It counts only as a whole, so `first_hop` starts no range."""
 
 import re
-from collections.abc import Sequence
 from functools import lru_cache
 
 _OF_ADDRESS = r"ip(?:v?[46])?|v[46]|address(?:es)?|addr|subnet|network|net|host|range|block|pool|inet6?"
@@ -18,7 +17,8 @@ _NO_RANGE = re.compile(r"hop|seen|login|logon", re.IGNORECASE).search
 _OF_PATH = re.compile(
     r"hop|seen|log[io]n|tunnel|link|path|route|node|point|peer|edge|conn|session|flow"
 ).search
-_ENDS = ("start", "end"), ("start", "stop"), ("begin", "end"), ("first", "last"), ("from", "to")
+_ENDS = ("start", "end"), ("start", "stop"), ("begin", "end"), ("first", "last")
+_NETWORK = r"(?:(?:sub)?net(?:work)?|prefix|cidr|route|(?:net)?block)s?"
 
 
 def is_of_addresses(heading: str) -> bool:
@@ -40,18 +40,37 @@ def range_name(heading: str) -> str:
     return re.sub(f"{_FIRST}|{_LAST}", "", _words(heading).replace(" ", ""))
 
 
-def are_ends(first: str, last: str, header: Sequence[str]) -> bool:
+def are_ends(first: str, last: str) -> bool:
     """Whether they are one name with two endings, as in `guest_start`. A tunnel has two ends too."""
     first, last = (_words(heading).replace(" ", "") for heading in (first, last))
     for start, end in _ENDS:
         if first.endswith(start) and (name := first.removesuffix(start)) and last == name + end:
-            is_traffic = re.search(r"packet|pkt|byte|port|proto|flow", " ".join(header), re.IGNORECASE)
-            return not (_OF_PATH(name) or (start == "from" and is_traffic))
+            return not _OF_PATH(name)
     return False
 
 
-def is_of_networks(heading: str) -> bool:
-    return bool(re.search(r"\b(?:(?:sub)?net(?:work)?|prefix|cidr|route|(?:net)?block)s?\b", _words(heading)))
+def are_from_and_to(first: str, last: str) -> bool:
+    """Links are headed so, and ranges too, so such headings never decide."""
+    first, last = (_words(heading).replace(" ", "") for heading in (first, last))
+    return "from" in first and last == first.replace("from", "to")
+
+
+def is_of_any_address(heading: str) -> bool:
+    """Whether it says that the column has addresses, and not whose, as `IP` and `ip_from` do."""
+    return bool(re.fullmatch(r"(?:ip(?:v?[46])?|addr(?:ess)?)+(?:from)?", _words(heading).replace(" ", "")))
+
+
+def is_of_traffic(heading: str) -> bool:
+    return bool(re.search(r"packet|pkt|byte|\b[sd]?port|proto|flow", _words(heading)))
+
+
+def mentions_networks(heading: str) -> bool:
+    return bool(re.search(rf"\b{_NETWORK}\b", _words(heading)))
+
+
+def is_of_networks(heading: str, *, alone: bool = False) -> bool:
+    """Its last word says what a column holds: `network_ip` is an address. `alone` allows no other word."""
+    return bool(re.search(rf"{'^' if alone else '(?:^| )'}{_NETWORK}$", _words(heading)))
 
 
 def is_of_hosts(heading: str) -> bool:

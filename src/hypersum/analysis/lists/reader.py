@@ -8,6 +8,7 @@ from operator import itemgetter
 from pathlib import Path
 from socket import AF_INET, inet_pton
 
+from hypersum.analysis.lists import headings
 from hypersum.analysis.lists.columns import LENGTH, MAY_BE_RANGE, Columns
 from hypersum.analysis.lists.grid import cell_at, grid_of
 from hypersum.analysis.lists.words import (
@@ -24,7 +25,7 @@ from hypersum.analysis.lists.words import (
     with_masks,
     words_in,
 )
-from hypersum.analysis.notation import Range, Unreadable, is_like_address, meanings, parse_range
+from hypersum.analysis.notation import V4, Range, Unreadable, is_like_address, meanings, parse_range
 from hypersum.errors import HypersumError
 
 MAX_LIST_BYTES = 128 << 20  # A feed of a million rows.
@@ -114,7 +115,7 @@ class Table:
 
     def _words(self, cells: list[str], at: int) -> list[str]:
         """Return a cell's entries, each with its row's length or last address."""
-        columns, cell = self.columns, cell_at(cells, at)
+        columns, cell, heading = self.columns, cell_at(cells, at), self.grid.heading(at)
         words = [] if self._is_chosen and NOTHING(cell) else _address_words(cell)
         if at in columns.lasts and (last := _address_words(cell_at(cells, columns.lasts[at]))):
             if len(words) != 1 or len(last) != 1:
@@ -124,8 +125,9 @@ class Table:
             if not NOTHING(length := cell_at(cells, own)):
                 if self.grid.is_spaced and len(cells) < len(self.grid.header):
                     raise Unreadable("a cell is missing, so the length can't be told: write ADDRESS/LENGTH")
-                words = [_with_length(word, length, self._means_hosts[at]) for word in words]
-        if words and self._means_hosts.get(at) is False and host_of(words[0]).endswith(b"\0"):
+                words = [_with_length(word, length, self._means_hosts[at], heading) for word in words]
+        is_bare = words and at in columns.lengths and host_of(words[0]).endswith(b"\0")
+        if is_bare and headings.mentions_networks(heading):
             raise Unreadable(f"{words[0]} has no length, though it is headed as a network: give it one")
         if self._is_chosen and words and at not in columns.lengths:
             masks = (cell for own, cell in enumerate(cells) if own != at and not columns.is_named(own))
@@ -171,7 +173,7 @@ def _of_words(words: list[str]) -> Iterable[Range]:
     return with_masks(words)
 
 
-def _with_length(word: str, length: str, means_host: bool | None) -> str:
+def _with_length(word: str, length: str, means_host: bool | None, heading: str) -> str:
     """Return the prefix, or an inventory's host. An entry that has a length of its own must agree."""
     bits = number[1] if (number := LENGTH(length)) else length.removeprefix("/")
     first, last = own = parse_range(word)
@@ -183,13 +185,22 @@ def _with_length(word: str, length: str, means_host: bool | None) -> str:
     if first != last or "/" in word:
         return prefix
     start, end = parse_range(prefix)
-    if start != first and means_host is None:
+    is_link = int.from_bytes(end) - int.from_bytes(start) == 1
+    if start == first and means_host and start != end:
+        if headings.mentions_networks(heading) or (len(first) == V4 and not is_link):
+            return prefix
+        # A host may have the first address of a link or of an IPv6 network, so only its own heading tells.
+        means_host = (
+            headings.is_of_hosts(heading) or (is_link and headings.is_of_any_address(heading)) or None
+        )
+    elif start == first:
+        return prefix
+    if means_host is None:
         raise Unreadable(
             f"{word} with {length[:40]} may be one host or its network: "
             "head its column host or network, or write ADDRESS/LENGTH"
         )
-    is_link = int.from_bytes(end) - int.from_bytes(start) == 1  # Its first address is a host's too.
-    return word if means_host and (start != first or is_link) else prefix
+    return word if means_host else prefix
 
 
 def read_text(path: Path) -> str:

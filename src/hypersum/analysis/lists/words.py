@@ -91,7 +91,10 @@ def starts_with_address(cell: str) -> bool:
 
 def mentions_address(text: str) -> bool:
     """Whether there is one anywhere, as in a URL or a sentence."""
+    if not _MAYBE(text):
+        return False
     words = re.split(r"[^\w.:*]+", text := armed(text))
+    words += [word.partition(":")[2] for word in words]  # A name may be glued to it.
     return bool(_QUAD.search(text)) or any(is_like_address(w) and (":" in w or "*" in w) for w in words)
 
 
@@ -118,6 +121,12 @@ def is_whole_block(ends: Range) -> bool:
     return len(first) == len(last) and any(first) and first < last and (first[-1], last[-1]) == (0, 255)
 
 
+def is_near(ends: Range) -> bool:
+    """Whether they rise within one /16 or /64, as the ends of a site's range would."""
+    first, last = ends
+    return len(first) == len(last) and first <= last and first[: len(first) // 2] == last[: len(last) // 2]
+
+
 def is_block(first: bytes, last: bytes, *, least_bits: int = 4) -> bool:
     """The same, or they are the ends of a prefix with so many host bits."""
     bits = prefix_length(first, last) if len(first) == len(last) and any(first) else None
@@ -134,7 +143,13 @@ def with_masks(words: Sequence[str]) -> Iterator[Range]:
         if first == last and len(first) == V4 and is_mask(mask) and not is_host:
             if not any(first):
                 raise Unreadable(f"{word} with the mask {mask} may mean one address or all: write /32 or /0")
-            yield masked(first, parse_range(mask)[0])
+            network = masked(first, parse_range(mask)[0])
+            if network[0] != first and mask.startswith("255"):  # As an interface is set up.
+                raise Unreadable(
+                    f"{word} with the mask {mask} may be one host or its network: "
+                    f"write {word} alone, or {word}/{mask}"
+                )
+            yield network
             at += 2
         elif len(words) == 2 and SHORT_MASK(mask):
             raise Unreadable(f"{mask} may be a mask or an address: write {word}/{mask}, or one on each line")

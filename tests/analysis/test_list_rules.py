@@ -1,0 +1,146 @@
+"""A list selects just what its writer meant, or is refused."""
+
+from contextlib import suppress
+from random import Random
+
+import pytest
+
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.labels import Labels
+from hypersum.analysis.lists.reader import Table
+from hypersum.errors import HypersumError
+from tests.analysis.test_lists import read
+
+FAR, NEAR = "10.0.0.5,192.168.1.9\n", "10.0.0.5,10.0.0.9\n"
+INSIDE = "\nweb,10.0.0.5,255.255.255.0\n"
+ROOMS = "ip,name,room\n10.0.0.8,printer,30\n10.0.0.9,desk,lobby\n"
+SUBNETS = "hostname,ip,subnet,mask\nweb,10.0.0.8,10.0.0.0,255.255.255.0\n"
+
+
+@pytest.mark.parametrize(
+    ("data", "column", "meant"),
+    [
+        *((f"user,{n}_from,{n}_to\nbob,{FAR}", ":2", "10.0.0.5") for n in ("ssh", "allow", "ip", "nat")),
+        (f"ssh_from,ssh_to\n{NEAR}10.0.0.9,10.0.0.5\n", ":1", "10.0.0.5 10.0.0.9"),
+        ("cc,ip_from,ip_to\nNZ,10.0.0.0,10.1.0.255\n", ":ip_from", "10.0.0.0-10.1.0.255"),
+        ("hostname,eth0,eth0_netmask" + INSIDE, "", "10.0.0.5"),
+        ("Device,Mgmt,Mgmt Mask" + INSIDE, "", "10.0.0.5"),
+        ("Hostname,Management Network IP,Netmask" + INSIDE, "", "10.0.0.5"),
+        ("hostname,network_ip,prefix\nweb,10.0.0.5,24\n", "", "10.0.0.5"),
+        (
+            "device,Network Address,prefix\nfw,10.0.0.4,31\nfw,2001:db8::,64\n",
+            "",
+            "10.0.0.4/31 2001:db8::/64",
+        ),
+        ("host,prefix\n2001:db8:1::,64\n", "", "2001:db8:1::"),
+        (ROOMS, "", "10.0.0.8-9"),
+        (SUBNETS, ":ip", "10.0.0.8"),
+        (SUBNETS, ":subnet", "10.0.0.0/24"),
+        ("10.0.0.8,8\n10.0.0.9,1\n10.0.0.10,1\n10.0.0.11,7\n", "", "10.0.0.8-11"),
+        ("ip,note\n10.0.0.1,was 10.0.0.2\n", "", "10.0.0.1"),
+        ("10.0.0.1,was 10.0.0.2\n", ":1", "10.0.0.1"),
+    ],
+)
+def test_what_a_heading_or_a_choice_decides_is_read(tmp_path, data, column, meant):
+    assert read(tmp_path, data, column) == Addresses.parse(meant.split())
+
+
+@pytest.mark.parametrize(
+    ("data", "column", "message"),
+    [
+        *((f"{n}_from,{n}_to\n{FAR}", "", "a range or a link") for n in ("nat", "ip")),
+        (f"action,ip_from,ip_to\ndeny,{NEAR}", "", "a range or a link"),
+        (f"name,pool_from,pool_to\nlab,{NEAR}", ":pool_from", "a range or a link"),
+        (f"call_start,call_end\n{FAR}", ":1", "ends of ranges"),
+        ("Scanners: 10.0.0.1, 10.1.0.7\n", "", "line 1: .*amid text"),
+        ("[Peer]\nAllowedIPs = 10.0.0.0/24, 10.1.0.0/24\n", "", "line 2|JSON"),
+        ("dhcp-range=10.0.0.50,10.0.0.150,12h\n", "", "amid text"),
+        ("name,ips,gateway\nweb,eth0: 10.0.0.5,10.0.0.1\n", "", "amid text"),
+        ("apnic|CN|ipv4|1.0.2.0|512|20110414|allocated\n", "", "numbers of addresses"),
+        ("a|1.0.2.0|768\na|2001:db8::|32\na|2001:db9::|32\n", "", "may be prefix lengths|numbers of"),
+        ("1.0.0.7,1\n1.0.0.9,1\n1.0.2.0,512\n", "", "numbers of addresses"),
+        ("network,count\n1.0.2.0,512\n", "", "numbers of addresses"),
+        (INSIDE, "", "one host or its network"),
+        ("name,network_ip,mask" + INSIDE, "", "one host or its network"),
+        ("device,Remote Network,mask" + INSIDE, "", "one host or its network"),
+        ("destination,prefix,device\n10.0.0.4,31,eth0\n", "", "one host or its network"),
+        ("hostname,ip,prefix\nweb,2001:db8:1::,64\n", "", "one host or its network"),
+    ],
+)
+def test_what_has_two_readings_is_refused(tmp_path, data, column, message):
+    with pytest.raises(HypersumError, match=message):
+        read(tmp_path, data, column)
+
+
+@pytest.mark.parametrize(("header", "label"), [("ip,name\n", "#30"), ("", "was 10.0.0.7")])
+def test_a_label_is_only_text(tmp_path, header, label):
+    (path := tmp_path / "names").write_text(f"{header}10.0.0.8,{label}\n")
+    assert Labels([path]).of("10.0.0.8") == label
+
+
+def selected(text, column=None):
+    """None if it is refused."""
+    with suppress(HypersumError):
+        return Addresses.of(entry for entry, _ in Table(text, "list", column))
+
+
+def some_host(random):
+    """It can't start or end a block."""
+    site, n = random.choice([1, 1, 77]), random.randrange(5, 250, 4)
+    return random.choice([f"10.{site}.{random.randrange(3)}.{n}"] * 3 + [f"2001:db8:{site}::{n + 1:x}"])
+
+
+DRESSES = ["{}"] * 14 + [
+    *('"{}"', "'{}'", "[{}]", "({})", "{} web", "{} (spare)", "- {}", "* {}", "allow {}", "Scanners: {}"),
+    *("lab:{}", "NETS={}", "AllowedIPs = {}", "HOME_NET [{}", 'nets = ["{}"', "http://{}/x", "<{}>", "web"),
+]
+TITLES = [""] * 5 + ["Known scanners\n", "Scanners, by site\n", "# A list\n", "Blocked hosts\n\n"]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_every_address_in_lines_without_headings_is_selected_or_the_list_is_refused(seed):
+    random, taken = Random(seed), 0
+    for _ in range(1500):
+        text, named = random.choice(TITLES), []
+        separator, width = random.choice([",", ", ", ";", "\t", "|", " | ", " "]), random.randint(1, 3)
+        usual = random.choices(DRESSES, k=width)
+        for _ in range(random.randint(1, 4)):
+            row = usual if random.random() < 0.7 else random.choices(DRESSES, k=random.randint(1, 3))
+            hosts = [some_host(random) for _ in row]
+            named += (host for host, dress in zip(hosts, row, strict=True) if "{}" in dress)
+            text += separator.join(map(str.format, row, hosts)) + "\n"
+        is_range = separator == " " and " - " in text
+        if not is_range and (found := selected(text)) is not None:
+            assert found == Addresses.parse(named), text
+            taken += 1
+    assert taken > 200
+
+
+OF_HOSTS = ["ip", "IP Address", "eth0", "Mgmt", "network_ip", "Management Network IP", "primary", "src"]
+OF_LINKS = [("src", "dst"), ("from", "to"), *((f"{n}_from", f"{n}_to") for n in ("ssh", "ip", "nat", "x"))]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_table_of_hosts_selects_just_them_or_is_refused(seed):
+    random, taken = Random(seed), 0
+    for _ in range(800):
+        names = random.choice([[random.choice(OF_HOSTS)], random.choice(OF_LINKS)])
+        rows = [[some_host(random) for _ in names] for _ in range(random.randint(1, 4))]
+        others = {
+            random.choice(["hostname", "Device", "user"]): lambda _: "web",
+            random.choice(["prefix", "cidr", "length"]): lambda host: "64" if ":" in host else "24",
+            random.choice(["mask", "eth0_netmask", "Mgmt Mask"]): lambda host: (
+                "255.255.255.0" * ("." in host)
+            ),
+            random.choice(["packets", "room", "vlan"]): lambda _: str(random.randrange(1, 600)),
+        }
+        extra = random.sample(sorted(others), random.randint(1, 3))
+        table = [[*names, *extra], *([*row, *(others[name](row[0]) for name in extra)] for row in rows)]
+        order, separator = random.sample(range(len(table[0])), len(table[0])), random.choice(",;\t|")
+        text = "".join(separator.join(row[at] for at in order) + "\n" for row in table)
+        for at, column in (None, None), *enumerate(names):
+            if (found := selected(text, column)) is not None:
+                meant = [host for row in rows for host in (row if at is None else [row[at]])]
+                assert found == Addresses.parse(meant), (text, column)
+                taken += 1
+    assert taken > 200
