@@ -62,7 +62,11 @@ def test_every_call_refuses_an_unknown_field_at_any_depth(ask):
         "grants": "read",
         "node": "x",
         "ids": ["x"],
+        "held": False,
+        "days": [DAY],
+        "keys": ["a", "a"],
     }
+    values |= dict.fromkeys(["size", "leaf_bytes", "end"], 1) | dict.fromkeys(["head", "start"], "")
     calls = {kind for kind in coordinator.CALLS if kind.__module__ == api.__name__} | {
         api.Reserve,
         api.GetRoster,

@@ -17,7 +17,7 @@ from hypersum.plan.changes import Changes
 from hypersum.plan.day import Day
 from hypersum.protocol import api
 from hypersum.protocol.messages import FoundCatalog
-from hypersum.protocol.view import Grant
+from hypersum.protocol.view import Grant, Tokens
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store.blobs import JOURNAL
 from hypersum.store.journal import Batch
@@ -49,11 +49,13 @@ class Fork:
     def __init__(self, cluster):
         self.cluster, self.old, self.new = cluster, cluster.members[:5], cluster.members[5:]
 
-    async def true_history(self, shared=()):
+    async def true_history(self, shared=(), *calls):
         """The `shared` files are first published without the four, so that both histories can read them."""
         if shared:
             await stop(self.cluster, self.new, 10)
             await publish(self.cluster, shared, DAY)
+        for call in calls:
+            await self.cluster.ask(call)
         await asyncio.sleep(6)
         self._go_back = image_of(self.cluster, *self.old)
         if shared:
@@ -277,6 +279,25 @@ def test_a_restore_over_a_gap_keeps_the_admins_and_revives_no_token(lost):
         await start(cluster, cluster.members)
         await override(cluster)
         assert await names(cluster) == (["ana", "second"] if lost == "revocations" else ["admin", "ana"])
+
+    simulate(scenario(), 0)
+
+
+def test_a_gap_revives_no_token_though_the_disks_of_an_earlier_release_remember_none():
+    async def scenario():
+        with patch.object(Tokens, "of", return_value=None):
+            await create(cluster := await started("abcabc"), "leaked", "admin")
+            before = set(cluster.judge.copies.data)
+            await cluster.ask(api.RevokeToken("leaked"))
+            batches = [blob for blob in cluster.judge.copies.data.keys() - before if blob.startswith(JOURNAL)]
+            await cluster.ask(api.SetTap("new", True))
+            await asyncio.sleep(2)
+            await stop(cluster, cluster.members, 5)
+        cluster.lose_everywhere(*batches)
+        lose_catalog(cluster)
+        await start(cluster, cluster.members)
+        await override(cluster)
+        assert await names(cluster) == ["admin"]
 
     simulate(scenario(), 0)
 

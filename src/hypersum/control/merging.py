@@ -61,10 +61,18 @@ class _Version:
         newest = self.day.newest
         return bool(newest and epoch_of(owner_of(newest.manifest.ref.blob)) > (self.parted_from(other) or 0))
 
+    def has_let_go(self, other: "_Version") -> bool:
+        """Whether it may have let captures go since they parted. Earlier ones are in the other's matrix."""
+        if self.day.keeps_all:
+            return False
+        if not self.day.expired_at:
+            return not self.history.was_upgraded_within(other.history)
+        return self.day.expired_at > (self.parted_from(other) or 0)
+
     def is_unique(self, other: "_Version") -> bool:
-        """Whether it has a matrix that the other lacks, and that can't be added up again."""
+        """Whether it has a matrix that the other lacks, and can't make from its own and kept captures."""
         made = self.has_added_up(other) and self.day.newest not in other.day.snapshots
-        return not self.day.keeps_all and made
+        return made and self.has_let_go(other)
 
     def outweighs(self, other: "_Version") -> bool:
         """Whether only its own matrix may have some capture, while the other's can all be added to that."""
@@ -124,7 +132,7 @@ def _base(versions: Sequence[_Version]) -> _Version:
     """Return the first that is sound or published, unless another has deleted it, or outweighs it."""
     base, *others = versions
     for other in others:
-        ends_it = other.has_deleted(base) and other.parted_from(base) != 0 and not base.is_unique(other)
+        ends_it = other.has_deleted(base) and other.parted_from(base) != 0
         is_better = other.sound and not base.sound and not base.day.publication
         if (ends_it or is_better or other.outweighs(base)) and not base.has_deleted(other):
             base = other
@@ -156,10 +164,18 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
     if day.publication and any(other.has_reached(day.publication) for other in others):
         last_version = max(last_version, day.publication.version + 1)  # See `Day.is_outnumbered`.
     owed = (v.day.rebuild > max(v.day.last_version, day.rebuilt) for v in heard)
+    if any(owed) and day.receipts and day.keeps_all:
+        day = replace(day, rebuild=last_version + 1)
+    elif (
+        day.publication and day.rebuild <= day.last_version
+    ):  # Another may have let this matrix's captures go.
+        digest = day.publication.manifest.digest
+        same = (v.day for v in alive if v.day.newest and v.day.newest.manifest.digest == digest)
+        if (expired := max((other.expired for other in same), default=0)) > day.expired:
+            day = replace(day, expired=expired, expired_at=commit, archived=max(day.archived, expired))
     day = replace(
         day,
         last_version=last_version,
-        rebuild=last_version + 1 if any(owed) and day.receipts and day.keeps_all else day.rebuild,
         draft=None,
         signed_off=tuple(sorted(signed)),
         withdrawals=tuple(sorted({tap for version in alive for tap in version.day.withdrawals})),
@@ -180,7 +196,9 @@ def _orphans(loser: _Version, base: _Version) -> Iterator[tuple[str, bytes]]:
         if key.startswith(layout.RESENT):  # An upload may have begun before they parted, and ended after.
             wanted = not deleted or epoch_of(records.decode(value, Segment).upload) >= since
         elif key.startswith(layout.DAYS) and since:
-            wanted = not deleted if parted is None else loser.has_added_up(base)
+            # Its lists may have gone with the day, and aren't needed if all in them came before the parting.
+            lists_own = loser.day.archived > loser.day.expired or loser.has_let_go(base)
+            wanted = not deleted if parted is None else loser.has_added_up(base) and lists_own
         else:
             wanted = True
         if wanted:

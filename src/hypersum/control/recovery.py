@@ -31,7 +31,7 @@ from hypersum.plan import records
 from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import Echo, Read
-from hypersum.protocol.view import Grant
+from hypersum.protocol.view import Grant, Tokens
 from hypersum.protocol.watermark import Watermark
 from hypersum.protocol.witness import KEPT_TERMS, Lineage, Witness, witness_of
 from hypersum.store import layout
@@ -234,7 +234,8 @@ def _restored(term: Term, findings: _Findings, admin_token: str) -> Restored:
         unread = 0 if findings.gap else found[0].past.head.commit
         entries |= spared_entries("data whose records a restore went on without", below=commit, unread=unread)
         if last and (findings.gap or not found[0].past.includes(last.witness)):
-            remembered = last.tokens
+            # The disks of 0.5.0 remember none, and any may have been revoked in a gap.
+            remembered = last.tokens or (Tokens((), b"") if last.journalled and findings.gap else None)
     entries |= restored_tokens(found, remembered, admin_token, term.now_s())
     entries |= interim_tokens(term.state.honoured)
     ends = (Witness(*end) for history in reversed(found) for end in history.past.ends.items())

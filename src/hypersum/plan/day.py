@@ -60,6 +60,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     # and how many more a new coordinator adds to those in its first step.
     draft: Snapshot | None = None
     step: int = 0
+    expired_at: int = 0  # The commit in which `expired` last grew, unless an earlier release made that.
 
     @property
     def newest(self) -> Snapshot | None:

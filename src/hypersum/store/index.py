@@ -67,6 +67,8 @@ class DayIndex:
         name, before = day.day, self.day(day.day)
         if day.rebuild <= day.last_version:
             day = replace(day, draft=None, step=0)
+        if day.expired > before.expired:
+            day = replace(day, expired_at=self.commits.head.commit + 1)
         if (day := replace(day, archived=max(day.archived, day.expired))) != before:
             self.days[name] = day
             deletes = layout.prefixes_up_to(name, day.archived) if day.archived > before.archived else []

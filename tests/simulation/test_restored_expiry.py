@@ -1,0 +1,86 @@
+"""A restore of two histories, of a day whose captures one of them has let go, or both before they parted."""
+
+import asyncio
+
+import pytest
+
+from hypersum.errors import HypersumError
+from hypersum.protocol import api
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.test_absent_witnesses import override
+from tests.simulation.test_restored_matrices import publish_and_expire
+from tests.simulation.test_restores import FILES, publish
+from tests.simulation.test_side_histories import forked, packets
+
+
+async def parted_after_an_expiry():
+    """The true history has then published a second file, which it keeps."""
+    cluster, fork = await forked()
+    await fork.true_history(FILES[:1], api.Delete(DAY, captures_only=True))
+    for member in fork.old:  # So that the true history can read the matrix too.
+        own = cluster.disks[member].blobs
+        cluster.disks[fork.new[0]].blobs |= {name: own[name] for name in own if name.startswith(DAY)}
+    await publish(cluster, FILES[1:2], DAY)
+    return cluster, fork
+
+
+async def is_sound(cluster, expected):
+    assert await packets(cluster) == expected
+    await asyncio.sleep(60)
+    status = await cluster.ask(api.GetStatus())
+    assert not any(usage.lost for usage in status.usage) and not status.days[0].doubtful
+
+
+def test_an_expiry_from_before_they_parted_makes_no_matrix_irreplaceable():
+    async def scenario():
+        cluster, fork = await parted_after_an_expiry()
+        await fork.side_history()
+        await publish_and_expire(cluster, FILES[2:3])
+        await fork.restore()
+        await is_sound(cluster, 15)
+
+    simulate(scenario(), 0)
+
+
+async def delete_and_send_another(cluster, fork):
+    await fork.side_history()
+    await cluster.ask(api.Delete(DAY))
+    await asyncio.sleep(60)
+    await publish(cluster, FILES[2:3], DAY)
+
+
+def test_a_deletion_in_the_side_history_covers_the_captures_that_had_expired():
+    async def scenario():
+        cluster, fork = await parted_after_an_expiry()
+        await delete_and_send_another(cluster, fork)
+        await fork.restore()
+        await is_sound(cluster, 10)
+
+    simulate(scenario(), 0)
+
+
+def test_a_capture_that_is_only_in_a_matrix_with_deleted_ones_is_named_and_marks_its_day():
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history(FILES[:1])
+        await publish_and_expire(cluster, FILES[1:2])
+        await delete_and_send_another(cluster, fork)
+        with pytest.raises(HypersumError, match=f"{FILES[1].name}.* has expired"):
+            await fork.restore()
+        await override(cluster)
+        assert await packets(cluster) == 5 and (await cluster.ask(api.GetDay(DAY))).doubtful
+
+    simulate(scenario(), 0)
+
+
+def test_captures_that_the_side_history_has_let_go_are_not_taken_for_lost():
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history(FILES[:2])
+        await cluster.ask(api.SetTap("new", True))
+        await fork.side_history()
+        cluster.lose_everywhere(*await publish_and_expire(cluster, []))
+        await fork.restore()
+        await is_sound(cluster, 10)
+
+    simulate(scenario(), 0)
