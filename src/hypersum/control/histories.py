@@ -50,6 +50,7 @@ class History:
     whole: bool  # No batch is missing between its checkpoint and its end.
     told: bool = True  # It has batches of its own, and so may have answered somebody since it parted.
     made: Mapping[str, int] = field(default_factory=dict)  # By key, the end of a token's first batch.
+    past_gap: Mapping[str, bytes] = field(default_factory=dict)  # What was put after its last gap.
 
     @cached_property
     def _groups(self) -> set[str]:
@@ -101,12 +102,14 @@ def _replay(past: Past, batches: Sequence[Batch]) -> History:
     checkpoints = [batch for batch in batches if not batch.after]
     base = max(checkpoints, key=lambda batch: batch.through, default=None)
     state, reached, whole = (base.changes, base.through, True) if base else (Changes(), 0, False)
-    made, term_id = dict[str, int](), ""
+    made, term_id, past_gap = dict[str, int](), "", Changes()
     for batch in sorted(batches, key=lambda batch: (batch.through, batch.after)):
         if batch.through > reached:
             whole &= batch.after <= reached
             if whole or batch.term_id == term_id:  # A term's first batch may repeat older changes.
                 tokens = (item for item in batch.changes.puts.items() if item[0].startswith(TOKENS))
                 made |= {key: batch.through for key, value in tokens if state.puts.get(key) != value}
+            if not whole:
+                past_gap = batch.changes if batch.after > reached else past_gap.then(batch.changes)
             state, reached, term_id = state.then(batch.changes), batch.through, batch.term_id
-    return History(state.puts, past, whole, made=made)
+    return History(state.puts, past, whole, made=made, past_gap=past_gap.puts)

@@ -234,8 +234,11 @@ def _restored(term: Term, findings: _Findings, admin_token: str) -> Restored:
         unread = 0 if findings.gap else found[0].past.head.commit
         entries |= spared_entries("data whose records a restore went on without", below=commit, unread=unread)
         if last and (findings.gap or not found[0].past.includes(last.witness)):
-            # The disks of 0.5.0 remember none, and any may have been revoked in a gap.
-            remembered = last.tokens or (Tokens((), b"") if last.journalled and findings.gap else None)
+            remembered = last.tokens
+            # The disks of 0.5.0 remember none, and any from before a gap may have been revoked in it.
+            if not remembered and last.journalled and findings.gap:
+                has_end = last.journalled <= found[0].past.head.commit
+                remembered = Tokens.of(under(found[0].past_gap if has_end else {}, TOKENS, Grant))
     entries |= restored_tokens(found, remembered, admin_token, term.now_s())
     entries |= interim_tokens(term.state.honoured)
     ends = (Witness(*end) for history in reversed(found) for end in history.past.ends.items())
