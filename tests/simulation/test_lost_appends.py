@@ -8,6 +8,8 @@ import pytest
 
 from hypersum.control.compactor import Compactor
 from hypersum.control.running import are_in_place
+from hypersum.errors import HypersumError, Unavailable
+from hypersum.node.captures import Captures
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.captures import File, file_of, truth
@@ -122,6 +124,66 @@ def test_a_salvage_leaves_the_sound_appends_out_again_if_the_whole_file_comes_an
         assert [one.lost for one in left_out] == [True, False, False, True]
         assert (await cluster.ask(api.GetDay(DAY))).included_packets == 100
         assert not cluster.judge.broken
+
+    simulate(scenario(), 0)
+
+
+async def with_lost_append(tmp_path, index, copied):
+    """Return a cluster that has lost an append and the last of its other files, and a copy that is unsent."""
+    file, other = file_of(23, start_s=0, packets=130, cells=5), file_of(1, start_s=0, packets=7)
+    copy = File("live", file.packets[:copied])
+    cluster = Followed([file, other], tmp_path, [file, copy, other], "abca", Settings(audit_every_s=1))
+    with failing_rounds():
+        await send_in_four_parts(cluster, file)
+        await cluster.send(other)
+        for at in index, -1:
+            cluster.lose_everywhere(cluster.judge.receipts(DAY)[at].segment.upload)
+        await until_lost(cluster, 2)
+    return cluster, file, copy, other
+
+
+async def until_lost(cluster, count):
+    async with asyncio.timeout(60):
+        while sum(usage.lost_count for usage in (await cluster.ask(api.GetStatus())).usage) != count:
+            await asyncio.sleep(1)
+
+
+def test_a_salvage_that_keeps_failing_ends_once_nobody_asks_for_it(tmp_path):
+    async def scenario():
+        cluster, _, copy, other = await with_lost_append(tmp_path, 1, 130)
+        with failing_rounds():
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(cluster.ask(api.Salvage(DAY)), 10)
+            await asyncio.sleep(60)
+        await asyncio.sleep(60)
+        assert not cluster.judge.day(DAY).newest
+        for file in copy, other:
+            await cluster.send(file)
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 60)
+        assert (cluster.judge.day(DAY).publication.packets, cluster.judge.broken) == (137, [])
+
+    simulate(scenario(), 0)
+
+
+def test_a_file_is_not_taken_for_its_lost_last_append(tmp_path):
+    """The two have one id. While the file can't be read, it may be neither left out nor given up."""
+
+    async def scenario():
+        cluster, _, whole, other = await with_lost_append(tmp_path, 3, 130)
+        with failing_rounds():
+            await cluster.send(whole)
+            await until_lost(cluster, 1)
+            await cluster.send(other)
+            cluster.lose_everywhere(".leaves-")
+        with patch.object(Captures, "open_shard", side_effect=Unavailable("no holder answers")):
+            await cluster.ask(api.Publish(DAY))
+            await asyncio.sleep(30)
+            for call in api.Salvage(DAY), api.Delete(DAY, give_up=True):
+                with pytest.raises(HypersumError, match="known to be lost"):
+                    await asyncio.wait_for(cluster.ask(call), 30)
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+        await until_lost(cluster, 0)
+        assert (cluster.judge.day(DAY).publication.packets, cluster.judge.broken) == (137, [])
 
     simulate(scenario(), 0)
 

@@ -54,14 +54,14 @@ class Losses:
         if day.publication:  # Every later snapshot would be a publication, so it stays as it is.
             if loss.snapshot and (loss.captures or not day.keeps_all):
                 raise HypersumError(f"the matrix of {name} is lost, with captures that it needs")
-            left_out = [r for r in receipts[day.published :] if r.id in loss.captures and r.hours]
+            left_out = [r for r in receipts[day.published :] if loss.has(r) and r.hours]
         elif day.newest and day.included == day.receipts and not loss.snapshot:
             left_out = [receipts[number - 1] for number in day.newest.left_out]
         else:
-            self._rounds.salvage(name, loss.captures)
+            self._rounds.salvage(name, frozenset(r.id for r in receipts if loss.has(r)))
             raise Busy(f"what is left of {name} is being added up")
         lost = tuple(
-            api.LostCapture(r.id, r.tap, r.name, r.packets, r.id in loss.captures or not r.segment.parent)
+            api.LostCapture(r.id, r.tap, r.name, r.packets, loss.has(r) or not r.segment.parent)
             for r in left_out
         )
         included = day.published or day.included - len(lost)
@@ -110,8 +110,7 @@ class Losses:
         receipts = ledger.receipts if (ledger := self._index.loaded(day.day)) else []
         left_out, missing = day.newest.left_out if day.newest else (), self._rounds.missing(day.day)
         return any(
-            receipt.id in missing
-            and (receipt.id in loss.captures or number <= day.expired or not receipt.stored)
+            receipt.id in missing and (loss.has(receipt) or number <= day.expired or not receipt.stored)
             for number, receipt in enumerate(receipts, 1)
             if loss.snapshot or number > day.included or number in left_out
         )

@@ -15,7 +15,7 @@ from hypersum.control.holdings import Holding, Holdings
 from hypersum.control.reading import CatalogReader
 from hypersum.control.term import Term
 from hypersum.plan.day import Day
-from hypersum.plan.receipt import Receipt
+from hypersum.plan.receipt import Receipt, Stripe
 from hypersum.protocol import api
 from hypersum.store.index import DayIndex
 
@@ -28,9 +28,17 @@ Days = tuple[str, ...]  # All that keep some blob.
 class Loss:
     """What a day has too few copies of to restore, on the nodes that are in service."""
 
-    captures: frozenset[str] = frozenset()  # Their receipts' ids.
+    captures: frozenset[Stripe] = frozenset()
     snapshot: bool = False
     receipts: bool = False
+
+    def has(self, receipt: Receipt) -> bool:
+        """This goes by its bytes. An id is no guide, since a file has the same one as its last append."""
+        return bool(receipt.stored and not self.captures.isdisjoint(receipt.stored.stripes))
+
+
+def _stripes(lost: Iterable[Holding]) -> frozenset[Stripe]:
+    return frozenset(kept.stripe for kept in lost if kept.receipt)
 
 
 class _Totals:
@@ -164,19 +172,22 @@ class Redundancy:
         return self._totals.lost.keys()
 
     def is_lost(self, day: str, receipt: Receipt) -> bool:
-        return any(kept.receipt == receipt.id for kept in self._totals.lost.get(day, ()))
+        return Loss(_stripes(self._totals.lost.get(day, ()))).has(receipt)
 
     def lost(self, day: str) -> dict[Holding, int]:
         """Return the copies that each lacks. A capture whose packets all lie in sound ones is no loss."""
         lost = self._totals.lost.get(day, {})
-        if (ids := {kept.receipt for kept in lost} - {""}) and (ledger := self._index.loaded(day)):
+        if (loss := Loss(_stripes(lost))).captures and (ledger := self._index.loaded(day)):
             receipts = ledger.receipts
-            gone = [index for index, receipt in enumerate(receipts) if receipt.id in ids]
+            gone = [index for index, receipt in enumerate(receipts) if loss.has(receipt)]
             unkept = (index for index, receipt in enumerate(receipts) if not receipt.segment.is_readable)
             expired = *range(self._index.day(day).expired), *unkept
             firsts = ledger.share_out(0, len(receipts), {*gone, *expired}, adds_last=False)
-            ids = {receipts[index].id for index in gone if firsts[index] < receipts[index].segment.end}
-        return {kept: copies for kept, copies in lost.items() if not kept.receipt or kept.receipt in ids}
+            needed = (receipts[index].stored for index in gone if firsts[index] < receipts[index].segment.end)
+            loss = Loss(frozenset(stripe for stored in needed if stored for stripe in stored.stripes))
+        return {
+            kept: copies for kept, copies in lost.items() if not kept.receipt or kept.stripe in loss.captures
+        }
 
     def usage(self, day: Day) -> api.DayUsage:
         name, totals, gone = day.day, self._totals, self.lost(day.day)
@@ -200,8 +211,7 @@ class Redundancy:
             return None
         blobs = {kept.stripe.blob for kept in self.lost(name) if kept.kind == "matrix"}
         unlisted = day.archived and not self._index.is_loaded(name) and blobs & self._reader.list_blobs(name)
-        captures = frozenset(kept.receipt for kept in self.lost(name) if kept.receipt)
-        return Loss(captures=captures, snapshot=bool(blobs), receipts=bool(unlisted))
+        return Loss(captures=_stripes(self.lost(name)), snapshot=bool(blobs), receipts=bool(unlisted))
 
     def hurry(self, day: str) -> None:
         """Audit a day now, for an operator who is waiting."""

@@ -127,6 +127,7 @@ class Rounds:
         if (failure := self._failures[day]).salvage != lost:
             self.cancel(day)
             failure.salvage, failure.tries, failure.retry_s = lost, 0, 0
+        failure.salvage_tries = 0
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -252,6 +253,9 @@ class Rounds:
             failure.missing = error.ids if isinstance(error, CapturesMissing) else failure.missing
             failure.reason, self._failed_s = str(as_error(error)), monotonic()
             failure.tries, failure.absent = failure.tries + 1, absent.union(self._state.down)
+            failure.salvage_tries += running.salvage
+            if failure.salvage_tries >= QUICK_TRIES:  # Or every later round would be a salvage too.
+                failure.salvage = None
             if failure.alarm or failure.tries >= QUICK_TRIES:  # The draft may be the cause, and takes room.
                 self.runner.drafts.drop(name)
             rest_s = min(MAX_RETRY_S, 2 * (monotonic() - running.started_s)) * (failure.tries >= QUICK_TRIES)

@@ -60,6 +60,7 @@ class Failure:
     afresh: bool = False  # A tile is lost, so start from the leaves.
     damaged: bool = False  # An audit found the newest snapshot incomplete, so a round is owed.
     salvage: frozenset[str] | None = None  # Leave out these captures, if they can't be read.
+    salvage_tries: int = 0  # Since somebody last asked for that.
     lost_leaves: set[tuple[str, ...]] = field(default_factory=set)  # By holder.
     tries: int = 0  # In a row, since somebody last asked.
     retry_s: float = 0
