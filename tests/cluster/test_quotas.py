@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from hypersum.client.sending import Sender
 from hypersum.errors import DiskFull
 from hypersum.periods import start_s
 from hypersum.protocol import api
@@ -75,3 +76,18 @@ def test_a_tap_gets_room_for_a_new_file_with_large_pieces_and_none_for_a_duplica
         assert kept() == [*days]
         assert client.upload("tap", "new", capture(DAY, 26)).new_packets == 26_000
         assert kept() == ["2026-03-03"]
+
+
+@pytest.mark.slow
+def test_a_file_for_which_no_room_is_made_holds_up_no_other_and_is_not_sent_again(start_cluster, tmp_path):
+    (large := tmp_path / "large.pcap").write_bytes(capture(DAY, 12))
+    (small := tmp_path / "small.pcap").write_bytes(capture("2027-01-03", 1))
+    with connect(start_cluster(1, disk_bytes=2**23)) as client:
+        sent = []
+        sender = Sender(client, "tap", jobs=1, on_bytes=sent.append, skips_unfit=True)
+        [refused] = sender.upload([large])
+        assert isinstance(refused.result, DiskFull) and "no room is made" in str(refused.result)
+        sent.clear()
+        results = {outcome.path: outcome.result for outcome in sender.upload([large, small])}
+        assert isinstance(results[large], DiskFull) and results[small].new_packets == 1000
+        assert sum(sent) == small.stat().st_size

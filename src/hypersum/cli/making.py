@@ -116,7 +116,9 @@ def send(
     days = [parse_day(day) for day in done or ()]
     if watch and (days or not paths):
         raise HypersumError("--watch takes folders, and no --done: it signs each day off by itself")
-    sender = sending.Sender(connect(store, timeout_s), tap, jobs, timeout_s, on_file=report, on_note=note)
+    sender = sending.Sender(
+        connect(store, timeout_s), tap, jobs, timeout_s, on_file=report, on_note=note, skips_unfit=watch
+    )
     if watch and paths:
         from hypersum.cli.unblocked import unblocked_output
         from hypersum.client.watch import Watcher

@@ -30,8 +30,9 @@ from hypersum.client.progress import is_small
 from hypersum.client.tapfiles import Stamp
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import Unfinished, skipped_captures, survey
+from hypersum.client.upload import Unfit, lack_of_room
 from hypersum.client.workers import each
-from hypersum.errors import Denied, HypersumError, Unavailable
+from hypersum.errors import Denied, DiskFull, HypersumError, Unavailable
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 
@@ -81,9 +82,11 @@ class Sender:
     on_file: Callable[[Ack | HypersumError], None] = lambda _: None
     on_note: Callable[[str], None] = lambda _: None
     on_bytes: Callable[[int], None] = lambda _: None  # Negative when an upload starts again.
+    skips_unfit: bool = False  # A file for which no room is made fails at once, and holds up no other.
 
     def __post_init__(self) -> None:
         require_tap_name(self.tap)
+        self._unfit: dict[Path, tuple[Stamp | None, api.AskForRoom]] = {}
 
     def tap_of(self, path: Path) -> str:
         return self.tap or names.tap_of(path)
@@ -170,6 +173,11 @@ class Sender:
             if stamp and total >= stamp.size:
                 on_all_sent()
 
+        def on_retry(error: HypersumError) -> None:
+            if self.skips_unfit and isinstance(error, Unfit):
+                raise error
+            say_once(f"{path}: trying again: {error}")
+
         try:
             with ExitStack() as stack:
                 # Unbuffered, since Python can't exit while a thread waits in a buffered read.
@@ -180,15 +188,25 @@ class Sender:
                         stamp, was_open = Stamp.of(source.status), source.state.is_open
                 else:
                     body = stack.enter_context(stream_body(file))
+                # Its parts would fill the disks again, so it only asks until the answer changes.
+                if (known := self._unfit.pop(path, None)) and known[0] == stamp:
+                    answer = self.cluster.call(known[1])
+                    if answer not in ("", api.MAKING_ROOM):
+                        raise lack_of_room(known[1], answer)
                 ack = self.cluster.upload(
                     tap,
                     "stdin" if path == STDIN else names.name_of(path),
                     body,
                     timeout_s=self.timeout_s,
                     on_sent=on_sent,
-                    on_retry=lambda error: say_once(f"{path}: trying again: {error}"),
+                    on_retry=on_retry,
                 )
             return Outcome(path, tap, stamp, msgspec.structs.replace(ack, file=names.text_of(path)), was_open)
+        except Unfit as error:
+            if not self.skips_unfit:
+                raise
+            self._unfit[path] = stamp, error.request
+            return Outcome(path, tap, stamp, DiskFull(f"{path}: {error}"))
         except (Unavailable, Untrusted, Denied):
             raise
         except HypersumError as error:

@@ -22,7 +22,7 @@ from hypersum.client.transport import Transport, Unreachable, Untrusted
 from hypersum.client.turns import Queue, Turn
 from hypersum.errors import Corrupt, DiskFull, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.receipt import Ack, Parent
-from hypersum.protocol.api import ASK_FOR_ROOM_S, AskForRoom, Call
+from hypersum.protocol.api import ASK_FOR_ROOM_S, MAKING_ROOM, AskForRoom, Call
 from hypersum.protocol.stripes import Bytes
 from hypersum.protocol.uploads import MAX_LINE_BYTES, DropUpload, EndUpload, Lease, OpenUpload, PutFile
 
@@ -38,6 +38,20 @@ class Caller(Protocol):
     def __call__(
         self, call: Call[T], *, patience_s: float | None = None, busy_s: float = 0, via: Sequence[str] = ()
     ) -> T: ...
+
+
+class Unfit(DiskFull):
+    """No room is made for one file. Others may well be taken."""
+
+    request: AskForRoom
+
+
+def lack_of_room(request: AskForRoom, answer: str) -> DiskFull:
+    message = f"the disks are too full for it, and {answer}: see `hypersum health`"
+    if answer == MAKING_ROOM:
+        return DiskFull(message)
+    (error := Unfit(message)).request = request
+    return error
 
 
 @dataclass(eq=False)
@@ -125,7 +139,7 @@ class Upload:
 
     def _await_room(self, request: AskForRoom) -> None:
         while answer := self.call(request, patience_s=max(self._left_s(), self.patience_s)):
-            self._failure = DiskFull(f"the disks are too full for it, and {answer}: see `hypersum health`")
+            self._failure = lack_of_room(request, answer)
             if not self._left_s():
                 raise self._failure
             self.on_retry(self._failure)

@@ -5,7 +5,7 @@ They are not if something passing has filled them, or if what could go would mak
 
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from itertools import chain
 from statistics import median_low
 
@@ -46,6 +46,12 @@ def displaced(term: Term) -> str:
     return ""
 
 
+def absent(state: State) -> set[str]:
+    """Return the nodes whose room an upload can't use now."""
+    failing = (node for node, report in state.reports.items() if report.failing)
+    return {*state.down, *failing} & {member.id for member in state.layout.ring}
+
+
 def fault(term: Term, redundancy: Redundancy) -> str:
     """Return why the disks may hold more than they would with every machine in its place, if they may."""
     state = term.state
@@ -77,14 +83,20 @@ def _will_shrink(state: State, trouble: Trouble) -> bool:
     return bool(trouble.surplus and trouble.orders) and fits
 
 
-def would_make_room(state: State, freed: Mapping[str, float], file: AskForRoom | None = None) -> bool:
+def would_make_room(
+    state: State, freed: Mapping[str, float], file: AskForRoom | None = None, away: Collection[str] = ()
+) -> bool:
     """Whether a `file` would fit, or else uploads could go on, with so many bytes gone from each node.
 
     The cluster never takes a disk's last byte. One without any has had its quota lowered, or been filled by
     another program, and doesn't say by how much.
     """
     then = volumes.after(state.reports, freed)
-    roomy = {n: then[n] for n, r in ring_reports(state).items() if r.free_bytes and then[n].spare_bytes > 0}
+    roomy = {
+        n: then[n]
+        for n, r in ring_reports(state).items()
+        if r.free_bytes and then[n].spare_bytes > 0 and n not in away
+    }
     return can_upload(state.layout, roomy) and (not file or _fits(state, roomy, file))
 
 
@@ -93,10 +105,11 @@ def _fits(state: State, roomy: dict[str, NodeReport], file: AskForRoom) -> bool:
     layout, reports = state.layout, state.reports
     if file.size > MAX_FILE_BYTES:
         return False
-    if file.held:
-        roomiest = max(roomy, key=lambda node: roomy[node].spare_bytes)
-        roomy = volumes.after(roomy, {roomiest: -max(0, file.size - _leeway(reports[roomiest]))})
-        if roomy[roomiest].spare_bytes <= 0:
+    if (holder := file.held_by) and holder in ring_reports(state):  # No deletion gives any other node room.
+        if holder not in roomy:
+            return False
+        roomy = volumes.after(roomy, {holder: -max(0, file.size - _leeway(reports[holder]))})
+        if roomy[holder].spare_bytes <= 0:
             return False
     piece = max(map(max, cut(file.size)))
     spares = volumes.spare_shares(
@@ -134,7 +147,8 @@ def odd_machine(state: State, file: AskForRoom) -> str:
     tight = [
         node
         for node, r in reports.items()
-        if spares[node] < share or r.spare_bytes < max(share + file.held * (file.size - _leeway(r)), piece)
+        if spares[node] < share
+        or r.spare_bytes < max(share + bool(file.held_by) * (file.size - _leeway(r)), piece)
     ]
     return why_roomy(state.layout, reports, tight)
 

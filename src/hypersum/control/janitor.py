@@ -149,6 +149,7 @@ class Janitor:
             holders.update(node for node in new if reports[node].used_bytes)
             if not self._state.halted:
                 self._term.capacities.note()
+            self.wants.note_absences()
             self._term.makes_room = bool(self.wants.largest()) and not self._obstacle()
             if not self._is_crowded or self._why_captures_stay():
                 self._roomy_s = monotonic()
@@ -414,8 +415,10 @@ class Janitor:
             await self._journal.secure()  # Without it, nothing would be deleted.
         if monotonic() <= self._roomy_s + CROWDED_S or not self._is_crowded:
             return
+        if (file := self.wants.largest()) != self.wants.largest(self._roomy_s + CROWDED_S):
+            return  # Its sender has yet to show that it still waits.
         if not (self.redundancy.owed_sections or self._sections_due or self._why_captures_stay()):
             days, sizes = self._expirable(self.redundancy.is_redundant)
-            for day in days[: crowding.days_to_go(self._state, self._garbage(), sizes, self.wants.largest())]:
+            for day in days[: crowding.days_to_go(self._state, self._garbage(), sizes, file)]:
                 log.warning("the disks are full, so the published captures of %s go early", day.day)
                 self._expire(day)

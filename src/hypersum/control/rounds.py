@@ -207,9 +207,11 @@ class Rounds:
             if not (day.is_behind or failure.damaged or unsettled or self.compactor.has_ready(name)):
                 return False
             # Progress reports aren't worth the room that a full cluster keeps for publishing.
-            if now_s < self._due_s.setdefault(name, now_s + GATHER_S) or (
-                self._term.is_crowded and not day.publication
-            ):
+            # While room is made for one file the uploads go on, so late files' versions must wait too.
+            rests = (
+                self._term.makes_room and not failure.damaged if day.publication else self._term.is_crowded
+            )
+            if now_s < self._due_s.setdefault(name, now_s + GATHER_S) or rests:
                 return False
             if now_s < min(self._signed_s.get(name, -inf), self._due_s[name] + SIGNING_S) + SIGNING_S:
                 cores = sum(member.cores for member in state.layout.ring)

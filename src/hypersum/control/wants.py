@@ -15,10 +15,11 @@ from msgspec.structs import replace
 
 from hypersum.control import crowding
 from hypersum.control.state import State
-from hypersum.protocol.api import MAKING_ROOM, AskForRoom
+from hypersum.protocol.api import ASK_FOR_ROOM_S, MAKING_ROOM, AskForRoom
 from hypersum.store.index import DayIndex
 
 WANTED_S = 60.0  # Since its sender last asked.
+WAITING_S = 3 * ASK_FOR_ROOM_S  # After that its sender has gone, and no room is made for it.
 MOST_WANTS = 256
 MOST_DOUBLINGS = 2
 REST_FACTOR = 10  # An answer looks at every group, and a large cluster may have hundreds of files waiting.
@@ -35,14 +36,23 @@ class Wants:
     def __init__(self, state: State, index: DayIndex, why_no_room: Callable[[AskForRoom], str]) -> None:
         self._state, self._index, self._why_no_room = state, index, why_no_room
         self._wants: OrderedDict[str, _Want] = OrderedDict()  # By the file's key, the latest last.
-        self._rested_s = -inf
+        self._rested_s = self._faulty_s = -inf
+
+    def note_absences(self) -> None:
+        """A refusal while a node is away says nothing of the estimate."""
+        if crowding.absent(self._state):
+            self._faulty_s = monotonic()
 
     async def ask(self, file: AskForRoom) -> str:
         ledgers = [await self._index.ledger(day) for day in file.days if day in self._index.days]
         if monotonic() < self._rested_s:
+            if (known := self._wants.get(file.keys[0])) and known.answer and self._is_current(known):
+                self._wants[file.keys[0]] = known._replace(asked_s=monotonic())
+                return known.answer
             return MAKING_ROOM
         began_s, before = time.process_time(), self._wants.pop(file.keys[0], None)
-        misses = before.misses + (not before.answer) if before and self._is_current(before) else 0
+        counts = before and self._is_current(before) and before.asked_s > self._faulty_s
+        misses = before.misses + (not before.answer) if before and counts else 0
         is_new = bool(file.days) and not any(
             ledger.may_hold(file.keys, file.head, file.start, file.end) for ledger in ledgers
         )
@@ -57,7 +67,7 @@ class Wants:
         return answer
 
     def _answer(self, file: AskForRoom, is_new: bool) -> str:
-        if crowding.would_make_room(self._state, {}, file):
+        if crowding.would_make_room(self._state, {}, file, crowding.absent(self._state)):
             return ""
         why = self._why_no_room(file) if is_new else "the cluster may have all its packets already"
         return f"no room is made for it, since {why}" if why else MAKING_ROOM
@@ -71,9 +81,10 @@ class Wants:
     def _current(self) -> Iterator[_Want]:
         return filter(self._is_current, self._wants.values())
 
-    def largest(self) -> AskForRoom | None:
+    def largest(self, asked_after_s: float = -inf) -> AskForRoom | None:
         """Return the file for which room is to be made now. The others will fit in its room too."""
-        files = (want.file for want in self._current() if want.answer == MAKING_ROOM)
+        since_s = max(asked_after_s, monotonic() - WAITING_S)
+        files = (w.file for w in self._wants.values() if w.answer == MAKING_ROOM and w.asked_s > since_s)
         return max(files, key=lambda file: file.size, default=None)
 
     def refusals(self) -> dict[str, str]:

@@ -67,7 +67,8 @@ class NodeSpool(Spool):
         """Once `fill` has ended in any way, read all of the body through, and keep no more of it."""
         chunks = self._whole(read, asyncio.get_running_loop())
         request = await asyncio.to_thread(request_for, tap, name, chunks)
-        return replace(request, held=request.size > SPOOL_MEMORY_BYTES)
+        is_held = request.size > SPOOL_MEMORY_BYTES
+        return replace(request, held_by=self._storage.follower.me.id if is_held else None)
 
     def _whole(self, read: ReadBody, loop: asyncio.AbstractEventLoop) -> Iterator[Bytes]:
         yield from shard_chunks(self, 0, [self._written], 0)

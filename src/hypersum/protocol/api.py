@@ -145,7 +145,7 @@ class AskForRoom(Call[str], frozen=True):
     name: Name
     size: _Size
     leaf_bytes: _Size
-    held: bool  # Some node must also hold all of it, as its sender.
+    held_by: Name | None  # The node that must also hold all of it, as its sender.
     days: Annotated[tuple[Day, ...], Meta(max_length=400)]
     keys: tuple[_Key, _Key]  # Its own, and that of a copy by `editcap`. The rest is as in a `Segment` too.
     head: _Digest

@@ -1,0 +1,81 @@
+"""Room is made for one file only while its sender waits, and only if no odd machine keeps it out."""
+
+import asyncio
+from itertools import count
+from unittest.mock import patch
+
+from hypersum.client.trial import request_for
+from hypersum.protocol import api
+from tests.placement.disks import until
+from tests.placement.site import capture, day_after, run
+from tests.placement.test_room import DAY, expired, leave_spare, offer
+
+
+def test_a_file_that_only_its_small_node_cannot_hold_costs_no_capture(tmp_path):
+    async def scenario(site):
+        _, *others = await site.found("aaaa", capacity=900_000)
+        for machine in others:
+            machine.capacity = 4_200_000
+        await site.fill([-2, -1], sizes=[8000])
+        await asyncio.sleep(15)
+        with patch("hypersum.node.spooling.SPOOL_MEMORY_BYTES", 1000):
+            for _ in range(3):
+                assert not await offer(site, capture(day_after(0), 0, 16_000))
+        assert not await expired(site) and "no room is made" in (await site.health())["unfit-file"]
+
+    run(scenario, tmp_path)
+
+
+async def with_room_for(site, zones, spare):
+    """Return the machines, and the request of a file of 230 kB."""
+    machines = await site.found(zones)
+    await site.fill([-2, -1], sizes=[20_000])
+    await asyncio.sleep(15)
+    leave_spare(spare, machines)
+    await asyncio.sleep(3)
+    return machines, request_for("tap", "file", iter([capture(day_after(0), 1, 4000)]))
+
+
+def test_room_is_made_while_packets_keep_coming_for_a_published_day(tmp_path):
+    async def scenario(site):
+        _, file = await with_room_for(site, "aaa", 150_000)
+
+        async def trickle():
+            for stream in count(1):
+                await site.send(capture(DAY, stream, 1))
+                await asyncio.sleep(3)
+
+        trickling = asyncio.ensure_future(trickle())
+        await until(lambda: site.ask(file), 45)
+        trickling.cancel()
+        await asyncio.sleep(15)
+        status = await site.ask(api.GetDay(DAY))
+        assert await expired(site) == [day_after(-2)] and status.published == status.receipts
+
+    run(scenario, tmp_path)
+
+
+def test_no_room_is_made_for_a_sender_that_has_gone(tmp_path):
+    async def scenario(site):
+        _, file = await with_room_for(site, "aaa", 100_000)
+        for _ in range(4):
+            assert await site.ask(file) == api.MAKING_ROOM
+            await asyncio.sleep(api.ASK_FOR_ROOM_S)
+        await asyncio.sleep(40)
+        assert not await expired(site)
+
+    run(scenario, tmp_path)
+
+
+def test_a_file_that_is_refused_while_a_node_is_away_waits_for_it_and_costs_no_capture(tmp_path):
+    async def scenario(site):
+        machines, file = await with_room_for(site, "aaa", 300_000)
+        assert await site.ask(file) == ""
+        site.stop(away := next(m for m in machines if m is not machines[0]))
+        await asyncio.sleep(10)
+        assert await site.ask(file) == api.MAKING_ROOM
+        await site.start(away)
+        await until(lambda: site.ask(file), 45)
+        assert not await expired(site)
+
+    run(scenario, tmp_path)
