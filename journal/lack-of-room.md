@@ -6,7 +6,7 @@ A cluster lacks room when its uploads have stopped, and no odd machine is the ca
 What goes is the shortest run of oldest days that makes room ([C31](bugs/C31.md), `control/crowding.py`).
 
 The parts of an upload never count, since nobody knows before its end whether it is a duplicate, damaged or too large. A sender that runs out of room gives its parts up, reads the file through (`client/trial.py`), and asks for room.
-It gets that only if the file has packets that the cluster lacks, and would then fit (`control/wants.py`). Whether it fits is an estimate, so a file that is refused again counts as twice as large, and then as four times.
+It gets that only if the file has packets that the cluster lacks, and would then fit (`control/wants.py`). Whether it fits is an estimate, so a file that is refused again counts as twice as large, and then as four times, unless a node was away ([C84](bugs/C84.md)).
 All this rests on the sender's word, but a tap that lies could as well fill the disks with real packets.
 
 These failed, or were weighed and not built:
