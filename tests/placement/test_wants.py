@@ -8,16 +8,18 @@ from hypersum.client.trial import request_for
 from hypersum.protocol import api
 from tests.placement.disks import until
 from tests.placement.site import capture, day_after, run
-from tests.placement.test_room import DAY, expired, leave_spare, offer
+from tests.placement.test_room import DAY, expired, hold_leaves, leave_spare, offer
 
 
 def test_a_file_that_only_its_small_node_cannot_hold_costs_no_capture(tmp_path):
     async def scenario(site):
-        _, *others = await site.found("aaaa", capacity=900_000)
+        small, *others = await site.found("aaaa", capacity=1_400_000)
         for machine in others:
             machine.capacity = 4_200_000
         await site.fill([-2, -1], sizes=[8000])
         await asyncio.sleep(15)
+        await hold_leaves(site, small, max(0, 700_000 - small.used_bytes()))
+        await asyncio.sleep(3)
         with patch("hypersum.node.spooling.SPOOL_MEMORY_BYTES", 1000):
             for _ in range(3):
                 assert not await offer(site, capture(day_after(0), 0, 16_000))

@@ -15,11 +15,10 @@ from msgspec.structs import replace
 
 from hypersum.control import crowding
 from hypersum.control.state import State
-from hypersum.protocol.api import ASK_FOR_ROOM_S, MAKING_ROOM, AskForRoom
+from hypersum.protocol.api import MAKING_ROOM, AskForRoom
 from hypersum.store.index import DayIndex
 
 WANTED_S = 60.0  # Since its sender last asked.
-WAITING_S = 3 * ASK_FOR_ROOM_S  # After that its sender has gone, and no room is made for it.
 MOST_WANTS = 256
 MOST_DOUBLINGS = 2
 REST_FACTOR = 10  # An answer looks at every group, and a large cluster may have hundreds of files waiting.
@@ -83,8 +82,7 @@ class Wants:
 
     def largest(self, asked_after_s: float = -inf) -> AskForRoom | None:
         """Return the file for which room is to be made now. The others will fit in its room too."""
-        since_s = max(asked_after_s, monotonic() - WAITING_S)
-        files = (w.file for w in self._wants.values() if w.answer == MAKING_ROOM and w.asked_s > since_s)
+        files = (w.file for w in self._current() if w.answer == MAKING_ROOM and w.asked_s > asked_after_s)
         return max(files, key=lambda file: file.size, default=None)
 
     def refusals(self) -> dict[str, str]:
