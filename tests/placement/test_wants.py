@@ -4,6 +4,8 @@ import asyncio
 from itertools import count
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from hypersum.client.trial import request_for
 from hypersum.protocol import api
 from tests.placement.disks import until
@@ -81,3 +83,17 @@ def test_a_file_that_is_refused_while_a_node_is_away_waits_for_it_and_costs_no_c
         assert not await expired(site)
 
     run(scenario, tmp_path)
+
+
+def test_room_is_made_under_a_quota_for_a_file_that_its_node_must_hold(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        await site.fill([-2, -1], sizes=[20_000])
+        await asyncio.sleep(15)
+        file = request_for("tap", "file", iter([capture(day_after(0), 1, 8000)]))
+        held = replace(file, held_by="0")
+        assert await site.ask(held) == api.MAKING_ROOM
+        await until(lambda: site.ask(held), 45)
+        assert await expired(site) == [day_after(-2)]
+
+    run(scenario, tmp_path, disk_bytes=2_700_000)

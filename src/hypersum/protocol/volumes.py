@@ -28,11 +28,14 @@ def after(reports: Reports, freed: Mapping[str, float]) -> dict[str, NodeReport]
     for node, report in reports.items():
         own = freed.get(node, 0)
         free = volume_free = report.free_bytes + own
+        left = None if report.quota_left_bytes is None else report.quota_left_bytes + own
         if report.volume:
             volume_free = report.volume_free_bytes + sums[report.volume]
-            free = min(volume_free, inf if report.quota_left_bytes is None else report.quota_left_bytes + own)
+            free = min(volume_free, inf if left is None else left)
         spare = report.spare_bytes + free - report.free_bytes
-        result[node] = replace(report, free_bytes=free, spare_bytes=spare, volume_free_bytes=volume_free)
+        result[node] = replace(
+            report, free_bytes=free, spare_bytes=spare, volume_free_bytes=volume_free, quota_left_bytes=left
+        )
     return result
 
 
