@@ -42,6 +42,14 @@ def test_an_onlooker_keeps_the_highest_revisions_until_they_may_be_used_again():
         assert gate.reminded(later, memory) == later
 
 
+@pytest.mark.parametrize("third", [at(4), None])
+def test_an_onlooker_calls_no_disk_old_once_a_majority_has_gone_back(third):
+    memory = seen_at(at(4), at(5), third, memory=seen_at(at(90), at(90), at(90)))
+    two = gate.reminded(at(4), memory), gate.reminded(at(5), memory)
+    assert set(starters(waiting(*two, None), ABSENT_S)) == {0, 1}
+    assert max(memory.seen) == 5
+
+
 def test_the_onlookers_are_a_few_workers_of_every_zone():
     members = [api.Member(f"{zone}{n}", "", zone, 1, n == 0) for zone in "abc" for n in range(9)]
     members[1] = replace(members[1], state="out")

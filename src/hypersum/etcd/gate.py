@@ -113,14 +113,17 @@ def needs_founding(adverts: Sequence[Advert | None]) -> bool:
 
 
 def remembered(memory: Progress, adverts: Sequence[Advert | None]) -> Progress:
-    """Return what an onlooker knows after these. A partial start may use revisions again, so it forgets."""
+    """Return what an onlooker knows after these. It forgets the revisions that may be used again."""
     served = [a.progress if a and a.state == "running" else Progress() for a in adverts]
     for one in (one for one in served if one.revision):
         if one.founding != memory.founding or one.partial_starts > memory.partial_starts:
             memory = Progress(one.founding, partial_starts=one.partial_starts)
     era = memory.founding, memory.partial_starts
-    seen = (one.revision * ((one.founding, one.partial_starts) == era) for one in served)
-    return reminded(memory, replace(memory, seen=tuple(seen)))
+    seen = tuple(one.revision * ((one.founding, one.partial_starts) == era) for one in served)
+    if sum(map(bool, seen)) >= majority(len(seen)):  # They are the catalog now, even if it has gone back.
+        kept = zip_longest(seen, memory.seen, fillvalue=0)
+        return replace(memory, seen=tuple(now or min(before, max(seen)) for now, before in kept))
+    return reminded(memory, replace(memory, seen=seen))
 
 
 def reminded(progress: Progress, memory: Progress) -> Progress:
