@@ -129,6 +129,31 @@ def test_a_day_with_lost_tiles_is_not_given_up_for_captures_that_are_only_out_of
     simulate(scenario(), 0)
 
 
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_day_is_not_given_up_while_a_silent_node_has_the_leaves_of_its_lost_capture(returns):
+    async def scenario():
+        file = file_of(0, start_s=0, packets=60, cells=5)
+        await (cluster := Cluster([file], "abcabc", Settings(audit_every_s=1), piece_bytes=512)).start_all()
+        with failing_rounds():
+            await cluster.send(file, form=bytes)
+            await lose(cluster, f"{last_upload(cluster)}.stripe")
+            *_, holder = (m for m in cluster.members if any(".leaves-" in b for b in cluster.disks[m].blobs))
+            cluster.host(holder).kill(silent=False)
+            await asyncio.sleep(20)
+        await cluster.ask(api.Publish(DAY))
+        await asyncio.sleep(40)
+        await is_refused(cluster, api.Delete(DAY, give_up=True), f"node {holder.id}")
+        if returns:
+            cluster.start(holder)
+            await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+            assert is_readable(cluster)
+        else:
+            await asyncio.sleep(Settings().give_up_node_s)
+            await asyncio.wait_for(cluster.ask(api.Delete(DAY, dry_run=True, give_up=True)), 60)
+
+    simulate(scenario(), 0)
+
+
 @pytest.mark.parametrize("audit_every_s", [1, 30])
 def test_the_captures_of_a_lost_matrix_are_not_deleted(audit_every_s):
     async def scenario():

@@ -102,7 +102,7 @@ class Coordinator:
         self._admin = admin = Admin(term, admin_token)
         self._decisions = decisions
         self._days = days = Days(term, index, self.rounds, doubts)
-        losses = Losses(index, self.rounds, self.janitor.redundancy)
+        losses = Losses(term.state, index, self.rounds, self.janitor.redundancy)
         self._migration = Migration(term, self.heartbeats, index, journal, pieces)
         self._opening = Opening(term, self.heartbeats, doubts)
         orphans = Orphans(term, index, pieces)

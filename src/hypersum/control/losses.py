@@ -10,8 +10,10 @@ from msgspec.structs import replace
 
 from hypersum.control.redundancy import Loss, Redundancy
 from hypersum.control.rounds import Rounds
+from hypersum.control.state import State
 from hypersum.errors import Busy, HypersumError, NotFound
 from hypersum.plan.day import Day
+from hypersum.plan.receipt import Receipt
 from hypersum.protocol import api
 from hypersum.store.index import DayIndex
 
@@ -24,8 +26,8 @@ def _is_unfinished(day: Day) -> bool:
 
 
 class Losses:
-    def __init__(self, index: DayIndex, rounds: Rounds, redundancy: Redundancy) -> None:
-        self._index, self._rounds, self._redundancy = index, rounds, redundancy
+    def __init__(self, state: State, index: DayIndex, rounds: Rounds, redundancy: Redundancy) -> None:
+        self._state, self._index, self._rounds, self._redundancy = state, index, rounds, redundancy
 
     def _day(self, name: str) -> Day:
         if not (day := self._index.day(name)).receipts:
@@ -99,21 +101,33 @@ class Losses:
         if not loss.receipts and _is_unfinished(day):
             if not day.awaited:
                 raise HypersumError(f"{name} may yet be published: run `hypersum publish {name}` first")
-            if not self._lacks(day, loss):
+            if not (lacking := self._lacking(day, loss)):
                 raise Busy(f"{name} may yet be published")
+            if all(hopes := [self._silent_holders(receipt) for receipt in lacking]):
+                raise HypersumError(
+                    f"{name} may yet be published, since node {hopes[0][0]} has counted its lost captures: "
+                    "start that node, or `hypersum cluster drain` it if it is gone for good"
+                )
 
-    def _lacks(self, day: Day, loss: Loss) -> bool:
-        """Whether a capture that a round has missed is gone by the audits too, and is in no sound snapshot.
+    def _silent_holders(self, receipt: Receipt) -> list[str]:
+        """Return the nodes with its leaves that are down, and not yet given up on."""
+        holders = (h for piece in receipt.segment.pieces for leaf in piece.leaves for h in leaf.ref.holders)
+        members = filter(None, map(self._state.layout.member, holders))
+        return [member.id for member in members if member.id in self._state.down and member.state == "in"]
+
+    def _lacking(self, day: Day, loss: Loss) -> list[Receipt]:
+        """Return those that a round has missed, the audits call gone, and no sound snapshot has.
 
         If only a rebuild needs it, `salvage` calls that off.
         """
         receipts = ledger.receipts if (ledger := self._index.loaded(day.day)) else []
         left_out, missing = day.newest.left_out if day.newest else (), self._rounds.missing(day.day)
-        return any(
-            receipt.id in missing and (loss.has(receipt) or number <= day.expired or not receipt.stored)
+        return [
+            receipt
             for number, receipt in enumerate(receipts, 1)
             if loss.snapshot or number > day.included or number in left_out
-        )
+            if receipt.id in missing and (loss.has(receipt) or number <= day.expired or not receipt.stored)
+        ]
 
     async def _require_redundant(self, day: Day) -> None:
         """Captures are what a matrix is restored from, so they go only while that has all its copies."""
