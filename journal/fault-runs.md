@@ -488,3 +488,16 @@ A rehearsal on 19 machines, with power lost on 18, an old disk and a lost catalo
   So the old client, which had lived through the restore, may have kept asking the wrong nodes first. That wasn't traced, and isn't fixed.
 - **Small files were slow in the first run.** 63 taps with 24 open uploads each got about 65 files a second acknowledged in all, through a power cut and a partition. We don't know what limited them.
 - Four of the 111 nodes logged the tracebacks of bug 47. Its two fixes were made by reading, and no run has repeated that load.
+
+## New seeds of the simulation for 0.6.0
+
+Each ran on a clone that didn't change meanwhile.
+
+| Commit | Simulated | Schedules | Outcome |
+| --- | --- | --- | --- |
+| 4c476b2 | `nodes`, `steps`, `rounds`, `sets` and `losses`, seeds 70,000 to 70,059 | 300 | Passed |
+| 4c476b2 | `restores`, `drains`, `drafts`, `live` and `quick`, seeds 70,000 to 70,039 | 200 | **Failed** at seeds 70015 and 70030 of `quick`, where the judge itself crashed: [J76](bugs/J76.md) |
+| 1090ea9 | `quick`, the same 40 seeds, with that judge mended | 40 | Passed |
+| 1090ea9 | All ten tiers, seeds 70,100 to 70,239 | 1,400 | **Failed** at seed 70162 of `drafts`: [J77](bugs/J77.md) |
+
+Seed 70162 passes since the fix of J77. Other changes came in between and may have shifted its schedule, so the evidence is that bug's direct test.
