@@ -6,7 +6,7 @@ A cluster lacks room when its uploads have stopped, and no odd machine is the ca
 What goes is the shortest run of oldest days that makes room ([C31](bugs/C31.md), `control/crowding.py`).
 
 The parts of an upload never count, since nobody knows before its end whether it is a duplicate, damaged or too large. A sender that runs out of room gives its parts up, reads the file through (`client/trial.py`), and asks for room.
-It gets that only if the file has packets that the cluster lacks, and would then fit (`control/wants.py`). Whether it fits is an estimate, so a file that is refused again counts as twice as large, and then as four times, unless a node was away ([C84](bugs/C84.md)).
+It gets that only if the file has packets that the cluster lacks, and would then fit (`control/wants.py`). Whether it fits is an estimate, which errs on the safe side. A file that seems to fit and is refused again only pauses ([C90](bugs/C90.md)).
 All this rests on the sender's word, but a tap that lies could as well fill the disks with real packets.
 
 These failed, or were weighed and not built:
@@ -17,6 +17,7 @@ These failed, or were weighed and not built:
 | Believe any full disk that stops the uploads | One quota, zone or other program would cost every day's captures ([C1](bugs/C1.md), [C13](bugs/C13.md)) |
 | Count only aborted blobs as garbage | A sender that was killed, or a file larger than the cluster, would cost captures |
 | Count the parts of an upload that waits for room as needed | It was built. A duplicate cost captures ([C52](bugs/C52.md)), and a piece that was refused short of full disks got no room ([C54](bugs/C54.md)) |
+| Count a file that seems to fit, and is refused again, as twice as large | It was built. Whatever else caused the refusal then cost captures ([C80](bugs/C80.md), [C84](bugs/C84.md), [C90](bugs/C90.md)) |
 | Make room for any size that is announced | A mere `Content-Length` would delete captures |
 | Know a duplicate by its first packet | A file that has grown would never get room, and a damaged one would |
 | Let a begun upload use half of the reserve for all its shards | A file larger than that is refused as before |

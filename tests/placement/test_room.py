@@ -322,21 +322,6 @@ def test_room_is_made_for_a_large_file_while_small_ones_keep_coming(tmp_path):
     run(scenario, tmp_path)
 
 
-def test_more_room_is_made_for_a_file_that_seems_to_fit_and_is_refused_again(tmp_path):
-    async def scenario(site):
-        machines = await site.found("aaa")
-        await site.fill([-2, -1], sizes=[20_000])
-        await asyncio.sleep(15)
-        leave_spare(300_000, machines)
-        await asyncio.sleep(3)
-        file = request_for("tap", "file", iter([capture(DAY, 1, 4000)]))
-        assert [await site.ask(file), await site.ask(file)] == ["", api.MAKING_ROOM]
-        await until(lambda: site.ask(file), 30)
-        assert await expired(site) == [day_after(-2)]
-
-    run(scenario, tmp_path)
-
-
 def test_a_file_does_not_fit_in_room_that_is_scattered_over_many_groups():
     members = [api.Member(str(n), f"n{n}:1", "a", 1) for n in range(12)]
     groups = [api.Group(name, tuple(map(str, range(3 * at, 3 * at + 3)))) for at, name in enumerate("abcd")]

@@ -77,7 +77,8 @@ def test_a_file_that_is_refused_while_a_node_is_away_waits_for_it_and_costs_no_c
         assert await site.ask(file) == ""
         site.stop(away := next(m for m in machines if m is not machines[0]))
         await asyncio.sleep(10)
-        assert await site.ask(file) == api.MAKING_ROOM
+        answer = await site.ask(file)  # A watcher would wait for as long as room is said to be made.
+        assert answer.startswith(f"no room is made for it, since node {away.id} is silent")
         await site.start(away)
         await until(lambda: site.ask(file), 45)
         assert not await expired(site)
@@ -97,3 +98,17 @@ def test_room_is_made_under_a_quota_for_a_file_that_its_node_must_hold(tmp_path)
         assert await expired(site) == [day_after(-2)]
 
     run(scenario, tmp_path, disk_bytes=2_700_000)
+
+
+def test_a_file_that_seems_to_fit_and_is_refused_again_rests_and_costs_no_capture(tmp_path):
+    async def scenario(site):
+        _, file = await with_room_for(site, "aaa", 300_000)
+        assert await site.ask(file) == ""
+        for _ in range(3):  # As when duplicates keep taking its room.
+            answer = await site.ask(file)
+            await until(lambda: site.ask(file), 45)
+            assert not await expired(site) and "seems to fit" in answer
+        await site.ask(file)
+        assert "seems to fit" in (await site.health())["unfit-file"]
+
+    run(scenario, tmp_path)

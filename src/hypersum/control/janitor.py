@@ -149,7 +149,6 @@ class Janitor:
             holders.update(node for node in new if reports[node].used_bytes)
             if not self._state.halted:
                 self._term.capacities.note()
-            self.wants.note_absences()
             self._term.makes_room = bool(self.wants.largest()) and not self._obstacle()
             if not self._is_crowded or self._why_captures_stay():
                 self._roomy_s = monotonic()
@@ -403,10 +402,12 @@ class Janitor:
         )
 
     def _why_no_room(self, file: api.AskForRoom) -> str:
+        if crowding.would_make_room(self._state, self._garbage(), file, crowding.absent(self._state)):
+            return ""
+        if machine := crowding.displaced(self._term):
+            return machine  # That may last for days, in which a watcher should send its other files.
         if not crowding.would_make_room(self._state, self._all_that_could_go(), file):
             return "it wouldn't fit even without the published captures"
-        if crowding.would_make_room(self._state, self._garbage(), file):
-            return ""
         return crowding.odd_machine(self._state, file)
 
     async def _make_room(self) -> None:

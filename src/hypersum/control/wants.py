@@ -11,8 +11,6 @@ from math import inf
 from time import monotonic
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from hypersum.control import crowding
 from hypersum.control.state import State
 from hypersum.protocol.api import MAKING_ROOM, AskForRoom
@@ -20,27 +18,26 @@ from hypersum.store.index import DayIndex
 
 WANTED_S = 60.0  # Since its sender last asked.
 MOST_WANTS = 256
-MOST_DOUBLINGS = 2
+PAUSE_S = 15.0  # Each try of a file that is refused fills the disks, and holds up other files.
 REST_FACTOR = 10  # An answer looks at every group, and a large cluster may have hundreds of files waiting.
 
 
 class _Want(NamedTuple):
-    file: AskForRoom  # With the size that room is made for.
+    file: AskForRoom
     asked_s: float
     answer: str
-    misses: int  # How often it was told that it fits, and was refused again.
+    retry_s: float  # It is told no sooner that it fits.
+
+
+def _refusal(why: str) -> str:
+    return f"no room is made for it, since {why}"
 
 
 class Wants:
     def __init__(self, state: State, index: DayIndex, why_no_room: Callable[[AskForRoom], str]) -> None:
         self._state, self._index, self._why_no_room = state, index, why_no_room
         self._wants: OrderedDict[str, _Want] = OrderedDict()  # By the file's key, the latest last.
-        self._rested_s = self._faulty_s = -inf
-
-    def note_absences(self) -> None:
-        """A refusal while a node is away says nothing of the estimate."""
-        if crowding.absent(self._state):
-            self._faulty_s = monotonic()
+        self._rested_s = -inf
 
     async def ask(self, file: AskForRoom) -> str:
         ledgers = [await self._index.ledger(day) for day in file.days if day in self._index.days]
@@ -50,26 +47,23 @@ class Wants:
                 return known.answer
             return MAKING_ROOM
         began_s, before = time.process_time(), self._wants.pop(file.keys[0], None)
-        counts = before and self._is_current(before) and before.asked_s > self._faulty_s
-        misses = before.misses + (not before.answer) if before and counts else 0
-        is_new = bool(file.days) and not any(
-            ledger.may_hold(file.keys, file.head, file.start, file.end) for ledger in ledgers
-        )
-        # Whether it fits is an estimate. Were that too hopeful for good, the cluster would never fill.
-        if misses and is_new:
-            larger = replace(file, size=file.size << min(misses, MOST_DOUBLINGS))
-            file = file if self._why_no_room(larger) else larger
-        self._wants[file.keys[0]] = _Want(file, monotonic(), answer := self._answer(file, is_new), misses)
+        # It was told that it fits, and is back. Any fault or other file may be why, so that costs nothing.
+        retry_s = -inf if not before else before.retry_s if before.answer else inf
+        if crowding.would_make_room(self._state, {}, file, crowding.absent(self._state)):
+            retry_s = min(retry_s, monotonic() + PAUSE_S)
+            why = "it seems to fit, though it was refused again"
+            answer = _refusal(why) if monotonic() < retry_s else ""
+        elif not file.days or any(
+            one.may_hold(file.keys, file.head, file.start, file.end) for one in ledgers
+        ):
+            answer = _refusal("the cluster may have all its packets already")
+        else:
+            answer = _refusal(why) if (why := self._why_no_room(file)) else MAKING_ROOM
+        self._wants[file.keys[0]] = _Want(file, monotonic(), answer, retry_s)
         if len(self._wants) > MOST_WANTS:
             self._wants.popitem(last=False)
         self._rested_s = monotonic() + REST_FACTOR * (time.process_time() - began_s)
         return answer
-
-    def _answer(self, file: AskForRoom, is_new: bool) -> str:
-        if crowding.would_make_room(self._state, {}, file, crowding.absent(self._state)):
-            return ""
-        why = self._why_no_room(file) if is_new else "the cluster may have all its packets already"
-        return f"no room is made for it, since {why}" if why else MAKING_ROOM
 
     def end(self, key: str) -> None:
         self._wants.pop(key, None)
@@ -87,8 +81,4 @@ class Wants:
 
     def refusals(self) -> dict[str, str]:
         """Return by tap and name why each file isn't taken."""
-        return {
-            f"{want.file.tap}/{want.file.name}": want.answer or "it was refused though it seems to fit"
-            for want in self._current()
-            if want.answer or want.misses
-        }
+        return {f"{want.file.tap}/{want.file.name}": want.answer for want in self._current() if want.answer}
