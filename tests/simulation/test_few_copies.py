@@ -5,12 +5,13 @@ from contextlib import suppress
 
 import pytest
 
+from hypersum.plan import records
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store import index
 from tests.simulation.captures import File, file_of, spliced
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_lost_data import FILES, failing_rounds
+from tests.simulation.test_lost_data import FILES, failing_rounds, lose_the_last_file
 from tests.simulation.test_present_state import is_readable
 from tests.simulation.whole_nodes import Cluster
 
@@ -85,18 +86,87 @@ def test_a_day_whose_captures_have_expired_publishes_a_late_file_with_a_node_off
     simulate(scenario(), 0)
 
 
-NEEDS_THREE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="C19: a receipt changes its tap")
+def alike_files():
+    """Return tap0's short copy, tap1's file that begins like it, and tap0's whole file. Both have 60."""
+    own, other = (file_of(stream, start_s=0, packets=60, cells=5) for stream in range(2))
+    other = spliced(own, 20, other)
+    return File("tap0", own.packets[:20]), File("tap1", other.packets[:60]), File("tap0", own.packets)
 
 
-@pytest.mark.parametrize("early_tap", [pytest.param("tap0", marks=NEEDS_THREE), "tap1"])
-def test_a_day_whose_taps_files_begin_alike_publishes_with_a_node_off(early_tap):
+def assert_each_tap_has_its_own(cluster):
+    judge, newest = cluster.judge, cluster.judge.day(DAY).newest
+    taps = records.decode_manifest(judge._read(newest.manifest.ref)).taps
+    assert [sum(taps[tap].packets) for tap in ("tap0", "tap1")] == [60, 60]
+    listed = next(records.each_listed(judge._read(judge.lists_of(newest)[0])))
+    assert listed.tap == "tap1" and (newest.left_out or judge.receipts(DAY)[0].tap == "tap1")
+    assert not judge.broken
+
+
+@pytest.mark.parametrize("loses_both", [False, True])
+@pytest.mark.parametrize("early_copy", ["new", "archived", "expired"])
+def test_a_day_whose_taps_files_begin_alike_publishes_with_a_node_off(monkeypatch, early_copy, loses_both):
     async def scenario():
-        own, other = (file_of(stream, start_s=0, packets=60, cells=5) for stream in range(2))
-        files = [File(early_tap, own.packets[:20]), spliced(own, 20, other), own]
+        *early, whole = alike_files()
+        late = [File("late", file_of(stream, start_s=0, packets=5).packets) for stream in (5, 6)]
+        await (cluster := Cluster([*early, whole, *late], "abc", Settings(audit_every_s=1))).start_all()
+        with failing_rounds():
+            for file in early:
+                await cluster.send(file)
+        if early_copy != "new":
+            await cluster.publish(api.Publish, DAY)
+        if early_copy == "expired":
+            await cluster.ask(api.Delete(DAY, captures_only=True))
+        with failing_rounds():
+            await cluster.send(whole)
+            cluster.host(cluster.members[2]).kill(silent=False)
+            await asyncio.sleep(10)
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+        assert_each_tap_has_its_own(cluster)
+        for member in cluster.members[:2]:
+            cluster.host(member).kill(silent=False)
+            if loses_both:
+                cluster.disks[member].lose(DAY, "captures")
+        for member in cluster.members:
+            cluster.start(member)
+        for file in late:
+            await cluster.send(file)
+            await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+            assert_each_tap_has_its_own(cluster)
+            await asyncio.wait_for(cluster.all_copies_are_back(), 90)
+        assert not cluster.judge.day(DAY).credits
+
+    if early_copy == "archived":
+        monkeypatch.setattr(index, "ARCHIVE_RECEIPTS", 1)
+    simulate(scenario(), 0)
+
+
+def test_each_tap_has_its_own_packets_after_a_salvage_if_their_files_begin_alike():
+    async def scenario():
+        files = [*alike_files(), File("late", file_of(5, start_s=0, packets=5).packets)]
         await (cluster := Cluster(files, "abc", Settings(audit_every_s=1))).start_all()
         with failing_rounds():
             for file in files:
                 await cluster.send(file)
+            await lose_the_last_file(cluster)
+        await cluster.ask(api.Salvage(DAY))
+        assert_each_tap_has_its_own(cluster)
+        await cluster.send(files[-1])
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+        assert_each_tap_has_its_own(cluster)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C19: a receipt changes its share")
+def test_a_day_whose_early_copy_is_lost_publishes_with_a_node_off():
+    async def scenario():
+        short, _, whole = alike_files()
+        await (cluster := Cluster([short, whole], "abc", Settings(audit_every_s=1))).start_all()
+        with failing_rounds():
+            for file in short, whole:
+                await cluster.send(file)
+            cluster.lose_everywhere(cluster.judge.receipts(DAY)[0].segment.upload)
+            await asyncio.sleep(10)
             cluster.host(cluster.members[2]).kill(silent=False)
             await asyncio.sleep(10)
         with suppress(TimeoutError):

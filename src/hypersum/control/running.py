@@ -303,6 +303,7 @@ class Runner:
                     merge=merge,
                     quick=running.is_quick,
                     compactions=running.compactions,
+                    relists=afresh and bool(day.credits),
                 )
                 if drafted:  # The ledger has yet to hear what the earlier steps counted.
                     round_.listed = [*drafted[: contents.cutoff - len(round_.listed)], *round_.listed]

@@ -61,6 +61,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
     draft: Snapshot | None = None
     step: int = 0
     expired_at: int = 0  # The commit in which `expired` last grew, unless an earlier release made that.
+    # The number and tap of each receipt that weak snapshots have credited to another (`plan/credit.py`).
+    credits: tuple[tuple[int, str], ...] = ()
 
     @property
     def newest(self) -> Snapshot | None:

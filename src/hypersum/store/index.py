@@ -165,11 +165,14 @@ class DayIndex:
 
     def archives(self, name: str, snapshot: Snapshot, added: Sequence[Receipt]) -> bool:
         """Whether pointing at a snapshot takes its receipts out of the catalog."""
-        many = snapshot.cutoff - self.day(name).archived >= ARCHIVE_RECEIPTS and not snapshot.weak
-        many &= self.archives_many
-        return not snapshot.left_out and (
-            many or bool(_changed(self._ledgers[name].receipts, snapshot, added))
-        )
+        if snapshot.left_out:
+            return False
+        day, receipts = self.day(name), self._ledgers[name].receipts
+        changed = _changed(receipts, snapshot, added)
+        if snapshot.weak:  # The day's own record can hold another tap, but not another share.
+            return any(_share(new) != _share(receipts[index]) for index, new in changed.items())
+        many = self.archives_many and snapshot.cutoff - day.archived >= ARCHIVE_RECEIPTS
+        return bool(many or changed or day.credits)
 
     def point(
         self,
@@ -186,12 +189,15 @@ class DayIndex:
                 "a capture has come that shares packets with appends which were being compacted"
             )
         day, receipts = before.pointed_at(snapshot), ledger.receipts
+        changed = {} if snapshot.left_out else _changed(receipts, snapshot, added)
         if compactions or self.archives(name, snapshot, added):
-            changed = _changed(receipts, snapshot, added)
             more = sum(receipt.packets - receipts[index].packets for index, receipt in changed.items())
-            day = replace(day, archived=snapshot.cutoff, packets=day.packets + more)
-            for index, receipt in changed.items():
-                receipts[index] = receipt
+            day = replace(day, archived=snapshot.cutoff, packets=day.packets + more, credits=())
+        elif changed:
+            credits = dict(day.credits) | {index + 1: receipt.tap for index, receipt in changed.items()}
+            day = replace(day, credits=tuple(credits.items()))
+        for index, receipt in changed.items():
+            receipts[index] = receipt
         for one in compactions:
             run = [receipts[index] for index in one.indexes]
             self._superseded.setdefault(name, []).append((now_s or snapshot.committed_s, run))
@@ -211,12 +217,15 @@ class DayIndex:
         self.commits.stage({layout.day_key(name): day}, prefixes)
 
 
+def _share(receipt: Receipt) -> tuple[object, ...]:
+    return receipt.first, receipt.hours, receipt.rules
+
+
 def _changed(receipts: Sequence[Receipt], snapshot: Snapshot, added: Sequence[Receipt]) -> dict[int, Receipt]:
     """Return the receipts that a round added otherwise than was foreseen, each with its newest bytes."""
     return {
         index: replace(new, segment=old.segment).credited_to(new.tap)
         for index, new in enumerate(added, snapshot.cutoff - len(added))
         if new is not VOID
-        if (new.first, new.hours, new.rules) != ((old := receipts[index]).first, old.hours, old.rules)
-        or new.tap != old.tap
+        if _share(new) != _share(old := receipts[index]) or new.tap != old.tap
     }

@@ -46,6 +46,7 @@ def days(entries: Mapping[str, bytes]) -> dict[str, Day]:
 def each_receipt(day: Day, lists: Sequence[bytes], entries: Mapping[str, bytes]) -> Iterator[Receipt]:
     """Decode a day's receipts one by one: the archived from its snapshot's `lists`, then the catalog's."""
     listed = islice(chain.from_iterable(map(records.each_listed, lists)), day.archived)
+    credits = dict(day.credits)
     for number in range(1, day.receipts + 1):
         if (receipt := next(listed, None)) is VOID:
             yield VOID
@@ -54,5 +55,6 @@ def each_receipt(day: Day, lists: Sequence[bytes], entries: Mapping[str, bytes])
             if (data := entries.get(receipt_key(day.day, number))) is None:
                 raise InvariantError(f"{day.day}: the catalog has lost receipt {number}")
             receipt = records.decode(data, Receipt)
+        receipt = receipt.credited_to(credits[number]) if number in credits else receipt
         resent = entries.get(resent_key(day.day, number))
         yield receipt.relocated(records.decode(resent, Segment)) if resent else receipt

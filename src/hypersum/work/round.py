@@ -138,11 +138,13 @@ class Round:
         merge: bool = False,
         quick: bool = False,
         compactions: Sequence[Compaction] = (),
+        relists: bool = False,
     ) -> Contents:
         """Return `base`, whose receipts are the `earlier`, plus the `new` ones.
 
         With `merge` it also merges some old additions, which only a round that nobody awaits should do.
         A `quick` one leaves the pages that gain cells bare. Any other bare page gets its summary.
+        One that `relists` takes the taps from `earlier`, since `base` may be older than a change of credit.
         """
         numbered = dict(zip(chain(base.left_out, count(base.cutoff + 1)), new.receipts, strict=False))
         self.listed, kept = new.receipts, base.lists
@@ -151,11 +153,12 @@ class Round:
             before = (receipt for data in runs for receipt in records.each_listed(data))
             self.listed, kept = list((dict(enumerate(before, 1)) | numbered).values()), ()
         recredited: list[Receipt] = []
-        if (heads := repeating_heads(new.receipts)) and not new.left_out:
-            whole = [*earlier, *new.receipts] if kept else list(self.listed)
-            if (right := await self.site.compute(lambda: credited(whole, heads))) != whole:
-                self.listed = recredited = right
-                kept = ()
+        if (heads := repeating_heads(self.listed)) or relists:
+            whole, out = [*earlier, *new.receipts] if kept else self.listed, set(new.left_out)
+            counted = [VOID if number in out else receipt for number, receipt in enumerate(whole, 1)]
+            if (right := await self.site.compute(lambda: credited(counted, heads))) != counted or relists:
+                self.listed = [whole[at] if at + 1 in out else receipt for at, receipt in enumerate(right)]
+                recredited, kept = right, ()
         listing = asyncio.ensure_future(
             write_lists(self.site, self.prefix, kept, earlier if kept else (), self.listed, compactions)
         )
