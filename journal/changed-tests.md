@@ -67,7 +67,7 @@ The checks that had been loosened before 0.5.0 are in `bugs/`, from [J34](bugs/J
 
 ## A third review
 
-A third reader checked every change to an existing test from 21cf84e to 0293ea0. Each test whose expected failure was taken off fails on 21cf84e, and the deleted scripts of O39, T38 and T46 pass.
+A third reader checked every change to an existing test from 21cf84e to 970c0b4. Each test whose expected failure of 21cf84e was taken off fails on that commit, and the deleted scripts of O39, T38 and T46 pass.
 
 | Change | Verdict |
 | --- | --- |
@@ -82,5 +82,7 @@ A third reader checked every change to an existing test from 21cf84e to 0293ea0.
 | C19's test also loses both new copies | Stricter. The old one passes unchanged |
 | `salvage_patiently` ends each schedule of `losses` | Stricter. It comes after all the earlier checks, and must leave out exactly the lost capture |
 | Six inputs of `analysis/test_lists.py` | The old tests asserted [R60](bugs/R60.md) and [R61](bugs/R61.md). `test_list_extents.py` demands the new outcome for such headings, and the new inputs keep the old checks |
+| `guest_from,guest_to` is refused again, and two refusals of lists have other messages | The old test asserted [R80](bugs/R80.md). Each input is still there, and demands its refusal |
+| The test that a second refusal makes more room is gone | It asserted [C90](bugs/C90.md). Its successor demands that no capture goes |
 | `faults/disks.py` excuses a failed listing | Fair, since it does so only if the day was deleted meanwhile. The other changes in `faults/` add scenarios and checks, and ease no limit, workload or seed |
 | `placement/site.py` counts held files and shared disks as used | Fair, since a real file system does |

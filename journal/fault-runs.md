@@ -499,5 +499,6 @@ Each ran on a clone that didn't change meanwhile.
 | 4c476b2 | `restores`, `drains`, `drafts`, `live` and `quick`, seeds 70,000 to 70,039 | 200 | **Failed** at seeds 70015 and 70030 of `quick`, where the judge itself crashed: [J76](bugs/J76.md) |
 | 1090ea9 | `quick`, the same 40 seeds, with that judge mended | 40 | Passed |
 | 1090ea9 | All ten tiers, seeds 70,100 to 70,239 | 1,400 | **Failed** at seed 70162 of `drafts`: [J77](bugs/J77.md) |
+| 1b67522 | All ten tiers, seeds 70,300 to 70,314 | 150 | Passed |
 
 Seed 70162 passes since the fix of J77. Other changes came in between and may have shifted its schedule, so the evidence is that bug's direct test.
