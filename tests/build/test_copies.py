@@ -8,6 +8,10 @@ import subprocess
 import pytest
 
 from hypersum.build import build
+from hypersum.plan.admission import UNTIMED_DAY, Offer, judge
+from hypersum.plan.day import Day
+from hypersum.plan.ledger import Ledger
+from hypersum.store.folder import Folder
 from tests.capture import forms, wire
 from tests.client.commands import cells_of, write
 
@@ -50,6 +54,11 @@ def copy_of(data, tmp_path):
     return subprocess.check_output(["editcap", "-F", "pcapng", write(tmp_path / "original", data), "-"])
 
 
+def beginning_of(data, count, tmp_path):
+    command = ["editcap", "-F", "pcapng", "-r", write(tmp_path / "original", data), "-", f"1-{count}"]
+    return subprocess.check_output(command)
+
+
 needs_editcap = pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
 each_order = pytest.mark.parametrize("order", [1, -1], ids=["original first", "copy first"])
 
@@ -86,8 +95,7 @@ def test_a_last_packet_whose_payload_is_overwritten_counts_once(count, zeros, or
 @pytest.mark.parametrize(("name", "count"), [("2^-20", 1000), ("2^-10", 50), ("2^-32", 5000), ("nflog", 150)])
 def test_a_rewritten_copy_of_a_files_beginning_counts_once(name, count, order, tmp_path):
     data, packets = REWRITTEN[name]
-    command = ["editcap", "-F", "pcapng", "-r", write(tmp_path / "original", data), "-", f"1-{count}"]
-    assert sum(added(tmp_path, *[data, subprocess.check_output(command)][::order])) == len(packets)
+    assert sum(added(tmp_path, *[data, beginning_of(data, count, tmp_path)][::order])) == len(packets)
     assert cells_of(tmp_path / "out", DAY) == wire.cells(packets)
 
 
@@ -104,3 +112,59 @@ def test_an_early_copy_counts_once_with_the_rewritten_whole(order, tmp_path):
 def test_a_copy_of_a_rewritten_copy_counts_once(tmp_path):
     data, packets = REWRITTEN["2^-20"]
     assert sum(added(tmp_path, data, copy_of(copy_of(data, tmp_path), tmp_path))) == len(packets)
+
+
+def in_even_binary_time(packets):
+    """`editcap` leaves the first packet's time as it is, and changes some later ones."""
+    blocks = (wire.block(p, NG, (forms.NOON << 20) + 1051 * n) for n, p in enumerate(packets))
+    return NG.section() + NG.interface(resolution=0x80 | 20) + b"".join(blocks)
+
+
+SOUND = PACKETS * 4
+SPOILED = SOUND[999]._replace(frame=SOUND[999].frame[:-2] + b"\x91\x92")
+
+
+@pytest.mark.parametrize(
+    ("earlier", "shared"),
+    [(SOUND[:50] + SOUND[51:1000], 0), (SOUND[:50] + SOUND[51:] * 2, 0), ([*SOUND[:999], SPOILED], 999)],
+    ids=["a shorter one alike", "a longer one alike", "a spoiled copy"],
+)
+def test_binary_times_need_no_more_of_a_file_that_has_gone(earlier, shared, tmp_path):
+    acks = []
+    for packets in earlier, SOUND:
+        path = write(tmp_path / "tap/a.pcapng", in_even_binary_time(packets))
+        build([path], tmp_path / "out", jobs=1, on_file=acks.append)
+    assert [ack.new_packets for ack in acks] == [len(earlier), len(SOUND) - shared]
+
+
+def partly_untimed(packets):
+    blocks = (NG.simple(p.frame) if n % 10 == 9 else wire.block(p, NG) for n, p in enumerate(packets))
+    return NG.section() + NG.interface() + b"".join(blocks)
+
+
+@needs_editcap
+@each_order
+@pytest.mark.parametrize("count", [50, 200])
+def test_a_copy_of_a_beginning_adds_no_untimed_packet_again(count, order, tmp_path):
+    data = partly_untimed(PACKETS)
+    files = [data, beginning_of(data, count, tmp_path)][::order]
+    assert sum(added(tmp_path, *files, *files)) == len(PACKETS)
+
+
+@needs_editcap
+def test_a_copy_gives_a_deleted_day_its_untimed_packets_back(tmp_path):
+    data = partly_untimed(PACKETS)
+    assert added(tmp_path, beginning_of(data, 200, tmp_path), data) == [200, 100]
+    folder = Folder(tmp_path / "out")
+    ledger = Ledger(folder.receipts(DAY))
+    [copy] = (receipt.segment for receipt in folder.receipts(UNTIMED_DAY))
+    own = ledger.receipts[0].segment
+    days = {UNTIMED_DAY: (Day(UNTIMED_DAY, deleted=9), Ledger(), copy), DAY: (Day(DAY), ledger, own)}
+    assert judge(Offer(own), days, 9).receipts[UNTIMED_DAY].packets == 20
+
+
+@needs_editcap
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P50: 1970 knows nothing of the early copy")
+def test_a_copy_that_goes_on_from_its_original_adds_no_untimed_packet_again(tmp_path):
+    copy = copy_of(partly_untimed(PACKETS), tmp_path)
+    assert sum(added(tmp_path, partly_untimed(PACKETS[:200]), copy)) == len(PACKETS)

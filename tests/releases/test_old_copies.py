@@ -5,6 +5,7 @@ import io
 import shutil
 import subprocess
 from functools import partial
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -14,7 +15,10 @@ from hypersum.capture.pieces import count_piece
 from hypersum.errors import Refused
 from hypersum.plan.receipt import OldDigest, Piece, Segment, pack
 from hypersum.work.old_copies import compare_with_old
+from tests.capture import wire
 from tests.capture.forms import FORMATS, NOON, Ng, traffic
+from tests.client.commands import cells_of, run, write
+from tests.releases.archives import unpack
 
 PACKETS = sorted(traffic(1000, hours=1)[0])  # Or editcap wouldn't recognise ERF.
 
@@ -77,3 +81,13 @@ def test_the_file_itself_is_known_and_late_files_are_taken(form):
     assert shared(FORMS[form]([(PACKETS[0][0], other[0][1]), *other]), "b", form) == 0
     following = sorted((last_s + second - NOON, frame) for second, frame in [(NOON, other[0][1]), *other])
     assert shared(FORMS[form](following), "a", form) == 0
+
+
+def test_a_folder_takes_a_longer_file_that_began_with_one_that_has_gone(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    unpack("0.4.0")
+    shutil.rmtree("captures")
+    first_s = 1_799_064_003  # Of `north/first.pcap`, which has 600 of the day's 1,800 packets.
+    packets = [wire.packet((first_s + n) * 10**6) for n in range(7000)]
+    run("build", write(Path("west/a.pcap"), wire.pcap(packets)), "--out", "build")
+    assert cells_of(Path("build"), "2027-01-04").total() == 1800 + 7000

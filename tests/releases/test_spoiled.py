@@ -8,7 +8,8 @@ import pytest
 
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
-from tests.client.commands import cells_of, json_lines, run
+from tests.capture import wire
+from tests.client.commands import cells_of, json_lines, run, write
 from tests.releases.archives import unpack
 from tests.releases.spoiled import DAY, NAT64, NEXT_DAY, NODES, SOUND
 from tests.releases.stores import make_blank_cluster
@@ -93,3 +94,12 @@ def test_a_tap_can_be_chosen_in_a_day_of_an_earlier_rule(acks):
     exported = run("export", DAY, "--tap", "a", "--format", "csv", "--out", "-", "--store", "build").out
     own = sum(packets for name, packets in acks.items() if name.startswith("a/"))
     assert sum(int(line.rpartition(",")[2]) for line in exported.split()[1:]) == own
+
+
+@pytest.mark.parametrize("release", ["0.4.0"])
+def test_an_untouched_capture_is_sound_in_a_day_that_could_not_be_mended(acks):
+    run("build", write(Path("west/a.pcap"), wire.pcap(wire.traffic(10))), "--out", "build")
+    assert cells_of(Path("build"), DAY).total() == sum(acks.values()) + 10
+    run("verify", DAY, "--deep", "--store", "build")
+    Path("captures", ZEROS).write_bytes(Path("captures", SOUND).read_bytes())
+    assert ZEROS in run("verify", DAY, "--deep", "--store", "build", code=1).err

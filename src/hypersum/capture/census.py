@@ -47,6 +47,7 @@ class PieceCensus(Struct, frozen=True, gc=False):
     rewritten: bytes = b""  # The identity of the copy that `editcap` would make, if that has another.
     rewritten_head: bytes = b""  # The same for `head`.
     before_last: bytes = b""  # The identity before the last packet, which a cut may have spoiled unnoticed.
+    rewritten_start: bytes = b""  # As `rewritten`, for `start`.
 
 
 class Leaf(Struct, frozen=True):

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from hypersum.capture.carry import Carry
-from hypersum.capture.census import SHARED_START, WINDOW_PACKETS
+from hypersum.capture.census import COUNTING_RULE, SHARED_START, WINDOW_PACKETS
 from hypersum.capture.compression import Chunk, NoHandOver
 from hypersum.capture.records import Records
 from hypersum.capture.window import UNTIMED, HourKeys, Position, Window
@@ -32,7 +32,7 @@ class Cutter:
         # The second for packets that have none before them.
         self.first_s = None if start.position.latest_s == UNTIMED else start.position.latest_s
         self.identities: dict[int, bytes] = {}  # After 1 and SHARED_START packets, once they are passed.
-        self.rewritten_head = b""
+        self.rewritten: dict[int, bytes] = {}  # The same for a copy by `editcap`.
         self.tunnelled: Counter[str] = Counter()
 
     @property
@@ -51,8 +51,8 @@ class Cutter:
             records.fill(window, min([end, *marks]) - first)
             if marks and window.packets == marks[0]:
                 self.identities[marks.pop(0)] = window.position.identity
-                if window.packets == 1:
-                    self.rewritten_head = window.position.rewritten
+                if self._rule == COUNTING_RULE:
+                    self.rewritten[window.packets] = window.position.rewritten
             if window.packets == end or records.ended:
                 yield from self.end_window()
 

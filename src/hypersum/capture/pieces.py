@@ -122,7 +122,8 @@ def count_piece(
         left_over=records.left_over + content.left_over,
         sure=records.sure,
         rewritten=position.rewritten if last and start.rule == COUNTING_RULE else b"",
-        rewritten_head=cutter.rewritten_head if start.rule == COUNTING_RULE else b"",
+        rewritten_head=cutter.rewritten.get(1, b""),
+        rewritten_start=b"" if is_start_unsure else cutter.rewritten.get(SHARED_START, b""),
         before_last=before.identity if 0 < before.packets == position.packets - 1 else b"",
     )
 

@@ -17,6 +17,7 @@ from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
 
+UNTIMED_DAY = "1970-01-01"  # Where `editcap` dates the packets that have no time.
 MAX_DIGEST_BYTES = 32
 MAX_FRAMING_BYTES = 2**22  # Enough for as many interfaces as a pcapng file may have.
 
@@ -100,6 +101,19 @@ def _is_counted(segment: Segment, ledgers: Sequence[Ledger], equals: Sequence[in
     return packets >= segment.end - segment.first
 
 
+def _has_only_untimed(segment: Segment, ledgers: Mapping[str, Ledger]) -> bool:
+    """Whether its packets in UNTIMED_DAY are a copy's, of an original that has added them in its own days."""
+    end, compared = segment.first, {fact.other: fact.shared for fact in segment.comparisons}
+    for ledger in (ledger for name, ledger in ledgers.items() if name != UNTIMED_DAY and not segment.parent):
+        facts = dict(ledger.shared_with(segment.key)) | compared
+        known = ((ledger.index_of(key), packets) for key, packets in facts.items())
+        for index, packets in sorted((at, packets) for at, packets in known if at is not None):
+            one = ledger.receipts[index]
+            if one.segment.has_rewritten_copy and UNTIMED_DAY not in one.other_days and one.first <= end:
+                end = max(end, packets)
+    return end == segment.end
+
+
 def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: int) -> Decision:
     """Decide on an offer, given each day that it has packets in, with the segment's part in that day."""
     segment, shared = offer.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
@@ -108,7 +122,8 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
     relatives, equals, recounts = dict[str, Segment](), dict[str, Segment](), set[tuple[int, int]]()
     receipts, relocations, added = dict[str, Receipt](), dict[str, tuple[int, Segment]](), list[Receipt]()
     indexes = [_equal(offer, day, ledger, shared) for day, ledger, _ in days.values()]
-    is_counted = _is_counted(segment, [ledger for _, ledger, _ in days.values()], indexes)
+    ledgers = {name: ledger for name, (_, ledger, _) in days.items()}
+    is_counted = _is_counted(segment, list(ledgers.values()), indexes)
     for (name, (day, ledger, own)), index in zip(days.items(), indexes, strict=True):
         if index is not None:
             equal = ledger.receipts[index].segment
@@ -123,6 +138,8 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
                 relocations[name] = index, own
             continue
         if is_counted or ledger.in_other_form(segment):
+            continue
+        if name == UNTIMED_DAY and _has_only_untimed(segment, ledgers):
             continue
         related = ledger.relatives(segment) + (
             ledger.old_relatives(*offer.old_start) if offer.old_start else []

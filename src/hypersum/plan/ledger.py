@@ -127,7 +127,11 @@ class Ledger:
             index
             for index, other in family
             if other.end > first and other.first < end
-            if not start or other.start in (start, b"") or index in in_other_form
+            if (
+                segment.forms_like(other)
+                if index in in_other_form
+                else not start or other.start in (start, b"")
+            )
         ]
 
     def old_relatives(self, head: bytes, second: int) -> list[int]:

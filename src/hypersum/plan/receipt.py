@@ -131,6 +131,7 @@ def pack(pieces: Sequence[Piece]) -> PackedPieces:
         sure=each[-1].sure,
         rewritten=each[-1].rewritten,
         rewritten_head=b"".join(one.rewritten_head for one in each),
+        rewritten_start=b"".join(one.rewritten_start for one in each),
         before_last=each[-1].before_last,
     )
     rules = tuple(sorted({one.rule for one in each if one.hours}))
@@ -278,6 +279,24 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     @property
     def copy_head(self) -> bytes:
         return self.census.rewritten_head or self.head
+
+    @property
+    def copy_start(self) -> bytes:
+        return self.census.rewritten_start or self.start
+
+    def forms_like(self, other: "Segment") -> list[tuple[bool, bool]]:
+        """Return whether this and the other are rewritten, for each way in which they begin alike."""
+
+        def beginning(one: Segment, rewritten: bool) -> tuple[bytes, bytes]:
+            return (one.copy_head, one.copy_start) if rewritten else (one.head, one.start)
+
+        def is_alike(own_rewritten: bool, other_rewritten: bool) -> bool:
+            head, start = beginning(self, own_rewritten)
+            other_head, other_start = beginning(other, other_rewritten)
+            return head == other_head and (not start or other_start in (start, b""))
+
+        forms = [(False, False)] + [(True, False)] * self.has_rewritten_copy
+        return [form for form in forms + [(False, True)] * other.has_rewritten_copy if is_alike(*form)]
 
     @property
     def origin(self) -> str:

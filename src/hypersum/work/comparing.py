@@ -27,7 +27,9 @@ class _Identities:
         self.segment = segment
         self.ends = [piece.census.end for piece in segment.pieces]
         if rewritten:
-            self._known = {segment.end: segment.census.rewritten}
+            self._known = {1: segment.copy_head, segment.end: segment.census.rewritten}
+            if segment.start:
+                self._known[SHARED_START] = segment.copy_start
             return
         self._known = {piece.census.end: piece.census.identity for piece in segment.pieces}
         self._known[1] = segment.head
@@ -62,7 +64,7 @@ async def compare(
     )
     for other in kept:
         try:
-            facts.append(Comparison(other.key, await _shared_in_any_form(pieces, own, other)))
+            facts.append(Comparison(other.key, await _shared(pieces, own, other)))
         except NotFound as error:
             raise Refused(
                 f"it starts like {other.name} (receipt {other.id}), which is no longer kept to compare "
@@ -71,31 +73,25 @@ async def compare(
     return facts
 
 
-async def _shared_in_any_form(pieces: Pieces, own: _Identities, other: Segment) -> int:
-    """One may be a part of the copy that `editcap` makes of the other."""
-    segment, theirs = own.segment, _Identities(pieces, other)
-    pairs = [(own, theirs)] if segment.head == other.head else []
-    if segment.has_rewritten_copy and segment.copy_head == other.head:
-        pairs.append((_Identities(pieces, segment, rewritten=True), theirs))
-    if other.has_rewritten_copy and other.copy_head == segment.head:
-        pairs.append((own, _Identities(pieces, other, rewritten=True)))
-    most = 0
-    for pair in pairs or [(own, theirs)]:
-        if (most := max(most, await _shared(*pair))) == min(segment.end, other.end):
-            break
-    return most
+async def _shared(pieces: Pieces, own: _Identities, other: Segment) -> int:
+    """One may be a part of the copy that `editcap` makes of the other, so they agree if any forms do."""
+    segment = own.segment
+    ours = own, _Identities(pieces, segment, rewritten=True)
+    theirs = _Identities(pieces, other), _Identities(pieces, other, rewritten=True)
+    pairs = [(ours[a], theirs[b]) for a, b in segment.forms_like(other) or [(False, False)]]
 
-
-async def _shared(a: _Identities, b: _Identities) -> int:
     async def agree(counts: Sequence[int]) -> list[bool]:
-        ours, theirs = await all_of([a.after(counts), b.after(counts)])
-        return [one == other for one, other in zip(ours, theirs, strict=True)]
+        left = list(counts)
+        for a, b in pairs:
+            found = zip(left, *await all_of([a.after(left), b.after(left)]), strict=True)
+            left = [count for count, one, another in found if one != another]
+        return [not left or count < left[0] for count in counts]
 
-    same, differ = max(SHARED_START, a.segment.first, b.segment.first), min(a.segment.end, b.segment.end)
+    same, differ = max(SHARED_START, segment.first, other.first), min(segment.end, other.end)
     if await agree([differ]) == [True]:
         return differ
     # A last packet whose payload may be overwritten is the one that follows the same packets in the other.
-    is_unsure = any(one.census.sure and one.end == differ > 1 for one in (a.segment, b.segment))
+    is_unsure = any(one.census.sure and one.end == differ > 1 for one in (segment, other))
     if is_unsure and await agree([differ - 1]) == [True]:
         return differ
     if differ <= same or await agree([same]) == [False]:
@@ -104,7 +100,7 @@ async def _shared(a: _Identities, b: _Identities) -> int:
     if await agree([differ - 1]) == [True]:
         return differ - 1
     while differ - same > 1:
-        ends = sorted(end for end in (*a.ends, *b.ends) if same < end < differ)
+        ends = sorted(end for end in (*own.ends, *theirs[0].ends) if same < end < differ)
         probes = [ends[len(ends) // 2]] if ends else range(same + 1, differ, 1 + (differ - same) // PROBES)
         for count, agreed in zip(probes, await agree(probes), strict=True):
             same, differ = (max(same, count), differ) if agreed else (same, min(differ, count))

@@ -110,7 +110,6 @@ class Crew(_WorkerSite):
         return await self.take(FileCount(path, receipt.tap, receipt.name, self._sample_stride, 1))
 
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
-        assert prefix
         pieces = await all_of(self._run(partial(_recount, job, prefix, self._sample_stride)) for job in jobs)
         await self._sync_leaves(filter(None, pieces))
         return pieces
@@ -237,8 +236,10 @@ def _old_digest(path: Path) -> tuple[bytes, int]:
         return digest_all(file)[:2]
 
 
-def _recount(job: Recount, prefix: str, sample_stride: int) -> Piece | None:
+def _recount(job: Recount, prefix: str | None, sample_stride: int) -> Piece | None:
     async def count() -> Piece:
+        if prefix is None:
+            return count_again(job)
         packer = Packer(prefix, partial(_own.site.save, durable=True))
         piece = await asyncio.to_thread(count_again, job, packer.on_leaf, sample_stride)
         return replace(piece, leaves=await packer.finish())

@@ -135,8 +135,21 @@ def recounts_of(receipt: Receipt) -> list[Recount]:
 
 
 def require_same(receipt: Receipt, again: Sequence[Piece]) -> None:
-    """Raise unless `recounts_of` a receipt give what it added. Under another rule, only its packets must."""
-    if again:
-        found = receipt.adding(receipt.first, [piece.within(receipt.segment.days[0]) for piece in again])
-        if found.hours != receipt.hours if found.rules == receipt.rules else found.packets != receipt.packets:
-            raise Corrupt(f"{receipt.segment.origin} no longer counts as its receipt {receipt.id} says")
+    """Raise unless `recounts_of` a receipt give what it added. Under another rule, only its packets must.
+
+    A day of format 1 that couldn't be mended keeps what it added then, so there the segment's count decides.
+    """
+    if not again:
+        return
+    segment = receipt.segment
+    again = [piece.within(segment.days[0]) for piece in again]
+    found = receipt.adding(receipt.first, again)
+    if found.rules == receipt.rules:
+        is_same = found.hours == receipt.hours
+    elif found.rules == segment.packed.rules:
+        pairs = zip((segment.counted(*job) for job in segment.added_from(receipt.first)), again, strict=True)
+        is_same = all(not before or before.census.hours == piece.census.hours for before, piece in pairs)
+    else:
+        is_same = found.packets == receipt.packets
+    if not is_same:
+        raise Corrupt(f"{segment.origin} no longer counts as its receipt {receipt.id} says")
