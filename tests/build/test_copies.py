@@ -4,6 +4,7 @@ import random
 import shutil
 import struct
 import subprocess
+from itertools import permutations
 
 import pytest
 
@@ -155,7 +156,7 @@ def test_a_copy_of_a_beginning_adds_no_untimed_packet_again(count, order, tmp_pa
 def test_a_copy_gives_a_deleted_day_its_untimed_packets_back(tmp_path):
     data = partly_untimed(PACKETS)
     assert added(tmp_path, beginning_of(data, 200, tmp_path), data) == [200, 100]
-    folder = Folder(tmp_path / "out")
+    folder = Folder(tmp_path / "out", None)
     ledger = Ledger(folder.receipts(DAY))
     [copy] = (receipt.segment for receipt in folder.receipts(UNTIMED_DAY))
     own = ledger.receipts[0].segment
@@ -168,3 +169,37 @@ def test_a_copy_gives_a_deleted_day_its_untimed_packets_back(tmp_path):
 def test_a_copy_that_goes_on_from_its_original_adds_no_untimed_packet_again(tmp_path):
     copy = copy_of(partly_untimed(PACKETS), tmp_path)
     assert sum(added(tmp_path, partly_untimed(PACKETS[:200]), copy)) == len(PACKETS)
+
+
+UNLINKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="P52: only the original links them")
+
+
+@needs_editcap
+@pytest.mark.parametrize(
+    "order",
+    [
+        pytest.param(o, marks=[UNLINKED] * (o[2] == "original"))
+        for o in permutations(["original", "pcap", "pcapng"])
+    ],
+    ids=", ".join,
+)
+def test_two_copies_of_one_original_count_once(order, tmp_path):
+    original = write(tmp_path / "original", in_even_binary_time(SOUND))
+    files = {
+        form: subprocess.check_output(["editcap", "-F", form, original, "-"]) for form in ("pcap", "pcapng")
+    }
+    files["original"] = original.read_bytes()
+    assert added(tmp_path, *map(files.get, order)) == [len(SOUND), 0, 0]
+    assert cells_of(tmp_path / "out", DAY) == wire.cells(SOUND)
+
+
+@needs_editcap
+def test_a_copy_that_takes_its_originals_place_keeps_the_link_to_another(tmp_path):
+    original = write(tmp_path / "original", in_even_binary_time(SOUND))
+    acks = []
+    for form in None, "pcap", "pcapng":
+        data = (
+            subprocess.check_output(["editcap", "-F", form, original, "-"]) if form else original.read_bytes()
+        )
+        build([write(tmp_path / "tap/a.pcap", data)], tmp_path / "out", jobs=1, on_file=acks.append)
+    assert [ack.new_packets for ack in acks] == [len(SOUND), 0, 0]

@@ -150,3 +150,11 @@ def test_a_descriptors_name_is_no_file_to_remove_even_in_a_bundle(cluster, past_
         paths[0]: (20, False),
         second: (20, True),
     }
+
+
+def test_a_file_in_a_folder_that_is_reached_through_proc_is_a_file(cluster, past_day, tmp_path):
+    path = write(tmp_path / "a.pcap", Traffic(past_day, 20, 7).pcap())
+    with path.open("rb") as file, Cluster(cluster.client_file) as link:
+        paths = [Path(f"/proc/{os.getpid()}/root{path}"), Path(f"/proc/self/fd/{file.fileno()}")]
+        outcomes = list(sending.Sender(link, "east").upload(paths))
+    assert {one.path: bool(one.stamp) for one in outcomes} == {paths[0]: True, paths[1]: False}

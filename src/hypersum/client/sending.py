@@ -6,6 +6,7 @@ packets of that day is still being written or copied.
 """
 
 import os
+import re
 import stat
 import threading
 import time
@@ -60,10 +61,8 @@ class Outcome:
 
 def _names_a_descriptor(path: Path) -> bool:
     """/dev/stdin and its like are no files to remove or to look at again."""
-    whole = Path(os.path.abspath(path))  # noqa: PTH100 (links aren't followed)
-    return (
-        path == STDIN or whole == Path("/dev/stdin") or any(map(whole.is_relative_to, ("/dev/fd", "/proc")))
-    )
+    whole = os.path.abspath(path)  # noqa: PTH100 (links aren't followed)
+    return path == STDIN or bool(re.fullmatch(r"/(proc/.*/|dev/)(fd/\d+|stdin)", whole))
 
 
 def require_tap_name(tap: str | None) -> None:

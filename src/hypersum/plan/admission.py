@@ -49,7 +49,7 @@ class Verdict(Struct, frozen=True):
 class Decision(Struct, frozen=True):
     verdict: Verdict
     receipts: Mapping[str, Receipt] = {}  # New ones, by day.
-    relocations: Mapping[str, tuple[int, Segment]] = {}  # By day: a receipt's index, and its new bytes.
+    relocations: Mapping[str, tuple[int, Segment]] = {}  # By day: a receipt's index, and its new segment.
 
 
 def require_modest(parent: Parent | None) -> None:
@@ -96,8 +96,8 @@ def _is_counted(segment: Segment, ledgers: Sequence[Ledger], equals: Sequence[in
     """Whether some of its days have all its packets, from a copy or a rule that dated a few otherwise."""
     packets = 0
     for ledger, index in zip(ledgers, equals, strict=True):
-        if receipt := ledger.in_other_form(segment) if index is None else ledger.receipts[index]:
-            packets += sum(hour.packets for hour in receipt.segment.census.hours)
+        if (index := ledger.in_other_form(segment) if index is None else index) is not None:
+            packets += sum(hour.packets for hour in ledger.receipts[index].segment.census.hours)
     return packets >= segment.end - segment.first
 
 
@@ -125,6 +125,11 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
     ledgers = {name: ledger for name, (_, ledger, _) in days.items()}
     is_counted = _is_counted(segment, list(ledgers.values()), indexes)
     for (name, (day, ledger, own)), index in zip(days.items(), indexes, strict=True):
+        if (twin := ledger.in_other_form(segment) if index is None else index) is not None:
+            # The day gets no receipt for it, so the one that it has must remember what links its forms.
+            kept = ledger.receipts[twin].segment
+            if not (kept.old or segment.keys <= kept.keys) and twin >= day.expired:
+                relocations[name] = twin, kept.known_as(segment.keys)
         if index is not None:
             equal = ledger.receipts[index].segment
             if equal.upload == segment.upload:
@@ -135,9 +140,9 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
             elif equal.upload not in offer.whole:
                 equals[equal.upload] = equal
             elif not offer.whole[equal.upload]:
-                relocations[name] = index, own
+                relocations[name] = index, own if equal.old else own.known_as(equal.keys)
             continue
-        if is_counted or ledger.in_other_form(segment):
+        if is_counted or twin is not None:
             continue
         if name == UNTIMED_DAY and _has_only_untimed(segment, ledgers):
             continue

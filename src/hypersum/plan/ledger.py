@@ -37,7 +37,7 @@ class Ledger:
         self.olds: list[int] = []  # The indexes of those that have only the digest of format 1.
         self.chains: set[bytes] = set()  # The heads of captures whose appends may yet be compacted.
         self._indexes: dict[str, int] = {}
-        self._copies: dict[str, str] = {}  # For the key of a copy by `editcap`, that of its original.
+        self._copies: dict[str, str] = {}  # For the key of a capture's other form, that of its receipt.
         self._families: dict[bytes, list[int]] = defaultdict(list)
         self._originals: dict[bytes, set[int]] = {}  # By the head of a copy by `editcap`.
         self._shared: dict[str, dict[str, int]] = {}  # The comparisons, by key and both ways round.
@@ -55,9 +55,7 @@ class Ledger:
         if segment.parent:
             self.chains.add(segment.head)
         self._indexes[key := segment.key] = index
-        if segment.copy_key != key:
-            self._copies[segment.copy_key] = key
-            self._originals.setdefault(segment.copy_head, set()).add(index)
+        self._note_forms(index)
         insort(self._families[segment.head], index)
         if segment.old and segment.head:
             self.olds.append(index)
@@ -71,6 +69,17 @@ class Ledger:
             own = spans.get(file, hour)
             times_s = min(own.first_s, hour.first_s), max(own.last_s, hour.last_s)
             spans[file] = _Span(*times_s, segment.head, segment.name)
+
+    def _note_forms(self, index: int) -> None:
+        segment = self.receipts[index].segment
+        if segment.has_rewritten_copy or segment.other_forms:
+            self._copies |= dict.fromkeys(segment.keys - {segment.key}, segment.key)
+        if segment.has_rewritten_copy:
+            self._originals.setdefault(segment.copy_head, set()).add(index)
+
+    def relocate(self, index: int, copy: Segment) -> None:
+        self.receipts[index] = self.receipts[index].relocated(copy)
+        self._note_forms(index)
 
     def compact(self, indexes: Sequence[int], receipt: Receipt) -> None:
         """Put one receipt in the place of a run's last, and leave the others' void."""
@@ -95,11 +104,10 @@ class Ledger:
     def index_of(self, key: str) -> int | None:
         return self._indexes.get(key)
 
-    def in_other_form(self, segment: Segment) -> Receipt | None:
-        """The receipt of a capture that `editcap` makes of this one, or makes this one of."""
+    def in_other_form(self, segment: Segment) -> int | None:
+        """The index of a capture that `editcap` makes of this one, or makes this one of."""
         keys = segment.copy_key, self._copies.get(segment.key), self._copies.get(segment.copy_key)
-        found = (self._indexes[key] for key in keys if key != segment.key and key in self._indexes)
-        return next((self.receipts[index] for index in found), None)
+        return next((self._indexes[key] for key in keys if key != segment.key and key in self._indexes), None)
 
     def may_hold(self, keys: Iterable[str], head: bytes, start: bytes, end: int) -> bool:
         """Whether a capture that hasn't been compared with these might add nothing to them."""

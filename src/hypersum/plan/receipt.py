@@ -223,6 +223,7 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         return bool(self.stored or self.path) and not self.refusal
 
     in_longer: bool = False  # Its `path` is that of a longer capture, in any form, that begins with it.
+    other_forms: tuple[str, ...] = ()  # The keys of its other originals and copies by `editcap`, as seen.
 
     @property
     def pieces(self) -> tuple[Piece, ...]:
@@ -270,6 +271,14 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     def copy_key(self) -> str:
         """The key of the copy that `editcap` would make of it."""
         return self.key if self.parent else self.census.rewritten.hex() or self.key
+
+    @property
+    def keys(self) -> set[str]:
+        """Those of every form that it is known to have."""
+        return {self.key, self.copy_key, *self.other_forms}
+
+    def known_as(self, keys: set[str]) -> "Segment":
+        return replace(self, other_forms=tuple(sorted((keys | self.keys) - {self.key, self.copy_key})))
 
     @property
     def has_rewritten_copy(self) -> bool:

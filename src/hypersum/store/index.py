@@ -156,8 +156,7 @@ class DayIndex:
             puts |= {layout.day_key(name): day, layout.receipt_key(name, day.receipts): receipt}
             self.edits[name] += 1
         for name, (index, copy) in decision.relocations.items():
-            receipts = self._ledgers[name].receipts
-            receipts[index] = receipts[index].relocated(copy)
+            self._ledgers[name].relocate(index, copy)
             puts[layout.resent_key(name, index + 1)] = copy
             self.edits[name] += 1
         self.commits.stage(puts)
