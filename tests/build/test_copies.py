@@ -14,7 +14,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.store.folder import Folder
 from tests.capture import forms, wire
-from tests.client.commands import cells_of, write
+from tests.client.commands import cells_of, run, write
 
 DAY, PACKETS = "2027-01-04", wire.traffic(300)
 NG = forms.Ng()
@@ -115,9 +115,9 @@ def test_a_copy_of_a_rewritten_copy_counts_once(tmp_path):
     assert sum(added(tmp_path, data, copy_of(copy_of(data, tmp_path), tmp_path))) == len(packets)
 
 
-def in_even_binary_time(packets):
-    """`editcap` leaves the first packet's time as it is, and changes some later ones."""
-    blocks = (wire.block(p, NG, (forms.NOON << 20) + 1051 * n) for n, p in enumerate(packets))
+def in_even_binary_time(packets, first=0):
+    """`editcap` changes most of these times, but not that of a `first` tick of 0."""
+    blocks = (wire.block(p, NG, (forms.NOON << 20) + first + 1051 * n) for n, p in enumerate(packets))
     return NG.section() + NG.interface(resolution=0x80 | 20) + b"".join(blocks)
 
 
@@ -203,3 +203,16 @@ def test_a_copy_that_takes_its_originals_place_keeps_the_link_to_another(tmp_pat
         )
         build([write(tmp_path / "tap/a.pcap", data)], tmp_path / "out", jobs=1, on_file=acks.append)
     assert [ack.new_packets for ack in acks] == [len(SOUND), 0, 0]
+
+
+@needs_editcap
+def test_a_short_rewritten_copy_goes_to_the_tap_that_went_on_from_it(tmp_path):
+    own = in_even_binary_time(SOUND[:1000], first=7)
+    other = in_even_binary_time(SOUND[:50] + SOUND[51:1001], first=7)
+    for name, data in ("east/a", beginning_of(own, 50, tmp_path)), ("west/b", other), ("east/c", own):
+        build([write(tmp_path / f"{name}.pcapng", data)], tmp_path / "out", jobs=1)
+    for tap in "east", "west":
+        rows = run(
+            "export", DAY, "--tap", tap, "--format", "csv", "--out", "-", "--store", tmp_path / "out"
+        ).out
+        assert sum(int(row.rpartition(",")[2]) for row in rows.split()[1:]) == 1000

@@ -5,6 +5,7 @@
 import errno
 import fcntl
 import os
+import pty
 import sqlite3
 import subprocess
 from contextlib import closing
@@ -14,7 +15,7 @@ import pytest
 from hypersum.client import sent_log, watch
 from hypersum.client.sending import Sender
 from hypersum.errors import Denied, HypersumError
-from tests.client.commands import COMMAND, wait_for, write
+from tests.client.commands import COMMAND, Traffic, wait_for, write
 from tests.client.test_watch import MONDAY, TUESDAY, pcap, tap  # noqa: F401
 
 
@@ -154,3 +155,19 @@ def test_a_watcher_goes_on_when_nothing_reads_its_output(cluster, past_day, tmp_
         os.close(reading)
         os.close(writing)
     assert (tmp_path / "notes").read_text().count("its output is being lost") == 1
+
+
+def test_a_watcher_goes_on_when_nothing_reads_its_terminal(cluster, past_day, tmp_path):
+    reading, writing = pty.openpty()
+    spool = tmp_path / "east"
+    for number in range(150):  # Their lines are more than a terminal holds.
+        write(spool / f"{number:0200}.pcap", Traffic(past_day, 2, number).pcap())
+    words = ["send", "--watch", "--remove-sent", spool, "--store", cluster.client_file]
+    watcher = subprocess.Popen([*COMMAND, *words], stdout=writing, stderr=subprocess.DEVNULL)
+    try:
+        wait_for(lambda: not any(spool.iterdir()), "the files' removal")
+    finally:
+        watcher.kill()
+        watcher.wait()
+        os.close(reading)
+        os.close(writing)

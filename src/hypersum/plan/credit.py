@@ -11,14 +11,17 @@ from hypersum.plan.receipt import VOID, Receipt
 
 
 def repeating_heads(new: Iterable[Receipt]) -> set[bytes]:
-    """Return the heads of those that add packets which an earlier receipt has too."""
-    return {r.segment.head for r in new if any(r.first < fact.shared for fact in r.segment.comparisons)}
+    """Return the heads of those that add packets which an earlier receipt has too, in either form."""
+    repeating = (r.segment for r in new if any(r.first < fact.shared for fact in r.segment.comparisons))
+    return {head for segment in repeating for head in (segment.head, segment.copy_head)}
 
 
 def credited(receipts: Sequence[Receipt], heads: set[bytes]) -> list[Receipt]:
     """Return a day's receipts, with each early copy that has one of these heads under its rightful tap."""
     result = list(receipts)
-    family = [at for at, r in enumerate(result) if r is not VOID and r.segment.head in heads]
+    family = [
+        at for at, r in enumerate(result) if r is not VOID and {r.segment.head, r.segment.copy_head} & heads
+    ]
     family = [at for at in family if result[at].first < SHARED_START]
     shared = {
         frozenset((result[at].segment.key, fact.other)): fact.shared
