@@ -31,7 +31,7 @@ class _Unblocked:
                 return len(text)
             data = (lines + newline).encode(self._stream.encoding, self._stream.errors or "strict")
             if not self._writing or self._writing.done():
-                self._writing = writing = Future()
+                self._writing = writing = Future[None]()
                 threading.Thread(target=_write, args=(descriptor, data, writing), daemon=True).start()
                 if wait([writing], PATIENCE_S).done:
                     writing.result()
