@@ -1,6 +1,6 @@
 # C19: a cluster of three with one node off couldn't publish a large day
 
-Status: open in part. A round that changes a receipt waits for the third node. Since the fix of [T46](T46.md) that needs no loss, but only two taps whose files begin alike. One case of `test_a_day_whose_taps_files_begin_alike_publishes_with_a_node_off` is expected to fail.
+Status: open in part. A round in which a longer file stands in for a lost one waits for the third node. `test_a_day_whose_early_copy_is_lost_publishes_with_a_node_off` is expected to fail.
 
 - **Found by** an independent tester of the cluster's core.
 - **How it showed:** `publish` of 2,100 files timed out with "too few nodes are up for 3 copies".
