@@ -50,7 +50,9 @@ def test_a_fork_from_within_a_lost_run_is_no_proof_of_the_packets_before_it():
             options = {"start": 0, "prefix": "", "distrusts": lambda _: True}
             with pytest.raises(CapturesMissing):
                 await gather(world.pieces, day, ledger, **options)
-            assert (await gather(world.pieces, day, ledger, may_leave_out={lost.id}, **options)).left_out == (
+            assert (
+                await gather(world.pieces, day, ledger, may_leave_out={lost.segment.key}, **options)
+            ).left_out == (
                 3,
                 4,
             )

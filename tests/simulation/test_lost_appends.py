@@ -148,6 +148,25 @@ async def until_lost(cluster, count):
             await asyncio.sleep(1)
 
 
+@pytest.mark.parametrize("copied", [110, 115, 120, 125])
+@pytest.mark.parametrize("salvaged_before", [False, True])
+def test_a_salvage_adds_the_appends_after_a_gap_that_a_copy_has_filled(tmp_path, copied, salvaged_before):
+    async def scenario():
+        cluster, file, copy, other = await with_lost_append(tmp_path, 1, copied)
+        if salvaged_before:
+            with judged_as(file.packets[:100] + file.packets[110:]):
+                await cluster.ask(api.Salvage(DAY))
+        await cluster.send(copy)
+        left_out = (await asyncio.wait_for(cluster.ask(api.Salvage(DAY)), 60)).left_out
+        assert [one.file for one in left_out] == [other.name]
+        assert (await cluster.ask(api.GetDay(DAY))).included_packets == 130
+        await cluster.send(other)
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 60)
+        assert (cluster.judge.day(DAY).publication.packets, cluster.judge.broken) == (137, [])
+
+    simulate(scenario(), 0)
+
+
 def test_a_salvage_that_keeps_failing_ends_once_nobody_asks_for_it(tmp_path):
     async def scenario():
         cluster, _, copy, other = await with_lost_append(tmp_path, 1, 130)

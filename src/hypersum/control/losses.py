@@ -60,7 +60,7 @@ class Losses:
         elif day.newest and day.included == day.receipts and not loss.snapshot:
             left_out = [receipts[number - 1] for number in day.newest.left_out]
         else:
-            self._rounds.salvage(name, frozenset(r.id for r in receipts if loss.has(r)))
+            self._rounds.salvage(name, frozenset(r.segment.key for r in receipts if loss.has(r)))
             raise Busy(f"what is left of {name} is being added up")
         lost = tuple(
             api.LostCapture(r.id, r.tap, r.name, r.packets, loss.has(r) or not r.segment.parent)
@@ -126,7 +126,8 @@ class Losses:
             receipt
             for number, receipt in enumerate(receipts, 1)
             if loss.snapshot or number > day.included or number in left_out
-            if receipt.id in missing and (loss.has(receipt) or number <= day.expired or not receipt.stored)
+            if receipt.segment.key in missing
+            and (loss.has(receipt) or number <= day.expired or not receipt.stored)
         ]
 
     async def _require_redundant(self, day: Day) -> None:

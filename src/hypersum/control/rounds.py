@@ -81,7 +81,7 @@ class Rounds:
         return self._failures.get(day) or Failure()
 
     def missing(self, day: str) -> frozenset[str]:
-        """Return the receipts that the day's rounds can't read, unless a node has come back since."""
+        """Return the keys of the receipts that its rounds can't read, unless a node has come back since."""
         failure = self.failure(day)
         return failure.missing if failure.absent <= self._state.down else frozenset()
 
@@ -252,7 +252,7 @@ class Rounds:
         except Exception as error:
             failure = self._failures[name]
             failure.alarm, failure.full = isinstance(error, InvariantError), isinstance(error, DiskFull)
-            failure.missing = error.ids if isinstance(error, CapturesMissing) else failure.missing
+            failure.missing = error.keys if isinstance(error, CapturesMissing) else failure.missing
             failure.reason, self._failed_s = str(as_error(error)), monotonic()
             failure.tries, failure.absent = failure.tries + 1, absent.union(self._state.down)
             failure.salvage_tries += running.salvage

@@ -54,12 +54,12 @@ class Failure:
 
     reason: str = ""
     alarm: bool = False  # A count didn't add up. The same round would fail again, so an operator must ask.
-    missing: frozenset[str] = frozenset()  # The ids of receipts whose captures it needs, and couldn't read.
+    missing: frozenset[str] = frozenset()  # The keys of receipts whose captures it needs, and couldn't read.
     absent: frozenset[str] = frozenset()  # The nodes that were down at its start or its end.
     full: bool = False  # A disk had no room for it.
     afresh: bool = False  # A tile is lost, so start from the leaves.
     damaged: bool = False  # An audit found the newest snapshot incomplete, so a round is owed.
-    salvage: frozenset[str] | None = None  # Leave out these captures, if they can't be read.
+    salvage: frozenset[str] | None = None  # Leave out the receipts with these keys, if they can't be read.
     salvage_tries: int = 0  # Since somebody last asked for that.
     lost_leaves: set[tuple[str, ...]] = field(default_factory=set)  # By holder.
     tries: int = 0  # In a row, since somebody last asked.
@@ -199,9 +199,8 @@ class Runner:
         # The nodes of a snapshot that couldn't be read may be back, and it may be all that has a capture.
         if (newest := index.day(name).newest) and not self.is_matrix_lost(name):
             dropped = set(contents.left_out).difference(newest.left_out)
-            if any(
-                n <= newest.cutoff and ledger.receipts[n - 1].id in (failure.salvage or ()) for n in dropped
-            ):
+            keys = {ledger.receipts[n - 1].segment.key for n in dropped if n <= newest.cutoff}
+            if keys.intersection(failure.salvage or ()):
                 raise Unavailable("its last snapshot has a capture that is lost, and may still be readable")
         # It would be the only place of something. Receipts that are archived already have an older snapshot.
         is_alone = not (index.day(name).keeps_all or index.day(name).footing) or running.compactions
@@ -282,7 +281,7 @@ class Runner:
                 recounted=recounted,
                 suspects=failure.missing,
             )
-            failure.missing -= {receipt.id for receipt in new.receipts} if failure.missing else set()
+            failure.missing -= {r.segment.key for r in new.receipts} if failure.missing else set()
             round_.note("counted")
             if len(fewer := await sums.fewer(new.leaves, round_.id)) < len(new.leaves):
                 new = Gathered(new.receipts, fewer, new.left_out)

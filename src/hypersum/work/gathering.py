@@ -20,7 +20,7 @@ RECEIPTS_A_TURN = 40  # Each has about 16 pieces.
 
 class CapturesMissing(Unavailable):
     def __init__(self, receipts: Sequence[Receipt]) -> None:
-        self.ids = frozenset(receipt.id for receipt in receipts)
+        self.keys = frozenset(receipt.segment.key for receipt in receipts)
         names = [f"{r.tap}/{r.name} (receipt {r.id})" for r in receipts[:NAMED_CAPTURES]]
         more = f" and {len(receipts) - len(names)} more" if len(receipts) > len(names) else ""
         super().__init__(
@@ -54,10 +54,10 @@ async def gather(
 
     Other captures stand in for an unreadable one only if it `is_lost`, since their taps then get its credit.
     The `owed` come first: the indexes below `start` that a salvage left out. A salvage `may_leave_out` those
-    again, and the receipts with the given ids.
+    again, and the receipts with the given keys.
     `recounted` has the pieces that were made again for an earlier try, and gains those of this one. It goes
     by upload, since a re-send may have given a receipt other bytes since, which are cut in other places.
-    The receipts whose ids are `suspects` are counted first, so that little is wasted if one is missing.
+    The receipts whose keys are `suspects` are counted first, so that little is wasted if one is missing.
     """
     recounted = {} if recounted is None else recounted
     indexes = [*owed, *range(start, day.receipts)]
@@ -66,8 +66,10 @@ async def gather(
     counted: dict[tuple[int, int, int], Piece | None] = {}  # By receipt, piece and skip. None if lost.
     lost, probing = set[int](), bool(suspects) and not salvages
     while True:
-        firsts = ledger.share_out(start, day.receipts, lost, adds_last=not salvages, owed=owed)
-        left = ledger.with_appends(lost, day.receipts) if salvages else set()
+        if salvages:
+            firsts, left = _share_out_around(ledger, indexes, lost, day.receipts)
+        else:
+            firsts, left = ledger.share_out(start, day.receipts, lost, adds_last=True, owed=owed), set()
         wanted, jobs = dict[int, list[tuple[int, int, int]]](), dict[tuple[int, int, int], Recount]()
         async for at, receipt in paced(receipts.items(), stride=RECEIPTS_A_TURN):
             wanted[at] = [(at, *pair) for pair in receipt.segment.added_from(firsts[at])]
@@ -81,7 +83,7 @@ async def gather(
                     counted[key] = piece
                 elif receipt.segment.refusal:
                     counted[key] = piece  # No other leaves can be made of it.
-                elif at not in left and (not probing or receipt.id in suspects):
+                elif at not in left and (not probing or receipt.segment.key in suspects):
                     jobs[key] = Recount(receipt.segment, *key[1:])
         results = await pieces.count(list(jobs.values()), prefix) if jobs else []
         async for (key, job), piece in paced(zip(jobs.items(), results, strict=True)):
@@ -103,7 +105,7 @@ async def gather(
             raise CapturesMissing(silent)
         lost |= missing
     gone = (
-        [at for at, receipt in receipts.items() if at in owed or receipt.id in may_leave_out]
+        [at for at, receipt in receipts.items() if at in owed or receipt.segment.key in may_leave_out]
         if may_leave_out is not None
         else []
     )
@@ -120,6 +122,23 @@ async def gather(
             )
         leaves += (leaf for piece in own for leaf in piece.leaves)
     return Gathered([added.get(at, VOID) for at in indexes], leaves, tuple(at + 1 for at in sorted(missing)))
+
+
+def _share_out_around(
+    ledger: Ledger, waiting: Sequence[int], lost: set[int], cutoff: int
+) -> tuple[dict[int, int], set[int]]:
+    """Return the first packet that each adds in a salvage, and those that a gap keeps out.
+
+    A lost receipt whose packets the others have added is no gap, so its appends take their turn after those.
+    """
+    firsts, gaps = dict[int, int](), lost
+    while True:
+        firsts |= ledger.share_out(cutoff, cutoff, gaps, adds_last=False, owed=waiting)
+        left = ledger.with_appends(gaps, cutoff)
+        filled = {at for at in gaps if not ledger.receipts[at].segment.added_from(firsts[at])}
+        if not filled:
+            return firsts, left
+        waiting, gaps = [at for at in waiting if at in left and at not in filled], gaps - filled
 
 
 def checked(job: Recount, again: Piece) -> Piece:
