@@ -1,5 +1,7 @@
 # O89: after a power cut during a grow, a majority of the control nodes doesn't start the catalog
 
+Status: open.
+
 - **Found by** an independent tester of restores and upgrades.
 - **Promise:** "The catalog serves while a majority of the members does", and if a majority is back it "goes on after 15 s" (docs/operations.md).
 - **How it showed:** Every machine loses power between steps 2 and 3 of a grow, when five members vote. If two of the first three stay off, the other three don't start the catalog in 150 s. If all five are back, it takes over 70 s, as it does if only the first three are. With the new `cluster.toml` everywhere it takes 22 s and 10 s, but nothing advises that.
