@@ -502,3 +502,8 @@ Each ran on a clone that didn't change meanwhile.
 | 1b67522 | All ten tiers, seeds 70,300 to 70,314 | 150 | Passed |
 
 Seed 70162 passes since the fix of J77. Other changes came in between and may have shifted its schedule, so the evidence is that bug's direct test.
+
+## One-way links on real processes
+
+`python -m tests.faults local --seed 21 --scenario lopsided --count 4` ran at 4c476b2 on eight cores, with 6 faults, and broke no promise. Its worst recovery took 6.3 s.
+An earlier run, which shared its cores with another cluster, had missed its limit of 40 s for redundancy by 17 s, in a slow probe of the disks.
