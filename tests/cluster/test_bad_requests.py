@@ -62,7 +62,7 @@ def test_every_call_refuses_an_unknown_field_at_any_depth(ask):
         "grants": "read",
         "node": "x",
         "ids": ["x"],
-        "held_by": "",
+        "held_by": "x",
         "days": [DAY],
         "keys": ["a", "a"],
     }
