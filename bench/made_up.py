@@ -4,10 +4,10 @@ import random
 import time
 
 from hypersum.capture.census import HourCount, PieceCensus
-from hypersum.client.progress import cut
 from hypersum.matrix.keys import Section
 from hypersum.plan.bands import Shape
 from hypersum.plan.receipt import CAPTURES, LeafEntry, Piece, Ref, Segment, Stored, Stripe, pack
+from hypersum.protocol.cutting import cut
 from hypersum.protocol.uploads import Lease
 
 FILE_PACKETS = 5_200_000

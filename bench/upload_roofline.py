@@ -18,10 +18,10 @@ import zstandard
 
 from bench.sending import write_large
 from hypersum.capture.pieces import count_piece
-from hypersum.client.progress import cut
 from hypersum.matrix.cells import reuse_memory
 from hypersum.node.receiving import WRITE_BYTES
 from hypersum.protocol import stripes
+from hypersum.protocol.cutting import cut
 from hypersum.protocol.tls_issue import Authority
 from hypersum.store.direct import aligned, bypassing_cache
 

@@ -29,9 +29,9 @@ from bench.queries import ask_hypersum, source_of
 from hypersum.analysis.query.top import top
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
-from hypersum.client import progress
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import stop
+from hypersum.protocol import cutting
 
 FILE_CELLS = 900_000
 PIECES = 16
@@ -41,7 +41,7 @@ Span = list[Any]
 
 def send(client: Path, cells: int, hour: int, tap: int) -> int:
     data = day.capture(cells, hour, tap)
-    progress.PIECE_BYTES = max(2**17, len(data) // PIECES)
+    cutting.PIECE_BYTES = max(2**17, len(data) // PIECES)
     return source_of(client).upload(f"tap{tap % 40}", f"{hour}-{tap}", data).packets
 
 

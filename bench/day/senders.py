@@ -23,8 +23,8 @@ HELD_BYTES = 4 * 2**20  # About three seconds of a tap's traffic.
 HELD_PACKETS = HELD_BYTES // 40  # At most, with the record that is cut.
 SMALLER_PIECES = """
 from hypersum.cli.main import main
-from hypersum.client import progress
-progress.PIECE_BYTES = int(progress.PIECE_BYTES * {})
+from hypersum.protocol import cutting
+cutting.PIECE_BYTES = int(cutting.PIECE_BYTES * {})
 main()
 """
 

@@ -14,12 +14,12 @@ import pytest
 from msgspec.structs import replace
 
 from bench.node_memory import with_cores
-from hypersum.client import health, progress
+from hypersum.client import health
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import find_nodes, has_ended, spawn
 from hypersum.errors import Denied
-from hypersum.protocol import api
+from hypersum.protocol import api, cutting
 from hypersum.store.blobs import Blobs
 from tests.client.commands import Traffic, wait_for
 from tests.cluster.plain import request
@@ -129,7 +129,7 @@ def test_a_child_that_is_late_neither_denies_a_new_token_nor_takes_a_revoked_one
 
 
 def test_a_carry_reaches_whichever_process_counts_the_next_piece(alone, monkeypatch):
-    monkeypatch.setattr(progress, "PIECE_BYTES", 2**12)
+    monkeypatch.setattr(cutting, "PIECE_BYTES", 2**12)
     cluster, traffic = alone[0], Traffic(DAY, 2000, seed=1)
     with connect(cluster) as client:
         assert client.upload("tap", "pieces.pcap", traffic.pcap()).new_packets == 2000

@@ -21,7 +21,7 @@ def write(folder):
 
 def fill(nodes, folder):
     """One file is first sent in part, so that its receipt starts in the middle of a piece."""
-    with open_source(nodes.client_file) as cluster, patch("hypersum.client.progress.PIECE_BYTES", 2**14):
+    with open_source(nodes.client_file) as cluster, patch("hypersum.protocol.cutting.PIECE_BYTES", 2**14):
         cluster.upload("west", "x.pcap", traffic.pcap(FILES["west", "x.pcap"][:1234]))
         for path in sorted(write(folder).glob("*/*")):
             cluster.upload(path.parent.name, path.name, path)

@@ -294,7 +294,7 @@ def test_room_is_made_for_pieces_larger_than_half_of_the_reserve(tmp_path, zones
         await fill_evenly(site, machines)
         leave_spare(20_000, machines)
         await asyncio.sleep(3)
-        with patch("hypersum.client.progress.PIECE_BYTES", piece_bytes):
+        with patch("hypersum.protocol.cutting.PIECE_BYTES", piece_bytes):
             data = capture(day_after(0), 0, packets)
             assert not await offer(site, data) and await offer(site, data)
         assert day_after(-4) in (gone := await expired(site)) and DAY not in gone

@@ -1,7 +1,7 @@
 import pytest
 
-from hypersum.client import progress
 from hypersum.client.cluster import Cluster
+from hypersum.protocol import cutting
 from tests.client.conftest import day  # noqa: F401
 
 
@@ -19,5 +19,5 @@ def client(nine):
 
 @pytest.fixture
 def small_pieces(monkeypatch, tmp_path):
-    monkeypatch.setattr(progress, "PIECE_BYTES", 2**16)
+    monkeypatch.setattr(cutting, "PIECE_BYTES", 2**16)
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))

@@ -13,13 +13,13 @@ import pytest
 import zstandard
 from msgspec.structs import replace
 
-from hypersum.client import delegation, progress, resuming, spreading, upload
+from hypersum.client import delegation, resuming, spreading, upload
 from hypersum.client.cluster import Cluster
 from hypersum.client.delegation import Delegation
 from hypersum.client.spreading import Spreading
 from hypersum.errors import Busy, Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import start_s
-from hypersum.protocol import api
+from hypersum.protocol import api, cutting
 from hypersum.protocol.uploads import DropUpload
 from tests.capture import forms
 from tests.client.commands import Traffic, cells_of, wait_for
@@ -330,7 +330,7 @@ def test_the_timeout_ends_an_upload_that_cannot_be_made_safe(start_cluster, day)
 
 
 def test_parity_that_a_node_has_made_gives_lost_pieces_back(nine, client, day, tmp_path, monkeypatch):
-    monkeypatch.setattr(progress, "PIECE_BYTES", 2**18)
+    monkeypatch.setattr(cutting, "PIECE_BYTES", 2**18)
     monkeypatch.setattr(delegation, "NODE_DELAY_S", -1)
     monkeypatch.setattr(delegation, "FIRST_IDLE_SHARE", -1)
     data, own, honest = capture(day)[0], set(), upload.shard_chunks

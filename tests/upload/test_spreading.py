@@ -10,12 +10,14 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hypersum.client import delegation, link, progress
-from hypersum.client.progress import PIECE_BYTES, Progress, cut
+from hypersum.client import delegation, link
+from hypersum.client.progress import Progress
 from hypersum.client.spreading import Ask, Put, Reach, Spreading
 from hypersum.errors import Busy, Corrupt, Refused, Unavailable
 from hypersum.plan import records
 from hypersum.plan.receipt import Ack
+from hypersum.protocol import cutting
+from hypersum.protocol.cutting import PIECE_BYTES, cut
 from hypersum.protocol.uploads import (
     MAX_SHARD_BYTES,
     AwaitReady,
@@ -235,7 +237,7 @@ def test_idle_nodes_make_the_parity_that_they_can_have_before_the_sender(
 def test_a_stopped_or_slow_node_costs_a_piece_and_little_time(
     monkeypatch, fault, pieces_a_file, piece, piece_bytes
 ):
-    monkeypatch.setattr(progress, "PIECES_A_FILE", pieces_a_file)
+    monkeypatch.setattr(cutting, "PIECES_A_FILE", pieces_a_file)
     healthy, world = World(232 * MIB, nodes=900), World(232 * MIB, nodes=900)
     world.at(0.1, lambda: (world.stop if fault == "stop" else world.slow.add)(world.holder(piece)))
     assert healthy.run() == world.run() == ACK

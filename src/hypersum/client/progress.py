@@ -1,41 +1,14 @@
-"""How a file is cut, and how far each of its shards has got. It is all that a sender needs to resume."""
+"""How far each of a file's shards has got. It is all that a sender needs to resume."""
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import pairwise
 
 from msgspec import Struct
 
 from hypersum.errors import Refused
+from hypersum.protocol import cutting
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
 from hypersum.protocol.uploads import Placement, Target
-
-PIECE_BYTES = 2**24
-PIECES_A_FILE = 10  # About, while a piece then has between one and two times PIECE_BYTES.
-MAX_FILE_BYTES = 2**37  # Its receipt then has about 2 MiB, which any catalog can hold.
-
-
-def is_small(size: int) -> bool:
-    return size < PIECE_BYTES // 4
-
-
-def cut(size: int, *, awaited: bool = True) -> list[tuple[int, ...]]:
-    """Return the sizes of a file's pieces, in runs of four. A small file is one piece.
-
-    The last run is half as long, since its counting and its parity are what the sender waits for.
-    """
-    if is_small(size):
-        return [(size,)]
-    # Each piece has a carry and leaves, so larger ones save time and disk. So does a compaction.
-    run_bytes = DATA_SHARDS * min(
-        2 * PIECE_BYTES, max(PIECE_BYTES if awaited else 2 * PIECE_BYTES, size // PIECES_A_FILE)
-    )
-    full_runs = int(size / run_bytes + 0.1)
-    step = max(1, PIECE_BYTES // 128)  # A gzip carry is smallest at multiples of 128 KiB.
-    steps = [int(size * runs / (full_runs + 0.5)) // (DATA_SHARDS * step) for runs in range(full_runs + 1)]
-    rest = size - steps[-1] * DATA_SHARDS * step
-    short = -(-rest // (DATA_SHARDS * step)) * step
-    return [*(((b - a) * step,) * DATA_SHARDS for a, b in pairwise(steps)), (*[short] * 3, rest - 3 * short)]
 
 
 class Shard(Struct, eq=False):
@@ -109,7 +82,8 @@ class Run(Struct, eq=False):
             run = Run(
                 self.first_piece + at, self.offset + sum(self.sizes[:at]), self.sizes[at:][: place.pieces]
             )
-            small = is_small(sum(run.sizes))  # Asking for the best nodes would cost more than it saves.
+            # Asking for the best nodes would cost more than it saves.
+            small = cutting.is_small(sum(run.sizes))
             fixed = small or as_planned
             run.shards = [Shard(target, index, fixed) for index, target in enumerate(place.targets)]
             run.spares, run.most_in_zone = list(place.spares), place.most_in_zone
@@ -132,20 +106,25 @@ class Progress(Struct):
 
     def cut_more(self, size: int | None, arrived: int, *, awaited: bool = True) -> int | None:
         """Add the runs whose bytes have arrived. Returns how many bytes the next one needs."""
-        if (size or arrived) > MAX_FILE_BYTES:
-            raise Refused(f"it is over {MAX_FILE_BYTES >> 30} GiB: split it, as with `editcap -c`")
+        if (size or arrived) > cutting.MAX_FILE_BYTES:
+            raise Refused(f"it is over {cutting.MAX_FILE_BYTES >> 30} GiB: split it, as with `editcap -c`")
         while not self.all_cut:
             last = self.runs[-1] if self.runs else Run(0, 0, ())
             first_piece, offset = last.first_piece + len(last.sizes), last.offset + sum(last.sizes)
-            plan = [(PIECE_BYTES,) * DATA_SHARDS] if size is None else cut(size - offset, awaited=awaited)
+            plan = (
+                [(cutting.PIECE_BYTES,) * DATA_SHARDS]
+                if size is None
+                else cutting.cut(size - offset, awaited=awaited)
+            )
             for sizes in plan:
                 # A stream's last run mustn't be a scrap, so a piece more must have come.
-                if (needed := offset + sum(sizes) + PIECE_BYTES * (size is None)) > arrived:
+                if (needed := offset + sum(sizes) + cutting.PIECE_BYTES * (size is None)) > arrived:
                     return needed
                 self.runs.append(Run(first_piece, offset, sizes))
                 first_piece, offset = first_piece + len(sizes), offset + sum(sizes)
             self.all_cut = offset == size
-            self.counted_whole |= self.all_cut and offset < PIECE_BYTES  # Carries would outweigh its pieces.
+            # Carries would outweigh its pieces.
+            self.counted_whole |= self.all_cut and offset < cutting.PIECE_BYTES
         return None
 
     def place(

@@ -27,7 +27,6 @@ from hypersum.client import tapfiles
 from hypersum.client.bodies import Body, FileSource, stream_body
 from hypersum.client.bundles import bundled, is_tiny
 from hypersum.client.cluster import UPLOAD_PATIENCE_S, Cluster
-from hypersum.client.progress import is_small
 from hypersum.client.tapfiles import Stamp
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import Unfinished, skipped_captures, survey
@@ -36,6 +35,7 @@ from hypersum.client.workers import each
 from hypersum.errors import Denied, DiskFull, HypersumError, Unavailable
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
+from hypersum.protocol.cutting import is_small
 
 T = TypeVar("T")
 JOBS = 8

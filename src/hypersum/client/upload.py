@@ -14,7 +14,6 @@ import msgspec
 
 from hypersum.client.bodies import CHUNK_BYTES, Body, FileSource, Source, Spool, shard_chunks
 from hypersum.client.exchange import Exchange
-from hypersum.client.progress import MAX_FILE_BYTES
 from hypersum.client.race import pause_s
 from hypersum.client.resuming import Bookmark
 from hypersum.client.spreading import MAX_SETBACKS, Ask, Job, Put, Reach, Spreading
@@ -23,6 +22,7 @@ from hypersum.client.turns import Queue, Turn
 from hypersum.errors import Corrupt, DiskFull, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol.api import ASK_FOR_ROOM_S, MAKING_ROOM, AskForRoom, Call
+from hypersum.protocol.cutting import MAX_FILE_BYTES
 from hypersum.protocol.stripes import Bytes
 from hypersum.protocol.uploads import MAX_LINE_BYTES, DropUpload, EndUpload, Lease, OpenUpload, PutFile
 

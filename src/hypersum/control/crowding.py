@@ -11,7 +11,6 @@ from statistics import median_low
 
 from msgspec.structs import replace
 
-from hypersum.client.progress import MAX_FILE_BYTES, cut, is_small
 from hypersum.control.audit import Trouble
 from hypersum.control.fullness import can_upload, fullness, why_roomy
 from hypersum.control.redundancy import Redundancy
@@ -20,6 +19,7 @@ from hypersum.control.term import Term
 from hypersum.node.storage import RESERVE_LEFT
 from hypersum.protocol import volumes
 from hypersum.protocol.api import AskForRoom, NodeReport
+from hypersum.protocol.cutting import MAX_FILE_BYTES, cut, is_small
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
 
 UNEVEN_SHARDS = (

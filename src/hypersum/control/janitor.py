@@ -8,7 +8,7 @@ import asyncio
 import logging
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from math import inf
@@ -25,10 +25,10 @@ from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.holdings import Holdings
 from hypersum.control.reading import CatalogReader
 from hypersum.control.redundancy import Redundancy
+from hypersum.control.room_maker import RoomMaker
 from hypersum.control.rounds import Rounds
 from hypersum.control.term import Term
 from hypersum.control.upkeep import upkeep
-from hypersum.control.wants import Wants
 from hypersum.errors import HypersumError
 from hypersum.node.relay import ask_each
 from hypersum.node.transport import as_error
@@ -48,8 +48,6 @@ REST_FACTOR = 10  # Routine audits take at most a tenth of a large cluster's coo
 LARGE_RECEIPTS = 2000  # Rebuilding so many takes the coordinator seconds of CPU.
 MAX_BACKOFF_S = 3.0
 YIELD_S = 30.0  # To a close or a backlog.
-CROWDED_S = 10.0  # Captures go early only if the disks stay full this long after all else has gone.
-SHORT_PASSES = 3  # One audit may not have seen the latest parts of uploads.
 OVERDUE_S = 300.0  # For a routine pass.
 BATCH_BLOBS, BATCH_SECTIONS, BATCH_GROUPS, BATCH_NODES = 50_000, 64, 64, 48
 GROUPS_A_TURN = 100  # With more than this waiting, each is looked at less often.
@@ -79,16 +77,16 @@ class Janitor:
         self._balancer = Balancer(term, holdings, self.redundancy)
         self._draining = Draining(term, heartbeats, self.redundancy)
         self.drain = self._draining.drain
-        self.wants = Wants(term.state, index, self._why_no_room)
+        self._room = RoomMaker(term, index, journal, rounds, self._reader, self.redundancy)
+        self.wants = self._room.wants
         self._waiting: dict[str, _Waiting] = {}
         self._moved_at: dict[str, int] = {}  # By group, a commit by which every node knew its placement.
         self._runs: dict[str, tuple[str, int]] = {}  # How each node was when last searched for strays.
         self._rotation: deque[str] = deque()
         self._litter: dict[str, Counter[str]] = {}  # By section and node.
-        self._short_passes = 0  # In a row, after which more than garbage had left too little room.
         self._sections_due: list[str] = []
         self._batch_sections = 1
-        self._routine_s = self._swept_s = self._passed_s = self._roomy_s = monotonic()
+        self._routine_s = self._swept_s = self._passed_s = monotonic()
         self._epoch = self._term.commits.head.commit
 
     def upkeep(self) -> api.Upkeep:
@@ -100,20 +98,12 @@ class Janitor:
             found,
             unexplained=self._term.spared.report(),
             unchecked=unchecked,
-            kept_though_full=self._why_captures_stay()
-            if self._is_short or self._state.fullness.stopped
+            kept_though_full=self._room.why_captures_stay()
+            if self._room.is_short or self._state.fullness.stopped
             else "",
             uploads_stopped=self._state.fullness.stopped,
             unfit_files=self.wants.refusals(),
         )
-
-    @property
-    def _is_short(self) -> bool:
-        return self._state.short_of_room or bool(self.wants.largest())
-
-    @property
-    def _is_crowded(self) -> bool:
-        return self._state.crowded or bool(self.wants.largest())
 
     async def discard(self, call: api.Discard) -> None:
         self.redundancy.owed_sections.update(self._term.spared.sections())
@@ -149,9 +139,7 @@ class Janitor:
             holders.update(node for node in new if reports[node].used_bytes)
             if not self._state.halted:
                 self._term.capacities.note()
-            self._term.makes_room = bool(self.wants.largest()) and not self._obstacle()
-            if not self._is_crowded or self._why_captures_stay():
-                self._roomy_s = monotonic()
+            self._room.watch()
             await asyncio.sleep(TICK_S)
 
     async def _raise_watermark(self) -> None:
@@ -165,13 +153,13 @@ class Janitor:
         state, redundancy, started_s = self._state, self.redundancy, time.process_time()
         await self._take_disturbances()
         urgent, redundancy.urgent = redundancy.urgent, set()
-        routine = monotonic() > min(self._routine_s, self._swept_s + 1 if self._is_short else inf)
+        routine = monotonic() > min(self._routine_s, self._swept_s + 1 if self._room.is_short else inf)
         due = [group for group, waiting in self._waiting.items() if self._is_due(group, waiting)]
         if not (routine or urgent or due or self._sections_due or not redundancy.is_current):
             return
         if routine and redundancy.has_seen_all:  # What no audit has seen named might pass for unexplained.
             self._prune()
-        if routine and self._is_crowded and not crowding.could_code(state):
+        if routine and self._room.is_short and not crowding.could_code(state):
             redundancy.owed_groups |= redundancy.thin_groups  # Their extra copies may have expired.
         # A day must not count as read before its audit is owed, so the reader adds to that very set.
         watermark, owed = state.watermark, redundancy.owed_sections
@@ -186,13 +174,11 @@ class Janitor:
                 await self._index.ledger(name)
         self._draining.finish()
         self._let_go()
-        await self._make_room()
+        for day in [] if self._sections_due else await self._room.days_to_expire():
+            log.warning("the disks are full, so the published captures of %s go early", day.day)
+            self._expire(day)
         if routine:
-            garbage, file = self._garbage(), self.wants.largest()
-            lacks = crowding.is_short(state, garbage) or (
-                file and not crowding.would_make_room(state, garbage, file)
-            )
-            self._short_passes = self._short_passes + 1 if lacks else 0
+            self._room.note_routine_pass()
             rest_s = REST_FACTOR * (time.process_time() - started_s) if len(state.members) > 32 else 0
             self._swept_s = monotonic() + rest_s
             self._routine_s = monotonic() + max(state.settings.audit_every_s, rest_s)
@@ -281,6 +267,9 @@ class Janitor:
             count, litter = await self._auditor.audit_sections(sections, watermark)
             del self._sections_due[-len(sections) :]
             self._litter = {name: by for name, by in self._litter.items() if name not in sections} | litter
+            self._room.garbage = Counter()
+            for by_node in self._litter.values():
+                self._room.garbage.update(by_node)
             fitting = len(sections) * BATCH_BLOBS // max(1, count)
             self._batch_sections = max(1, min(BATCH_SECTIONS, 4 * self._batch_sections, fitting))
         redundancy.has_seen_all |= redundancy.has_begun and not self._sections_due
@@ -312,24 +301,15 @@ class Janitor:
             elif kind == "matrix" and self._reader.has_read(self._index.day(days[0])):
                 self._rounds.on_damage(days[0])
 
-    @property
-    def _may_expire(self) -> bool:
-        return self._state.clock.agreed and self._state.settings_agreed and not self._state.halted
-
     def _prune(self) -> None:
         state, index = self._state, self._index
-        if self._may_expire:
-            now_s, settings = self._term.now_s(), state.settings
-            if self._is_short:
-                is_sure = self._short_passes >= SHORT_PASSES and not crowding.fault(
-                    self._term, self.redundancy
-                )
-                settings = expiry.hastened(settings, versions=is_sure)
+        if self._term.may_expire:
+            now_s, settings = self._term.now_s(), self._room.settings()
             for day in expiry.dated(index.days.values(), now_s):
                 index.put(day)
             for day in expiry.pruned(index.days.values(), now_s, settings, self.redundancy.is_redundant):
                 index.put(day)
-                self._roomy_s = monotonic()
+                self._room.wait_afresh()
         for name in filter(index.is_loaded, index.days):
             day = index.day(name)
             idle = self._term.now_s() - day.last_received_s > state.settings.keep_snapshots_s
@@ -343,7 +323,7 @@ class Janitor:
 
     def _let_go(self) -> None:
         state, index, is_redundant = self._state, self._index, self.redundancy.is_redundant
-        if not self._may_expire:
+        if not self._term.may_expire:
             return
         now_s, days = self._term.now_s(), index.days.values()
         for day in expiry.strengthened(days, is_redundant):
@@ -356,70 +336,4 @@ class Janitor:
     def _expire(self, day: Day) -> None:
         self._index.put(day)
         self.redundancy.hurry(day.day)
-        self._roomy_s = monotonic()
-
-    def _obstacle(self) -> str:
-        if not self._may_expire:
-            return "the catalog is halted, or the nodes disagree on the time or the settings"
-        if fault := crowding.fault(self._term, self.redundancy):
-            return fault
-        if self._reader.unread_ledgers:
-            return f"the receipts of {min(self._reader.unread_ledgers)} can't be read"
-        return ""
-
-    def _why_captures_stay(self) -> str:
-        """On full disks, return why no published capture may go early, if none may."""
-        state, redundancy, days = self._state, self.redundancy, self._index.days.values()
-        if obstacle := self._obstacle():
-            return obstacle
-        if not self._is_crowded:
-            return state.fullness.why_roomy
-        if not self._rounds.is_idle or self._rounds.ended:
-            return "a day is being added up"
-        garbage, file = self._garbage(), self.wants.largest()
-        if crowding.would_make_room(state, garbage, file):
-            return "garbage goes first, as do the parts of files that aren't acknowledged"
-        if self._index.has_superseded or expiry.pruned(days, inf, state.settings, redundancy.is_redundant):
-            return "replaced snapshots and appends go first"
-        if not crowding.would_make_room(state, self._all_that_could_go(), file):
-            return "that might make no room, as when `disk_bytes` is below what the disks hold"
-        return ""
-
-    def _garbage(self) -> Counter[str]:
-        garbage = Counter[str]()
-        for some in self._litter.values():
-            garbage.update(some)
-        return garbage
-
-    def _expirable(self, is_redundant: Callable[[Day], bool]) -> tuple[list[Day], list[int]]:
-        """Return the days whose captures could go early, and the bytes that are freed up to each."""
-        days = expiry.expired(self._index.days.values(), inf, is_redundant, now_s=self._term.now_s())
-        return days, self.redundancy.freed_bytes([day.day for day in days])
-
-    def _all_that_could_go(self) -> dict[str, float]:
-        return crowding.freed(
-            self._state, self._garbage(), max(self._expirable(lambda _: True)[1], default=0)
-        )
-
-    def _why_no_room(self, file: api.AskForRoom) -> str:
-        if crowding.would_make_room(self._state, self._garbage(), file, crowding.absent(self._state)):
-            return ""
-        if machine := crowding.displaced(self._term):
-            return machine  # That may last for days, in which a watcher should send its other files.
-        if not crowding.would_make_room(self._state, self._all_that_could_go(), file):
-            return "it wouldn't fit even without the published captures"
-        return crowding.odd_machine(self._state, file)
-
-    async def _make_room(self) -> None:
-        """Let the oldest published captures go, up to the first day with which there will be room."""
-        if monotonic() > self._roomy_s + CROWDED_S and self._is_crowded:
-            await self._journal.secure()  # Without it, nothing would be deleted.
-        if monotonic() <= self._roomy_s + CROWDED_S or not self._is_crowded:
-            return
-        if (file := self.wants.largest()) != self.wants.largest(self._roomy_s + CROWDED_S):
-            return  # Its sender has yet to show that it still waits.
-        if not (self.redundancy.owed_sections or self._sections_due or self._why_captures_stay()):
-            days, sizes = self._expirable(self.redundancy.is_redundant)
-            for day in days[: crowding.days_to_go(self._state, self._garbage(), sizes, file)]:
-                log.warning("the disks are full, so the published captures of %s go early", day.day)
-                self._expire(day)
+        self._room.wait_afresh()

@@ -8,7 +8,6 @@ from math import inf
 from time import monotonic
 from typing import NamedTuple
 
-from hypersum.client.progress import is_small
 from hypersum.control.crowding import least_stored, ring_reports
 from hypersum.control.lasting import Lasting
 from hypersum.control.loads import Loads
@@ -17,6 +16,7 @@ from hypersum.control.starts import Starts
 from hypersum.control.term import Term
 from hypersum.errors import Busy, DiskFull
 from hypersum.protocol.api import Member
+from hypersum.protocol.cutting import is_small
 from hypersum.protocol.messages import Place
 from hypersum.protocol.placement import COPIES, Layout
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS

@@ -65,6 +65,10 @@ class Term:
         return self.state.clock.now_s(monotonic())
 
     @property
+    def may_expire(self) -> bool:
+        return self.state.clock.agreed and self.state.settings_agreed and not self.state.halted
+
+    @property
     def is_crowded(self) -> bool:
         """Whether work that nobody waits for must rest, so that room can be made."""
         return self.state.crowded or self.makes_room

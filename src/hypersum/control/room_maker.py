@@ -1,0 +1,128 @@
+"""Lets published captures go early, once the disks have stayed full and all else has gone.
+
+The janitor drives it. `crowding.py` does its sums, and `wants.py` has the files that wait for room.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from math import inf
+from time import monotonic
+
+from hypersum.control import crowding, expiry
+from hypersum.control.reading import CatalogReader
+from hypersum.control.redundancy import Redundancy
+from hypersum.control.rounds import Rounds
+from hypersum.control.term import Term
+from hypersum.control.wants import Wants
+from hypersum.plan.day import Day
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from hypersum.store.index import DayIndex
+from hypersum.store.journal import Journal
+
+CROWDED_S = 10.0  # Captures go early only if the disks stay full this long after all else has gone.
+SHORT_PASSES = 3  # One audit may not have seen the latest parts of uploads.
+
+
+class RoomMaker:
+    def __init__(
+        self,
+        term: Term,
+        index: DayIndex,
+        journal: Journal,
+        rounds: Rounds,
+        reader: CatalogReader,
+        redundancy: Redundancy,
+    ) -> None:
+        self._term, self._state, self._index, self._journal = term, term.state, index, journal
+        self._rounds, self._reader, self._redundancy = rounds, reader, redundancy
+        self.wants = Wants(term.state, index, self._why_no_room)
+        self.garbage = Counter[str]()  # By node, as the audits last saw it.
+        self._short_passes = 0  # In a row, after which more than garbage had left too little room.
+        self._roomy_s = monotonic()
+
+    @property
+    def is_short(self) -> bool:
+        return self._state.short_of_room or bool(self.wants.largest())
+
+    def watch(self) -> None:
+        """At every tick, since a reason to keep the captures may pass between two audits."""
+        self._term.makes_room = bool(self.wants.largest()) and not self._obstacle()
+        if not self._term.is_crowded or self.why_captures_stay():
+            self.wait_afresh()
+
+    def wait_afresh(self) -> None:
+        """What has just been let go may be room enough."""
+        self._roomy_s = monotonic()
+
+    def note_routine_pass(self) -> None:
+        state, file = self._state, self.wants.largest()
+        lacks = crowding.is_short(state, self.garbage) or (
+            file and not crowding.would_make_room(state, self.garbage, file)
+        )
+        self._short_passes = self._short_passes + 1 if lacks else 0
+
+    def settings(self) -> Settings:
+        """Return those by which replaced snapshots and versions go now."""
+        if not self.is_short:
+            return self._state.settings
+        is_sure = self._short_passes >= SHORT_PASSES and not crowding.fault(self._term, self._redundancy)
+        return expiry.hastened(self._state.settings, versions=is_sure)
+
+    def _obstacle(self) -> str:
+        if not self._term.may_expire:
+            return "the catalog is halted, or the nodes disagree on the time or the settings"
+        if fault := crowding.fault(self._term, self._redundancy):
+            return fault
+        if self._reader.unread_ledgers:
+            return f"the receipts of {min(self._reader.unread_ledgers)} can't be read"
+        return ""
+
+    def why_captures_stay(self) -> str:
+        """On full disks, return why no published capture may go early, if none may."""
+        state, redundancy, days = self._state, self._redundancy, self._index.days.values()
+        if obstacle := self._obstacle():
+            return obstacle
+        if not ((file := self.wants.largest()) or state.crowded):
+            return state.fullness.why_roomy
+        if not self._rounds.is_idle or self._rounds.ended:
+            return "a day is being added up"
+        if crowding.would_make_room(state, self.garbage, file):
+            return "garbage goes first, as do the parts of files that aren't acknowledged"
+        if self._index.has_superseded or expiry.pruned(days, inf, state.settings, redundancy.is_redundant):
+            return "replaced snapshots and appends go first"
+        if not crowding.would_make_room(state, self._all_that_could_go(), file):
+            return "that might make no room, as when `disk_bytes` is below what the disks hold"
+        return ""
+
+    def _expirable(self, is_redundant: Callable[[Day], bool]) -> tuple[list[Day], list[int]]:
+        """Return the days whose captures could go early, and the bytes that are freed up to each."""
+        days = expiry.expired(self._index.days.values(), inf, is_redundant, now_s=self._term.now_s())
+        return days, self._redundancy.freed_bytes([day.day for day in days])
+
+    def _all_that_could_go(self) -> dict[str, float]:
+        return crowding.freed(self._state, self.garbage, max(self._expirable(lambda _: True)[1], default=0))
+
+    def _why_no_room(self, file: api.AskForRoom) -> str:
+        if crowding.would_make_room(self._state, self.garbage, file, crowding.absent(self._state)):
+            return ""
+        if machine := crowding.displaced(self._term):
+            return machine  # That may last for days, in which a watcher should send its other files.
+        if not crowding.would_make_room(self._state, self._all_that_could_go(), file):
+            return "it wouldn't fit even without the published captures"
+        return crowding.odd_machine(self._state, file)
+
+    @property
+    def _has_waited(self) -> bool:
+        return monotonic() > self._roomy_s + CROWDED_S and self._term.is_crowded
+
+    async def days_to_expire(self) -> list[Day]:
+        """Return the oldest published days without their captures, up to the first that will make room."""
+        if self._has_waited:
+            await self._journal.secure()  # Without it, nothing would be deleted.
+        if not self._has_waited or self._redundancy.owed_sections or self.why_captures_stay():
+            return []
+        if (file := self.wants.largest()) != self.wants.largest(self._roomy_s + CROWDED_S):
+            return []  # Its sender has yet to show that it still waits.
+        days, sizes = self._expirable(self._redundancy.is_redundant)
+        return days[: crowding.days_to_go(self._state, self.garbage, sizes, file)]
