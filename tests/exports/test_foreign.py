@@ -137,13 +137,16 @@ def test_a_rest_file_of_another_export_is_never_added(tmp_path, kind):
         hypersum.read(tmp_path / "hour")
 
 
-def test_a_grb_of_an_earlier_release_has_no_notes_and_keeps_its_rest(tmp_path, monkeypatch):
+def test_a_grb_of_an_earlier_release_has_no_notes_and_is_whole_with_its_rest_named(tmp_path, monkeypatch):
     monkeypatch.setattr(files, "write_grb", lambda cells, out, name: write_grb(cells, out, lambda: ""))
     export(view := view_of(HOURS), "grb", path := tmp_path / "old")
-    assert hypersum.read(path).equals(Day(view, 10**6))
+    with pytest.raises(hypersum.HypersumError, match=r"old\.rest\.csv.*name both"):
+        hypersum.read(path)
+    day, rest = Day(view, 10**6), tmp_path / "old.rest.csv"
+    assert hypersum.read([path, rest]).equals(day) and hypersum.read([rest, path, path]).equals(day * 2)
     tar = challenge_tar(tmp_path / "a.tar", [((10, 0, 0, 2), (10, 9, 9, 8), 5)])
     with pytest.raises(hypersum.HypersumError, match="may be an export"):
-        hypersum.read([tar, path], byte_order="reversed")
+        hypersum.read([tar, path, rest], byte_order="reversed")
 
 
 @pytest.mark.parametrize("kind", ["mtx", "grb"])

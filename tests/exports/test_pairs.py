@@ -1,6 +1,7 @@
 """A matrix and its rest are two files, which can come apart."""
 
 import os
+import tarfile
 
 import pytest
 
@@ -75,6 +76,10 @@ def test_an_export_can_be_read_after_two_in_a_row_were_killed(tmp_path, monkeypa
     def older(cells, out, name):
         write_grb(cells, out, lambda: name().partition(" Its SHA")[0] if first == "0.5.0" else "")
 
+    def whole():
+        """A matrix of 0.4.0 gets its rest only if that is named too."""
+        return total(out) or (first == "0.4.0" and total([out, f"{out}.rest.csv"]))
+
     with monkeypatch.context() as patch:
         if first != "this release":
             patch.setattr(files, "write_grb", older)
@@ -83,7 +88,7 @@ def test_an_export_can_be_read_after_two_in_a_row_were_killed(tmp_path, monkeypa
     totals = list(map(addressed, views))
     for state in states(tmp_path, monkeypatch, lambda: export(views[1], "grb", out)):
         lay_out(tmp_path, state)
-        assert (before := total(out)) in totals[:2]
+        assert (before := whole()) in totals[:2]
         later = states(tmp_path, monkeypatch, lambda: export(views[2], "grb", out))
         assert sorted(name for name in later[-1] if not name.endswith(".tmp")) == [
             "day.grb",
@@ -91,7 +96,7 @@ def test_an_export_can_be_read_after_two_in_a_row_were_killed(tmp_path, monkeypa
         ]
         for each in later:
             lay_out(tmp_path, each)
-            assert total(out) in (before, totals[2])
+            assert whole() in (before, totals[2])
 
 
 def test_what_a_killed_export_leaves_in_a_folder_is_not_added(tmp_path, monkeypatch):
@@ -124,11 +129,13 @@ def test_a_rest_that_is_named_beside_its_matrix_counts_once(tmp_path, monkeypatc
     assert 0 < total(rest) < total(out) and total([out, out]) == 2 * total(out)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R24: it has no note that names its rest")
 def test_a_grb_of_an_earlier_release_does_not_get_the_rest_of_another_export(tmp_path, monkeypatch):
     monkeypatch.setattr(files, "write_grb", lambda cells, out, name: write_grb(cells, out, lambda: ""))
     export(view_of(HOURS), "grb", tmp_path / "other")
     export(view_of(HOURS, **IPV4), "grb", path := tmp_path / "old")
     own = total(path)
     (tmp_path / "other.rest.csv").rename(tmp_path / "old.rest.csv")
-    assert total(path) in (own, None)
+    with tarfile.open(tmp_path / "both.tar", "w") as archive:
+        for name in "old", "old.rest.csv":
+            archive.add(tmp_path / name, name.replace("old", "old.grb"))
+    assert own and total(path) is total(tmp_path / "both.tar") is None

@@ -20,7 +20,7 @@ import pyarrow.parquet
 from hypersum.analysis.addresses import Words, words_of
 from hypersum.analysis.algebra.assoc import Assoc
 from hypersum.analysis.algebra.terms import Held, Values, check_size, collected, extra, in_range, valued
-from hypersum.analysis.export.pairs import digest_of, find_rest, is_leftover
+from hypersum.analysis.export.pairs import digest_of, find_rest, is_leftover, rest_of
 from hypersum.analysis.export.provenance import REST_SUFFIX, is_own, noted_digest, noted_rest, noted_rollup
 from hypersum.analysis.notation import V4, V6, parse_range, prefix_length
 from hypersum.analysis.rows import join
@@ -83,8 +83,15 @@ class _Reader:
         self._unmarked: list[Path] = []
         self._has_foreign = False
         self._rests: set[Path] = set()  # Those that came with their matrices.
+        # Bare matrices that have a rest beside them, by its name. Only the caller can say that it is theirs.
+        self._unproven: dict[Path, list[Path]] = defaultdict(list)
 
     def held(self, name: str) -> Held:
+        for matrix, *_ in self._unproven.values():
+            raise HypersumError(
+                f"{matrix} doesn't say whether {rest_of(matrix).name} is a part of it: if 0.4.0 exported "
+                "them together, name both in a list, and otherwise move that file away"
+            )
         if self._byte_order == "reversed" and self._unmarked and self._has_foreign:
             raise HypersumError(
                 f"{self._unmarked[0]} may be an export, whose addresses aren't reversed: "
@@ -102,6 +109,11 @@ class _Reader:
         return Held(list(filter(len, cells)), name, Rollup(*ends), kind, unit, caveats)
 
     def add_path(self, path: Path) -> None:
+        if matrices := self._unproven.pop(path.resolve(), None):
+            for matrix in matrices:
+                self._add_csv(find_rest(matrix, ""))
+            self._rests.add(path.resolve())
+            return
         if path.is_dir():
             if not (files := sorted([*path.rglob("*.tar"), *path.rglob("*.grb")])):
                 raise HypersumError("this folder has no .tar or .grb file: for a store, use hypersum.open")
@@ -118,8 +130,12 @@ class _Reader:
             self._add_rest(path, head)
         elif is_graphblas(head):
             may_be_own = self._add_serialized(data := path.read_bytes(), foreign=False)
-            self._unmarked += [path] * (may_be_own and not is_own(data[-_HEAD_BYTES:]))
-            self._add_rest(path, data[-_HEAD_BYTES:], may_lack_notes=may_be_own)
+            if is_own(notes := data[-_HEAD_BYTES:]):
+                self._add_rest(path, notes)
+            elif may_be_own:
+                self._unmarked.append(path)
+                if find_rest(path, "").exists():
+                    self._unproven[rest_of(path).resolve()].append(path)
         elif head.startswith(b"ustar", 257):
             self._add_tar(path)
         elif path.resolve() not in self._rests:
@@ -157,13 +173,13 @@ class _Reader:
         options = pyarrow.csv.ReadOptions(column_names=names, block_size=16 << 20)
         self._add_batches(pyarrow.csv.open_csv(path, read_options=options))
 
-    def _add_rest(self, path: Path, notes: bytes, *, may_lack_notes: bool = False) -> None:
+    def _add_rest(self, path: Path, notes: bytes) -> None:
         """A file of that name may be left from another export, so the matrix's own note decides."""
         expected, digest, before = noted_rest(notes), noted_digest(notes), self._total
         rest = find_rest(path, digest)
         if expected and not rest.exists():
             raise HypersumError(f"its IPv6 and unaddressed packets are in {rest.name}: put that beside it")
-        if expected or (may_lack_notes and not is_own(notes) and rest.exists()):
+        if expected:
             self._add_csv(rest)
             self._rests.add(rest.resolve())
         if expected and (found := self._total - before) != expected:
@@ -184,17 +200,21 @@ class _Reader:
                 if file := archive.extractfile(member):
                     rest = rests.get(member.name + REST_SUFFIX)
                     may_be_own = self._add_serialized(data := file.read(), foreign=not rest)
-                    self._unmarked += [path] * (may_be_own and not is_own(data[-_HEAD_BYTES:]))
-                    if rest or noted_rest(data[-_HEAD_BYTES:]):
+                    if noted_rest(notes := data[-_HEAD_BYTES:]):
                         packed = archive.extractfile(rest) if rest else None
-                        self._add_packed_rest(Path(member.name).name, packed, data[-_HEAD_BYTES:], may_be_own)
+                        self._add_packed_rest(Path(member.name).name, packed, notes)
+                    elif may_be_own and not is_own(notes):
+                        raise HypersumError(
+                            f"{member.name} doesn't say whether its {REST_SUFFIX} file is a part of it: "
+                            "unpack them, and name both in a list if 0.4.0 exported them together"
+                        )
 
-    def _add_packed_rest(self, name: str, packed: IO[bytes] | None, notes: bytes, may_be_own: bool) -> None:
+    def _add_packed_rest(self, name: str, packed: IO[bytes] | None, notes: bytes) -> None:
         with tempfile.TemporaryDirectory() as folder:
             if packed:
                 with Path(folder, name + REST_SUFFIX).open("wb") as file:
                     shutil.copyfileobj(packed, file)
-            self._add_rest(Path(folder, name), notes, may_lack_notes=may_be_own)
+            self._add_rest(Path(folder, name), notes)
 
     def _add_serialized(self, data: bytes, *, foreign: bool) -> bool:
         """Return whether it may be an export."""
