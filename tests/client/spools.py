@@ -39,7 +39,7 @@ class NotingCluster:
 
     def call(self, call, **_):
         assert call == api.GetStamp()
-        return api.Stamp("term", 1, 0, b"id", 1)
+        return api.Stamp("term", 1, 0, b"id")
 
     def sign_off(self, tap, day, *_, **__):
         self.signed.append((tap, day))

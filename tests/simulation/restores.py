@@ -8,7 +8,7 @@ from collections import Counter
 from contextlib import suppress
 from unittest.mock import patch
 
-from hypersum.control.coordinator import ADVISORY, ALWAYS
+from hypersum.control.coordinator import ADVISORY
 from hypersum.control.recovery import COMMIT_MARGIN, RESTORING
 from hypersum.control.state import HALTED
 from hypersum.errors import HypersumError, InvariantError
@@ -86,7 +86,8 @@ class Restored(Operated):
         before, restoring = (judge.days, judge.ledgers), judge.restoring
         restores, reply = judge.tally["restores"], await super().ask_once(call)
         if (
-            not isinstance(call, (*ALWAYS, *ADVISORY))
+            call.in_halt != "any"
+            and not isinstance(call, (api.GetStamp, *ADVISORY))
             and not restoring
             and restores == judge.tally["restores"]
         ):

@@ -5,7 +5,6 @@ after a bounded wait.
 """
 
 import io
-import os
 import random
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -328,12 +327,7 @@ class Cluster:
         It is refused if the day has been deleted `since` a commit, as NotFound.
         """
         via = filter(None, [self._transport.link.ended_at])
-        first = None if since is None else api.Stamp("", 0, 0, os.urandom(16), since)
-        self.call(
-            api.SignOff(tap, day, ended, stamp=first),
-            busy_s=timeout_s,
-            via=list(via),
-        )
+        self.call(api.SignOff(tap, day, ended, since), busy_s=timeout_s, via=list(via))
 
     def publish(self, day: str, timeout_s: float = PUBLISH_PATIENCE_S) -> api.DayStatus:
         """Return once a publication that covers every capture acknowledged so far is readable."""

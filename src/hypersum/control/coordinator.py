@@ -62,12 +62,10 @@ FILLING_S = 3600  # Since a day's last file.
 OFFERS_AT_ONCE = 200  # Two commits' worth. Each heartbeat waits for all that has been staged before it.
 CALLS_A_TURN = 16  # The loop accepts only one connection in each turn, so turns must be short.
 
-# These must work while the catalog is halted, or before the first heartbeat has shown that it isn't.
-ALWAYS = (Join, FoundCatalog, api.GetStatus, api.GetStamp, api.Restore)
 ADVISORY = (ReserveFrom, Place, Release, api.AskForRoom)  # Their answers promise nothing.
 BATCHED: dict[str, type[api.Call[Any]]] = {kind.__name__: kind for kind in (Place, Release, Admit)}
 CALLS: tuple[type[api.Call[Any]], ...] = (
-    *ALWAYS,
+    *(Join, FoundCatalog, api.GetStatus, api.GetStamp, api.Restore),
     *ADVISORY,
     AskAll,
     *(Admit, api.SignOff, api.WithdrawSignOff, api.ListDays, api.GetDay, api.FindManifest, api.ListReceipts),
@@ -205,9 +203,10 @@ class Coordinator:
     async def answer(self, call: api.Call[T]) -> T:
         if isinstance(call, AskAll):
             return cast(T, await self._answer_all(call))
-        if not isinstance(call, ALWAYS) or call == api.GetStamp(in_halt=False):
+        if call.in_halt != "any":
             await self._opening.wait()
-            if self.state.halted and not self._serves_migration(call):
+            migrates = call.in_halt == "migration" and self.state.halted == MIGRATING
+            if self.state.halted and not (migrates or self._is_import(call)):
                 raise Busy(self._halt())
         try:
             if isinstance(call, api.Change) and not isinstance(call, api.Restore):
@@ -215,18 +214,17 @@ class Coordinator:
             return await self._handlers[type(call)](call)  # type: ignore[no-any-return]
         finally:
             # Even a refusal may rest on memory that is stale or not yet committed.
-            if not isinstance(call, (*ADVISORY, Admit)):
-                await (self.term.commits.flush() if isinstance(call, ALWAYS) else self.journal.secure())
+            if not isinstance(call, (*ADVISORY, Admit, api.GetStamp)):
+                await (self.term.commits.flush() if call.in_halt == "any" else self.journal.secure())
 
     async def _change(self, call: api.Change[T]) -> T:
         async def carry_out() -> T:
             self._admin.require_grant(call.grant)
-            since, day = call.stamp.since if call.stamp else None, getattr(call, "day", "")
-            if since is not None and self.index.day(day).was_deleted_after(since):
-                if isinstance(call, api.Delete) and not call.dry_run:
-                    return cast(
-                        T, api.Deletion(0, 0, 0)
-                    )  # What it meant is gone, perhaps by its own first try.
+            began = call.stamp.since.commit if call.stamp and call.stamp.since else None
+            since, day = (began, getattr(call, "since", None)), getattr(call, "day", "")
+            if any(self.index.day(day).was_deleted_after(commit) for commit in since if commit is not None):
+                if isinstance(call, api.Delete) and not call.dry_run:  # What it meant is gone.
+                    return cast(T, api.Deletion(0, 0, 0))
                 raise NotFound(f"{day} has been deleted since this command began: run it again if need be")
             return await self._handlers[type(call)](call)  # type: ignore[no-any-return]
 
@@ -245,9 +243,6 @@ class Coordinator:
             if waits_for
             else self.state.halted
         )
-
-    def _serves_migration(self, call: api.Call[Any]) -> bool:
-        return self._is_import(call) or (isinstance(call, api.Drain) and self.state.halted == MIGRATING)
 
     async def _drain(self, call: api.Drain) -> bool:
         return await (self._migration.give_up if self.state.halted else self.janitor.drain)(call)

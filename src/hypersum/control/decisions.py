@@ -2,6 +2,7 @@
 
 The network may hold a request up for minutes, and its caller has then long repeated it elsewhere. So what
 was decided is kept in the catalog for a while, and a repeat gets the same outcome from any coordinator.
+Those records are lost with the catalog, so a call is carried out only in the history in which it began.
 """
 
 import asyncio
@@ -24,7 +25,7 @@ from hypersum.store.blobs import new_owner
 
 T = TypeVar("T")
 
-DECIDED = "state/decided/"  # The journal leaves them out, since a restore ends the term of every stamp.
+DECIDED = "state/decided/"  # The journal leaves them out, since a restore ends every call that is under way.
 KEEP_S = 3600  # Several times as long as a command goes on repeating itself.
 MAX_KEPT = 4096
 
@@ -57,8 +58,8 @@ class Decisions:
 
     async def stamp(self, _: api.GetStamp) -> api.Stamp:
         await self._term.commits.flush()  # A coordinator that has been replaced would give an old one.
-        head = self._term.commits.head
-        return api.Stamp(head.term_id, head.commit, monotonic(), os.urandom(16), head.commit)
+        now = self._term.witness
+        return api.Stamp(now.term_id, now.commit, monotonic(), os.urandom(16), now)
 
     async def once(self, call: api.Change[T], handler: Callable[[], Awaitable[T]]) -> T:
         """A handler that waits after making its change may be run again, if the term ends meanwhile."""
@@ -72,6 +73,11 @@ class Decisions:
                         raise from_status(one.status, one.outcome.decode())
                     return records.decode(one.outcome, call.reply())
             self.require_current(call)
+            if stamp.since and not self._term.state.lineage.follows(stamp.since, stamp.term_id):
+                raise HypersumError(
+                    "the catalog has gone back or been restored since this command began, so it may or may "
+                    "not have taken effect: run it again if need be"
+                )
             try:
                 reply = await handler()
             except HypersumError as error:
@@ -89,12 +95,6 @@ class Decisions:
         is_old = monotonic() - stamp.at_s > api.STAMP_S or stamp.commit < self._forgotten
         if stamp.term_id != self._term.witness.term_id or is_old:
             raise Stale("the call's stamp is too old: repeat it with a new one")
-        # A restore forgets what was decided, and a second try would take the captures that came since.
-        is_forgotten = stamp.since is not None and stamp.since <= self._term.state.lineage.forgotten
-        if isinstance(call, api.Delete) and call.captures_only and is_forgotten:
-            raise HypersumError(
-                "the catalog has been restored since this command began: run it again if need be"
-            )
         later = (one.subject for one in self._kept if one.commit > stamp.commit)
         # A deletion gives way to what its caller can't have seen, but not to any tap's sign-offs.
         has_grown = isinstance(call, api.Delete) and self._grown.get(call.day, 0) > stamp.commit

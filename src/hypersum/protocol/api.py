@@ -20,6 +20,7 @@ from hypersum.capture.census import HourCount
 from hypersum.plan.manifest import DayInfo, Part
 from hypersum.plan.receipt import Receipt, Stored
 from hypersum.protocol.config import Settings
+from hypersum.protocol.witness import Witness
 
 R = TypeVar("R")
 
@@ -27,6 +28,7 @@ CALL_S = 5.0
 STAMP_S = 30.0  # A `Change` takes effect within this time of its stamp, or never.
 DISK_HEADER = "Hypersum-Disk"  # A request with `Member.disk` here is refused by any other disk.
 Role = Literal["tap", "read", "admin", "node"]
+Halts = Literal["none", "migration", "any"]
 Day = Annotated[str, Meta(pattern=r"\A[0-9]{4}-[0-9]{2}-[0-9]{2}\Z")]
 Name = Annotated[str, Meta(pattern=r"\A[^/\x00-\x1f\x7f]{1,255}\Z")]
 
@@ -35,6 +37,7 @@ class Call(Struct, Generic[R], frozen=True):
     """A request whose reply is an R. Admins may make all but the nodes' own."""
 
     role: ClassVar[Role] = "admin"
+    in_halt: ClassVar[Halts] = "none"  # In which it is answered. With "any", an unproven catalog does too.
 
     @classmethod
     def route(cls) -> str:
@@ -57,7 +60,7 @@ class Stamp(Struct, frozen=True):
     commit: int
     at_s: float
     id: Annotated[bytes, Meta(max_length=16)]  # All tries of one call have that of its first stamp.
-    since: int | None = None  # The same goes for this commit, which says what life of a day it means.
+    since: Witness | None = None  # The same goes for this commit, which says when the call began.
 
 
 class Change(Call[R], frozen=True, kw_only=True):
@@ -65,7 +68,6 @@ class Change(Call[R], frozen=True, kw_only=True):
 
     stamp: Stamp | None = None
     grant: bytes = b""  # The digest of the caller's token, which the node fills in.
-    in_halt: ClassVar[bool] = False  # Whether a halted catalog may carry it out.
 
     @property
     def subject(self) -> tuple[str, ...]:
@@ -389,10 +391,10 @@ class Reserve(Call[str], frozen=True):
 
 
 class GetStamp(Call[Stamp], frozen=True):
-    """Return a stamp for a `Change`. A halted catalog's commits say nothing of a day's life, so it waits."""
+    """Return a stamp for a `Change`. One from before a restore would be of no use, so it waits too."""
 
     role = "tap"
-    in_halt: bool = False  # It is for a call that ends a halt.
+    in_halt: Halts = "none"  # type: ignore[misc]  # That of the call which it is for.
 
 
 class SignOff(_TapsDay[None], frozen=True):
@@ -400,6 +402,7 @@ class SignOff(_TapsDay[None], frozen=True):
 
     role = "tap"
     ended: bool = False  # It rests on the tap's clock, so it is refused unless the coordinator's agrees.
+    since: int | None = None  # It is refused if the day has been deleted since this commit.
 
 
 class WithdrawSignOff(_TapsDay[None], frozen=True):
@@ -412,6 +415,7 @@ class GetRoster(Call[Roster], frozen=True):
 
 class GetStatus(Call[ClusterStatus], frozen=True):
     role = "read"
+    in_halt = "any"
 
 
 class ListDays(Call[list[DayInfo]], frozen=True):
@@ -495,7 +499,7 @@ class RevokeToken(_NamedToken[None], frozen=True):
 class Drain(Change[bool], frozen=True):
     """Move a node's copies to others. Returns whether it can be switched off yet."""
 
-    in_halt = True
+    in_halt = "migration"
     node: Name
 
     @property
@@ -535,7 +539,7 @@ class Backup(Call[dict[str, bytes]], frozen=True):
 class Restore(Change[list[DayStatus]], frozen=True):
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
 
-    in_halt = True
+    in_halt = "any"
     backup: dict[str, bytes] = {}
     without: Annotated[int, Meta(ge=0)] = 0  # How many nodes may be given up, if that is more than two.
     prefer: Literal["catalog", "disks"] | None = None  # If the cluster has been founded twice.

@@ -121,6 +121,7 @@ class Refusal(Struct, frozen=True):
 
 
 class Join(Call[Refusal | None], frozen=True):
+    in_halt = "any"
     member: Member
     restarted: bool
     drain: int | None = None  # From a refusal, which shows that this call was made since the drain began.
@@ -336,3 +337,5 @@ class DropOldBlobs(Call[None], frozen=True):
 
 class FoundCatalog(Call[None], frozen=True):
     """Say that an empty catalog is a new one, and stands for none that was lost."""
+
+    in_halt = "any"

@@ -42,6 +42,10 @@ class Lineage(Struct, frozen=True):
             return True
         return self._names(seen)
 
+    def follows(self, seen: Witness, term_id: str) -> bool:
+        """Whether it is in that past, with no restore since."""
+        return self.includes(seen, term_id) and seen.commit > self.skipped[1]
+
     def has_skipped(self, seen: Witness, journalled: int) -> bool:
         """Whether a disk knows more of the journal than a restore did, which took old disks for sound."""
         found, resumed = self.skipped
