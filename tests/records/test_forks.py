@@ -24,7 +24,7 @@ async def join(world, common, ends):
         return Witness((head := decode_head(entries[HEAD])).term_id, head.commit)
 
     lineage, both = Lineage((end_of(common),)), (ends["main"], ends["side"])
-    found = [History(entries, Past(lineage, end_of(entries)), whole=True) for entries in both]
+    found = [History(entries, Past(lineage, end_of(entries))) for entries in both]
     world.commits.stage_encoded({key: value for key, value in merge(found, 10**6).items() if key != HEAD})
     await world.commits.flush()
     await world.take_over()

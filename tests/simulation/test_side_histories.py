@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.control.histories import histories
+from hypersum.control.restored_tokens import made_by
 from hypersum.control.state import HALTED
 from hypersum.control.tables import token_key
 from hypersum.errors import Busy, Denied, Unavailable
@@ -434,4 +435,4 @@ def test_a_token_that_a_terms_first_batch_repeats_is_not_taken_for_one_made_then
         Batch("second", 30, 40, lineage, Changes(new)),
     ]
     lost, _ = histories(Batch("side", 0, 50, lineage, Changes()), batches, [Witness("second", 40)])
-    assert lost.made == {token_key("new"): 40}
+    assert made_by(lost) == {token_key("new"): 40}

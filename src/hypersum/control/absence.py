@@ -26,12 +26,20 @@ class Absence:
 
 
 def falls_short(found: Sequence[History], reached: int, echoes: Collection[Echo]) -> bool:
-    """Whether a node remembers more of the journal than was found, where `reached` is its highest commit."""
+    """Whether a part of some history's journal is missing, where `reached` is the highest commit found."""
+    first, *others = found
+    if not first.whole or any(other.gap > (other.parted_from(first) or 0) for other in others):
+        return True
+    horizon = max(one.past.lineage.horizon for one in found)
 
-    def reach(term_id: str) -> int:
-        return max((one.past.ends[term_id] for one in found if term_id in one.past.ends), default=reached)
+    def reach(term_id: str, default: int) -> int:
+        return max((one.past.ends[term_id] for one in found if term_id in one.past.ends), default=default)
 
-    return any(echo.journalled > reach(echo.term_id) for echo in echoes)
+    return any(
+        echo.journalled > reach(echo.term_id, reached)
+        or (echo.journalled_in and echo.journalled > reach(echo.journalled_in, horizon))
+        for echo in echoes
+    )
 
 
 def absence(

@@ -5,12 +5,12 @@ there are two. Their commits' numbers can be compared only up to where they part
 """
 
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import cached_property
 
 from msgspec.structs import replace
 
-from hypersum.control.tables import GROUPS, TOKENS
+from hypersum.control.tables import GROUPS
 from hypersum.plan import records
 from hypersum.plan.changes import Changes
 from hypersum.protocol.witness import Lineage, Witness
@@ -47,10 +47,13 @@ class Past:
 class History:
     entries: Mapping[str, bytes]
     past: Past
-    whole: bool  # No batch is missing between its checkpoint and its end.
+    gap: int = 0  # The last commit of which the batch is missing, if no later checkpoint has been found.
     told: bool = True  # It has batches of its own, and so may have answered somebody since it parted.
-    made: Mapping[str, int] = field(default_factory=dict)  # By key, the end of a token's first batch.
-    past_gap: Mapping[str, bytes] = field(default_factory=dict)  # What was put after its last gap.
+    batches: Sequence[Batch] = ()  # Those that it was replayed from, in order.
+
+    @property
+    def whole(self) -> bool:
+        return not self.gap
 
     @cached_property
     def _groups(self) -> set[str]:
@@ -88,28 +91,23 @@ def histories(current: Batch, batches: Sequence[Batch], witnesses: Collection[Wi
     """Return first the one that most of the objecting nodes saw, and the present catalog last."""
     own, pasts = Past.of(current), list[Past]()
     if any(seen.commit <= own.lineage.forgotten for seen in witnesses):  # See `Lineage.has_skipped`.
-        own = Past(replace(own.lineage, forgotten=own.lineage.skipped[0]), own.head)
+        own = Past(replace(own.lineage, forgotten=min(own.lineage.skipped[0], own.lineage.horizon)), own.head)
     for batch in sorted(batches, key=lambda batch: -batch.through):
         if not any(past.includes(_end(batch)) for past in (own, *pasts)):
             pasts.append(Past.of(batch))
     pasts.sort(key=lambda past: -sum(seen.term_id in past.ends for seen in witnesses))
     lost = [_replay(past, [batch for batch in batches if past.includes(_end(batch))]) for past in pasts]
     told = any(own.names(end) and not any(past.names(end) for past in pasts) for end in map(_end, batches))
-    return [*lost, History(current.changes.puts, own, whole=True, told=told)]
+    return [*lost, History(current.changes.puts, own, told=told)]
 
 
 def _replay(past: Past, batches: Sequence[Batch]) -> History:
     checkpoints = [batch for batch in batches if not batch.after]
-    base = max(checkpoints, key=lambda batch: batch.through, default=None)
-    state, reached, whole = (base.changes, base.through, True) if base else (Changes(), 0, False)
-    made, term_id, past_gap = dict[str, int](), "", Changes()
+    used = sorted(checkpoints, key=lambda batch: -batch.through)[:1]
+    state, reached, gap = (used[0].changes, used[0].through, 0) if used else (Changes(), 0, 0)
     for batch in sorted(batches, key=lambda batch: (batch.through, batch.after)):
         if batch.through > reached:
-            whole &= batch.after <= reached
-            if whole or batch.term_id == term_id:  # A term's first batch may repeat older changes.
-                tokens = (item for item in batch.changes.puts.items() if item[0].startswith(TOKENS))
-                made |= {key: batch.through for key, value in tokens if state.puts.get(key) != value}
-            if not whole:
-                past_gap = batch.changes if batch.after > reached else past_gap.then(batch.changes)
-            state, reached, term_id = state.then(batch.changes), batch.through, batch.term_id
-    return History(state.puts, past, whole, made=made, past_gap=past_gap.puts)
+            gap = batch.after if batch.after > reached else gap
+            state, reached = state.then(batch.changes), batch.through
+            used.append(batch)
+    return History(state.puts, past, gap, batches=used)

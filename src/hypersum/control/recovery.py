@@ -20,7 +20,7 @@ from hypersum.control.merging import joined, merge
 from hypersum.control.migration import OLD, old_catalog
 from hypersum.control.orphans import ORPHANS
 from hypersum.control.proving import names_text, newest
-from hypersum.control.restored_tokens import interim_tokens, restored_tokens
+from hypersum.control.restored_tokens import interim_tokens, remembered_tokens, restored_tokens
 from hypersum.control.spared import SPARED, spared_entries
 from hypersum.control.state import HALTED, LINEAGE, WATERMARK, speaks_truly
 from hypersum.control.tables import MEMBERS, REVOKED, TAPS, TOKENS, under
@@ -31,9 +31,9 @@ from hypersum.plan import records
 from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import Echo, Read
-from hypersum.protocol.view import Grant, Tokens
+from hypersum.protocol.view import Grant
 from hypersum.protocol.watermark import Watermark
-from hypersum.protocol.witness import KEPT_TERMS, Lineage, Witness, witness_of
+from hypersum.protocol.witness import Lineage, Witness, witness_of
 from hypersum.store import layout
 from hypersum.store.blobs import JOURNAL
 from hypersum.store.catalog import HEAD
@@ -155,7 +155,7 @@ async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Fin
             "the disks are of 0.4.0 or earlier, and hold no taps, sign-offs, tokens or revocations: give the "
             "newest backup of that release, or add --no-backup, and then check `tap list` and `token list`"
         )
-    gap = not found[0].whole or falls_short(found, reached, ahead.values())
+    gap = falls_short(found, reached, ahead.values())
     gap |= not (batches or old) and bool(folders.found)
     gap |= not (ahead or rivals or state.halted)  # No node knows of any catalog but this empty one.
     entries |= await asyncio.to_thread(merge, found := joined(found), commit)
@@ -227,23 +227,19 @@ def _refusal(findings: _Findings) -> str:
 
 
 def _restored(term: Term, findings: _Findings, admin_token: str) -> Restored:
-    entries, commit, last, found = findings.entries, findings.commit, findings.last, findings.found
+    entries, commit, found = findings.entries, findings.commit, findings.found
     remembered = None
     if not findings.is_whole:
         entries[DOUBT] = records.encode(Doubt(term.now_s(), commit))
         unread = 0 if findings.gap else found[0].past.head.commit
         entries |= spared_entries("data whose records a restore went on without", below=commit, unread=unread)
-        if last and (findings.gap or not found[0].past.includes(last.witness)):
-            remembered = last.tokens
-            # The disks of 0.5.0 remember none, and any from before a gap may have been revoked in it.
-            if not remembered and last.journalled and findings.gap:
-                has_end = last.journalled <= found[0].past.head.commit
-                remembered = Tokens.of(under(found[0].past_gap if has_end else {}, TOKENS, Grant))
+        remembered = remembered_tokens(found[0], findings.last, gap=findings.gap)
     entries |= restored_tokens(found, remembered, admin_token, term.now_s())
     entries |= interim_tokens(term.state.honoured)
     ends = (Witness(*end) for history in reversed(found) for end in history.past.ends.items())
-    skipped = findings.reached if findings.is_whole else commit, commit
-    return Restored(entries, commit, Lineage(tuple(ends)[-KEPT_TERMS:], commit, skipped))
+    reached = findings.reached if findings.is_whole else commit
+    unnamed = commit if reached == commit else max(history.past.lineage.horizon for history in found)
+    return Restored(entries, commit, Lineage(tuple(ends), commit, (reached, commit), unnamed).trimmed())
 
 
 async def _read_journal(term: Term, refs: Sequence[Ref]) -> Mapping[str, Batch]:

@@ -11,7 +11,9 @@ from hypersum.control.tables import REVOKED, TOKENS, revoked_key, token_key, und
 from hypersum.errors import HypersumError
 from hypersum.node.follower import first_digest
 from hypersum.plan import records
+from hypersum.plan.changes import Changes
 from hypersum.protocol.api import Token
+from hypersum.protocol.messages import Echo
 from hypersum.protocol.view import Grant, Tokens
 
 log = logging.getLogger(__name__)
@@ -23,6 +25,34 @@ NEW_PREFIX = "new-"  # No release has generated a first token that begins with i
 def _grants(history: History) -> list[Grant]:
     grants = under(history.entries, TOKENS, Grant)
     return [grant for grant in grants if not grant.token.name.startswith(INTERIM)]
+
+
+def made_by(history: History) -> dict[str, int]:
+    """Return, by key, the end of a token's first batch, if that is known."""
+    made, held, whole, term_id, reached = dict[str, int](), Changes(), True, "", 0
+    for batch in history.batches:
+        tokens = {key: value for key, value in batch.changes.puts.items() if key.startswith(TOKENS)}
+        whole &= batch.after <= reached
+        # A checkpoint repeats older changes, and so may a term's first batch.
+        if batch.after and (whole or batch.term_id == term_id):
+            made |= {key: batch.through for key, value in tokens.items() if held.puts.get(key) != value}
+        held = held.then(Changes(tokens, batch.changes.deletes))
+        reached, term_id = batch.through, batch.term_id if batch.after else ""
+    return made
+
+
+def remembered_tokens(first: History, last: Echo | None, *, gap: bool) -> Tokens | None:
+    """Return those that the newest disk vouches for, if it may know more than a journal that isn't whole."""
+    if not last or (not gap and first.past.includes(last.witness)):
+        return None
+    if last.tokens or not (last.journalled and gap):
+        return last.tokens
+    # The disks of 0.5.0 remember none, and any from before a gap may have been revoked in it.
+    since = Changes()
+    if first.gap and last.journalled <= first.past.head.commit:
+        for batch in (batch for batch in first.batches if batch.through > first.gap):
+            since = since.then(batch.changes)
+    return Tokens.of(under(since.puts, TOKENS, Grant))
 
 
 def _made_in(side: History, first: History) -> list[Grant]:
@@ -43,7 +73,8 @@ def _revoked_in(side: History, first: History) -> list[Grant]:
         return []
     digests, parted = {grant.digest for grant in _grants(side)}, side.parted_from(first)
     lacking = (grant for grant in _grants(first) if not grant.term_id and grant.digest not in digests)
-    return [g for g in lacking if parted is None or first.made.get(token_key(g.token.name), 0) <= parted]
+    made = made_by(first)
+    return [g for g in lacking if parted is None or made.get(token_key(g.token.name), 0) <= parted]
 
 
 def _is_changed(admin_token: str, history: History) -> bool:

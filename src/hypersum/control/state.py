@@ -207,7 +207,7 @@ class State:
     def _on_echo(self, node: str, echo: Echo, steady_s: float) -> Iterator[Effect]:
         if echo.report.disk != (member := self.members[node]).disk:
             return  # Another disk has taken its id since this heartbeat left.
-        if echo.ahead > self.lineage.forgotten or self.lineage.has_skipped(echo.witness, echo.journalled):
+        if echo.ahead > self.lineage.forgotten or self.lineage.has_skipped(echo.witness, echo.written):
             self._ahead[node] = echo
             self._unaware.pop(node, None)
         else:

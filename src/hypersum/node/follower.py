@@ -191,13 +191,15 @@ class Follower:
         # A deposed coordinator looks the same as a catalog that has gone backwards. It finds out
         # which it is when it tries to commit the halt.
         disk, ahead = self.disk, not view.lineage.includes(self.disk.witness, witness.term_id)
-        ahead |= view.lineage.has_skipped(disk.witness, disk.journalled)
+        ahead |= view.lineage.has_skipped(disk.witness, Witness(disk.journalled_in, disk.journalled))
         if not ahead or (heartbeat.halted and not heartbeat.trusted):
             self._follow(heartbeat, view)
         if ahead:
             remembered = disk.journalled, disk.down, disk.in_service, disk.tokens, disk.witness.term_id
             stayed = bool(self._noted and self._noted.term_id == disk.witness.term_id)
-            return Echo(self._report(), disk.witness.commit, *remembered, sent_s=running_s(), stayed=stayed)
+            return Echo(
+                self._report(), disk.witness.commit, *remembered, running_s(), stayed, disk.journalled_in
+            )
         if not heartbeat.trusted:  # It tells nobody anything, and mustn't make an old disk a witness.
             return Echo(
                 self._report(), 0, term_id=self._noted.term_id if self._noted else "", sent_s=running_s()
@@ -214,7 +216,8 @@ class Follower:
         witness, seen = heartbeat.witness, self.disk.witness
         self.disk = replace(self.disk, down=self.down)
         if witness.term_id != seen.term_id or witness.commit > seen.commit:
-            self.disk = replace(self.disk, witness=witness, journalled=heartbeat.journalled)
+            term_id = view.lineage.term_of(written := heartbeat.journalled, witness.term_id)
+            self.disk = replace(self.disk, witness=witness, journalled=written, journalled_in=term_id)
             self._save_now.set()  # Or after a crash, a restore would take this disk for an old one.
 
     def _follow(self, heartbeat: Heartbeat, view: View) -> None:

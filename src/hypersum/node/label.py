@@ -27,6 +27,7 @@ class Disk(Struct, frozen=True):
     incarnation: str
     witness: Witness = Witness("", 0)
     journalled: int = 0  # How far the journal then reached, which a restore must too.
+    journalled_in: str = ""  # In which term, since another history has commits with the same numbers.
     down: frozenset[str] = frozenset()  # The nodes that then were, and so took no later part of the journal.
     in_service: int = 0  # How many nodes then were, which paces joins and tells a restore.
     tokens: Tokens | None = None

@@ -25,10 +25,15 @@ class Echo(Struct, frozen=True):
     term_id: str = ""
     sent_s: float = 0  # By the node's own clock, for a later heartbeat's `follows_s`.
     stayed: bool = False  # It has run ever since it saw the commit, so its disk is no old image.
+    journalled_in: str = ""  # The term of `journalled`. The disks of 0.5.0 don't say.
 
     @property
     def witness(self) -> Witness:
         return Witness(self.term_id, self.ahead)
+
+    @property
+    def written(self) -> Witness:
+        return Witness(self.journalled_in, self.journalled)
 
 
 class Heartbeat(Call[Echo], frozen=True):

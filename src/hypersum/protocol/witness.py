@@ -1,6 +1,7 @@
 """How a node notices that the catalog has gone backwards: it remembers the last commit it saw."""
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.store.blobs import JOURNAL, epoch_of, owner_of
 
@@ -28,13 +29,26 @@ class Lineage(Struct, frozen=True):
     forgotten: int = 0  # Commits up to this one are too old to check, or have been recovered.
     # The last restore found the journal up to the first of these, and went on from the second.
     skipped: tuple[int, int] = (0, 0)
+    unnamed: int = 0  # Commits up to this one may be of terms that it has dropped, or a restore gave up.
+
+    @property
+    def horizon(self) -> int:
+        """It names every batch of its past above this commit. Restores of 0.5.0 didn't note that."""
+        return self.unnamed if self.skipped[1] else self.forgotten
+
+    def trimmed(self) -> "Lineage":
+        last = max((old.commit for old in self.ends[:-KEPT_TERMS]), default=0)
+        forgotten, unnamed = max(self.forgotten, last), max(self.unnamed, last)
+        return Lineage(self.ends[-KEPT_TERMS:], forgotten, self.skipped, unnamed)
 
     def after(self, end: Witness, *, may_forget: bool = True) -> "Lineage":
-        ends = (*self.ends, end)
-        if not may_forget:
-            return Lineage(ends, self.forgotten, self.skipped)
-        dropped = [old.commit for old in ends[:-KEPT_TERMS]]
-        return Lineage(ends[-KEPT_TERMS:], max([self.forgotten, *dropped]), self.skipped)
+        longer = replace(self, ends=(*self.ends, end))
+        return longer.trimmed() if may_forget else longer
+
+    def term_of(self, commit: int, term_id: str) -> str:
+        """Return the term that made a commit since the last restore, where `term_id` is the present one."""
+        later = (end for end in self.ends if end.commit >= commit)
+        return min(later, key=lambda end: end.commit, default=Witness(term_id, commit)).term_id
 
     def includes(self, seen: Witness, term_id: str) -> bool:
         """Whether a commit is in the past of the catalog that `term_id` is writing."""
@@ -46,10 +60,11 @@ class Lineage(Struct, frozen=True):
         """Whether it is in that past, with no restore since."""
         return self.includes(seen, term_id) and seen.commit > self.skipped[1]
 
-    def has_skipped(self, seen: Witness, journalled: int) -> bool:
+    def has_skipped(self, seen: Witness, written: Witness) -> bool:
         """Whether a disk knows more of the journal than a restore did, which took old disks for sound."""
         found, resumed = self.skipped
-        return found < journalled and seen.commit <= resumed and not self._names(seen)
+        is_unknown = bool(written.term_id) and written.commit > self.horizon and not self._names(written)
+        return (found < written.commit or is_unknown) and seen.commit <= resumed and not self._names(seen)
 
     def _names(self, seen: Witness) -> bool:
         return any(end.term_id == seen.term_id and seen.commit <= end.commit for end in self.ends)

@@ -1,0 +1,116 @@
+"""A high commit of one history says nothing of how much of another's journal has been found."""
+
+import asyncio
+
+import pytest
+
+from hypersum.errors import HypersumError
+from hypersum.protocol import api
+from hypersum.store.blobs import JOURNAL
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.test_absent_witnesses import lose_catalog, override, start
+from tests.simulation.test_old_catalogs import image_of, stop
+from tests.simulation.test_restores import FILES, publish, started
+from tests.simulation.test_side_histories import forked
+
+
+def journal(cluster):
+    return {blob for blob in cluster.judge.copies.data if blob.startswith(JOURNAL)}
+
+
+async def on_old_disks():
+    """The control nodes have gone back. The two workers, which are off, know of a later term and file."""
+    await publish(cluster := await started("abcab"), FILES[:1])
+    cluster.judge.require = lambda *_: None  # It knows of only one history.
+    go_back = image_of(cluster, *(control := cluster.members[:3]))
+    await stop(cluster, control, 5)
+    await start(cluster, control)
+    await publish(cluster, FILES[1:2])
+    await asyncio.sleep(1)
+    await stop(cluster, cluster.members, 5)
+    go_back()
+    return cluster, control, cluster.members[3:]
+
+
+async def is_whole_or_marked(cluster, files):
+    assert (await cluster.ask(api.GetStatus())).halted
+    try:
+        await cluster.ask(api.Restore())
+    except HypersumError:
+        await override(cluster)
+    status = await cluster.ask(api.GetDay(DAY))
+    assert status.doubtful or status.receipts == files
+
+
+def test_a_second_restore_does_not_take_the_first_ones_commits_for_the_journal_that_it_missed():
+    async def scenario():
+        cluster, control, _ = await on_old_disks()
+        lose_catalog(cluster)
+        await start(cluster, control)
+        await override(cluster)
+        await stop(cluster, control, 5)
+        lose_catalog(cluster)
+        await start(cluster, cluster.members)
+        await is_whole_or_marked(cluster, 2)
+
+    simulate(scenario(), 0)
+
+
+def test_newer_disks_halt_the_cluster_again_though_the_old_ones_had_passed_their_commits():
+    async def scenario():
+        cluster, control, workers = await on_old_disks()
+        await start(cluster, control, 100)
+        await publish(cluster, FILES[2:3])
+        await stop(cluster, control, 5)
+        lose_catalog(cluster)
+        await start(cluster, control)
+        await override(cluster)
+        await start(cluster, workers)
+        await is_whole_or_marked(cluster, 3)
+
+    simulate(scenario(), 0)
+
+
+def test_a_term_whose_batches_are_all_lost_is_missed_though_an_old_catalog_has_passed_its_commits():
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history()
+        await stop(cluster, fork.old[:1], 5)
+        before = journal(cluster)
+        await start(cluster, fork.old[:1], 20)
+        await cluster.send(FILES[0])
+        lost = journal(cluster) - before
+        await fork.side_history()
+        cluster.lose_everywhere(*lost)
+        await asyncio.sleep(100)
+        await cluster.send(FILES[1])
+        await fork.halt()
+        await is_whole_or_marked(cluster, 2)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("gap", ["true", "side", "none"])
+def test_a_gap_in_either_of_two_lost_histories_is_noticed(gap):
+    async def set_two_taps(cluster, name):
+        before = journal(cluster)
+        await cluster.ask(api.SetTap(name, True))
+        lost = journal(cluster) - before
+        await cluster.ask(api.SetTap("later", True))
+        await cluster.send(FILES[name == "side"])
+        return lost
+
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history()
+        batches = {"true": await set_two_taps(cluster, "true")}
+        await fork.side_history()
+        batches["side"] = await set_two_taps(cluster, "side")
+        await stop(cluster, fork.old, 5)
+        cluster.lose_everywhere(*batches.get(gap, ()))
+        lose_catalog(cluster)
+        await start(cluster, cluster.members)
+        await (cluster.ask(api.Restore()) if gap == "none" else override(cluster))
+        assert (await cluster.ask(api.GetDay(DAY))).doubtful == (gap != "none")
+
+    simulate(scenario(), 0)
