@@ -14,6 +14,8 @@ from tests.analysis.test_lists import read
 FAR, NEAR = "10.0.0.5,192.168.1.9\n", "10.0.0.5,10.0.0.9\n"
 INSIDE = "\nweb,10.0.0.5,255.255.255.0\n"
 ROOMS = "ip,name,room\n10.0.0.8,printer,30\n10.0.0.9,desk,lobby\n"
+SPANS = "10.0.0.5,10.0.0.9", "10.0.0.0,10.0.0.255", "10.0.0.5,10.1.0.9"
+REVERSE_NAMES = "static.8.0.0.10.clients.example.com", "8.0.0.10.in-addr.arpa."
 SUBNETS = "hostname,ip,subnet,mask\nweb,10.0.0.8,10.0.0.0,255.255.255.0\n"
 
 
@@ -39,6 +41,10 @@ SUBNETS = "hostname,ip,subnet,mask\nweb,10.0.0.8,10.0.0.0,255.255.255.0\n"
         ("10.0.0.8,8\n10.0.0.9,1\n10.0.0.10,1\n10.0.0.11,7\n", "", "10.0.0.8-11"),
         ("ip,note\n10.0.0.1,was 10.0.0.2\n", "", "10.0.0.1"),
         ("10.0.0.1,was 10.0.0.2\n", ":1", "10.0.0.1"),
+        ("address,count\n10.0.0.128,128\n10.0.0.5,7\n", "", "10.0.0.128 10.0.0.5"),
+        *((f"ip,{name}\n10.0.0.128,128\n", ":ip", "10.0.0.128") for name in ("ttl", "packets", "hits")),
+        *((f"ip,host\n10.0.0.8,{name}\n10.0.0.9,db.example\n", "", "10.0.0.8-9") for name in REVERSE_NAMES),
+        ("10.0.0.0,255.255.255.255\n10.0.1.5,10.0.2.9\n", "", "10.0.0.0 10.0.1.5 10.0.2.9"),
     ],
 )
 def test_what_a_heading_or_a_choice_decides_is_read(tmp_path, data, column, meant):
@@ -51,6 +57,16 @@ def test_what_a_heading_or_a_choice_decides_is_read(tmp_path, data, column, mean
         *((f"{n}_from,{n}_to\n{FAR}", "", "a range or a link") for n in ("nat", "ip")),
         (f"action,ip_from,ip_to\ndeny,{NEAR}", "", "a range or a link"),
         (f"name,pool_from,pool_to\nlab,{NEAR}", ":pool_from", "a range or a link"),
+        *((f"name,ip_from,ip_to,port\nlab,{ends},80\n", ":2", "a range or a link") for ends in SPANS),
+        ("ip_from,ip_to,packets\n10.0.0.0,10.0.0.255,3\n", ":1", "a range or a link"),
+        ("10.0.0.0,10.0.0.255,NZ\n10.0.1.5,10.0.1.9,AU\n", ":1", "a range or a link"),
+        ("network,vlan_prefix\n10.0.0.0,24\n", "", "may be prefix lengths"),
+        (f"name,from,until\nlab,{NEAR}", ":from", "a range or a link"),
+        *((f"name,ip_from,ip_to\nlab,10.0.0.5,{end}\n", "", "ends of ranges") for end in ("9", ".9")),
+        ("guest_start,guest_end\n10.0.0.5,9\n", "", "ends of ranges"),
+        ("10.0.0.0,10.0.0.255,10.0.0.1\n", "", "may be a range"),
+        ("ip,count\n1.0.2.0,512\n1.0.4.0,1024\n", "", "numbers of addresses"),
+        ("10.0.0.1,10.0.0.2.https\n", "", "10.0.0.2.https"),
         (f"call_start,call_end\n{FAR}", ":1", "ends of ranges"),
         ("Scanners: 10.0.0.1, 10.1.0.7\n", "", "line 1: .*amid text"),
         ("[Peer]\nAllowedIPs = 10.0.0.0/24, 10.1.0.0/24\n", "", "line 2|JSON"),
@@ -76,6 +92,11 @@ def test_what_has_two_readings_is_refused(tmp_path, data, column, message):
 def test_a_label_is_only_text(tmp_path, header, label):
     (path := tmp_path / "names").write_text(f"{header}10.0.0.8,{label}\n")
     assert Labels([path]).of("10.0.0.8") == label
+
+
+def test_thousands_of_addresses_on_one_line_are_read(tmp_path):
+    hosts = [f"10.0.{n // 100}.{n % 100 * 2 + 1}" for n in range(5000)]
+    assert read(tmp_path, ",".join(hosts) + "\n") == Addresses.parse(hosts)
 
 
 def selected(text, column=None):

@@ -81,7 +81,7 @@ class _Prefixes:
     def __init__(self, path: Path) -> None:
         table = Table.open(str(path), of_text=_NAMES)
         others, heading = table.columns.others, table.grid.heading
-        if not (others or table.columns.is_empty):
+        if table.columns.width and not others:
             raise HypersumError(
                 f"{path}: labels need a prefix and a name on each line, as in 10.1.0.0/16,lab"
             )

@@ -1,4 +1,7 @@
 """Lists of addresses as they are typed, saved and published: plain text, tables and JSON.
 
-text -> `grid` (rows of cells) -> `columns` (what each is, judged by every row) -> `reader` (ranges)
+A list selects every address that it names, or stops with the line and the cause. A heading decides what
+its column is. Where none does, every row has a say, and a column that may have two meanings is refused.
+
+text -> `grid` (rows of cells) -> `tally` -> `columns`, with `ranges` and `lengths` -> `reader` (entries)
 """

@@ -18,6 +18,7 @@ _OF_PATH = re.compile(
     r"hop|seen|log[io]n|tunnel|link|path|route|node|point|peer|edge|conn|session|flow"
 ).search
 _ENDS = ("start", "end"), ("start", "stop"), ("begin", "end"), ("first", "last")
+_TO = "to", "until", "till", "thru", "through"
 _NETWORK = r"(?:(?:sub)?net(?:work)?|prefix|cidr|route|(?:net)?block)s?"
 
 
@@ -52,7 +53,7 @@ def are_ends(first: str, last: str) -> bool:
 def are_from_and_to(first: str, last: str) -> bool:
     """Links are headed so, and ranges too, so such headings never decide."""
     first, last = (_words(heading).replace(" ", "") for heading in (first, last))
-    return "from" in first and last == first.replace("from", "to")
+    return "from" in first and any(last == first.replace("from", word) for word in _TO)
 
 
 def is_of_any_address(heading: str) -> bool:
@@ -61,7 +62,11 @@ def is_of_any_address(heading: str) -> bool:
 
 
 def is_of_traffic(heading: str) -> bool:
-    return bool(re.search(r"packet|pkt|byte|\b[sd]?port|proto|flow", _words(heading)))
+    return is_volume(heading) or bool(re.search(r"\b[sd]?port|proto|flow", _words(heading)))
+
+
+def is_volume(heading: str) -> bool:
+    return bool(re.search("packet|pkt|byte", _words(heading)))
 
 
 def mentions_networks(heading: str) -> bool:
@@ -110,10 +115,17 @@ def may_be_size(heading: str) -> bool:
     return bool(re.search(r"size|\b(?:hosts|addresses|ips)\b|(?:host|address|ip) count", _words(heading)))
 
 
+def is_measure(heading: str) -> bool:
+    """Whether it names what its numbers are, and that is no network's length or size."""
+    words = "packets|bytes|port|vlan|hits|score|peers|links|flows|fan|asn|proto|ttl|hour|day"
+    if may_be_size(heading) or re.search("mask|prefix|cidr", heading, re.IGNORECASE):
+        return False
+    return bool(re.search(f"{words}|(?<![a-z])id$", heading, re.IGNORECASE))
+
+
 def is_count(heading: str) -> bool:
-    """Whether its numbers are surely no lengths."""
-    words = "count|packets|bytes|port|vlan|hits|score|total|peers|links|flows|fan|asn|proto|ttl|hour|day"
-    return bool(re.search(f"{words}|(?<![a-z])(?:n|no|id)$", heading, re.IGNORECASE))
+    """Its numbers are no lengths, but it doesn't say what they count."""
+    return bool(re.search("count|total|(?<![a-z])no?$", heading, re.IGNORECASE))
 
 
 def is_router(heading: str) -> bool:

@@ -9,17 +9,20 @@ from pathlib import Path
 from socket import AF_INET, inet_pton
 
 from hypersum.analysis.lists import headings
-from hypersum.analysis.lists.columns import LENGTH, MAY_BE_RANGE, Columns
+from hypersum.analysis.lists.columns import Columns
 from hypersum.analysis.lists.grid import cell_at, grid_of
+from hypersum.analysis.lists.ranges import MAY_BE_RANGE
 from hypersum.analysis.lists.words import (
     BARE,
     DHCP_HOSTS,
+    LENGTH,
     LIKE_LENGTH,
     NOTHING,
     ODD_LENGTH,
     host_of,
     is_block,
     is_mask,
+    is_near,
     mentions_address,
     starts_network,
     with_masks,
@@ -166,9 +169,9 @@ def _may_be_length(word: str, address: str) -> bool:
 def _of_words(words: list[str]) -> Iterable[Range]:
     if len(words) == 1:
         return meanings(words[0])
-    if len(words) == 2 and not is_mask(words[1]):
-        (low, also_low), (high, also_high) = map(parse_range, words)
-        if (low, high) == (also_low, also_high) and is_block(low, high):
+    for ends in pairwise(b"" if is_mask(word) else host_of(word) for word in words):
+        # Among many hosts, two that are far apart can look like a block by chance.
+        if is_block(*ends) and (len(words) == 2 or is_near(ends)):
             raise Unreadable(MAY_BE_RANGE)
     return with_masks(words)
 

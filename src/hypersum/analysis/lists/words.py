@@ -19,6 +19,8 @@ from hypersum.analysis.notation import (
 
 BARE = re.compile(r"[0-9a-fA-F.:/]+").fullmatch
 SHORT_MASK = re.compile(r"(128|192|224|240|248|252|254)\.0\.0\.0").fullmatch  # Or an address.
+LENGTH = re.compile(r"/?\s*([0-9]{1,3})(?:\.0)?").fullmatch  # A column with gaps is often saved as floats.
+WHOLE_NUMBER = re.compile(r"([0-9]{1,39})(?:\.0)?").fullmatch
 # A length or a mask in brackets, or a mask as ifconfig prints it.
 ODD_LENGTH = re.compile(
     r"[(\[]\s*(?:/\s*[0-9]{1,3}|255(?:\.[0-9]+){3})\s*[)\]]|(?i:(?:0x)?(?:ff)+[8cef]?[8ce]?0*(?<=\w{8}))"
@@ -41,6 +43,8 @@ _UP_TO = re.compile(
 )
 _SLASH = re.compile(r"([0-9]|:[0-9a-fA-F]{0,4})\s*/\s*(?=[0-9])")
 _QUAD = re.compile(r"[0-9]\.[0-9]{1,3}\.[0-9]{1,3}\.[0-9]")
+# A reverse name, as in `5.0.0.10.example.com`. What tcpdump prints has only a port's name after the address.
+_NAME = re.compile(r"[\w.-]{0,200}?(?:[0-9]{1,3}\.){4}(?:[\w-]{1,63}\.){1,9}[a-zA-Z]{2,}\.?").fullmatch
 # Far quicker than the whole test, and it rules out times too.
 _MAYBE = re.compile(r"[0-9]\.[0-9*]|::|:\w*:\w*:|\w{3}:\w{3}|[\[({]").search
 
@@ -84,18 +88,22 @@ def first_word(text: str) -> str:
 
 
 def starts_with_address(cell: str) -> bool:
-    if not _MAYBE(cell):
+    if not _MAYBE(cell) or _is_name(cell):
         return False
     return is_like_address(cell) or is_like_address(first_word(_SLASH.sub(r"\1/", cell)))
 
 
 def mentions_address(text: str) -> bool:
     """Whether there is one anywhere, as in a URL or a sentence."""
-    if not _MAYBE(text):
+    if not _MAYBE(text) or _is_name(text):
         return False
     words = re.split(r"[^\w.:*]+", text := armed(text))
     words += [word.partition(":")[2] for word in words]  # A name may be glued to it.
     return bool(_QUAD.search(text)) or any(is_like_address(w) and (":" in w or "*" in w) for w in words)
+
+
+def _is_name(text: str) -> bool:
+    return not text[-1].isdigit() and bool(_NAME(text))
 
 
 def is_mask(word: str) -> bool:
