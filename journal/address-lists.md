@@ -30,10 +30,14 @@ A list of exceptions fails towards a wrong answer, since an unknown word gets th
 | Headings that a link may have too make a range only if the values bear them out. Otherwise a chosen column is read alone | Any `_from` and `_to` was a range, unless the name was on a list of paths |
 | An address outside the columns that are read needs a heading over it, or the user's choice of a column | It was looked for only in a row that had no other |
 | An address inside its network is a host or the network only if a heading says so | A mask without a known heading always meant the network |
-| Numbers that fit their addresses as sizes are refused under any heading | Only under `size` or the like |
+| Numbers that fit their addresses as sizes are refused, unless their heading names what they are | Only under `size` or the like |
 
 No rule can tell `deny,10.0.0.5,10.0.0.9` from `lab,10.0.0.5,10.0.0.9` under `ip_from,ip_to`, so both are refused.
 `tests/analysis/test_list_rules.py` holds generated lines and tables to these rules. It found that a title between spaces passed for headings.
+
+The rules for ranges and for lengths each have a file, which judges a pair or a column from one summary of its rows. Reading 40,000 generated tables
+before and after that change showed one new wrong answer before it landed: a chosen column without a heading became ranges, as in R80. It is refused.
+The thresholds stay. Refusing every pair or number that no heading explains would be shorter, but would refuse the output of `uniq -c` and any two hosts on a line.
 
 ## Speed
 

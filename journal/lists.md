@@ -2,7 +2,7 @@
 
 Nine bugs had one root: the reader guessed a table's layout from a sample and from its values, and passed over whatever didn't fit.
 
-Now `grid` only cuts text into rows, `columns` judges each column from every row, and `reader` applies that row by row. A heading decides, as a whole.
+Now `grid` only cuts text into rows, `columns` judges each column from every row, with `ranges` and `lengths`, and `reader` applies that row by row. A heading decides, as a whole.
 Without one, values can only cause a refusal. The one exception is two rising columns of which a row runs from a .0 to a .255, since published range files have no headings.
 
 | Option | Why not |
