@@ -205,6 +205,42 @@ def test_a_packet_that_came_before_its_day_does_not_show_that_the_tap_has_moved_
     assert spool.signed == [("east", MONDAY)]
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("before", [0, 200])
+def test_a_stray_packet_at_an_open_files_end_does_not_let_its_day_go(tmp_path, before, restarts):
+    spool, capture = test_watch.Tap(tmp_path / "east"), Capture(start_s(MONDAY), 300)
+    capture.packets[before] = (start_s(TUESDAY) + 5, capture.packets[before][1])
+    spool.now_s = start_s(TUESDAY) - 60
+    spool.add("a.pcap", pcap(MONDAY))
+    with spool.open("b.pcap", capture.data(before + 1)) as file:
+        spool.wait(20)
+        if restarts:
+            spool.restart()
+        spool.wait(1000)
+        assert spool.signed == []
+        file.write(capture.data()[len(capture.data(before + 1)) :])  # It was in the writer's buffer.
+    spool.wait()
+    spool.wait(1000)
+    assert (spool.sent[-1], spool.signed) == (("b.pcap", 300), [("east", MONDAY)])
+
+
+@pytest.mark.parametrize("name", ["b.pcap", "b.pcap.part"])
+def test_a_file_that_begins_with_a_stray_packet_holds_the_day_of_the_rest(tmp_path, name):
+    spool, capture = test_watch.Tap(tmp_path / "east"), Capture(start_s(MONDAY))
+    capture.packets[0] = (start_s(TUESDAY) + 5, capture.packets[0][1])
+    spool.add("a.pcap", pcap(MONDAY))
+    spool.wait()
+    spool.add(name, capture.data())
+    spool.add("c.pcap", pcap(TUESDAY))
+    for _ in range(5):
+        spool.watcher.step()
+    spool.wait(0.5)
+    assert spool.signed == []
+    (spool.folder / name).rename(spool.folder / "b.pcap")
+    spool.wait()
+    assert ("b.pcap", 600) in spool.sent and spool.signed == [("east", MONDAY)]
+
+
 @pytest.mark.parametrize("name", ["bad.pcap", "b.pcap.part"])
 def test_a_time_from_before_a_files_first_packet_does_not_let_its_day_go(tmp_path, name):
     spool = test_watch.Tap(tmp_path / "east")

@@ -66,7 +66,10 @@ def day_at(time_s: float) -> str:
 
 
 class Opening(NamedTuple):
-    """The times of a file's first packets, as far as any of the day before could follow them."""
+    """The times of a file's first packets, as far as any of the day before could follow them.
+
+    One may be a stray with a wrong time, so it rests on a hundred at least.
+    """
 
     first_s: int
     earliest_s: int
@@ -83,21 +86,22 @@ def opening_of(path: Path, stamp: Stamp) -> Opening | None:
 
 @lru_cache(maxsize=1024)
 def _opening_of(path: Path, _: Stamp) -> Opening | None:
-    from hypersum.capture.census import WINDOW_PACKETS
+    from hypersum.capture.census import SHARED_START, WINDOW_PACKETS
     from hypersum.capture.cursor import Cursor
     from hypersum.capture.window import UNTIMED
 
-    opening = None
+    opening, latest_s = None, 0
     with suppress(HypersumError), path.open("rb") as file:
         cursor = Cursor(file, None, last=True)
-        while cursor.step(WINDOW_PACKETS if opening else 1):
+        while cursor.step((SHARED_START if opening.is_complete else WINDOW_PACKETS) if opening else 1):
             seconds = cursor.window.seconds[: len(cursor.window)]
             if not len(seconds := seconds[seconds != UNTIMED]):
                 continue
             first_s, earliest_s = opening[:2] if opening else (int(seconds[0]),) * 2
-            is_complete = int(seconds.max()) >= first_s - first_s % DAY_S + LATE_S
+            latest_s = max(latest_s, int(seconds.max()))
+            is_complete = latest_s >= first_s - first_s % DAY_S + LATE_S
             opening = Opening(first_s, min(earliest_s, int(seconds.min())), is_complete, cut_short=True)
-            if is_complete:
+            if is_complete and cursor.window.packets >= SHARED_START:
                 break
         return opening and opening._replace(cut_short=cursor.records.cut_short)
     return opening

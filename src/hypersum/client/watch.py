@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, replace
+from itertools import chain
 from math import inf
 from pathlib import Path
 from typing import Literal, TypeVar
@@ -336,16 +337,30 @@ class Watcher:
             )
 
     def _is_finished(self, tap: str, day: str, today: str) -> bool:
-        unsent = [
-            Unfinished(path, file.state, tap, file.stamp, abandoned=file.state == "refused" and file.closed)
+        end_s = start_s(day) + DAY_S
+        files = {
+            path: file
             for path, file in self._files.items()
             if not (file.state == "acknowledged" and file.closed) and self._sender.tap_of(path) == tap
+        }
+        unsent = [
+            Unfinished(path, file.state, tap, file.stamp, abandoned=file.state == "refused" and file.closed)
+            for path, file in files.items()
             if not self._following.speaks_for(path, day) and not self._is_being_compressed_into(path, file)
         ]
         if self._following.holds(tap, day):
             return False
-        if held := next((i for i in (*self._unfinished, *unsent) if i.holds(tap, day, self._clock())), None):
-            self._name_if_idle(held.path, day)
+        holding = chain(
+            (item.path for item in (*self._unfinished, *unsent) if item.holds(tap, day, self._clock())),
+            # A later day's packet that was written before that day is a stray, and more may be in a buffer.
+            (
+                path
+                for path, file in files.items()
+                if not file.closed and file.stamp.modified_ns < end_s * 10**9
+            ),
+        )
+        if held := next(holding, None):
+            self._name_if_idle(held, day)
             return False
         seen_days = self._log.days(tap)
         openings = (
@@ -355,7 +370,7 @@ class Watcher:
         # A day that hasn't come yet is a wrong clock's, and proves nothing.
         if any(day < seen <= today for seen in seen_days):
             return True
-        return self._clock() - max(self._changed_s.get(tap, self._began_s), start_s(day) + DAY_S) >= IDLE_S
+        return self._clock() - max(self._changed_s.get(tap, self._began_s), end_s) >= IDLE_S
 
 
 def _heedless(report: Callable[[T], None], on_failure: Callable[[OSError], None]) -> Callable[[T], None]:
