@@ -4,7 +4,9 @@ No other day is consulted or changed: a capture's bytes last for as long as any 
 A lost capture keeps its receipt, so the day waits for it and names it until it is sent again.
 """
 
+import asyncio
 import logging
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -18,6 +20,8 @@ from hypersum.protocol import api
 from hypersum.store.index import DayIndex
 
 log = logging.getLogger(__name__)
+
+LEDGER_S = 10  # How long a deletion waits for the day's receipts.
 
 
 def _is_unfinished(day: Day) -> bool:
@@ -82,6 +86,8 @@ class Losses:
             )
         if call.captures_only and day.expired < day.receipts:
             await self._require_redundant(day)
+        if not (call.captures_only or call.dry_run):
+            await self._load_ledger(day)
         usage, captures = self._redundancy.usage(day), day.receipts - day.expired
         lacks_size = (captures and not usage.capture_bytes) or not (call.captures_only or usage.matrix_bytes)
         is_unmeasured = lacks_size and not self._redundancy.is_audited(day)
@@ -95,6 +101,14 @@ class Losses:
             self._redundancy.hurry(day.day)
         matrix_bytes = 0 if call.captures_only else usage.matrix_bytes
         return api.Deletion(captures, usage.capture_bytes, matrix_bytes, int(is_unmeasured))
+
+    async def _load_ledger(self, day: Day) -> None:
+        """A deletion counts each tap's files. If they can't be read, the day goes all the same."""
+        with suppress(HypersumError, TimeoutError):
+            async with asyncio.timeout(LEDGER_S):
+                await self._index.ledger(day.day)
+        if self._index.day(day.day) != day:
+            raise Busy(f"{day.day} has changed while its receipts were read")
 
     def _require_stuck(self, day: Day) -> None:
         name, loss = day.day, self._require_loss(day.day)

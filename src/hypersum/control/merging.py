@@ -210,4 +210,4 @@ def _start_of(day: Day) -> Day:
     if (day.archived or day.publication) and day.newest:  # A snapshot lists its receipts.
         cutoff = day.newest.cutoff
         return replace(day, receipts=cutoff, archived=cutoff, packets=day.newest.packets, requested=0)
-    return Day(day.day, signed_off=day.signed_off, deleted=day.deleted)
+    return Day(day.day, signed_off=day.signed_off, deleted=day.deleted, lost=day.lost)

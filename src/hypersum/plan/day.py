@@ -63,6 +63,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     expired_at: int = 0  # The commit in which `expired` last grew, unless an earlier release made that.
     # The number and tap of each receipt that weak snapshots have credited to another (`plan/credit.py`).
     credits: tuple[tuple[int, str], ...] = ()
+    lost: dict[str, int] | None = None  # By tap, the files that its deletions took, if all were counted.
 
     @property
     def newest(self) -> Snapshot | None:
@@ -123,6 +124,10 @@ class Day(Struct, frozen=True, omit_defaults=True):
     def was_deleted_after(self, commit: int) -> bool:
         """A tombstone is two above the last commit before its deletion."""
         return self.deleted > commit + 1
+
+    def lacks_files(self, tap: str, resent: int) -> bool:
+        """Whether its deletions may have taken more of a tap's files than the tap has sent again."""
+        return bool(self.deleted) and (self.lost is None or resent < self.lost.get(tap, 0))
 
     def info(self) -> DayInfo | None:
         found = self.publication

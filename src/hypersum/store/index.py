@@ -6,7 +6,7 @@ before it is committed.
 """
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
@@ -205,10 +205,13 @@ class DayIndex:
         self.put(day, [layout.resent_key(name, one.indexes[-1] + 1) for one in compactions])
 
     def delete(self, name: str) -> None:
-        """Leave only the tombstone, and the last version's number."""
-        before = self.day(name)
+        """Leave the tombstone, the last version's number and, if its ledger is loaded, each tap's loss."""
+        before, lost = self.day(name), None
+        if (ledger := self.loaded(name)) and (before.lost is not None or not before.deleted):
+            files = {(one.tap, one.segment.head) for one in ledger.receipts if one is not VOID}
+            lost = dict(sorted((Counter(before.lost) + Counter(tap for tap, _ in files)).items()))
         epoch = max(self.commits.head.commit + 1, before.deleted) + 1  # Above that of each of its receipts.
-        day = self.days[name] = Day(name, last_version=before.last_version, deleted=epoch)
+        day = self.days[name] = Day(name, last_version=before.last_version, deleted=epoch, lost=lost)
         self.edits[name] += 1
         self.evict(name)
         self._superseded.pop(name, None)
