@@ -1,0 +1,7 @@
+# H80: if the machine of etcd's leader can't send large packets, the whole cluster stops
+
+- **Found by** an independent tester of the cluster's core.
+- **How it showed:** One of three control nodes had its outgoing packets of over 1,400 bytes dropped. For as long as that lasted, which was up to 140 s, there was no coordinator, nothing was acknowledged, and `health` said to start the control nodes. On a control node whose etcd member didn't lead, the same fault stopped nothing. Under load, a control node that could send only 500 kbit/s once stopped uploads and publication for two minutes too.
+- **Cause:** A variant of [H51](H51.md). etcd's heartbeats are small, so its leader stays, though its entries reach nobody and no commit ends. `_watch` (`etcd/member.py`) takes any member that has a leader for sound, and nothing moves the leadership or stops a leader that can't commit.
+- **Fix:** None yet.
+- **Test:** `tests/finds/history/h80_etcd_leader_loses_large_packets.py`.
