@@ -2,7 +2,7 @@
 
 - **Found by** an independent tester of the operator's tools. It is a variant of [O57](O57.md), and the fix of [O85](O85.md) has widened it.
 - **Promise:** Every acknowledged capture and version comes back. "If only the old catalog has let captures of a day expire since they parted, its matrix stands" (docs/operations.md).
-- **How it showed:** A day is published before the histories part. The old catalog makes a second version, and after `keep_versions_s` deletes the first. The day reads exactly until the restore, and never again after it. In one form the old catalog rebuilds the day and lets its captures go: the restore prints "Restored.", and `health` exits 2 for a lost manifest. In the other, the captures had expired before they parted, and the old catalog takes one late file: the restore is refused until `--without`, and the day is then unreadable too.
+- **How it showed:** A day is published before the histories part. The old catalog makes a second version, and after `keep_versions_s` deletes the first. The day reads exactly until the restore, and never again after it. In one form the old catalog rebuilds the day and lets its captures go: the restore prints "Restored.", and `health` exits 2 for a lost manifest. In the other, the captures had expired before they parted, and the old catalog takes one late file: the restore is refused until `--without`, and the day is then unreadable too. With default settings two minutes are enough: an unpublished day of 2,100 receipts, which only its snapshot lists, lost them all after the old catalog had taken one more file and run for `keep_snapshots_s`.
 - **Cause:** `_Version.outweighs` in `control/merging.py` lets the first history's day stand if it covers as many receipts, or if the other has let no captures go since they parted. It doesn't ask whether the other has pruned the snapshot that would stand, and so deleted its manifest, lists and replaced tiles.
 - **Fix:** None yet.
 - **Test:** `tests/finds/operator/o95_restore_picks_a_deleted_version.py`, also with `--late`.
