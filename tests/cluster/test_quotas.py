@@ -1,7 +1,9 @@
 """What a node keeps only for a while counts against its quota too."""
 
+import gzip
 import json
 import random
+import subprocess
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -11,7 +13,7 @@ from hypersum.client.sending import Sender
 from hypersum.errors import DiskFull
 from hypersum.periods import start_s
 from hypersum.protocol import api
-from tests.client.commands import wait_for
+from tests.client.commands import COMMAND, wait_for
 from tests.cluster.plain import request
 from tests.faults.captures import FILE_HEADER, record
 from tests.ops.days import connect, wait_for_all_copies
@@ -91,3 +93,23 @@ def test_a_file_for_which_no_room_is_made_holds_up_no_other_and_is_not_sent_agai
         results = {outcome.path: outcome.result for outcome in sender.upload([large, small])}
         assert isinstance(results[large], DiskFull) and results[small].new_packets == 1000
         assert sum(sent) == small.stat().st_size
+
+
+@pytest.mark.slow
+def test_a_watcher_goes_on_after_a_file_for_which_no_room_is_made(start_cluster, tmp_path):
+    cluster = start_cluster(1, disk_bytes=2**23)
+    (spool := tmp_path / "tap").mkdir()
+
+    def add(name, data):
+        (tmp_path / name).write_bytes(data)
+        (tmp_path / name).rename(spool / name)
+
+    add("1.pcap.gz", gzip.compress(capture(DAY, 12), 0))
+    words = *COMMAND, "send", "--watch", spool, "--store", cluster.client_file
+    with connect(cluster) as client, subprocess.Popen(words) as watcher:
+        try:
+            wait_for(lambda: client.call(api.GetStatus()).upkeep.unfit_files, "the refusal")
+            add("2.pcap.gz", gzip.compress(capture("2027-01-03", 1)))
+            wait_for(lambda: client.call(api.GetStatus()).days, "the next file")
+        finally:
+            watcher.kill()

@@ -37,6 +37,14 @@ def fill_to(share, machines):
         machine.capacity = int(used / share)
 
 
+async def stocked(site, zones, days, sizes):
+    """Return the machines of a cluster that has published and audited these days."""
+    machines = await site.found(zones)
+    await site.fill(days, sizes)
+    await asyncio.sleep(15)
+    return machines
+
+
 async def expired(site):
     days = (await site.coordinator()).host.node.election.coordinator.index.days
     return [name for name, day in days.items() if day.expired]
@@ -45,9 +53,9 @@ async def expired(site):
 @pytest.mark.parametrize("fault", ["off", "read-only", "lone zone"])
 def test_one_machine_costs_no_capture(tmp_path, fault):
     async def scenario(site):
-        machines = await site.found("aaaaaa" if fault == "lone zone" else "abcabc")
-        await site.fill(range(-6, 0), sizes=[STRIPED])
-        await asyncio.sleep(15)
+        machines = await stocked(
+            site, "aaaaaa" if fault == "lone zone" else "abcabc", range(-6, 0), [STRIPED]
+        )
         fill_to(0.78, machines)
         if fault == "read-only":
             machines[5].read_only = True
@@ -67,9 +75,7 @@ def test_the_room_that_a_long_rebuild_takes_costs_no_capture(tmp_path):
     lead = Runner._lead
 
     async def scenario(site):
-        machines = await site.found("aaa")
-        await site.fill([-2, -1], sizes=[STRIPED])
-        await asyncio.sleep(15)
+        machines = await stocked(site, "aaa", [-2, -1], [STRIPED])
         fill_to(0.7, machines)
 
         async def long_and_large(runner, band):
@@ -87,21 +93,22 @@ def test_the_room_that_a_long_rebuild_takes_costs_no_capture(tmp_path):
     run(scenario, tmp_path)
 
 
-async def restart_with_quota(site, machines, disk_bytes):
+async def restart_with_quota(site, machines, disk_bytes, *, meant=False):
     site.stop(*machines)
+    keep_s = site.settings.keep_captures_s - meant
     for machine in machines:
-        machine.settings = replace(site.settings, disk_bytes=disk_bytes)
+        machine.settings = replace(site.settings, disk_bytes=disk_bytes, keep_captures_s=keep_s)
     await site.start(*machines)
 
 
 @pytest.mark.parametrize("share", [0.98, 0.01])
 def test_a_quota_below_what_the_disks_hold_costs_no_capture_and_an_operator_can_make_room(tmp_path, share):
     async def scenario(site):
-        machines = await site.found("aaa")
-        await site.fill(range(-5, 0), sizes=[STRIPED])
-        await asyncio.sleep(15)
+        machines = await stocked(site, "aaa", range(-5, 0), [STRIPED])
         before = kept_captures(site)
-        await restart_with_quota(site, machines, int(share * min(m.used_bytes() for m in machines)))
+        await restart_with_quota(
+            site, machines, int(share * min(m.used_bytes() for m in machines)), meant=True
+        )
         await asyncio.sleep(120)
         assert not await expired(site) and "`disk_bytes` is below" in (await site.health())["full-disk"]
         await site.ask(api.Delete(DAY, captures_only=True))
@@ -209,9 +216,7 @@ def leave_spare(size, machines):
 
 def test_room_is_made_for_a_file_whose_first_pieces_fill_the_disks(tmp_path):
     async def scenario(site):
-        machines = await site.found("aaa")
-        await site.fill(range(-4, 0), sizes=[20_000])
-        await asyncio.sleep(15)
+        machines = await stocked(site, "aaa", range(-4, 0), [20_000])
         data = capture(day_after(0), 0, 16_000)
         leave_spare(len(data) // 2, machines)
         await asyncio.sleep(3)
@@ -288,9 +293,7 @@ def test_room_is_made_for_a_file_that_has_grown(tmp_path):
 )
 def test_room_is_made_for_pieces_larger_than_half_of_the_reserve(tmp_path, zones, piece_bytes, packets):
     async def scenario(site):
-        machines = await site.found(zones)
-        await site.fill(range(-4, 0), sizes=[2500] * (len(zones) // 2))
-        await asyncio.sleep(15)
+        machines = await stocked(site, zones, range(-4, 0), [2500] * (len(zones) // 2))
         await fill_evenly(site, machines)
         leave_spare(20_000, machines)
         await asyncio.sleep(3)
@@ -304,9 +307,7 @@ def test_room_is_made_for_pieces_larger_than_half_of_the_reserve(tmp_path, zones
 
 def test_room_is_made_for_a_large_file_while_small_ones_keep_coming(tmp_path):
     async def scenario(site):
-        machines = await site.found("aaa")
-        await site.fill([-2, -1], sizes=[40_000])
-        await asyncio.sleep(15)
+        machines = await stocked(site, "aaa", [-2, -1], [40_000])
         leave_spare(len(data := capture(day_after(0), 0, 30_000)) // 4, machines)
 
         async def trickle():
@@ -335,9 +336,7 @@ def test_a_file_does_not_fit_in_room_that_is_scattered_over_many_groups():
 
 def test_one_small_disk_costs_no_capture_for_a_file_that_would_fit_on_the_others(tmp_path):
     async def scenario(site):
-        machines = await site.found("aaa")
-        await site.fill([-2, -1], sizes=[10_000])
-        await asyncio.sleep(15)
+        machines = await stocked(site, "aaa", [-2, -1], [10_000])
         leave_spare(len(data := capture(day_after(0), 0, 16_000)) // 2, machines[2:])
         await asyncio.sleep(3)
         assert not await offer(site, data) and not await offer(site, data)
@@ -348,9 +347,7 @@ def test_one_small_disk_costs_no_capture_for_a_file_that_would_fit_on_the_others
 
 def test_a_whole_file_that_its_sender_has_stalled_makes_no_disk_full(tmp_path):
     async def scenario(site):
-        machines = await site.found("aaa")
-        await site.fill([-2, -1], sizes=[5000])
-        await asyncio.sleep(15)
+        machines = await stocked(site, "aaa", [-2, -1], [5000])
         leave_spare(20_000, machines)
         for machine in machines:
             machine.host.node.blobs.claim("spool", size := machine.capacity // 20).note_written(size)
@@ -362,9 +359,7 @@ def test_a_whole_file_that_its_sender_has_stalled_makes_no_disk_full(tmp_path):
 
 def test_the_scratch_of_a_reader_goes_before_any_capture(tmp_path):
     async def scenario(site):
-        machines = await site.found("aaa")
-        await site.fill([-2, -1], sizes=[5000])
-        await asyncio.sleep(15)
+        machines = await stocked(site, "aaa", [-2, -1], [5000])
         leave_spare(20_000, machines)
         for machine in machines:
             machine.host.node.blobs.put(f"{SCRATCH}/0-{16 * 'a'}.partial-1", bytes(40_000), "count")
@@ -376,9 +371,7 @@ def test_the_scratch_of_a_reader_goes_before_any_capture(tmp_path):
 
 def test_a_day_that_has_not_begun_keeps_its_captures_on_full_disks(tmp_path):
     async def scenario(site):
-        machines = await site.found("aaa")
-        await site.fill([2], sizes=[5000])
-        await asyncio.sleep(15)
+        machines = await stocked(site, "aaa", [2], [5000])
         leave_spare(-20_000, machines)
         await asyncio.sleep(40)
         assert not await expired(site) and "might make no room" in (await site.health())["full-disk"]
@@ -404,9 +397,7 @@ def test_room_is_made_in_a_cluster_that_was_drained_to_too_few_nodes_for_a_strip
 @pytest.mark.parametrize(("zones", "first"), [("aaa", [2]), ("ababab", [1, 3, 5])])
 def test_room_is_made_when_the_first_of_equal_disks_to_fill_stop_the_uploads(tmp_path, zones, first):
     async def scenario(site):
-        machines = await site.found(zones)
-        await site.fill(range(-4, 0), sizes=[STRIPED] * 3)
-        await asyncio.sleep(15)
+        machines = await stocked(site, zones, range(-4, 0), [STRIPED] * 3)
         size = max(machine.used_bytes() for machine in machines)
         for number in first:
             await hold_leaves(site, machines[number], size * 3 // 2 - machines[number].used_bytes())
@@ -434,9 +425,7 @@ async def fill_evenly(site, machines):
 @pytest.mark.parametrize("cause", ["small disk", "other program", "lone zone"])
 def test_one_machine_that_stops_the_uploads_costs_no_capture_and_health_says_why(tmp_path, cause):
     async def scenario(site):
-        machines = await site.found("aaax" if cause == "lone zone" else "aaa")
-        await site.fill(range(-4, 0), sizes=[20] * 6)
-        await asyncio.sleep(15)
+        machines = await stocked(site, "aaax" if cause == "lone zone" else "aaa", range(-4, 0), [20] * 6)
         last = machines[-1]
         fill_to(0.87 if cause == "lone zone" else 0.55, machines)
         if cause == "small disk":
@@ -476,9 +465,7 @@ def test_days_that_free_nothing_do_not_put_off_the_one_that_makes_room(tmp_path)
 @pytest.mark.parametrize("zones", ["aaaaa", "abcabcabc"])
 def test_room_is_made_though_a_move_has_lost_the_room_that_it_counted_on(tmp_path, zones):
     async def scenario(site):
-        machines = await site.found(zones[:-1])
-        await site.fill(range(-4, 0), sizes=[2000, 12_000])
-        await asyncio.sleep(15)
+        machines = await stocked(site, zones[:-1], range(-4, 0), [2000, 12_000])
         with patch.object(Repairer, "_provide", side_effect=Unavailable("it is slow")):
             machines += await site.add(zones[-1])
             await asyncio.sleep(20)
@@ -494,9 +481,7 @@ def test_room_is_made_though_a_move_has_lost_the_room_that_it_counted_on(tmp_pat
 @pytest.mark.parametrize("cause", ["quota", "other program"])
 def test_a_disk_that_has_lost_its_room_costs_no_capture_until_it_is_drained(tmp_path, cause):
     async def scenario(site):
-        machines = await site.found("aaaaa")
-        await site.fill(range(-4, 0), sizes=[2000] * 6)
-        await asyncio.sleep(15)
+        machines = await stocked(site, "aaaaa", range(-4, 0), [2000] * 6)
         capacity = int(sum(machine.used_bytes() for machine in machines) / 5 / 0.72)
         last = machines[-1]
         for machine in machines:
@@ -527,24 +512,38 @@ def test_a_disk_that_has_lost_its_room_costs_no_capture_until_it_is_drained(tmp_
 @pytest.mark.parametrize(("nodes", "sound"), [(7, 3), (5, 1), (3, 1)])
 def test_a_quota_that_is_too_low_on_most_nodes_costs_no_capture(tmp_path, nodes, sound):
     async def scenario(site):
-        machines = await site.found("a" * nodes)
-        await site.fill(range(-4, 0), sizes=[600] * 6)
-        await asyncio.sleep(15)
+        machines = await stocked(site, "a" * nodes, range(-4, 0), [600] * 6)
         quota = 100_000 if sound == 3 else 1_200_000
         await restart_with_quota(site, machines[sound:], quota)
         await asyncio.sleep(60)
         if sound == 3:
             await fill_evenly(site, machines[:sound])
         for machine in machines[sound:]:
-            await hold_leaves(site, machine, max(0, int(0.88 * quota) - machine.used_bytes()))
+            if (lacking := int(0.88 * quota) - machine.used_bytes()) > 0:
+                await hold_leaves(site, machine, lacking)
         await asyncio.sleep(40)
         assert not await expired(site) and "has lost much" in (await site.health())["full-disk"]
-        if sound == 1:  # Once all have that quota, it is meant.
-            await restart_with_quota(site, machines[:1], quota)
+        if sound == 1:
+            await restart_with_quota(site, machines, quota, meant=True)
             await asyncio.sleep(60)
             assert await expired(site)
 
     run(scenario, tmp_path, disk_bytes=2_000_000)
+
+
+@pytest.mark.parametrize("before", [0, 680_000])
+def test_a_quota_that_is_lowered_on_every_node_costs_no_capture_until_it_is_meant(tmp_path, before):
+    async def scenario(site):
+        machines = await stocked(site, "aaa", [-2, -1], [5000])
+        await restart_with_quota(site, machines, quota := int(max(m.used_bytes() for m in machines) / 0.9))
+        await asyncio.sleep(40)
+        assert not await expired(site) and "has been lowered" in (await site.health())["full-disk"]
+        for machine in machines:
+            await restart_with_quota(site, [machine], quota, meant=True)
+        await asyncio.sleep(40)
+        assert await expired(site) == [day_after(-2)]
+
+    run(scenario, tmp_path, disk_bytes=before)
 
 
 def test_captures_stay_if_another_day_keeps_the_file_that_would_make_room(tmp_path):
@@ -585,9 +584,7 @@ def test_health_is_critical_whenever_the_coordinator_can_place_no_upload(tmp_pat
 @pytest.mark.parametrize(("packets", "days"), [(1500, [-2]), (14_000, [-2, -1])])
 def test_room_is_made_for_whole_files_that_their_node_must_hold_on_its_disk(tmp_path, packets, days):
     async def scenario(site):
-        machines = await site.found("aaa")
-        await site.fill([-2, -1], sizes=[20_000])
-        await asyncio.sleep(15)
+        machines = await stocked(site, "aaa", [-2, -1], [20_000])
         files = [capture(day_after(0), stream, packets) for stream in range(2)]
         leave_spare(len(files[0]) // 2, machines)
         await asyncio.sleep(3)

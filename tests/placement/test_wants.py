@@ -4,13 +4,19 @@ import asyncio
 from itertools import count
 from unittest.mock import patch
 
+import pytest
 from msgspec.structs import replace
 
 from hypersum.client.trial import request_for
+from hypersum.control.drafts import Drafts
+from hypersum.errors import Unavailable
+from hypersum.periods import start_s
 from hypersum.protocol import api
+from tests.faults.captures import FILE_HEADER, record
 from tests.placement.disks import until
 from tests.placement.site import capture, day_after, run
-from tests.placement.test_room import DAY, expired, hold_leaves, leave_spare, offer
+from tests.placement.test_room import DAY, expired, hold_leaves, leave_spare, offer, stocked
+from tests.simulation.drafts import in_steps
 
 
 def test_a_file_that_only_its_small_node_cannot_hold_costs_no_capture(tmp_path):
@@ -30,11 +36,58 @@ def test_a_file_that_only_its_small_node_cannot_hold_costs_no_capture(tmp_path):
     run(scenario, tmp_path)
 
 
+@pytest.mark.parametrize(("holder", "days"), [("0", 0), ("1", 2), (None, 2)])
+def test_no_more_days_go_for_a_whole_file_because_its_node_is_small(tmp_path, holder, days):
+    async def scenario(site):
+        _, *others = await site.found("aaa", capacity=1_800_000)
+        for machine in others:
+            machine.capacity = 2_100_000
+        await site.fill(range(-8, 0), sizes=[3000])
+        await asyncio.sleep(15)
+        file = replace(request_for("tap", "file", iter([capture(day_after(0), 1, 7500)])), held_by=holder)
+        for _ in range(12):
+            answer = await site.ask(file)
+            await asyncio.sleep(2)
+        assert len(await expired(site)) == days and ("or another node" in answer) == (not days)
+
+    run(scenario, tmp_path)
+
+
+def test_the_room_of_a_rebuilds_draft_costs_no_capture_and_no_version(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-2, -2], sizes=[5000])
+        pairs = ((f"10.{n % 199}.{n // 200}.{n % 200}", f"10.{n % 97}.{n % 89}.1") for n in range(5000))
+        await site.send(FILE_HEADER + b"".join(record(start_s(DAY), *pair) for pair in enumerate(pairs)))
+        site.sent[DAY] = 5000
+        await site.fill([-1], sizes=[20, 20])
+        await asyncio.sleep(30)
+        file = request_for("tap", "file", iter([capture(day_after(0), 1, 4000)]))
+        leave_spare(file.size + 10_000, machines)
+        await asyncio.sleep(3)
+        assert await site.ask(file) == ""
+
+        async def fail(*_):
+            await asyncio.sleep(5)
+            raise Unavailable("a node is slow")
+
+        with in_steps(), patch.object(Drafts, "read", fail):
+            await site.ask(api.Rebuild(DAY))
+            await asyncio.sleep(3)
+            assert await site.ask(file) == api.MAKING_ROOM
+            for _ in range(20):
+                await site.ask(file)
+                if (await site.ask(api.GetDay(DAY))).version == 1:  # The next takes room for good.
+                    await site.ask(api.FindManifest(day_after(-2), version=1))
+                await asyncio.sleep(2)
+        assert not await expired(site)
+
+    run(scenario, tmp_path, keep_snapshots_s=0)
+
+
 async def with_room_for(site, zones, spare):
     """Return the machines, and the request of a file of 230 kB."""
-    machines = await site.found(zones)
-    await site.fill([-2, -1], sizes=[20_000])
-    await asyncio.sleep(15)
+    machines = await stocked(site, zones, [-2, -1], [20_000])
     leave_spare(spare, machines)
     await asyncio.sleep(3)
     return machines, request_for("tap", "file", iter([capture(day_after(0), 1, 4000)]))

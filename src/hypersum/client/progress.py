@@ -123,8 +123,7 @@ class Progress(Struct):
                 self.runs.append(Run(first_piece, offset, sizes))
                 first_piece, offset = first_piece + len(sizes), offset + sum(sizes)
             self.all_cut = offset == size
-            # Carries would outweigh its pieces.
-            self.counted_whole |= self.all_cut and offset < cutting.PIECE_BYTES
+            self.counted_whole |= self.all_cut and cutting.is_counted_whole(offset)
         return None
 
     def place(

@@ -19,13 +19,14 @@ from hypersum.control.term import Term
 from hypersum.node.storage import RESERVE_LEFT
 from hypersum.protocol import volumes
 from hypersum.protocol.api import AskForRoom, NodeReport
-from hypersum.protocol.cutting import MAX_FILE_BYTES, cut, is_small
+from hypersum.protocol.cutting import MAX_FILE_BYTES, cut, is_counted_whole, is_small
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
 
 UNEVEN_SHARDS = (
     1.25  # Where there is a choice of nodes, shards go to the idle ones and not to the empty ones.
 )
 UNEVEN_LEAVES = 2  # A leaf lies where its piece was counted.
+SAME_SIZE = 1.05  # A control node, for one, has a little less room than its like.
 
 
 def displaced(term: Term) -> str:
@@ -42,6 +43,11 @@ def displaced(term: Term) -> str:
     if shrunk := term.capacities.shrunk():
         return (
             f"node {shrunk[0]} has lost much of its room, to `disk_bytes` or other files, and isn't drained"
+        )
+    if lowered := term.capacities.lowered():
+        return (
+            f"`disk_bytes` of node {lowered[0]} has been lowered: "
+            "raise it again or, if that is meant, lower `keep_captures_s` too"
         )
     return ""
 
@@ -116,22 +122,38 @@ def _fits(state: State, roomy: dict[str, NodeReport], file: AskForRoom) -> bool:
         {node: r for node, r in roomy.items() if r.spare_bytes > max(0, piece - _leeway(reports[node]))}
     )
 
+    needs = {form: _shard_bytes(state, file, *form) for form in _forms(state, file.size)}
+
     def fits_as(pieces: int, shards: int, some: Mapping[str, float]) -> bool:
-        each = file.size / pieces * (UNEVEN_SHARDS if len(layout.ring) > shards else 1)
-        each += UNEVEN_LEAVES * file.leaf_bytes / shards
         zones: dict[str, float] = defaultdict(float)
         for node, size in some.items():
-            zones[layout.members[node].zone] += min(1, size / max(1, each))
+            zones[layout.members[node].zone] += min(1, size / max(1, needs[pieces, shards]))
         return sum(min(layout.zone_limit(shards, striped=pieces > 1), n) for n in zones.values()) >= shards
 
     # A stripe lies in one group, so room that is scattered over a few nodes of many is of no use.
     usual = median_low(spares.get(member.id, 0) for member in layout.ring)
     groups = ({n: spares[n] for n in group.nodes if n in spares} for group in layout.groups.values())
-    may_code = state.settings.data_stripes > 1 and not is_small(file.size)
     return any(
-        fits_as(1, layout.copies, some) or (may_code and fits_as(DATA_SHARDS, SHARDS, some))
+        fits_as(*form, some)
         for some in chain([{node: min(size, usual) for node, size in spares.items()}], groups)
+        for form in needs
     )
+
+
+def _forms(state: State, size: int) -> list[tuple[int, int]]:
+    """Return the ways to store a file, as so many pieces in so many shards. The last takes least room."""
+    may_code = len(state.layout.ring) >= SHARDS and state.settings.data_stripes > 1 and not is_small(size)
+    return [(1, state.layout.copies), *[(DATA_SHARDS, SHARDS)] * may_code]
+
+
+def _shard_bytes(state: State, file: AskForRoom, pieces: int, shards: int) -> float:
+    """Return the room that a node needs to take one shard of each of a file's stripes, with its leaves."""
+    uneven = UNEVEN_SHARDS if len(state.layout.ring) > shards else 1
+    fetched = 0.0
+    if pieces > 1 and is_counted_whole(file.size):  # One of them fetches the others' pieces, one at a time.
+        reserve = max((r.free_bytes - r.spare_bytes for r in ring_reports(state).values()), default=0)
+        fetched = max(0, file.size / pieces - reserve * (1 - RESERVE_LEFT["count"]))
+    return fetched + uneven * file.size / pieces + UNEVEN_LEAVES * file.leaf_bytes / shards
 
 
 def _leeway(report: NodeReport) -> float:
@@ -142,8 +164,8 @@ def _leeway(report: NodeReport) -> float:
 def odd_machine(state: State, file: AskForRoom) -> str:
     """Return why a file that doesn't fit is no sign that the whole cluster lacks room, if it isn't."""
     spares = volumes.spare_shares(reports := ring_reports(state))
-    piece, share = max(map(max, cut(file.size))), least_stored(state, file.size) / len(state.layout.ring)
-    share = UNEVEN_SHARDS * share + UNEVEN_LEAVES * file.leaf_bytes
+    piece, (pieces, shards) = max(map(max, cut(file.size))), _forms(state, file.size)[-1]
+    share = _shard_bytes(state, file, pieces, shards) * shards / len(state.layout.ring)
     tight = [
         node
         for node, r in reports.items()
@@ -151,6 +173,19 @@ def odd_machine(state: State, file: AskForRoom) -> str:
         or r.spare_bytes < max(share + bool(file.held_by) * (file.size - _leeway(r)), piece)
     ]
     return why_roomy(state.layout, reports, tight)
+
+
+def small_holder(state: State, garbage: Mapping[str, float], sizes: Sequence[int], file: AskForRoom) -> str:
+    """Return why a file should go elsewhere, if its node's small disk would cost more days than others."""
+    reports = volumes.wholes(ring_reports(state))
+    rooms = {node: report.used_bytes + report.spare_bytes for node, report in reports.items()}
+    if file.held_by not in rooms:
+        return ""
+    usual = sorted(rooms, key=rooms.__getitem__)[len(rooms) // 2]
+    own, least = (days_to_go(state, garbage, sizes, one) for one in (file, replace(file, held_by=usual)))
+    if own > least and SAME_SIZE * rooms[file.held_by] < rooms[usual]:
+        return f"node {file.held_by} has less room for data than most: use `hypersum send`, or another node"
+    return ""
 
 
 def is_short(state: State, garbage: Mapping[str, float]) -> bool:
@@ -170,8 +205,8 @@ def freed(state: State, garbage: Mapping[str, float], size: int) -> dict[str, fl
 
 def least_stored(state: State, size: int) -> float:
     """Return what a file takes on all disks together, without its leaves."""
-    is_coded = len(state.layout.ring) >= SHARDS and state.settings.data_stripes > 1
-    return size * (SHARDS / DATA_SHARDS if is_coded else state.layout.copies)
+    pieces, shards = _forms(state, size)[-1]
+    return size * shards / pieces
 
 
 def ring_reports(state: State) -> dict[str, NodeReport]:

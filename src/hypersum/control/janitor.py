@@ -138,7 +138,7 @@ class Janitor:
             new = reports.keys() - holders - self._term.disturbed_nodes
             holders.update(node for node in new if reports[node].used_bytes)
             if not self._state.halted:
-                self._term.capacities.note()
+                self._term.capacities.note(self._term.now_s())
             self._room.watch()
             await asyncio.sleep(TICK_S)
 

@@ -60,20 +60,27 @@ class RoomMaker:
         lacks = crowding.is_short(state, self.garbage) or (
             file and not crowding.would_make_room(state, self.garbage, file)
         )
-        self._short_passes = self._short_passes + 1 if lacks else 0
+        self._short_passes = self._short_passes + 1 if lacks and not self._passing_cause() else 0
 
     def settings(self) -> Settings:
         """Return those by which replaced snapshots and versions go now."""
         if not self.is_short:
             return self._state.settings
-        is_sure = self._short_passes >= SHORT_PASSES and not crowding.fault(self._term, self._redundancy)
+        is_sure = self._short_passes >= SHORT_PASSES and not self._passing_cause()
         return expiry.hastened(self._state.settings, versions=is_sure)
+
+    def _passing_cause(self) -> str:
+        """Return why the disks may hold more than they will, though it is no garbage."""
+        if fault := crowding.fault(self._term, self._redundancy):
+            return fault
+        rebuilt = min((name for name, day in self._index.days.items() if day.draft), default="")
+        return rebuilt and f"{rebuilt} is being rebuilt"
 
     def _obstacle(self) -> str:
         if not self._term.may_expire:
             return "the catalog is halted, or the nodes disagree on the time or the settings"
-        if fault := crowding.fault(self._term, self._redundancy):
-            return fault
+        if cause := self._passing_cause():
+            return cause
         if self._reader.unread_ledgers:
             return f"the receipts of {min(self._reader.unread_ledgers)} can't be read"
         return ""
@@ -110,7 +117,10 @@ class RoomMaker:
             return machine  # That may last for days, in which a watcher should send its other files.
         if not crowding.would_make_room(self._state, self._all_that_could_go(), file):
             return "it wouldn't fit even without the published captures"
-        return crowding.odd_machine(self._state, file)
+        sizes = self._expirable(lambda _: True)[1]
+        return crowding.odd_machine(self._state, file) or crowding.small_holder(
+            self._state, self.garbage, sizes, file
+        )
 
     @property
     def _has_waited(self) -> bool:

@@ -193,6 +193,7 @@ class NodeReport(Struct, frozen=True, gc=False):
     volume: str = ""  # Its file system, which others may share: see `volumes.py`.
     volume_free_bytes: int = 0  # `free_bytes` is the lesser of these two.
     quota_left_bytes: int | None = None
+    quota_bytes: int = 0
 
     @property
     def is_stuck(self) -> bool:

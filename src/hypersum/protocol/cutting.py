@@ -13,6 +13,11 @@ def is_small(size: int) -> bool:
     return size < PIECE_BYTES // 4
 
 
+def is_counted_whole(size: int) -> bool:
+    """Carries would outweigh its pieces."""
+    return size < PIECE_BYTES
+
+
 def cut(size: int, *, awaited: bool = True) -> list[tuple[int, ...]]:
     """Return the sizes of a file's pieces, in runs of four. A small file is one piece.
 

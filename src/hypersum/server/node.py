@@ -218,6 +218,7 @@ class Node:
             spare_bytes=spare_bytes,
             volume=self.storage.volume,
             volume_free_bytes=max(0, limits.on_volume),
+            quota_bytes=self.config.settings.disk_bytes,
             quota_left_bytes=limits.in_quota and max(0, limits.in_quota),
             clock_s=self.clock_s(),
             failing=self._failing,
