@@ -41,8 +41,8 @@ class NotingCluster:
         assert call == api.GetStamp()
         return api.Stamp("term", 1, 0, b"id")
 
-    def sign_off(self, tap, day, *_, **__):
-        self.signed.append((tap, day))
+    def sign_off(self, call, _):
+        self.signed.append((call.tap, call.day))
 
 
 def forbid(monkeypatch, folder):

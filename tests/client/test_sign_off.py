@@ -139,9 +139,9 @@ def test_a_deleted_day_is_not_signed_off_until_it_has_all_its_files_again(tap, f
     assert tap.link.call(api.GetDay(tap.day)).packets == 1200
 
 
-@pytest.mark.parametrize("notes", ["whole", "summed up", "of 0.5.0"])
+@pytest.mark.parametrize("notes", ["whole", "cut down", "of 0.5.0"])
 def test_a_late_file_does_not_sign_off_a_day_that_was_deleted_after_its_sign_off(tap, notes, monkeypatch):
-    monkeypatch.setattr(sent_log, "KEPT_FILES", 0 if notes == "summed up" else 10)
+    monkeypatch.setattr(sent_log, "KEPT_FILES", 0 if notes == "cut down" else 10)
     tap.now_s += DAY_S
     write(tap.folder / "next.pcap", Capture(tap.now_s).data())
     write(tap.folder / "a.pcap", Capture(tap.noon_s).data())
@@ -167,26 +167,75 @@ def test_new_notes_do_not_vouch_for_a_day_that_was_deleted_before_they_knew_it(t
     assert sum("--done" in note for note in tap.notes) == 1
 
 
-@pytest.mark.parametrize(
-    "notes",
-    [
-        "kept",
-        pytest.param(
-            "new", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="T74: they lack a file")
-        ),
-    ],
-)
-def test_a_deleted_day_waits_for_a_file_that_was_sent_before_the_watchers_restart(tap, notes):
-    write(tap.folder / "a.pcap", Capture(tap.noon_s).data())
-    tap.wait(10, steps=10)
-    tap.lose_notes() if notes == "new" else tap.restart()
+@pytest.mark.parametrize("first", ["kept notes", "lost notes", "by hand"])
+def test_a_deleted_day_waits_for_a_file_that_was_sent_before_the_watchers_restart(tap, first):
+    if first == "by hand":
+        tap.link.upload("east", "a.pcap", Capture(tap.noon_s).data())
+    else:
+        write(tap.folder / "a.pcap", Capture(tap.noon_s).data())
+        tap.wait(10, steps=10)
+    tap.lose_notes() if first == "lost notes" else tap.restart()
     write(tap.folder / "b.pcap", second := Capture(tap.noon_s + 100, seed=1).data())
+    tap.wait(10, steps=10)
+    for _ in range(2):
+        delete_day(tap)
+        tap.now_s += DAY_S
+        write(tap.folder / "b.pcap", second)
+        write(tap.folder / "next.pcap", Capture(tap.noon_s + DAY_S).data())
+        assert not signs_off(tap)
+
+
+def test_a_tap_that_lost_nothing_signs_a_deleted_day_off(tap):
+    tap.link.upload("west", "a.pcap", Capture(tap.noon_s).data())
+    delete_day(tap)
+    tap.now_s += DAY_S
+    write(tap.folder / "b.pcap", Capture(tap.noon_s + 100, seed=1).data())
+    write(tap.folder / "next.pcap", Capture(tap.now_s).data())
+    assert signs_off(tap)
+
+
+def test_a_deleted_day_waits_for_a_file_that_was_credited_to_another_tap(tap):
+    tap.link.upload("west", "a.pcap", data := Capture(tap.noon_s).data())
+    write(tap.folder / "a.pcap", data)
     tap.wait(10, steps=10)
     delete_day(tap)
     tap.now_s += DAY_S
-    write(tap.folder / "b.pcap", second)
     write(tap.folder / "next.pcap", Capture(tap.now_s).data())
     assert not signs_off(tap)
+
+
+@pytest.mark.parametrize("followed", [False, True])
+def test_a_corrected_file_takes_the_place_of_one_that_began_at_the_same_instant(tap, followed):
+    tap.now_s += DAY_S
+    write(tap.folder / "next.pcap", Capture(tap.now_s).data())
+    for seed in 0, 1:
+        tap.follow(Capture(tap.noon_s, seed=seed), [200, 400] * followed + [600])
+        tap.close()
+        assert signs_off(tap)
+        delete_day(tap)
+        tap.restart()
+    write(tap.folder / "short.pcap", Capture(tap.noon_s, 599, seed=2).data())
+    later = bytearray(Capture(tap.noon_s, 2000, seed=3).data())
+    later[28] ^= 1  # A microsecond.
+    write(tap.folder / "later.pcap", later)
+    assert not signs_off(tap)
+    write(tap.folder / "corrected.pcap", Capture(tap.noon_s, 2000, seed=4).data())
+    assert signs_off(tap)
+
+
+@pytest.mark.parametrize("seed", [0, 2])
+def test_one_file_makes_up_for_only_one_of_two_that_began_together(tap, seed):
+    tap.now_s += DAY_S
+    write(tap.folder / "next.pcap", Capture(tap.now_s).data())
+    for number in 0, 1:
+        write(tap.folder / f"{number}.pcap", Capture(tap.noon_s, seed=number).data())
+    assert signs_off(tap)
+    delete_day(tap)
+    for _ in range(2):
+        write(tap.folder / "again.pcap", Capture(tap.noon_s, seed=seed).data())
+        assert not signs_off(tap)
+    write(tap.folder / "1.pcap", Capture(tap.noon_s, seed=1).data())
+    assert signs_off(tap)
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -14,5 +14,9 @@ def name_of(path: Path) -> str:
 
 
 def tap_of(path: Path) -> str:
-    """Return the name of a file's folder. Links aren't followed: their names are the user's choice."""
-    return name_of(Path(os.path.abspath(path)).parent) or "root"  # noqa: PTH100
+    return tap_in(Path(os.path.abspath(path)).parent)  # noqa: PTH100
+
+
+def tap_in(folder: Path) -> str:
+    """Return the tap of a folder's files. Links aren't followed: their names are the user's choice."""
+    return name_of(Path(os.path.abspath(folder))) or "root"  # noqa: PTH100

@@ -319,15 +319,9 @@ class Cluster:
         upload = Upload(self._transport, self.call, self._usual, self._patience_s, timeout_s, *quiet)
         return send_bundle(upload, tap, files)
 
-    def sign_off(
-        self, tap: str, day: str, timeout_s: float, since: int | None = None, *, ended: bool = False
-    ) -> None:
-        """The node that has just acknowledged a file is connected, and knows who coordinates.
-
-        It is refused if the day has been deleted `since` a commit, as NotFound.
-        """
-        via = filter(None, [self._transport.link.ended_at])
-        self.call(api.SignOff(tap, day, ended, since), busy_s=timeout_s, via=list(via))
+    def sign_off(self, call: api.SignOff, timeout_s: float) -> None:
+        """The node that has just acknowledged a file is connected, and knows who coordinates."""
+        self.call(call, busy_s=timeout_s, via=list(filter(None, [self._transport.link.ended_at])))
 
     def publish(self, day: str, timeout_s: float = PUBLISH_PATIENCE_S) -> api.DayStatus:
         """Return once a publication that covers every capture acknowledged so far is readable."""

@@ -237,7 +237,7 @@ class Following:
             )
         mark = chain.finished() if track.closed and not chain.is_behind else chain.mark
         if ack := chain.mark.ack if chain.mark else chain.ack:  # An append vouches for its earlier days too.
-            self._log.note_days(track.tap, ack, day_at(self._clock()), anew=track.new_days)
+            self._log.note_days(track.tap, track.path, ack, day_at(self._clock()), anew=track.new_days)
         track.new_days = ()
         if mark:
             self._log.put_mark(track.tap, mark)

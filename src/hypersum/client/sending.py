@@ -134,10 +134,9 @@ class Sender:
         for error in (*denials.values(), *outages):
             raise type(error)(f"{unsent:,} of {len(paths):,} files not acknowledged: {error}")
 
-    def sign_off(self, tap: str, day: str, since: int, *, ended: bool = False) -> None:
-        """It vouches for files that were sent `since` a commit, so it is refused if they were deleted."""
-        self.cluster.sign_off(tap, day, self.timeout_s, since, ended=ended)
-        self.on_note(f"{tap} has signed off {day}")
+    def sign_off(self, call: api.SignOff) -> None:
+        self.cluster.sign_off(call, self.timeout_s)
+        self.on_note(f"{call.tap} has signed off {call.day}")
 
     def _upload_tiny(self, paths: Sequence[Path], tap: str) -> dict[Path, Outcome]:
         """Return the outcomes of those that are acknowledged."""
@@ -310,10 +309,10 @@ class _Batch:
                 elif item := next((item for item in found if item.holds(tap, day, now_s)), None):
                     self._fail(HypersumError(f"{refusal} {item.path} {item.reason}; then send again"))
                 elif self._sender.tap or tap in taps:
-                    self._sender.sign_off(tap, day, since)
+                    self._sender.sign_off(api.SignOff(tap, day, since=since))
         known = taps | waiting_taps
         for folder in () if self._sender.tap else _without_captures(paths, outcomes):
-            if (tap := self._sender.tap_of(folder / "a")) not in known:
+            if (tap := names.tap_in(folder)) not in known:
                 text = (
                     f"{folder} has no captures, so this signs nothing off for it: give --tap {tap} for that"
                 )

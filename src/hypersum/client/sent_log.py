@@ -16,24 +16,27 @@ from typing import NamedTuple
 import msgspec
 
 from hypersum.client.chain import Mark
-from hypersum.client.tapfiles import Stamp
+from hypersum.client.tapfiles import Stamp, first_time_us
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 from hypersum.plan.receipt import Ack
+from hypersum.protocol import api
 
 SCHEMA = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS sent (path BLOB PRIMARY KEY, stamp TEXT);
 CREATE TABLE IF NOT EXISTS days (tap TEXT, day TEXT, signed INTEGER, PRIMARY KEY (tap, day));
-CREATE TABLE IF NOT EXISTS lives (tap TEXT, day TEXT, head TEXT, packets, life, PRIMARY KEY (tap, day, head));
+CREATE TABLE IF NOT EXISTS lives (
+    tap TEXT, day TEXT, head TEXT, packets, life, first_us, resent, PRIMARY KEY (tap, day, head)
+);
 CREATE TABLE IF NOT EXISTS early (tap TEXT, day TEXT, PRIMARY KEY (tap, day));
 CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (tap, start));
 """
 CATCH_UP_S = 10.0
 KEPT_MARKS = 1000  # The latest. A file needs its mark only until it is closed and compressed.
-KEPT_FILES = 50_000  # Of signed days. Older days keep only their earliest life.
-UNKNOWN = ""  # In place of a head, for files that couldn't be known again.
+KEPT_FILES = 50_000  # Of signed days. If an older one is deleted, it needs `send --done`.
+NO_TIME = -1
 
 
 class _Held(NamedTuple):
@@ -41,6 +44,8 @@ class _Held(NamedTuple):
 
     packets: int
     life: int
+    first_us: int
+    resent: int = 0  # How many deletions it has made up for.
 
 
 def state_folder() -> Path:
@@ -67,9 +72,6 @@ class SentLog:
             self._load(self._connect())
         except (OSError, sqlite3.Error) as error:
             self._fail(error)
-        # Notes from before release 0.6.0 name no lives, so their files may have been in a day's first.
-        for tap, day in self._signed.keys() - self._lives.keys():
-            self._put_life(tap, day, UNKNOWN, _Held(0, 0))
 
     def _connect(self) -> sqlite3.Connection:
         if not self._db:
@@ -84,8 +86,8 @@ class SentLog:
             with suppress(HypersumError):
                 self._signed[str(tap), parse_day(str(day))] = bool(signed)
         for tap, day, head, *held in db.execute("SELECT * FROM lives"):
-            sound = all(isinstance(number, int) and number >= 0 for number in held)
-            self._lives.setdefault((tap, day), {})[head] = _Held(*held) if sound else _Held(0, 0)
+            if all(isinstance(number, int) for number in held):
+                self._lives.setdefault((tap, day), {})[head] = _Held(*held)
         self._early.update(db.execute("SELECT * FROM early"))
         self._sent.update(db.execute("SELECT * FROM sent"))
         for tap, start, mark in db.execute("SELECT * FROM marks ORDER BY rowid"):
@@ -119,7 +121,7 @@ class SentLog:
         self._retry_s = time.monotonic() + CATCH_UP_S
         tables: dict[str, Iterable[Sequence[object]]] = {
             "sent VALUES (?, ?)": self._sent.items(),
-            "lives VALUES (?, ?, ?, ?, ?)": (
+            "lives VALUES (?, ?, ?, ?, ?, ?, ?)": (
                 (*key, head, *held) for key, files in self._lives.items() for head, held in files.items()
             ),
             "early VALUES (?, ?)": self._early,
@@ -128,6 +130,7 @@ class SentLog:
         }
         try:
             with self._connect() as db:
+                db.execute("DELETE FROM lives")  # A replaced file's row would be counted twice.
                 for table, rows in tables.items():
                     db.executemany(f"REPLACE INTO {table}", rows)
             self._is_saved = True
@@ -153,33 +156,48 @@ class SentLog:
         self._sent.pop(_key(path), None)
         self._write("DELETE FROM sent WHERE path = ?", [(_key(path),)])
 
-    def note_days(self, tap: str, ack: Ack, today: str, *, anew: Container[str]) -> None:
+    def note_days(self, tap: str, path: Path, ack: Ack, today: str, *, anew: Container[str]) -> None:
         """Days that were sent something `anew` are signed off again, since they may have been deleted."""
         for day in ack.days:
-            held = _Held(ack.packets, ack.lives.get(day, 0))
             if (key := (tap, day)) not in self._signed and day > today:
                 self._early.add(key)
                 self._write("REPLACE INTO early VALUES (?, ?)", [key])
             elif key in self._early and day in anew and day <= today:
                 self._early.remove(key)
                 self._write("DELETE FROM early WHERE tap = ? AND day = ?", [key])
-            if held.life and key not in self._lives:  # Other notes may have known of files that went with it.
-                self._put_life(tap, day, UNKNOWN, _Held(0, 0))
-            before = self._lives.get((tap, day), {}).get(ack.head)
-            is_news = not before or held.life > before.life or day in anew
-            # A shorter copy doesn't make up for a file that went with an earlier life.
-            if is_news := is_news and (not before or held.packets >= before.packets):
-                self._put_life(tap, day, ack.head, held)
+            is_news = self._note_file(tap, day, path, ack)
             if (tap, day) not in self._signed or (self._signed[tap, day] and (day in anew or is_news)):
                 self._put_day(tap, day, signed=False)
 
-    def _put_life(self, tap: str, day: str, head: str, held: _Held) -> None:
-        self._lives.setdefault((tap, day), {})[head] = held
-        self._write("REPLACE INTO lives VALUES (?, ?, ?, ?, ?)", [(tap, day, head, *held)])
+    def _note_file(self, tap: str, day: str, path: Path, ack: Ack) -> bool:
+        """Return whether it is news to the day's present life.
 
-    def since(self, tap: str, day: str) -> int:
-        """Return a commit after which a deletion of the day has taken one of the tap's files with it."""
-        return min(held.life for held in self._lives[tap, day].values()) - 1
+        A file makes up for one that a deletion took if it has at least as many packets, and is that file
+        or, as a corrected one does, begins in the same microsecond. It makes up for only one.
+        """
+        files, life = self._lives.setdefault((tap, day), {}), ack.lives.get(day, 0)
+        if not (own := files.get(ack.head)):
+            first_us = first_time_us(path)
+            own = _Held(0, life, NO_TIME if first_us is None else first_us)
+        if ack.packets < own.packets or life < own.life:
+            return False
+        resent = own.resent + (life > own.life)
+        for head, old in files.items() if life and not resent and own.first_us != NO_TIME else ():
+            if old.life < life and old.first_us == own.first_us and old.packets <= ack.packets:
+                resent = files.pop(head).resent + 1
+                self._write("DELETE FROM lives WHERE tap = ? AND day = ? AND head = ?", [(tap, day, head)])
+                break
+        is_news = ack.head not in files or resent > own.resent
+        if (held := _Held(ack.packets, life, own.first_us, resent)) != files.get(ack.head):
+            files[ack.head] = held
+            self._write("REPLACE INTO lives VALUES (?, ?, ?, ?, ?, ?, ?)", [(tap, day, ack.head, *held)])
+        return is_news
+
+    def sign_off(self, tap: str, day: str) -> api.SignOff:
+        """Return the call that says what these notes vouch for. The cluster counts the files they lack."""
+        files = self._lives.get((tap, day), {}).values()
+        since = min((held.life - 1 for held in files), default=None)
+        return api.SignOff(tap, day, ended=True, since=since, resent=sum(held.resent for held in files))
 
     def _put_day(self, tap: str, day: str, *, signed: bool) -> None:
         self._signed[tap, day] = signed
@@ -223,10 +241,9 @@ class SentLog:
         self._put_day(tap, day, signed=True)
         count = 0
         for key in sorted(filter(self._signed.get, self._lives), key=lambda key: key[1], reverse=True):
-            if (count := count + len(files := self._lives[key])) > KEPT_FILES and files.keys() != {UNKNOWN}:
+            if (count := count + len(self._lives[key])) > KEPT_FILES:
                 del self._lives[key]
-                self._put_life(*key, UNKNOWN, _Held(0, min(held.life for held in files.values())))
-                self._write("DELETE FROM lives WHERE tap = ? AND day = ? AND head != ?", [(*key, UNKNOWN)])
+                self._write("DELETE FROM lives WHERE tap = ? AND day = ?", [key])
 
 
 def _key(path: Path) -> bytes:

@@ -107,6 +107,21 @@ def _opening_of(path: Path, _: Stamp) -> Opening | None:
     return opening
 
 
+def first_time_us(path: Path) -> int | None:
+    """Return the time of a file's first packet, if it can be read and has one."""
+    import numpy as np
+
+    from hypersum.capture.cursor import Column, Cursor, describe
+    from hypersum.capture.records import DETAIL
+    from hypersum.capture.window import UNTIMED
+
+    with suppress(HypersumError, OSError), path.open("rb") as file:
+        cursor, details = Cursor(file, None, last=True), np.empty(1, DETAIL)
+        if cursor.step(1, details) and cursor.window.latest_s != UNTIMED:
+            return int(describe(cursor.records.data, details)[Column.TIME_US][0])
+    return None
+
+
 def start_of(path: Path, stamp: Stamp) -> bytes | None:
     """Return the identity of a file's first packets, if it has enough."""
     with suppress(OSError):

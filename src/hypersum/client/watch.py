@@ -1,8 +1,8 @@
 """Follows folders that tcpdump rotates into: sends their files, open or closed, and signs days off.
 
 A day is signed off when it has ended, no file may hold or yet get packets of it that aren't acknowledged,
-no deletion of the day has taken a file with it, and the tap has moved on: it has packets of a later day,
-or has long been quiet.
+each file that a deletion of the day took has been sent again, and the tap has moved on: it has packets of
+a later day, or has long been quiet.
 Only a refused token ends a watcher. Any other trouble is reported, and sending goes on.
 """
 
@@ -239,7 +239,11 @@ class Watcher:
         elif outcome.stamp:
             anew = bool(outcome.result.new_packets) or not self._log.was_sent(outcome.path, outcome.stamp)
             self._log.note_days(
-                outcome.tap, outcome.result, day_at(self._clock()), anew=outcome.result.days * anew
+                outcome.tap,
+                outcome.path,
+                outcome.result,
+                day_at(self._clock()),
+                anew=outcome.result.days * anew,
             )
             if outcome.was_open:
                 file.closed, file.retry_s = False, inf  # Until it changes, or is closed.
@@ -300,7 +304,7 @@ class Watcher:
             self._ask_writers(list(self._files))  # One may have been opened again, and not yet written.
         for tap, day in sorted(pair for pair in agreed if self._is_finished(*pair, today)):
             try:
-                self._sender.sign_off(tap, day, self._log.since(tap, day), ended=True)
+                self._sender.sign_off(self._log.sign_off(tap, day))
             except (Unavailable, Untrusted, Denied):
                 raise
             except NotFound:

@@ -34,7 +34,14 @@ class Days:
         return [day for _, day in sorted(self._index.days.items()) if day.receipts or day.signed_off]
 
     def sign_off(self, call: api.SignOff) -> None:
-        day = self._index.day(call.day).signed(call.tap, now_s := self._term.now_s())
+        day = self._index.day(call.day)
+        if (
+            call.resent is not None
+            and call.tap not in day.signed_off
+            and day.lacks_files(call.tap, call.resent)
+        ):
+            raise NotFound(f"{call.day} has been deleted with files that {call.tap} hasn't sent again")
+        day = day.signed(call.tap, now_s := self._term.now_s())
         if call.ended and now_s + EARLY_S < start_s(call.day) + DAY_S:
             raise HypersumError(
                 f"{call.day} hasn't ended, so {call.tap} can't sign it off: check the tap's clock"
