@@ -158,3 +158,43 @@ def test_a_file_in_a_folder_that_is_reached_through_proc_is_a_file(cluster, past
         paths = [Path(f"/proc/{os.getpid()}/root{path}"), Path(f"/proc/self/fd/{file.fileno()}")]
         outcomes = list(sending.Sender(link, "east").upload(paths))
     assert {one.path: bool(one.stamp) for one in outcomes} == {paths[0]: True, paths[1]: False}
+
+
+def append_after_removal(path, data, noted):
+    """As `rsync --append` does, if the file was that long when it looked."""
+    with path.open("wb") as file:
+        file.seek(noted)
+        file.write(data[noted:])
+
+
+@pytest.mark.parametrize("watches", [False, True])
+def test_a_file_that_a_removal_left_with_a_hole_gives_way_and_goes_only_with_its_whole_copy(
+    tmp_path, watches, monkeypatch
+):
+    monkeypatch.setattr(tapfiles, "READ_BYTES", 1000)
+    spool, capture = test_watch.Tap(tmp_path / "east"), Capture(10**9)
+
+    def names_after_sending():
+        if watches:
+            spool.restart(remove_sent=True)
+            spool.wait()
+        else:
+            sending.send(sending.Sender(spool), [spool.folder], remove_sent=True)
+        return spool.names()
+
+    for noted, count in (100, 200), (200, 300):
+        append_after_removal(spool.folder / "a.pcap", capture.data(count), len(capture.data(noted)))
+        assert "a.pcap" not in names_after_sending()
+    for other in capture.data(299), Capture(10**9, seed=1).data():
+        write(spool.folder / "a.pcap", other)
+        assert names_after_sending() == ["holed-1-a.pcap", "holed-2-a.pcap"]
+    write(spool.folder / "a.pcap", capture.data())
+    assert (names_after_sending(), spool.sent[-1]) == ([], ("a.pcap", 600))
+
+
+def test_an_open_file_with_a_hole_and_a_file_with_other_damage_keep_their_names(tmp_path):
+    folder = write(tmp_path / "east/a.pcap", Traffic(MONDAY).corrupt()).parent
+    with write(folder / "b.pcap", bytes(100) + Capture(10**9).data()[100:]).open("ab"):
+        result = sending.send(sending.Sender(NotingCluster()), [folder], remove_sent=True)
+    assert len(result.failures) == 2
+    assert sorted(path.name for path in folder.iterdir()) == ["a.pcap", "b.pcap"]

@@ -32,7 +32,7 @@ from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import Unfinished, skipped_captures, survey
 from hypersum.client.upload import Unfit, lack_of_room
 from hypersum.client.workers import each
-from hypersum.errors import Denied, DiskFull, HypersumError, Unavailable
+from hypersum.errors import Denied, DiskFull, HypersumError, Refused, Unavailable
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 from hypersum.protocol.cutting import is_small
@@ -137,6 +137,10 @@ class Sender:
     def sign_off(self, call: api.SignOff) -> None:
         self.cluster.sign_off(call, self.timeout_s)
         self.on_note(f"{call.tap} has signed off {call.day}")
+
+    def set_aside_if_holed(self, outcome: Outcome) -> None:
+        if outcome.stamp and (note := tapfiles.set_aside_if_holed(outcome.path, outcome.stamp)):
+            self.on_note(note)
 
     def _upload_tiny(self, paths: Sequence[Path], tap: str) -> dict[Path, Outcome]:
         """Return the outcomes of those that are acknowledged."""
@@ -264,6 +268,8 @@ class _Batch:
             self._outcomes[outcome.path] = outcome
             if isinstance(outcome.result, HypersumError):
                 self._fail(outcome.result)
+                if self._remove_sent and isinstance(outcome.result, Refused):
+                    self._sender.set_aside_if_holed(outcome)
                 continue
             self._sender.on_file(outcome.result)
             self.result.acks.append(outcome.result)

@@ -5,10 +5,12 @@ early loses packets, so removal needs the kernel's word that nobody is writing i
 """
 
 import os
+import re
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
+from itertools import count, takewhile
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,6 +24,8 @@ IDLE_S = 300.0
 SETTLE_S = 1.0  # A closed file must stay unchanged this long, in which `tcpdump -z` starts on it.
 RETRY_S = 60.0  # For a file that couldn't be read or removed.
 LATE_S = 1  # A writer with several queues may store a packet this long after a later one.
+HOLE_BYTES = 24  # The shortest capture, which has only a header.
+READ_BYTES = 2**20
 
 
 class Stamp(NamedTuple):
@@ -147,6 +151,8 @@ def remove_sent(path: Path, sent: Stamp, *, confirmed: bool = True) -> bool:
     try:
         if not (before := _closed(path)) or before[0] != sent:
             return False
+        if confirmed:
+            _remove_holed_copies(path, sent)
         # tcpdump may reuse the name between a check and an unlink, so the last check is made under
         # a name that it won't open. A file left under that name is sent like any other.
         aside = path.with_name(f"kept-{time.time_ns()}{path.suffix}")
@@ -161,6 +167,46 @@ def remove_sent(path: Path, sent: Stamp, *, confirmed: bool = True) -> bool:
         pass  # gzip removes what it has compressed.
     except OSError as error:
         raise HypersumError(f"{path}: sent, but not removed: {error.strerror}") from error
+    return True
+
+
+def set_aside_if_holed(path: Path, refused: Stamp) -> str | None:
+    """Free the name of a closed file that has zeros for its beginning, and return a note that says so.
+
+    `rsync --append` makes one if a file is removed after rsync has noted its length, and then only adds to
+    it. Its packets may be nowhere else, so it is kept until a sent file of its old name has all its bytes.
+    """
+    with suppress(OSError, HypersumError):
+        stamp, head = _closed(path) or (None, b"")
+        if stamp != refused or any(head[:HOLE_BYTES]) or re.match(r"holed-\d+-", path.name):
+            return None
+        path.rename(aside := next(name for name in _holed_names(path) if not os.path.lexists(name)))
+        return f"{path}: it begins with zeros, so it is renamed to {aside.name} until it has been copied anew"
+    return None
+
+
+def _holed_names(path: Path) -> Iterator[Path]:
+    return (path.with_name(f"holed-{number}-{path.name}") for number in count(1))
+
+
+def _remove_holed_copies(path: Path, sent: Stamp) -> None:
+    """The last goes first, so that their numbers have no gap."""
+    with suppress(OSError):
+        for holed in reversed(list(takewhile(os.path.lexists, _holed_names(path)))):
+            stamp = Stamp.of(holed.stat())
+            if not (_is_part(holed, of=path) and Stamp.of(path.stat()) == sent and remove_sent(holed, stamp)):
+                return
+
+
+def _is_part(holed: Path, of: Path) -> bool:
+    """Return whether all that follows a file's leading zeros is at the same place in another."""
+    with holed.open("rb") as part, of.open("rb") as whole:
+        in_hole = True
+        while chunk := part.read(READ_BYTES):
+            data = chunk.lstrip(b"\0") if in_hole else chunk
+            if whole.read(len(chunk))[len(chunk) - len(data) :] != data:
+                return False
+            in_hole = not data
     return True
 
 

@@ -234,6 +234,8 @@ class Watcher:
     def _on_outcome(self, outcome: Outcome, file: _File) -> None:
         if isinstance(outcome.result, Refused):
             file.state = "refused"
+            if self._remove_sent:
+                self._sender.set_aside_if_holed(outcome)
         elif isinstance(outcome.result, HypersumError):
             file.retry_s = self._clock() + RETRY_S
         elif outcome.stamp:
