@@ -8,5 +8,6 @@ Status: open in part. A copy that was spoiled before its last packet still keeps
 - Cause: `compare` in `work/comparing.py` needs the earlier capture's bytes to find where the two part, and a folder has only the path, which now holds the other file.
 - Fix: Stale bytes after a cut can spoil only the last packet that counts, so a census now has the identity before that packet. The comparison tries that place first. A cluster too can now take the sound file after the spoiled copy has expired.
 - Not covered: A copy that differs further from its end, or that an earlier release read, can't be compared once it is overwritten. The refusal says that the way out is a new folder. Finding such a fork would take an identity for every packet, and replacing the earlier receipt could lose real packets.
+- Why the rest can't be fixed from what a folder keeps: Two copies whose payloads are spoiled at packets 120 and 150 leave the same cells, and hashes that say only that they differ from the sound file. The rule gives them different sums. Taking the sound file would be a guess, so it is refused.
 - Cost: 16 bytes in each receipt, and one more reading of a piece for two captures that part elsewhere.
 - Test: `test_the_sound_file_is_taken_under_the_name_of_a_copy_with_a_spoiled_last_packet`, in `tests/build/test_mishaps.py`.

@@ -1,12 +1,9 @@
 # T74: A watcher with new notes signs off a day that was deleted with its files
 
-Status: open in part. New notes that saw a day before its deletion sign it off without the files that the old ones knew. One case of `test_a_deleted_day_waits_for_a_file_that_was_sent_before_the_watchers_restart` is expected to fail.
-
 - Found by: an independent tester of the clients and connectors.
 - Promise: docs/taps.md says that the watcher signs a deleted day off only once it has sent all its files again. It is a variant of C53.
-- How it showed: A watcher sent and removed a file, and the day was deleted. It was started again with one more folder, sent the day's last file, and signed off a day that had 500 of the tap's 1,000 packets. With the same folders it refuses.
-- Cause: Only the notes know of earlier lives, and `SentLog.__init__` in `client/sent_log.py` names them by the list of folders. Lost notes are the same case, though that wasn't run. `since` then has only the life of the newest file.
-- Fix: Notes vouch only for a day that they have known since its first life. If a day's first acknowledgement names a later one, the watcher doesn't sign it off, and says how to.
-- Not covered: New notes that saw a day before its deletion know only their own files, and sign it off once those are back. To know the rest, a deleted day would have to keep a list of its files.
-- Cost: A day that was deleted before this watcher sent any of it needs `send --done`, even if the tap lost nothing.
-- Test: `test_new_notes_do_not_vouch_for_a_day_that_was_deleted_before_they_knew_it`, in `tests/client/test_sign_off.py`.
+- How it showed: A watcher sent and removed a file, and the day was deleted. It was started again with one more folder, sent the day's last file, and signed off a day that had 500 of the tap's 1,000 packets. The same happened if the new notes saw the day before its deletion, or if the first file was sent by hand.
+- Cause: Only the notes knew what a deletion had taken, and they may be lost, or never have seen a file.
+- Fix: A deleted day counts the files that it took from each tap, and the watcher counts those that it has sent again. The coordinator refuses the sign-off while the first number is the greater. See [the options](../sign-off-after-deletion.md).
+- Cost: A deletion reads the day's receipts first, and its record keeps a number for each tap. A day needs `send --done` if the notes didn't see each lost file before the deletion, if its receipts couldn't be read then, or if an earlier release deleted it.
+- Test: `test_a_deleted_day_waits_for_a_file_that_was_sent_before_the_watchers_restart` and its neighbours, in `tests/client/test_sign_off.py`.
