@@ -13,6 +13,7 @@ from dataclasses import dataclass
 
 import pytest
 
+ANSWER_S = 180
 FLAGS = [
     "--headless",
     "--disable-gpu",
@@ -39,7 +40,8 @@ class Running:
         if token != "":
             request.add_header("Authorization", f"Bearer {token or self.token}")
         try:
-            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as reply:
+            opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            with opener.open(request, timeout=ANSWER_S) as reply:
                 return reply.status, json.load(reply)
         except urllib.error.HTTPError as error:
             return error.code, json.load(error)

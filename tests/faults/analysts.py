@@ -21,10 +21,12 @@ from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
 
+from tests.console.browsing import console
 from tests.faults import captures, model
 from tests.faults.captures import SCANNER, SERVER, UNADDRESSED
 from tests.faults.history import Failed
 from tests.faults.load import wait_until_clear
+from tests.faults.panels import Panels
 from tests.faults.wire import COMMAND_S
 
 DAYS_BACK = 4000  # Before the days of every other client.
@@ -55,7 +57,7 @@ class Analysts:
         self.day = str(date.fromisoformat(load.first) - timedelta(DAYS_BACK))
         self.written = []  # Each tap's packets are in the order of its files.
         self.questions = [self.drill, self.packets, self.windows, self.one_tap, self.hunt, self.seen]
-        self.questions += [self.mtx, self.parquet, self.d4m, self.forked]
+        self.questions += [self.mtx, self.parquet, self.d4m, self.forked, self.taps]
         self.questions += [self.grb] * bool(find_spec("graphblas"))
 
     def send(self):
@@ -100,7 +102,7 @@ class Analysts:
             except Failed as error:
                 return f"{question.__name__} has no answer: {error}"
 
-        with ThreadPoolExecutor(AT_ONCE) as pool:
+        with ThreadPoolExecutor(AT_ONCE + 1) as pool:
             for text in pool.map(lambda each: wait_until_clear(lambda: unanswered(each)), self.questions):
                 self.load.expect("service", not text, text)
 
@@ -169,9 +171,23 @@ class Analysts:
         got = model.parse_csv(self.load.wire.command("export", self.day, "--out", "-", "--tap", tap))
         return got, self.whole(packet for packet in self.written if packet.tap == tap)
 
+    def taps(self):
+        """The cluster's listed taps are shown too, with nothing."""
+        rows = (row for row in self.json("taps") if row["files"] or any(row["hours"]))
+        got = {row["tap"]: (row["files"], row["hours"], row["overlaps"]) for row in rows}
+        return got, {tap: (len(HOURS), hours, []) for tap, hours in self.hours_of_taps().items()}
+
+    def hours_of_taps(self):
+        counts = Counter((packet.tap, packet.hour) for packet in self.written)
+        return {tap: [counts[tap, hour] for hour in range(24)] for tap in TAPS}
+
     def hunt(self):
+        return self.planted(self.json("hunt"))
+
+    @staticmethod
+    def planted(findings):
         """The one planted scan is found with its size, and no source that isn't there."""
-        scans = [finding for finding in self.json("hunt") if finding["kind"] == "scan"]
+        scans = [finding for finding in findings if finding["kind"] == "scan"]
         got = [
             (each["address"], each["hours"], each["value"]) for each in scans if each["address"] != SCANNER
         ]
@@ -255,9 +271,11 @@ def with_analysts(script):
         analysts = Analysts(episodes.load)
         analysts.send()
         episodes.recover()
-        with analysts.asking():
-            script(episodes, analysts)
-        analysts.ask_all()
+        with console(episodes.load.wire.client_file) as running:
+            analysts.questions += Panels(analysts, running).questions
+            with analysts.asking():
+                script(episodes, analysts)
+            analysts.ask_all()
         episodes.load.insist(analysts.delete)
 
     return whole

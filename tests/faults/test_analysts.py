@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from hypersum.console.panels import PANELS
 from tests.faults import runs
 from tests.faults.analysts import with_analysts
 from tests.faults.history import History
@@ -37,3 +38,4 @@ def test_analysts_get_the_truth_while_machines_fail(tmp_path):
     assert runs.local(tmp_path, 1, with_analysts(script), shape=shape, nodes=6, settings=settings) == []
     answered = {event["question"] for event in History(tmp_path).answered("analysis")}
     assert answered >= {"drill", "packets", "windows", "one_tap", "hunt", "seen", "mtx", "parquet", "forked"}
+    assert answered >= {"taps", *(f"console_{route}" for route in ("days", "filling", "changes", *PANELS))}
