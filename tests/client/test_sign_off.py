@@ -385,10 +385,13 @@ def test_a_busy_tap_does_not_hold_up_a_quiet_one_of_the_same_watcher(tmp_path):
     assert spool.signed == [("west", MONDAY)]
 
 
+@pytest.mark.parametrize("linked", [False, True])
 @pytest.mark.parametrize("remove_sent", [False, True])
-def test_done_names_a_tap_whose_folder_has_no_captures(tmp_path, remove_sent):
-    for name in "east", ".hidden/x", "west/old":
+def test_done_names_a_tap_whose_folder_has_no_captures(tmp_path, remove_sent, linked):
+    for name in ".disk/east" if linked else "east", ".hidden/x", "west/old":
         (tmp_path / name).mkdir(parents=True)
+    for name, target in {"east": ".disk/east", "east/loop": ".", "also": "west"}.items() if linked else ():
+        (tmp_path / name).symlink_to(target)
     write(tmp_path / "west/a.pcap", pcap(MONDAY))
     said, cluster = [], NotingCluster()
     sender = Sender(cluster, on_file=said.append, on_note=said.append)

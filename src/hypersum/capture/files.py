@@ -44,12 +44,26 @@ _OTHER = re.compile(
 )
 _UTF16 = (b"\xff\xfe", b"\xfe\xff")
 
+Place = tuple[str, int, int]
+
+
+def place_of(path: Path) -> Place:
+    """Return what all links to a file or folder have in common.
+
+    The real path isn't enough, since every /proc/PID/root reads as /. Nor are the numbers, which some
+    network file systems repeat.
+    """
+    try:
+        return os.path.realpath(path), (status := path.stat()).st_dev, status.st_ino
+    except OSError:
+        return os.fspath(path), 0, 0
+
 
 def find_captures(paths: Iterable[str | os.PathLike[str]]) -> tuple[list[Path], list[tuple[Path, str]]]:
     """Return the files to read, and those skipped with their reasons. `-` passes through."""
     captures: dict[Path, None] = {}
     skipped: list[tuple[Path, str]] = []
-    folders: set[Path] = set()
+    folders: set[Place] = set()
     links: list[Path] = []
     # Links to folders come last, so that a tap is named for its real folder.
     waiting = deque((path, True) for path in sorted(map(Path, paths), key=_is_link_to_folder))
@@ -66,9 +80,9 @@ def find_captures(paths: Iterable[str | os.PathLike[str]]) -> tuple[list[Path], 
                 captures[found] = None
                 if found != path and os.path.islink(found):
                     links.append(found)
-    real = {os.path.realpath(path) for path in captures if not os.path.islink(path)} if links else set()
+    real = {place_of(path) for path in captures if not os.path.islink(path)} if links else set()
     for link in links:
-        if os.path.realpath(link) in real:
+        if place_of(link) in real:
             captures.pop(link, None)
             skipped.append((link, "a link to a file that is read anyway"))
     return list(captures), [(path, reason) for path, reason in skipped if path not in captures]
@@ -85,9 +99,9 @@ def _is_missing(path: Path) -> bool:
         return False  # Reading it will say why.
 
 
-def _walk(folder: Path, seen: set[Path]) -> Iterator[tuple[Path, str | None]]:
+def _walk(folder: Path, seen: set[Place]) -> Iterator[tuple[Path, str | None]]:
     """Links to folders are yielded, and not entered."""
-    if (real := folder.resolve()) in seen:  # Links may form a loop.
+    if (real := place_of(folder)) in seen:  # Links may form a loop.
         if os.path.islink(folder):
             yield folder, "a link to a folder that is read anyway"
         return

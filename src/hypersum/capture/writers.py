@@ -30,6 +30,7 @@ STILL_S = 2.0  # A busy writer writes again within this time.
 _PCAP_HEADER_BYTES = 24
 _READ_BYTES = 2**20
 _AT_EMPTY_PATH, _AT_STATX_FORCE_SYNC, _STATX_BASIC_STATS, _STATX_BYTES = 0x1000, 0x2000, 0x7FF, 256
+_other_tables: dict[str | None, Path] = {}  # By a mount's id, where it was last found.
 
 
 class Overwritten(HypersumError):
@@ -42,10 +43,22 @@ class Overwritten(HypersumError):
 def is_local(descriptor: int) -> bool:
     # By the mount's id, since the files of btrfs and overlayfs have other devices than their mounts.
     mount_id = _facts(Path(f"/proc/self/fdinfo/{descriptor}")).get("mnt_id")
-    for mount in MOUNTS.read_text(errors="replace").splitlines():
-        if mount.startswith(f"{mount_id} "):
-            return mount.partition(" - ")[2].split()[0] in LOCAL_FILE_SYSTEMS
+    for table in _mount_tables(mount_id):
+        with suppress(OSError):  # Its process has ended, or is hidden.
+            for mount in table.read_text(errors="replace").splitlines():
+                if mount.startswith(f"{mount_id} "):
+                    if table != MOUNTS:
+                        _other_tables[mount_id] = table
+                    return mount.partition(" - ")[2].split()[0] in LOCAL_FILE_SYSTEMS
     return False
+
+
+def _mount_tables(mount_id: str | None) -> Iterator[Path]:
+    """A container's mounts are only in its own processes' tables. No two mounts anywhere share an id."""
+    yield MOUNTS
+    if known := _other_tables.get(mount_id):
+        yield known
+    yield from (PROCESSES / name / "mountinfo" for name in os.listdir(PROCESSES) if name.isdigit())  # noqa: PTH208
 
 
 def has_writer(descriptor: int) -> bool | None:

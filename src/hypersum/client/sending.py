@@ -21,7 +21,7 @@ from typing import TypeVar
 import msgspec
 
 from hypersum.capture import names
-from hypersum.capture.files import find_captures, reason_to_skip
+from hypersum.capture.files import find_captures, place_of, reason_to_skip
 from hypersum.capture.writers import STILL_S, State
 from hypersum.client import tapfiles
 from hypersum.client.bodies import Body, FileSource, stream_body
@@ -367,14 +367,20 @@ class _Batch:
 
 def _without_captures(paths: Sequence[Path], outcomes: Iterable[Outcome]) -> Iterator[Path]:
     """Yield the folders that would name a tap: they have no others in them, and lie in no tap's."""
-    taps_folders = {outcome.path.parent for outcome in outcomes}
+    taps_folders = set(map(place_of, {outcome.path.parent for outcome in outcomes}))
     for path in paths:
-        for name, folders, _ in os.walk(path):
-            folders[:] = sorted(one for one in folders if not one.startswith(".") and one != "lost+found")
-            if Path(name) in taps_folders:
+        for name, folders, _ in os.walk(path, followlinks=True):
+            folder = Path(name)
+            above = {place_of(one) for one in (folder, *folder.parents) if one.is_relative_to(path)}
+            folders[:] = sorted(
+                one
+                for one in folders
+                if not one.startswith(".") and one != "lost+found" and place_of(folder / one) not in above
+            )
+            if place_of(folder) in taps_folders:
                 folders.clear()
             elif not folders:
-                yield Path(name)
+                yield folder
 
 
 def _may_grow(path: Path, stamp: Stamp, looked_s: float, *, cut_short: bool) -> bool:
