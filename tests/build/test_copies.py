@@ -9,9 +9,11 @@ from itertools import permutations
 import pytest
 
 from hypersum.build import build
-from hypersum.plan.admission import UNTIMED_DAY, Offer, judge
+from hypersum.errors import Refused
+from hypersum.plan.admission import Offer, judge
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
+from hypersum.plan.receipt import UNTIMED_DAY
 from hypersum.store.folder import Folder
 from tests.capture import forms, wire
 from tests.client.commands import cells_of, run, write
@@ -44,11 +46,11 @@ REWRITTEN = {f"2^-{bits}": in_binary_time(bits) for bits in (10, 20, 32)} | {
 
 
 def added(tmp_path, *files):
-    """Return how many packets each adds, in this order."""
+    """Return how many packets each adds, in this order, or why it is refused."""
     acks = []
     for number, data in enumerate(files):
         build([write(tmp_path / f"tap/{number}.pcap", data)], tmp_path / "out", jobs=1, on_file=acks.append)
-    return [ack.new_packets for ack in acks]
+    return [str(ack) if isinstance(ack, Refused) else ack.new_packets for ack in acks]
 
 
 def copy_of(data, tmp_path):
@@ -109,10 +111,14 @@ def test_an_early_copy_counts_once_with_the_rewritten_whole(order, tmp_path):
 
 
 @needs_editcap
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P6: each generation rounds binary times anew")
-def test_a_copy_of_a_rewritten_copy_counts_once(tmp_path):
-    data, packets = REWRITTEN["2^-20"]
-    assert sum(added(tmp_path, data, copy_of(copy_of(data, tmp_path), tmp_path))) == len(packets)
+@each_order
+@pytest.mark.parametrize("name", ["2^-20", "2^-32"])
+def test_a_copy_of_a_rewritten_copy_is_refused(name, order, tmp_path):
+    data, packets = REWRITTEN[name]
+    first, refusal = added(tmp_path, *[data, copy_of(copy_of(data, tmp_path), tmp_path)][::order])
+    assert first == len(packets)
+    assert "it is another form of" in refusal
+    assert "0.pcap" in refusal
 
 
 def in_even_binary_time(packets, first=0):
@@ -136,6 +142,14 @@ def test_binary_times_need_no_more_of_a_file_that_has_gone(earlier, shared, tmp_
         path = write(tmp_path / "tap/a.pcapng", in_even_binary_time(packets))
         build([path], tmp_path / "out", jobs=1, on_file=acks.append)
     assert [ack.new_packets for ack in acks] == [len(earlier), len(SOUND) - shared]
+
+
+def test_a_sound_file_in_binary_times_may_overwrite_one_with_the_same_cells_and_a_spoiled_end(tmp_path):
+    acks = []
+    for last in SPOILED, SOUND[999]:
+        path = write(tmp_path / "tap/a.pcapng", in_even_binary_time([*SOUND[:999], last]))
+        build([path], tmp_path / "out", jobs=1, on_file=acks.append)
+    assert not any(isinstance(ack, Refused) for ack in acks)
 
 
 def partly_untimed(packets):
@@ -165,31 +179,38 @@ def test_a_copy_gives_a_deleted_day_its_untimed_packets_back(tmp_path):
 
 
 @needs_editcap
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P50: 1970 knows nothing of the early copy")
 def test_a_copy_that_goes_on_from_its_original_adds_no_untimed_packet_again(tmp_path):
     copy = copy_of(partly_untimed(PACKETS), tmp_path)
-    assert sum(added(tmp_path, partly_untimed(PACKETS[:200]), copy)) == len(PACKETS)
-
-
-UNLINKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="P52: only the original links them")
+    rest = subprocess.check_output(["editcap", write(tmp_path / "copy", copy), "-", "1-200"])
+    first, refusal, last = added(tmp_path, partly_untimed(PACKETS[:200]), copy, rest)
+    assert (first, last) == (200, 100)
+    assert "`editcap IN OUT 1-200`" in refusal
 
 
 @needs_editcap
-@pytest.mark.parametrize(
-    "order",
-    [
-        pytest.param(o, marks=[UNLINKED] * (o[2] == "original"))
-        for o in permutations(["original", "pcap", "pcapng"])
-    ],
-    ids=", ".join,
-)
+def test_a_copy_between_an_earlier_copy_and_their_original_adds_no_untimed_packet_again(tmp_path):
+    data = partly_untimed(PACKETS)
+    files = beginning_of(data, 200, tmp_path), data, beginning_of(data, 250, tmp_path)
+    assert added(tmp_path, *files) == [200, 100, 0]
+
+
+def test_a_file_in_binary_times_may_go_on_after_its_clock_has_fallen_back_to_1970(tmp_path):
+    early = in_even_binary_time(PACKETS[:200])
+    later = b"".join(wire.block(p, NG, 1051 * n) for n, p in enumerate(PACKETS[200:]))
+    assert added(tmp_path, early, early + later) == [200, 100]
+
+
+@needs_editcap
+@pytest.mark.parametrize("order", [*permutations(["original", "pcap", "pcapng"])], ids=", ".join)
 def test_two_copies_of_one_original_count_once(order, tmp_path):
     original = write(tmp_path / "original", in_even_binary_time(SOUND))
     files = {
         form: subprocess.check_output(["editcap", "-F", form, original, "-"]) for form in ("pcap", "pcapng")
     }
     files["original"] = original.read_bytes()
-    assert added(tmp_path, *map(files.get, order)) == [len(SOUND), 0, 0]
+    first, second, third = added(tmp_path, *map(files.get, order))
+    assert (first, third) == (len(SOUND), 0)
+    assert "it is another form of" in second if order[2] == "original" else second == 0
     assert cells_of(tmp_path / "out", DAY) == wire.cells(SOUND)
 
 

@@ -88,7 +88,7 @@ class MemoryPieces:
         packets, hours, leaves = self.contents[upload], [], []
         for day in sorted({packet[0] for packet in packets[max(first, skip) : end]}):
             own = tuple(b"%d%b" % (d, x.encode()) for d, x in packets[max(first, skip) : end] if d == day)
-            hours.append(HourCount(24 * day, len(own), sum(map(sum, own)), ((0, 1),), 0, 0))
+            hours.append(HourCount(24 * day, len(own), sum(map(sum, own)), ((0, 1),), 1, 1))
             leaves.append(LeafEntry(24 * day, Ref(upload, (), 0, 0), 0, own))
         head, start = (identity(packets[:n]) if first < n <= end else b"" for n in (1, SHARED_START))
         census = PieceCensus(

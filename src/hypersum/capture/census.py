@@ -48,6 +48,7 @@ class PieceCensus(Struct, frozen=True, gc=False):
     rewritten_head: bytes = b""  # The same for `head`.
     before_last: bytes = b""  # The identity before the last packet, which a cut may have spoiled unnoticed.
     rewritten_start: bytes = b""  # As `rewritten`, for `start`.
+    near_heads: tuple[bytes, ...] = ()  # Beside `head`, those that copies and originals may have.
 
 
 class Leaf(Struct, frozen=True):

@@ -4,10 +4,13 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
 
+import numpy as np
+
 from hypersum.capture.carry import Carry
 from hypersum.capture.census import COUNTING_RULE, SHARED_START, WINDOW_PACKETS
 from hypersum.capture.compression import Chunk, NoHandOver
-from hypersum.capture.records import Records
+from hypersum.capture.records import DETAIL, Records
+from hypersum.capture.rewriting import near_heads, samples
 from hypersum.capture.window import UNTIMED, HourKeys, Position, Window
 
 MAX_HOURS = 2_000
@@ -33,6 +36,7 @@ class Cutter:
         self.first_s = None if start.position.latest_s == UNTIMED else start.position.latest_s
         self.identities: dict[int, bytes] = {}  # After 1 and SHARED_START packets, once they are passed.
         self.rewritten: dict[int, bytes] = {}  # The same for a copy by `editcap`.
+        self.near_heads: tuple[bytes, ...] = ()
         self.tunnelled: Counter[str] = Counter()
 
     @property
@@ -48,7 +52,11 @@ class Cutter:
             end = first - first % WINDOW_PACKETS + WINDOW_PACKETS
             if first < self._skip:
                 end = min(end, self._skip)
-            records.fill(window, min([end, *marks]) - first)
+            if window.packets or self._rule != COUNTING_RULE:
+                records.fill(window, min([end, *marks]) - first)
+            else:
+                records.walk(window, 1, details := np.empty(1, DETAIL))
+                self.near_heads = near_heads(*samples(records.data, details)) if window.packets else ()
             if marks and window.packets == marks[0]:
                 self.identities[marks.pop(0)] = window.position.identity
                 if self._rule == COUNTING_RULE:

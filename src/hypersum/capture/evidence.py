@@ -11,6 +11,7 @@ from msgspec import Struct
 from hypersum.capture.compression import Chunk
 from hypersum.capture.cursor import Column, describe
 from hypersum.capture.records import USUAL_SNAP_LENGTH
+from hypersum.capture.rewriting import NFLOG, in_other_order
 from hypersum.native import _loops
 
 Numbers = npt.NDArray[np.int64]
@@ -18,7 +19,6 @@ Numbers = npt.NDArray[np.int64]
 APPLICATION = b"hypersum packets"  # Marks a file as a copy, which may be written over.
 # The columns of `Copies.table`. The first four put packets in order: by time, and then as they were captured.
 SECOND, NANOSECOND, CAPTURE, INDEX, LINK, WIRE, SIZE, OFFSET = range(COLUMNS := 8)
-_NFLOG = 239
 _END_OF_NANOSECONDS = 2**64 // 10**9  # The year 2554. Later times are written in microseconds.
 
 
@@ -35,7 +35,7 @@ class Copies(Struct, frozen=True):
         # Wireshark won't open a file with a longer frame.
         frames = np.minimum(size, USUAL_SNAP_LENGTH), details["frame"]
         copies = cls(np.column_stack(np.broadcast_arrays(*columns, *frames)), data)[:]
-        for length, offset in copies.table[copies.table[:, LINK] == _NFLOG][:, [SIZE, OFFSET]].tolist():
+        for length, offset in copies.table[copies.table[:, LINK] == NFLOG][:, [SIZE, OFFSET]].tolist():
             _to_little_endian(memoryview(copies.frames)[offset : offset + length])
         return copies
 
@@ -109,11 +109,8 @@ class PcapngWriter:
 
 def _to_little_endian(frame: memoryview) -> None:
     """NFLOG's attributes must be in their file's byte order. The first one's small type shows theirs."""
-    at, length = 4, 4 * (len(frame) >= 8 and not frame[6])
-    while length >= 4 and at + 4 <= len(frame):
-        length, kind = struct.unpack_from(">HH", frame, at)
-        struct.pack_into("<HH", frame, at, length, kind)
-        at += length + -length % 4
+    if len(frame) >= 8 and not frame[6]:
+        frame[:] = in_other_order(NFLOG, bytes(frame))
 
 
 def _copy_frames(frames: Chunk, table: Numbers, places: Numbers, out: bytearray) -> None:

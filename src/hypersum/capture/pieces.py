@@ -124,6 +124,7 @@ def count_piece(
         rewritten=position.rewritten if last and start.rule == COUNTING_RULE else b"",
         rewritten_head=cutter.rewritten.get(1, b""),
         rewritten_start=b"" if is_start_unsure else cutter.rewritten.get(SHARED_START, b""),
+        near_heads=cutter.near_heads,
         before_last=before.identity if 0 < before.packets == position.packets - 1 else b"",
     )
 

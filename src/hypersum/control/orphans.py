@@ -146,10 +146,10 @@ class Orphans:
             days = {day: (index.day(day), ledger, one.segment)}
             if is_gone and any(receipt.packets for receipt in judge(one, days, 0).receipts.values()):
                 raise NotFound("it has expired, and is only in a matrix that the restore replaces")
-            return await index.offer(replace(one, restored=True))
+            return await index.offer(one)
 
         if at is None or (other_bytes and await self._pieces.is_whole(segment)):
-            await admit(segment, self._pieces, offer)
+            await admit(segment, self._pieces, offer, restored=True)
 
 
 def _was_published(key: str, value: bytes) -> bool:

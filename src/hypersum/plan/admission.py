@@ -6,6 +6,7 @@ together.
 """
 
 from collections.abc import Mapping, Sequence
+from functools import reduce
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -15,9 +16,9 @@ from hypersum.errors import ChainEnded, Refused
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
+from hypersum.plan.receipt import UNTIMED_DAY, Ack, Parent, Piece, Receipt, Segment
 
-UNTIMED_DAY = "1970-01-01"  # Where `editcap` dates the packets that have no time.
+_AFRESH = "send the file again from its beginning"
 MAX_DIGEST_BYTES = 32
 MAX_FRAMING_BYTES = 2**22  # Enough for as many interfaces as a pcapng file may have.
 
@@ -68,17 +69,22 @@ def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
     """A day takes an append as proof that it has the packets before it, and would skip them in any file."""
     if not (parent := offer.segment.parent):
         return
-    ended = "send the file again from its beginning"
     proven, ends = offer.restored, dict(parent.days)
     for name in offer.chain_days:
         receipt = ledgers[name].ending_with(parent.head, ends[name]) if name in ledgers else None
         if not receipt or receipt.segment.start != parent.start:
-            raise ChainEnded(f"{name} doesn't hold the packets that this append continues: {ended}")
+            raise ChainEnded(f"{name} doesn't hold the packets that this append continues: {_AFRESH}")
         own = receipt.segment
         if (own.identity, own.end) == (parent.identity, parent.packets):
             proven |= {*receipt.other_days, *dict(own.parent.days if own.parent else ())} <= ends.keys()
     if not (proven and parent.start):
-        raise ChainEnded(f"this append continues nothing that has been acknowledged: {ended}")
+        raise ChainEnded(f"this append continues nothing that has been acknowledged: {_AFRESH}")
+    # An append doesn't know its identities in another form, but the whole file does.
+    unlike = {fact.other for fact in offer.segment.comparisons if not (fact.shared or offer.restored)}
+    for ledger in (ledgers[name] for name in offer.chain_days if unlike):
+        for other in (ledger.receipts[index].segment for index in ledger.going_on(parent)):
+            if other.key in unlike:
+                raise ChainEnded(f"{other.name} has this append's packets in another form: {_AFRESH}")
 
 
 def _equal(offer: Offer, day: Day, ledger: Ledger, shared: Mapping[str, int]) -> int | None:
@@ -101,17 +107,52 @@ def _is_counted(segment: Segment, ledgers: Sequence[Ledger], equals: Sequence[in
     return packets >= segment.end - segment.first
 
 
-def _has_only_untimed(segment: Segment, ledgers: Mapping[str, Ledger]) -> bool:
-    """Whether its packets in UNTIMED_DAY are a copy's, of an original that has added them in its own days."""
-    end, compared = segment.first, {fact.other: fact.shared for fact in segment.comparisons}
-    for ledger in (ledger for name, ledger in ledgers.items() if name != UNTIMED_DAY and not segment.parent):
-        facts = dict(ledger.shared_with(segment.key)) | compared
-        known = ((ledger.index_of(key), packets) for key, packets in facts.items())
-        for index, packets in sorted((at, packets) for at, packets in known if at is not None):
-            one = ledger.receipts[index]
-            if one.segment.has_rewritten_copy and UNTIMED_DAY not in one.other_days and one.first <= end:
-                end = max(end, packets)
-    return end == segment.end
+def _added_untimed(segment: Segment, ledgers: Mapping[str, Ledger]) -> list[tuple[int, int, Segment]]:
+    """Return the runs of a copy that a day has in an original's form, with none in UNTIMED_DAY."""
+    runs, compared = [], {fact.other: fact.shared for fact in segment.comparisons}
+    for ledger in (ledger for name, ledger in ledgers.items() if name != UNTIMED_DAY):
+        for one, packets in ledger.receipts_of(dict(ledger.shared_with(segment.key)) | compared):
+            if one.segment.has_rewritten_copy and UNTIMED_DAY not in one.other_days:
+                others = ledger.receipts_of(dict(ledger.shared_with(one.segment.key)))
+                dated = (n for other, n in others if UNTIMED_DAY in other.other_days and other.first < n)
+                runs.append((min(one.first, max(dated, default=0)), packets, one.segment))
+    return sorted(runs, key=lambda run: run[:2])
+
+
+def _has_only_untimed(
+    offer: Offer, own: Segment, first: int, ledgers: Mapping[str, Ledger], recounts: set[tuple[int, int]]
+) -> bool:
+    """Whether originals have added, in their own days, all that a copy would add to UNTIMED_DAY.
+
+    If they have added only some, it is refused. A receipt that skipped those on another day's word would
+    stand in for a lost original without them.
+    """
+    runs = [run for run in _added_untimed(offer.segment, ledgers) if run[1] > max(first, run[0])]
+    if not runs:
+        return False
+    if reduce(lambda end, run: max(end, run[1]) if run[0] <= end else end, runs, first) == own.end:
+        return True
+    _, end, original = max(runs, key=lambda run: run[1])
+    repeats = _packets_from(own, first, recounts) > _packets_from(own, end, recounts)
+    if repeats and not (recounts or offer.restored):
+        raise Refused(
+            f"its first {end:,} packets are a copy of {original.name} (receipt {original.id}), but it dates "
+            "1970 those that have no time there, and they would count again. Send its original, or just "
+            f"the rest, from `editcap IN OUT 1-{end}`"
+        )
+    return False
+
+
+def _packets_from(own: Segment, first: int, recounts: set[tuple[int, int]]) -> int:
+    """Return a day's packets from `first` on. That holds only if it adds nothing to `recounts`."""
+    return sum(hour.packets for piece in _counted(own, first, recounts) for hour in piece.census.hours)
+
+
+def _counted(own: Segment, first: int, recounts: set[tuple[int, int]]) -> list[Piece]:
+    """Return the pieces with a day's packets from `first` on, and note those yet to be counted so."""
+    pieces = {wanted: own.counted(*wanted) for wanted in own.added_from(first)}
+    recounts.update(wanted for wanted, piece in pieces.items() if piece is None)
+    return [piece for piece in pieces.values() if piece]
 
 
 def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: int) -> Decision:
@@ -144,8 +185,6 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
             continue
         if is_counted or twin is not None:
             continue
-        if name == UNTIMED_DAY and _has_only_untimed(segment, ledgers):
-            continue
         related = ledger.relatives(segment) + (
             ledger.old_relatives(*offer.old_start) if offer.old_start else []
         )
@@ -155,12 +194,12 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
             relatives = {other.key: other.expired() for _, other in unseen} | relatives
             continue
         first = ledger.first_new(segment)
+        if name == UNTIMED_DAY and _has_only_untimed(offer, own, first, ledgers, recounts):
+            continue
         other_days = tuple(other for other in days if other != name)
         receipt = Receipt(own, max(epoch, day.deleted), first, own.census.hours, own.packed.rules, other_days)
         if first > own.first or own.old:  # Otherwise it adds all, and its pieces stay packed.
-            pieces = {wanted: own.counted(*wanted) for wanted in own.added_from(first)}
-            recounts.update(wanted for wanted, piece in pieces.items() if piece is None)
-            receipt = receipt.adding(first, [piece for piece in pieces.values() if piece])
+            receipt = receipt.adding(first, _counted(own, first, recounts))
         added.append(receipts.setdefault(name, replace(receipt, overlaps=ledger.overlaps(receipt))))
     if relatives or equals or recounts:
         published = (day for day, ledger, _ in days.values() if ledger.olds)

@@ -14,7 +14,7 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from hypersum.capture.pieces import SHARED_START
-from hypersum.plan.receipt import VOID, Receipt, Segment
+from hypersum.plan.receipt import VOID, Parent, Receipt, Segment
 
 ROTATION_S = 2  # A tap's consecutive files may share this much time.
 MAX_OVERLAPS = 3  # Named in one receipt.
@@ -39,7 +39,7 @@ class Ledger:
         self._indexes: dict[str, int] = {}
         self._copies: dict[str, str] = {}  # For the key of a capture's other form, that of its receipt.
         self._families: dict[bytes, list[int]] = defaultdict(list)
-        self._originals: dict[bytes, set[int]] = {}  # By the head of a copy by `editcap`.
+        self._near: dict[bytes, set[bytes]] = {}  # The families' heads, by each of their `other_heads`.
         self._shared: dict[str, dict[str, int]] = {}  # The comparisons, by key and both ways round.
         self._spans: dict[tuple[str, int], dict[bytes | str, _Span]] = defaultdict(dict)  # By tap and hour.
         for receipt in receipts:
@@ -74,8 +74,8 @@ class Ledger:
         segment = self.receipts[index].segment
         if segment.has_rewritten_copy or segment.other_forms:
             self._copies |= dict.fromkeys(segment.keys - {segment.key}, segment.key)
-        if segment.has_rewritten_copy:
-            self._originals.setdefault(segment.copy_head, set()).add(index)
+        for head in segment.other_heads:
+            self._near.setdefault(head, set()).add(segment.head)
 
     def relocate(self, index: int, copy: Segment) -> None:
         self.receipts[index] = self.receipts[index].relocated(copy)
@@ -101,6 +101,10 @@ class Ledger:
         """Return the key of each receipt that has packets in common with one, and how many."""
         return [fact for fact in self._shared.get(key, {}).items() if fact[0] in self._indexes]
 
+    def receipts_of(self, shared: Mapping[str, int]) -> list[tuple[Receipt, int]]:
+        """Put receipts in the place of keys, as far as the day has them."""
+        return [(self.receipts[self._indexes[key]], n) for key, n in shared.items() if key in self._indexes]
+
     def index_of(self, key: str) -> int | None:
         return self._indexes.get(key)
 
@@ -125,22 +129,24 @@ class Ledger:
 
     def relatives(self, segment: Segment) -> list[int]:
         """Return the indexes of the receipts that may hold some of a segment's packets."""
-        first, end, start = segment.first, segment.end, segment.start
-        in_other_form = {*self._originals.get(segment.head, ())}
-        in_other_form.update(self.family(segment.copy_head) if segment.has_rewritten_copy else ())
-        family = (
-            (at, self.receipts[at].segment) for at in sorted({*self.family(segment.head), *in_other_form})
-        )
+        heads = {segment.head, *segment.other_heads, *self._near.get(segment.head, ())}
+        going_on = self.going_on(segment.parent)
+        indexes = sorted({*going_on, *(index for head in heads for index in self.family(head))})
         return [
             index
-            for index, other in family
-            if other.end > first and other.first < end
-            if (
-                segment.forms_like(other)
-                if index in in_other_form
-                else not start or other.start in (start, b"")
-            )
+            for index, other in ((index, self.receipts[index].segment) for index in indexes)
+            if other.end > segment.first and other.first < segment.end
+            if segment.forms_like(other)
+            or (index in going_on if segment.parent else segment.may_be_form_of(other))
         ]
+
+    def going_on(self, parent: Parent | None) -> list[int]:
+        """Return the indexes of those that have all of a parent's packets, in any form, and more."""
+        if not (parent and (receipt := self.ending_with(parent.head, parent.identity))):
+            return []
+        facts = self.shared_with(receipt.segment.key)
+        indexes = (self._indexes[key] for key, packets in facts if packets == parent.packets)
+        return [index for index in indexes if self.receipts[index].segment.end > parent.packets]
 
     def old_relatives(self, head: bytes, second: int) -> list[int]:
         """The same among those of format 1, for a first packet. A conversion keeps only its time."""

@@ -18,6 +18,7 @@ from hypersum.errors import Corrupt, HypersumError
 from hypersum.periods import DAY_S, day_of, start_s
 
 CAPTURES = "captures"  # The folder of every blob of an upload, since those belong to no one day.
+UNTIMED_DAY = "1970-01-01"  # Where `editcap` dates the packets that have no time.
 MAX_UNPACKED_BYTES = 2**27
 MAX_QUOTED_BYTES = 2**26  # As much as the call that ends an upload can bring.
 MAX_QUOTED_PIECES = 2**16  # Eight times those of the largest file.
@@ -132,6 +133,7 @@ def pack(pieces: Sequence[Piece]) -> PackedPieces:
         rewritten=each[-1].rewritten,
         rewritten_head=b"".join(one.rewritten_head for one in each),
         rewritten_start=b"".join(one.rewritten_start for one in each),
+        near_heads=tuple(head for one in each for head in one.near_heads),
         before_last=each[-1].before_last,
     )
     rules = tuple(sorted({one.rule for one in each if one.hours}))
@@ -292,6 +294,17 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     @property
     def copy_start(self) -> bytes:
         return self.census.rewritten_start or self.start
+
+    @property
+    def other_heads(self) -> set[bytes]:
+        """Those that its copies and originals may have."""
+        return {self.copy_head, *self.census.near_heads} - {self.head}
+
+    def may_be_form_of(self, other: "Segment") -> bool:
+        """Whether `editcap` could be why it differs from one whose first packet is near its own."""
+        is_changeable = any(one.census.rewritten or one.census.near_heads for one in (self, other))
+        may_be_dated = any(hour.first_s == 0 for hour in self.census.hours[:1])
+        return is_changeable or may_be_dated or self.head != other.head
 
     def forms_like(self, other: "Segment") -> list[tuple[bool, bool]]:
         """Return whether this and the other are rewritten, for each way in which they begin alike."""

@@ -76,9 +76,11 @@ async def compare(
 async def _shared(pieces: Pieces, own: _Identities, other: Segment) -> int:
     """One may be a part of the copy that `editcap` makes of the other, so they agree if any forms do."""
     segment = own.segment
+    if not (forms := segment.forms_like(other)):
+        return 0
     ours = own, _Identities(pieces, segment, rewritten=True)
     theirs = _Identities(pieces, other), _Identities(pieces, other, rewritten=True)
-    pairs = [(ours[a], theirs[b]) for a, b in segment.forms_like(other) or [(False, False)]]
+    pairs = [(ours[a], theirs[b]) for a, b in forms]
 
     async def agree(counts: Sequence[int]) -> list[bool]:
         left = list(counts)

@@ -10,6 +10,7 @@ from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import CAPTURES, Ack, Segment
 from hypersum.work.comparing import compare
 from hypersum.work.pieces import Pieces, Recount
+from hypersum.work.rewritten_copies import require_distinct
 from hypersum.work.site import all_of
 
 
@@ -18,15 +19,19 @@ async def admit(
     pieces: Pieces,
     offer: Callable[[Offer], Awaitable[Verdict]],
     is_kept: Callable[[], Awaitable[bool]] | None = None,
+    *,
+    restored: bool = False,
 ) -> Ack:
     """Offer a segment, and find out whatever its days ask, until they have taken it.
 
     `is_kept` asks the nodes that took a new upload. With a zone away, those aren't its shards' homes.
+    One that is `restored` has been acknowledged already, so it isn't refused for looking like a copy.
     """
     whole, old_start = dict[str, bool](), None
+    compared: dict[str, Segment] = {}
     unreadable: tuple[Segment, ...] = ()
     lost = Unavailable("the upload has lost some of its pieces: send it again")
-    while not (verdict := await offer(Offer(segment, whole, old_start))).ack:
+    while not (verdict := await offer(Offer(segment, whole, old_start, restored))).ack:
         if verdict.wants_old_start:
             old_start = await pieces.read(segment, read_start)
         found = await all_of(map(pieces.is_whole, verdict.equals))
@@ -36,6 +41,10 @@ async def admit(
             raise lost
         try:
             facts = await compare(pieces, segment, verdict.relatives, verdict.matrices)
+            informed = replace(segment, comparisons=(*segment.comparisons, *facts))
+            relatives = compared | {other.key: other for other in verdict.relatives}
+            if not restored:
+                await require_distinct(pieces, informed, verdict.relatives, relatives.values())
         except Refused:
             # A relative's bytes also go when a re-send replaces them, it is compacted, or its day is deleted.
             if verdict.relatives == unreadable:
@@ -46,9 +55,5 @@ async def admit(
         trimmed = await pieces.count(jobs, f"{CAPTURES}/{segment.upload}") if jobs else []
         if None in trimmed:
             raise lost
-        segment = replace(
-            segment,
-            comparisons=(*segment.comparisons, *facts),
-            trimmed=(*segment.trimmed, *filter(None, trimmed)),
-        )
+        segment, compared = replace(informed, trimmed=(*segment.trimmed, *filter(None, trimmed))), relatives
     return verdict.ack

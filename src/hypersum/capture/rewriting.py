@@ -1,0 +1,140 @@
+"""What `editcap` may have done to a packet over several copies, where no identity foresees it.
+
+Each copy takes a binary time down to a nanosecond, and down again to a tick. So all times fall in step,
+while those of two taps on one link differ by chance. See journal/rewritten-copies.md.
+"""
+
+import struct
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import numpy.typing as npt
+
+from hypersum.capture.compression import Chunk, Stream
+from hypersum.capture.cursor import read_packets
+from hypersum.capture.formats import Format
+from hypersum.capture.framing import INTERFACE, Trust
+from hypersum.capture.records import NO_DETAILS
+from hypersum.capture.window import Position, Window
+from hypersum.native import _loops
+
+GENERATIONS = 8  # Copies of copies. With no limit, any steady difference between two clocks would pass.
+PFLOG, NFLOG = 117, 239
+_PFLOG_NUMBERS = range(44, 60, 4)  # Where its header has numbers of users and processes.
+_US, _NS = 10**6, 10**9
+_EXACT_PER_S = 512  # These parts of a second are whole nanoseconds, so no rounding crosses one.
+_NO_TIME = 2**64 - 1
+
+
+class Sample(NamedTuple):
+    """All that an identity takes from a packet. One with no time has the second before it, and no ticks."""
+
+    link: int
+    wire: int
+    second: int
+    ticks: int
+    ticks_per_s: int
+    frame: bytes
+
+    @property
+    def is_rounded(self) -> bool:
+        """Whether `editcap` changes some times of this resolution."""
+        return self.ticks_per_s > _EXACT_PER_S and self.ticks_per_s.bit_count() == 1
+
+    @property
+    def is_dated_1970(self) -> bool:
+        return not (self.second or self.ticks)
+
+    def ticks_at(self, per_s: int) -> tuple[int, int]:
+        """The first and the last tick of another resolution that would be written as its own."""
+        first, end = (-(-ticks * per_s // self.ticks_per_s) for ticks in (self.ticks, self.ticks + 1))
+        return first, end - 1
+
+
+def samples(data: Chunk, details: npt.NDArray[np.void]) -> Iterator[Sample]:
+    for _, at, size, wire, link, second, ticks, per_s, *_ in details.tolist():
+        yield Sample(link, wire, second, ticks, per_s, bytes(data[at : at + size]))
+
+
+def read_samples(stream: Stream, carry: bytes | None, first: int, end: int) -> list[Sample]:
+    """Return a whole file's packets with these indexes."""
+    runs = read_packets(stream, carry, last=True, skip=first, end=end)
+    return [sample for run in runs for sample in samples(run.data, run.details)]
+
+
+def in_other_order(link: int, frame: bytes) -> bytes:
+    """Return a frame with a firewall's log header as a machine of the other byte order has it."""
+    other = bytearray(frame)
+    for at in _PFLOG_NUMBERS if link == PFLOG and frame else ():
+        if at + 4 <= min(len(frame), frame[0]):
+            other[at : at + 4] = frame[at : at + 4][::-1]
+    if link == NFLOG and len(frame) >= 8:
+        own, wanted = ("<HH", ">HH") if frame[6] else (">HH", "<HH")  # The first attribute's type is small.
+        at = length = 4
+        while length >= 4 and at + 4 <= len(frame):
+            length, kind = struct.unpack_from(own, frame, at)
+            struct.pack_into(wanted, other, at, length, kind)
+            at += length + -length % 4
+    return bytes(other)
+
+
+def near_heads(first: Sample) -> tuple[bytes, ...]:
+    """Return the heads that a capture's copies and originals may have, or none if there is no sign of any."""
+    frames = {first.frame, in_other_order(first.link, first.frame)}
+    if not (first.is_rounded or first.is_dated_1970 or len(frames) > 1):
+        return ()
+    per_s, reach = first.ticks_per_s, GENERATIONS * first.is_rounded
+    near = (first.ticks + steps * (1 + per_s // _NS) for steps in range(-reach, reach + 1))
+    times = {
+        first.second * _US + ticks * _US // per_s if first.second >= 0 else _NO_TIME
+        for ticks in near
+        if ticks * _EXACT_PER_S // per_s == first.ticks * _EXACT_PER_S // per_s
+    }
+    times.update([_NO_TIME] * first.is_dated_1970)
+    return tuple(sorted({_head(first, time_us, frame) for time_us in times for frame in frames}))
+
+
+def _head(packet: Sample, time_us: int, frame: bytes) -> bytes:
+    """Only the walk makes identities, so it is given a pcapng block with this packet."""
+    padded, window = frame + bytes(-len(frame) % 4), Window(Position(), 1)
+    size = len(padded) + 32
+    fields = struct.pack("<7I", 6, size, 0, *divmod(time_us, 2**32), len(frame), packet.wire)
+    block, interface = fields + padded + struct.pack("<I", size), INTERFACE.pack(packet.link, 0, _US, 0)
+    _loops.walk(
+        Format.PCAPNG,
+        False,
+        0,
+        1,
+        memoryview(block),
+        bytearray(interface),
+        NO_DETAILS,
+        *window.views,
+        Trust.ALL,
+    )
+    return window.position.identity
+
+
+def are_forms(ours: Sequence[Sample], theirs: Sequence[Sample]) -> bool:
+    """Whether two runs of packets differ only as copies of one original do."""
+    pairs = zip(ours, theirs, strict=True)
+    if any(a.wire != b.wire or a.frame not in (b.frame, in_other_order(b.link, b.frame)) for a, b in pairs):
+        return False
+    return any(
+        all(_becomes(a, b, copies) for a, b in zip(*order, strict=True))
+        for copies in range(GENERATIONS + 1)
+        for order in ((ours, theirs), (theirs, ours))
+    )
+
+
+def _becomes(earlier: Sample, later: Sample, copies: int) -> bool:
+    """Whether one's time is the other's after so many copies. Either may since have been made decimal."""
+    pair = earlier, later
+    if earlier.second != later.second:
+        return not (earlier.ticks or later.ticks) and any(one.is_dated_1970 for one in pair)
+    if not (per_s := max(one.ticks_per_s * one.is_rounded for one in pair)):
+        return earlier.ticks * _US // earlier.ticks_per_s == later.ticks * _US // later.ticks_per_s
+    (lo, hi), (later_lo, later_hi) = earlier.ticks_at(per_s), later.ticks_at(per_s)
+    for _ in range(copies):
+        lo, hi = (ticks * _NS // per_s * per_s // _NS for ticks in (lo, hi))
+    return max(lo, later_lo) <= min(hi, later_hi)

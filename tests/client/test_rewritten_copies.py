@@ -1,0 +1,233 @@
+"""However `editcap` has copied a capture, and however each was sent, no packet of it counts twice."""
+
+import asyncio
+import io
+import random
+import shutil
+import subprocess
+from contextlib import suppress
+from functools import cache
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
+from hypersum.capture.cursor import read_packets
+from hypersum.capture.pieces import count_piece, identities
+from hypersum.errors import ChainEnded, NotFound, Refused
+from hypersum.periods import start_s
+from hypersum.plan.receipt import Parent, Piece, Segment, Stored, pack
+from hypersum.work.intake import admit
+from hypersum.work.pieces import first_carry
+from tests.build.test_copies import NG, pflog
+from tests.capture import forms, wire
+from tests.client.commands import write
+from tests.client.test_identity import way  # noqa: F401
+from tests.records.test_rule import World
+
+pytestmark = pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
+
+COUNT = 3000  # Enough for a loss of nanoseconds to change some microseconds.
+PACKETS = [p for p in wire.traffic(2 * COUNT) if p.pair[0] != "unaddressed"][:COUNT]
+LENGTHS = 40, 150, 1700, COUNT
+
+
+def binary(bits, delays_s=(0, 0), second=forms.NOON):
+    times, delays = random.Random(bits), random.Random(0)
+    seconds = (times.random() + delays.uniform(*delays_s) for _ in PACKETS)
+    blocks = [
+        wire.block(p, NG, (second << bits) + int(s * 2**bits)) for p, s in zip(PACKETS, seconds, strict=True)
+    ]
+    return NG.section() + NG.interface(resolution=0x80 | bits), blocks
+
+
+def untimed(indexes):
+    blocks = [NG.simple(p.frame) if n in indexes else wire.block(p, NG) for n, p in enumerate(PACKETS)]
+    return NG.section() + NG.interface(), blocks
+
+
+def logged(link, wrap):
+    return wire.pcap([], link, ">"), [wire.record(p._replace(frame=wrap(p.frame[14:])), ">") for p in PACKETS]
+
+
+# Each has a header and records.
+ORIGINALS = {f"2^-{bits}": binary(bits) for bits in (10, 16, 20, 32)} | {
+    "often untimed": untimed(range(0, COUNT, 7)),
+    "untimed early": untimed({9}),
+    "untimed late": untimed({130, 1000, 2000}),
+    "nflog": logged(239, lambda packet: forms.nflog(packet, ">")),
+    "pflog": logged(117, pflog),
+}
+
+
+def joined(original, end=COUNT, first=0):
+    header, records = original
+    return header + b"".join(records[first:end])
+
+
+def edited(data, form="pcapng"):
+    return subprocess.run(
+        ["editcap", "-F", form, "-", "-"], input=data, capture_output=True, check=True
+    ).stdout
+
+
+@cache
+def copy_of(name, generations, end):
+    return edited(copy_of(name, generations - 1, end)) if generations else joined(ORIGINALS[name], end)
+
+
+class Days(World):
+    """The real bookkeeping, with each capture as one piece in memory."""
+
+    def __init__(self):
+        super().__init__(0)
+        self.files, self.total = {}, 0
+
+    def _open(self, segment):
+        if (data := self.files[segment.upload]) is None:
+            raise NotFound("gone")
+        return io.BytesIO(data), first_carry(segment.parent, segment.census.rule)
+
+    def _piece(self, stream, carry, skip=0):
+        census = count_piece(stream, carry, last=True, on_leaf=id, skip=skip, sample_stride=1000)
+        return Piece(0, 0, census, (), skip=skip)
+
+    async def send(self, data, parent=None, rule=COUNTING_RULE):
+        """Under the trusting rule, it is taken as release 0.5.0 took it. Returns the next append's parent."""
+        self.files[upload := f"{len(self.files) + 1}-0"] = data
+        piece = self._piece(io.BytesIO(data), carry := first_carry(parent, rule))
+        piece = replace(piece, census=replace(piece.census, rule=rule))
+        segment = Segment(upload, "a", upload, 1.0, pack([piece]), Stored(()), parent=parent)
+        self.total += (await admit(segment, Pieces(self), self.index.offer)).new_packets
+        *_, last = read_packets(io.BytesIO(data), carry, last=True, skip=0, end=segment.end)
+        days = dict(parent.days if parent else ()) | dict.fromkeys(segment.days, segment.identity)
+        latest_s = int(last.details["second"][-1])
+        return Parent(segment.head, segment.start, segment.end, segment.identity, latest_s, (*days.items(),))
+
+    async def follow(self, original, end, parent, rule=COUNTING_RULE):
+        """Do as a watcher does when its file has grown."""
+        with suppress(ChainEnded):
+            return await self.send(joined(original, end, parent.packets if parent else 0), parent, rule)
+        return await self.send(joined(original, end))
+
+
+class Pieces:
+    def __init__(self, days):
+        self._days = days
+
+    async def count(self, jobs, prefix):
+        return [self._days._piece(*self._days._open(job.segment), job.skip) for job in jobs]
+
+    async def identities(self, segment, index, after, rewritten=False):
+        return identities(*self._days._open(segment), last=True, after=after, rewritten=rewritten)
+
+    async def read(self, segment, reader):
+        return reader(self._days._open(segment)[0])
+
+    async def is_whole(self, segment):
+        return True
+
+
+def with_days(scenario):
+    async def main():
+        await (days := Days()).take_over()
+        await scenario(days)
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("name", ORIGINALS)
+def test_a_day_has_each_packet_of_the_longest_form_that_it_took_once(name):
+    async def scenario(days):
+        rng, longest, parent, story = random.Random(seed), 0, None, [seed]
+        rule = rng.choice([COUNTING_RULE, COUNTING_RULE, TRUSTING_RULE])
+        is_unmarked = False
+        for _ in range(5):
+            kind = rng.choice(["append", "append", "pcap", 0, 0, 1, 1, 2, 3])
+            end = (parent.packets if parent else 100) + rng.choice([1, 45, 900])
+            end = min(end, COUNT) if kind == "append" else rng.choice(LENGTHS)
+            story.append((kind, end, rule))
+            try:
+                if kind == "append":
+                    parent = await days.follow(ORIGINALS[name], end, parent, rule)
+                elif kind == "pcap" and not is_unmarked:
+                    await days.send(edited(copy_of(name, 0, end), "pcap"), rule=rule)
+                else:
+                    await days.send(copy_of(name, 0 if kind == "pcap" else kind, end), rule=rule)
+                longest = max(longest, end)
+            except Refused as refusal:
+                story.append(str(refusal))
+                assert "editcap" in story[-1], story
+            assert days.total == longest, story
+            # Release 0.5.0 noted nothing of binary times, so a decimal copy must be of the same generation.
+            is_unmarked |= rule == TRUSTING_RULE and kind in (1, 2, 3)
+            rule = COUNTING_RULE
+
+    for seed in range(25):  # noqa: B007
+        with_days(scenario)
+
+
+@pytest.mark.parametrize("as_appends", [False, True])
+@pytest.mark.parametrize(
+    ("bits", "delays_s"),
+    [(10, (0, 1e-3)), (20, (1e-6, 3e-6)), (20, (2e-5, 2e-5)), (32, (2e-8, 4e-8))],
+    ids=str,
+)
+def test_two_taps_on_one_link_count_twice(bits, delays_s, as_appends):
+    async def scenario(days):
+        taps, parents = (binary(bits), binary(bits, delays_s)), [None, None]
+        for end in (*[300, 301, 302, 500] * as_appends, COUNT):
+            parents = [await days.follow(tap, end, parent) for tap, parent in zip(taps, parents, strict=True)]
+        for tap in taps:
+            await days.send(joined(tap))
+        assert days.total == 2 * COUNT
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("name", ["2^-20", "untimed early", "nflog"])
+def test_a_copy_of_a_capture_that_is_no_longer_kept_is_refused(name):
+    async def scenario(days):
+        await days.send(copy_of(name, 0, COUNT), rule=TRUSTING_RULE)
+        days.files = dict.fromkeys(days.files)
+        with pytest.raises(Refused, match="it may be another form of 1-0"):
+            await days.send(copy_of(name, 1, COUNT))
+
+    with_days(scenario)
+
+
+def test_the_refusal_names_the_other_file_and_its_remedy_works(way, day, tmp_path):  # noqa: F811
+    original = binary(20, second=start_s(day))
+    way.deliver(write(tmp_path / "a/first.pcapng", joined(original, 1000)))
+    copy = write(tmp_path / "a/copy.pcapng", edited(edited(joined(original))))
+    refusal = way.deliver_despite_refusals(copy).err
+    assert "first.pcapng" in refusal
+    assert "`editcap IN OUT 1-1000`" in refusal
+    subprocess.run(["editcap", copy, rest := tmp_path / "a/rest.pcapng", "1-1000"], check=True)
+    way.deliver(rest)
+    assert way.cells(day) == wire.cells([p._replace(time_us=start_s(day) * 10**6) for p in PACKETS])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="P6: neither file shows that its times were binary"
+)
+def test_decimal_copies_of_two_generations_count_once():
+    async def scenario(days):
+        for generations in 0, 1:
+            with suppress(Refused):
+                await days.send(edited(copy_of("2^-20", generations, COUNT), "pcap"))
+        assert days.total == COUNT
+
+    with_days(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P6: no receipt of 0.5.0 tells it from a fork")
+def test_a_part_of_a_capture_that_is_no_longer_kept_counts_once():
+    async def scenario(days):
+        await days.send(copy_of("untimed early", 0, COUNT), rule=TRUSTING_RULE)
+        days.files = dict.fromkeys(days.files)
+        with suppress(Refused):
+            await days.send(copy_of("untimed early", 1, 150))
+        assert days.total == COUNT
+
+    with_days(scenario)
