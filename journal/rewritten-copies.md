@@ -1,0 +1,36 @@
+# Copies by `editcap` that no identity foresees
+
+`editcap` rounds binary times down, dates untimed packets 1970, and swaps the bytes of NFLOG and pflog headers. A census has the identity of one
+such copy, which therefore counts once. Four kinds still counted twice: a copy of a copy, two copies in different formats, a copy of a file that
+was sent as appends, and a copy of a file that 0.5.0 took ([P6](bugs/P6.md), [P52](bugs/P52.md)). Two taps on one link have the same packets
+at nearly the same times, and must still count twice.
+
+## The rule
+
+Where two captures seem to part, their next 100 packets are read. If those differ only as copies do, the upload is refused, with the other file's
+name and the command that cuts off what has been counted (`work/rewritten_copies.py`). This uses the captures themselves, so it also works with
+receipts that have no second identity.
+
+Times tell a copy from another tap. One copy maps each tick to one other tick, so all 100 times must be the same number of copies apart, and at
+most eight (`capture/rewriting.py`). Another tap's delay varies from packet to packet. A decimal time stands for all the ticks that would give it.
+
+To find the other capture, a census lists the heads that its first packet may have in other forms. Most captures list none, and nothing more is
+read for them. An append can't be compared in another form, so one that meets a copy ends its chain, and the watcher sends the file whole.
+
+## What was rejected
+
+| Option | Why |
+| --- | --- |
+| An identity for each generation | Stored receipts have none, and a pcap copy can't be turned back into ticks |
+| An identity with times in 1/64 s, which no copy changes | Two taps 10 µs apart would share about 1,500 packets, and those would be lost |
+| Refuse a file whose hours have another's cells | Two taps on one link have the same cells, and a copy of a part doesn't |
+| Count the rest of such a copy | Both files would be read to the end, packet by packet, and rebuilds and repairs would need the same way to compare |
+
+## What it costs
+
+A pair of files that begin alike, of which one has something to rewrite, is read from its beginning to where they part. In a `build` folder the
+whole file is read once more, to see that it hasn't changed. A receipt in binary times has up to 17 more heads, of 16 bytes each.
+
+If the other capture is no longer kept, its receipt is all the evidence. The upload is then refused if its first packet is another form of that
+capture's, or if it has the same first packet and the same cells. That can refuse a second tap in binary times whose clock is within eight
+ticks of the first's. So can a delay that is the same whole number of ticks, up to eight, for all 100 packets. The message says how to go on.
