@@ -148,6 +148,16 @@ def test_a_file_that_was_read_while_it_grew_is_found_in_its_compressed_self(spoo
     assert cells_of(store, DAY) == TRAFFIC.cells()
 
 
+@pytest.mark.parametrize("compressed_from", [200, 400, None])
+def test_a_grown_file_may_be_compressed_again_under_the_same_name(spool, store, compressed_from):
+    for packets in 200, 300, 400, None:
+        data = TRAFFIC.pcap(packets)
+        is_compressed = not packets or (compressed_from and packets >= compressed_from)
+        build([write(spool / "a.pcap", gzip.compress(data) if is_compressed else data)], store)
+    require_readable(store)
+    assert cells_of(store, DAY) == TRAFFIC.cells()
+
+
 def test_an_early_copy_is_compared_with_a_file_that_has_moved(spool, store, monkeypatch):
     build([spool], store)
     moved = spool.rename(spool.with_name("moved"))

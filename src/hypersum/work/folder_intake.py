@@ -56,12 +56,16 @@ class _Reading:
 
 async def _adopt_beginnings(segment: Segment, day: str, crew: Crew, index: DayIndex) -> None:
     """What was read while the file grew lies in this one, if it has been moved or compressed since."""
-    ledger = await index.ledger(day)
-    for key, shared in ledger.shared_with(segment.key):
+    ledger, has_only_grown = await index.ledger(day), False
+    for key, shared in sorted(ledger.shared_with(segment.key), key=lambda fact: -fact[1]):
         at = ledger.index_of(key)
         assert at is not None
         early = ledger.receipts[at].segment
-        if shared != early.end or early.old or early.path == segment.path or await crew.is_whole(early):
+        is_here = early.path == segment.path
+        if shared != early.end or early.old or (is_here and (early.in_longer or has_only_grown)):
+            continue
+        if await crew.is_whole(early):
+            has_only_grown |= is_here  # So the shorter readings of it needn't be checked.
             continue
         is_either_form = early.has_rewritten_copy or segment.has_rewritten_copy
         if is_either_form and await crew.identities(segment, 0, [shared]) != [early.identity]:
