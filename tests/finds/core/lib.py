@@ -336,13 +336,26 @@ def leave_spare(path, size):
     _system("fallocate", "-l", int(free - 0.15 * 1.25 * total - size), path / "other")
 
 
-def begin_put(cluster, node, tap, size):
-    """Send the head of a `PUT`, and return its connection."""
+def _connect(cluster, node):
     token = tomllib.loads((cluster.dir / "client.toml").read_text())["token"]
     context = ssl.create_default_context(cafile=cluster.dir / "ca.pem")
     link = http.client.HTTPSConnection(cluster.addresses[node], context=context, timeout=120)
+    return link, f"Bearer {token}"
+
+
+def call(cluster, node, route, **fields):
+    """Return the status of the reply."""
+    link, authorization = _connect(cluster, node)
+    with contextlib.closing(link):
+        link.request("POST", f"/v1/{route}", json.dumps(fields), {"Authorization": authorization})
+        return link.getresponse().status
+
+
+def begin_put(cluster, node, tap, size):
+    """Send the head of a `PUT`, and return its connection."""
+    link, authorization = _connect(cluster, node)
     link.putrequest("PUT", f"/v1/captures/{tap}/whole.pcap")
-    link.putheader("Authorization", f"Bearer {token}")
+    link.putheader("Authorization", authorization)
     link.putheader("Content-Length", size)
     link.endheaders()
     return link
