@@ -61,6 +61,7 @@ def test_what_a_heading_or_a_choice_decides_is_read(tmp_path, data, column, mean
         ("ip_from,ip_to,packets\n10.0.0.0,10.0.0.255,3\n", ":1", "a range or a link"),
         ("10.0.0.0,10.0.0.255,NZ\n10.0.1.5,10.0.1.9,AU\n", ":1", "a range or a link"),
         ("network,vlan_prefix\n10.0.0.0,24\n", "", "may be prefix lengths"),
+        *((f"name,from,{end}\nlab,{NEAR}", ":from", "ends of ranges") for end in ("end", "to_ip")),
         (f"name,from,until\nlab,{NEAR}", ":from", "a range or a link"),
         *((f"name,ip_from,ip_to\nlab,10.0.0.5,{end}\n", "", "ends of ranges") for end in ("9", ".9")),
         ("guest_start,guest_end\n10.0.0.5,9\n", "", "ends of ranges"),

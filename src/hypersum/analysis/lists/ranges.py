@@ -49,7 +49,11 @@ def headed(table: Tallied, columns: list[int], chosen: int | None) -> dict[int, 
             found[first] = last
     for first, last in permutations(sorted({*columns} - {*found} - {*found.values()}), 2):
         low, high = heading(first), heading(last)
-        if (chosen in (None, first, last) and headings.may_be_first(low) and headings.may_be_last(high)) or (
+        # A `from` with its own `to` has been judged by its rows.
+        starts = headings.may_be_first(low) or (
+            headings.is_from(low) and not headings.are_from_and_to(low, high)
+        )
+        if (chosen in (None, first, last) and starts and headings.may_be_last(high)) or (
             chosen is None and (headings.is_first(low) or headings.is_last(high))
         ):
             raise _may_be_ends(table, first, last)
