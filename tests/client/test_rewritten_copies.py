@@ -16,7 +16,7 @@ from hypersum.capture.cursor import read_packets
 from hypersum.capture.pieces import count_piece, identities
 from hypersum.errors import ChainEnded, NotFound, Refused
 from hypersum.periods import start_s
-from hypersum.plan.receipt import Parent, Piece, Segment, Stored, pack
+from hypersum.plan.receipt import UNTIMED_DAY, Parent, Piece, Segment, Stored, pack
 from hypersum.work.intake import admit
 from hypersum.work.pieces import first_carry
 from tests.build.test_copies import NG, pflog
@@ -29,6 +29,7 @@ pytestmark = pytest.mark.skipif(not shutil.which("editcap"), reason="needs editc
 
 COUNT = 3000  # Enough for a loss of nanoseconds to change some microseconds.
 PACKETS = [p for p in wire.traffic(2 * COUNT) if p.pair[0] != "unaddressed"][:COUNT]
+DAYS = "2027-01-04", "2027-01-05"
 LENGTHS = 40, 150, 1700, COUNT
 
 
@@ -50,6 +51,18 @@ def logged(link, wrap):
     return wire.pcap([], link, ">"), [wire.record(p._replace(frame=wrap(p.frame[14:])), ">") for p in PACKETS]
 
 
+def cooked(link, can_at):
+    def frame(n, p):
+        protocol, body = (
+            (b"\0\x0c", b"\0\0\1\x23\x08" + bytes(11)) if n == can_at else (p.frame[12:14], p.frame[14:])
+        )
+        return (bytes(14) + protocol if link == 113 else protocol + bytes(18)) + body
+
+    return wire.pcap([], link, ">"), [
+        wire.record(p._replace(frame=frame(n, p)), ">") for n, p in enumerate(PACKETS)
+    ]
+
+
 # Each has a header and records.
 ORIGINALS = {f"2^-{bits}": binary(bits) for bits in (10, 16, 20, 32)} | {
     "often untimed": untimed(range(0, COUNT, 7)),
@@ -57,6 +70,9 @@ ORIGINALS = {f"2^-{bits}": binary(bits) for bits in (10, 16, 20, 32)} | {
     "untimed late": untimed({130, 1000, 2000}),
     "nflog": logged(239, lambda packet: forms.nflog(packet, ">")),
     "pflog": logged(117, pflog),
+    "CAN first": cooked(113, 0),
+    "CAN early": cooked(276, 20),
+    "CAN late": cooked(113, 1000),
 }
 
 
@@ -103,6 +119,10 @@ class Days(World):
         days = dict(parent.days if parent else ()) | dict.fromkeys(segment.days, segment.identity)
         latest_s = int(last.details["second"][-1])
         return Parent(segment.head, segment.start, segment.end, segment.identity, latest_s, (*days.items(),))
+
+    async def forget(self, day):
+        self.total -= sum(receipt.packets for receipt in (await self.index.ledger(day)).receipts)
+        self.index.delete(day)
 
     async def follow(self, original, end, parent, rule=COUNTING_RULE):
         """Do as a watcher does when its file has grown."""
@@ -192,6 +212,44 @@ def test_a_copy_of_a_capture_that_is_no_longer_kept_is_refused(name):
         days.files = dict.fromkeys(days.files)
         with pytest.raises(Refused, match="it may be another form of 1-0"):
             await days.send(copy_of(name, 1, COUNT))
+
+    with_days(scenario)
+
+
+def over_midnight(end=1000):
+    """Half of its packets are in each of two days, and every tenth has no time."""
+    midnight_us = start_s(DAYS[1]) * 10**6
+    blocks = (
+        NG.simple(p.frame) if n % 10 == 5 else wire.block(p, NG, midnight_us + n - 500)
+        for n, p in enumerate(PACKETS[:end])
+    )
+    return NG.section() + NG.interface() + b"".join(blocks)
+
+
+@pytest.mark.parametrize("end", [800, 1000])
+@pytest.mark.parametrize("deleted", DAYS)
+def test_a_copy_with_untimed_packets_is_refused_once_one_of_its_originals_days_is_deleted(deleted, end):
+    async def scenario(days):
+        await days.send(over_midnight())
+        await days.send(edited(over_midnight(end)))
+        await days.forget(deleted)
+        with pytest.raises(Refused, match="Send its original"):
+            await days.send(edited(over_midnight(end)))
+        await days.send(over_midnight())
+        assert days.total == 1000
+
+    with_days(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P80: an original's days know nothing of 1970")
+@pytest.mark.parametrize("deleted", [UNTIMED_DAY, DAYS[0]])
+def test_an_original_makes_up_exactly_for_a_deleted_day_of_its_copy(deleted):
+    async def scenario(days):
+        await days.send(edited(over_midnight()))
+        await days.forget(deleted)
+        with suppress(Refused):
+            await days.send(over_midnight())
+            assert days.total == 1000
 
     with_days(scenario)
 

@@ -22,6 +22,8 @@ from hypersum.native import _loops
 GENERATIONS = 8  # Copies of copies. With no limit, any steady difference between two clocks would pass.
 PFLOG, NFLOG = 117, 239
 _PFLOG_NUMBERS = range(44, 60, 4)  # Where its header has numbers of users and processes.
+_COOKED = {113: (14, 16), 276: (0, 20)}  # By link type, where the protocol is, and where the header ends.
+_CAN = b"\0\x0c", b"\0\x0d"  # These frames begin with an id in the writer's byte order.
 _US, _NS = 10**6, 10**9
 _EXACT_PER_S = 512  # These parts of a second are whole nanoseconds, so no rounding crosses one.
 _NO_TIME = 2**64 - 1
@@ -64,11 +66,14 @@ def read_samples(stream: Stream, carry: bytes | None, first: int, end: int) -> l
 
 
 def in_other_order(link: int, frame: bytes) -> bytes:
-    """Return a frame with a firewall's log header as a machine of the other byte order has it."""
+    """Return a frame with its log header or CAN id as a machine of the other byte order has it."""
     other = bytearray(frame)
     for at in _PFLOG_NUMBERS if link == PFLOG and frame else ():
         if at + 4 <= min(len(frame), frame[0]):
             other[at : at + 4] = frame[at : at + 4][::-1]
+    protocol, at = _COOKED.get(link, (0, len(frame)))
+    if frame[protocol : protocol + 2] in _CAN and at + 4 <= len(frame):
+        other[at : at + 4] = frame[at : at + 4][::-1]
     if link == NFLOG and len(frame) >= 8:
         own, wanted = ("<HH", ">HH") if frame[6] else (">HH", "<HH")  # The first attribute's type is small.
         at = length = 4
@@ -82,7 +87,7 @@ def in_other_order(link: int, frame: bytes) -> bytes:
 def near_heads(first: Sample) -> tuple[bytes, ...]:
     """Return the heads that a capture's copies and originals may have, or none if there is no sign of any."""
     frames = {first.frame, in_other_order(first.link, first.frame)}
-    if not (first.is_rounded or first.is_dated_1970 or len(frames) > 1):
+    if not (first.is_rounded or first.is_dated_1970 or first.link in (PFLOG, NFLOG, *_COOKED)):
         return ()
     per_s, reach = first.ticks_per_s, GENERATIONS * first.is_rounded
     near = (first.ticks + steps * (1 + per_s // _NS) for steps in range(-reach, reach + 1))

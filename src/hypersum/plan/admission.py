@@ -107,15 +107,16 @@ def _is_counted(segment: Segment, ledgers: Sequence[Ledger], equals: Sequence[in
     return packets >= segment.end - segment.first
 
 
-def _added_untimed(segment: Segment, ledgers: Mapping[str, Ledger]) -> list[tuple[int, int, Segment]]:
+def _added_untimed(segment: Segment, ledger: Ledger) -> list[tuple[int, int, Segment]]:
     """Return the runs of a copy that a day has in an original's form, with none in UNTIMED_DAY."""
     runs, compared = [], {fact.other: fact.shared for fact in segment.comparisons}
-    for ledger in (ledger for name, ledger in ledgers.items() if name != UNTIMED_DAY):
-        for one, packets in ledger.receipts_of(dict(ledger.shared_with(segment.key)) | compared):
-            if one.segment.has_rewritten_copy and UNTIMED_DAY not in one.other_days:
-                others = ledger.receipts_of(dict(ledger.shared_with(one.segment.key)))
-                dated = (n for other, n in others if UNTIMED_DAY in other.other_days and other.first < n)
-                runs.append((min(one.first, max(dated, default=0)), packets, one.segment))
+    if (twin := ledger.in_other_form(segment)) is not None:
+        compared[ledger.receipts[twin].segment.key] = segment.end
+    for one, packets in ledger.receipts_of(dict(ledger.shared_with(segment.key)) | compared):
+        if one.segment.has_rewritten_copy and UNTIMED_DAY not in one.other_days:
+            others = ledger.receipts_of(dict(ledger.shared_with(one.segment.key)))
+            dated = (n for other, n in others if UNTIMED_DAY in other.other_days and other.first < n)
+            runs.append((min(one.first, max(dated, default=0)), packets, one.segment))
     return sorted(runs, key=lambda run: run[:2])
 
 
@@ -127,18 +128,23 @@ def _has_only_untimed(
     If they have added only some, it is refused. A receipt that skipped those on another day's word would
     stand in for a lost original without them.
     """
-    runs = [run for run in _added_untimed(offer.segment, ledgers) if run[1] > max(first, run[0])]
-    if not runs:
+    by_day = [
+        _added_untimed(offer.segment, ledger) for name, ledger in ledgers.items() if name != UNTIMED_DAY
+    ]
+    if not (runs := [run for runs in by_day for run in runs if run[1] > max(first, run[0])]):
         return False
-    if reduce(lambda end, run: max(end, run[1]) if run[0] <= end else end, runs, first) == own.end:
+    # Any of its days may have been deleted, and its untimed packets with it.
+    ends = (reduce(lambda end, run: max(end, run[1]) if run[0] <= end else end, one, first) for one in by_day)
+    if min(ends) == own.end:
         return True
     _, end, original = max(runs, key=lambda run: run[1])
     repeats = _packets_from(own, first, recounts) > _packets_from(own, end, recounts)
     if repeats and not (recounts or offer.restored):
         raise Refused(
             f"its first {end:,} packets are a copy of {original.name} (receipt {original.id}), but it dates "
-            "1970 those that have no time there, and they would count again. Send its original, or just "
-            f"the rest, from `editcap IN OUT 1-{end}`"
+            "1970 those that have no time there, and they could count again. Send its original"
+            + f", or just the rest, from `editcap IN OUT 1-{end}`"
+            * (end < own.end)
         )
     return False
 
