@@ -1,6 +1,6 @@
 # Copies by `editcap` that no identity foresees
 
-`editcap` rounds binary times down, dates untimed packets 1970, and swaps the bytes of NFLOG and pflog headers. A census has the identity of one
+`editcap` rounds binary times down, dates untimed packets 1970, and swaps the bytes of NFLOG and pflog headers and of CAN ids. A census has the identity of one
 such copy, which therefore counts once. Four kinds still counted twice: a copy of a copy, two copies in different formats, a copy of a file that
 was sent as appends, and a copy of a file that 0.5.0 took ([P6](bugs/P6.md), [P52](bugs/P52.md)). Two taps on one link have the same packets
 at nearly the same times, and must still count twice.

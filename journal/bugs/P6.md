@@ -13,4 +13,4 @@ Status: open in part. `test_decimal_copies_of_two_generations_count_once` and `t
   - The same if one is still binary, but 0.5.0 took it. Its receipt doesn't say so, and finding out would mean reading every tap's file of that second for each late upload.
   - A later generation of a part of a capture that is no longer kept, if it has the same first packet and then differs within 100. The same goes for a first copy if 0.5.0 took the capture. The receipt has only hashes of 1, 100 and all packets, so it looks the same for a sound file that merely starts alike, which [must be taken](P51.md).
 - **Cost:** Such packets are hashed three times, and pcapng in binary times leaves the quick loop. A census has the new fields `rewritten`, `rewritten_head` and `near_heads`.
-- **Test:** `tests/build/test_copies.py`, and `tests/client/test_rewritten_copies.py`, which sends nine kinds of original in random forms, lengths and orders.
+- **Test:** `tests/build/test_copies.py`, and `tests/client/test_rewritten_copies.py`, which sends twelve kinds of original in random forms, lengths and orders.

@@ -1,8 +1,8 @@
-# P80: an `editcap` copy added untimed packets again if its original hadn't added the file's beginning itself
+# P80: an original's untimed packets count twice or not at all, after one of its copy's days is deleted
 
-- **Found by** a developer, while reading the fix of [P50](P50.md).
-- **How it showed:** A pcapng had 300 packets, and every tenth had no time. A copy of its first 200, the original, and a copy of its first 250 gave 305 packets. A copy also added too many if 0.5.0 had taken the original's beginning.
-- **Cause:** `_has_only_untimed` in `plan/admission.py` wanted receipts with a second identity to have added everything from the first packet on.
-- **Fix:** It starts from what 1970-01-01 lacks. An original stands for its whole beginning, except what a copy has added.
-- **Cost:** None.
-- **Test:** `test_a_copy_between_an_earlier_copy_and_their_original_adds_no_untimed_packet_again`, in `tests/build/test_copies.py`, and the random histories of `tests/client/test_rewritten_copies.py`.
+Status: open. `test_an_original_makes_up_exactly_for_a_deleted_day_of_its_copy`, in `tests/client/test_rewritten_copies.py`, is expected to fail.
+
+- **Found by** a developer, while fixing [P72](P72.md), of which it is the mirror.
+- **How it showed:** An `editcap` copy had dated 100 of 1,000 packets 1970. After that day was deleted, the original was acknowledged as a duplicate, and no day had them. After another of the copy's days was deleted instead, the original added that day's untimed packets, which 1970 still had.
+- **Cause:** The original has no packets in 1970, so that day is not asked.
+- **Fix:** None yet.
