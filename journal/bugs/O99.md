@@ -1,0 +1,8 @@
+# O99: a restore goes back to appends that the old catalog has compacted, and deletes the compacted copy
+
+- **Found by** an independent tester of the operator's tools. It is related to [O95](O95.md), but also shows if the snapshot that stands is whole.
+- **Promise:** After a restore "every acknowledged capture" comes back (docs/operations.md), and compacting appends changes nothing.
+- **How it showed:** A watcher's appends are acknowledged, and the histories part before they are compacted. The old catalog compacts them, and after `keep_snapshots_s` deletes their own bytes. `verify --deep` passes until the restore, which prints "Restored." with no doubt. The appends are then lost, the compacted copy is deleted as garbage within seconds, and the day can't be published. If the lost history has a snapshot with them, the day is published, but those captures are gone. Nobody has to use the old catalog for this.
+- **Cause:** A compacted receipt keeps the epoch of its last append (`compaction` in `plan/compaction.py`). So `Orphans._segments_in` in `control/orphans.py` takes it for one from before the parting, which the first history has, and doesn't offer it. `_orphans` in `control/merging.py` allows for bytes that have moved since only under `RESENT` keys, and nothing spares them.
+- **Fix:** None yet.
+- **Test:** `tests/finds/operator/o99_restore_drops_compacted_appends.py`, also with `--live`.
