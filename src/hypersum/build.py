@@ -160,6 +160,7 @@ class _Builder:
         catalog = SqliteCatalog(self.out / CATALOG_FILE, shared=False)
         commits = await Commits.take_over(catalog, (await catalog.read(HEAD)).get(HEAD), HERE, {})
         self.index = await DayIndex.load(commits, self.crew.part)
+        self.index.shelves_versions = False  # A folder's readers take a day from one read.
         self.index.archives_many = False  # A folder has one copy of each list, and the catalog is its spare.
         committing = asyncio.create_task(commits.run())
         try:

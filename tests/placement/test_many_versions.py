@@ -1,11 +1,12 @@
-"""A published day whose files keep coming gets few versions, since each receipt writes their list."""
+"""A published day whose files keep coming gets few versions, and its record stays small."""
 
 import asyncio
-
-import pytest
+from types import SimpleNamespace
 
 from hypersum.control import rounds
+from hypersum.control.merging import merge
 from hypersum.protocol import api
+from hypersum.store import layout
 from tests.placement.site import capture, day_after, run
 
 DAY = day_after(0)
@@ -16,6 +17,13 @@ async def seconds_until_published(site):
     while (status := await site.ask(api.GetDay(DAY))).published < status.receipts:
         await asyncio.sleep(0.25)
     return clock() - began_s
+
+
+async def publish_often(site, count):
+    for stream in range(count):
+        await site.send(capture(DAY, stream, 2))
+        await site.ask(api.Publish(DAY))
+        await seconds_until_published(site)
 
 
 def test_a_stream_of_late_files_makes_few_versions_and_all_are_published(tmp_path, monkeypatch):
@@ -60,14 +68,46 @@ def test_a_day_keeps_few_versions_however_often_it_is_published(tmp_path, monkey
     run(scenario, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S6: a day's record lists every kept version")
-def test_a_days_record_stays_small_however_often_it_is_published(tmp_path):
+def test_a_days_record_stays_small_however_often_it_is_published(tmp_path, monkeypatch):
+    monkeypatch.setattr(layout, "SHELF_VERSIONS", 8)
+
     async def scenario(site):
         await site.found("aaa")
-        for stream in range(20):
-            await site.send(capture(DAY, stream, 2))
-            await site.ask(api.Publish(DAY))
-            await seconds_until_published(site)
-        assert len((await site.ask(api.Backup()))[f"day/{DAY}"]) < 1000
+        await publish_often(site, 20)
+        assert len((backup := await site.ask(api.Backup()))[f"day/{DAY}"]) < 1000
+        assert len([key for key in backup if key.startswith(layout.SHELVES)]) == 3
+        found = [await site.ask(api.FindManifest(DAY, version=number)) for number in range(1, 21)]
+        site.stop(coordinator := await site.coordinator())
+        await site.start(coordinator)
+        await asyncio.sleep(20)
+        assert found == [await site.ask(api.FindManifest(DAY, version=number)) for number in range(1, 21)]
+        assert all(one.ref.blob in coordinator.blobs() for one in found)
+        await site.ask(api.Delete(DAY))
+        assert not [key for key in await site.ask(api.Backup()) if key.startswith(layout.SHELVES)]
+
+    run(scenario, tmp_path)
+
+
+def test_the_shelves_of_versions_go_with_them(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        await publish_often(site, 6)
+        assert len(layout.days(await site.ask(api.Backup()))[DAY].snapshots) >= 6
+        await asyncio.sleep(90)
+        assert not [key for key in await site.ask(api.Backup()) if key.startswith(layout.SHELVES)]
+
+    run(scenario, tmp_path, keep_versions_s=60)
+
+
+def test_a_restore_keeps_the_older_versions_and_no_shelf_brings_back_a_deleted_one(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        await publish_often(site, 6)
+        backup = await site.ask(api.Backup())
+        await site.ask(api.Delete(DAY))
+        stale = backup | await site.ask(api.Backup())
+        assert not layout.days(stale)[DAY].snapshots
+        history = SimpleNamespace(entries=backup, whole=True, told=True, parted_from=lambda _: None)
+        assert layout.days(merge([history], 10**6))[DAY].snapshots == layout.days(backup)[DAY].snapshots
 
     run(scenario, tmp_path)

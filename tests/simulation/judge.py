@@ -96,7 +96,8 @@ class Judge:
     def _committed(self, puts):
         self.trace.update(repr((now_s(), puts)).encode())
         changed = {name: self.day(name) for name in self.days if _has_key(puts, layout.resent_prefix(name))}
-        for name, day in (changed := changed | layout.days(puts)).items():
+        shelves = {k.decode(): self._stored.get(k.decode()) for k, _ in self._stored.under(layout.SHELVES)}
+        for name, day in (changed := changed | layout.days(puts | shelves)).items():
             before, had = self.day(name), self.receipts(name)
             # New dictionaries, so that a client can keep the ones from the start of its call.
             self.days, self.ledgers = self.days | {name: day}, self.ledgers | {name: self._read_ledger(day)}

@@ -157,23 +157,47 @@ def test_each_tap_has_its_own_packets_after_a_salvage_if_their_files_begin_alike
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C19: a receipt changes its share")
-def test_a_day_whose_early_copy_is_lost_publishes_with_a_node_off():
-    async def scenario():
-        short, _, whole = alike_files()
-        await (cluster := Cluster([short, whole], "abc", Settings(audit_every_s=1))).start_all()
-        with failing_rounds():
-            for file in short, whole:
-                await cluster.send(file)
-            cluster.lose_everywhere(cluster.judge.receipts(DAY)[0].segment.upload)
-            await asyncio.sleep(10)
-            cluster.host(cluster.members[2]).kill(silent=False)
-            await asyncio.sleep(10)
-        with suppress(TimeoutError):
-            await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
-        meanwhile = cluster.judge.day(DAY).publication
-        cluster.start(cluster.members[2])
+async def without_an_early_copy_and_a_node(late):
+    short, _, whole = alike_files()
+    settings = Settings(audit_every_s=1, give_up_node_s=20)  # Until then the copy may be on the silent node.
+    await (cluster := Cluster([short, whole, late], "abc", settings)).start_all()
+    with failing_rounds():
+        for file in short, whole:
+            await cluster.send(file)
+        cluster.lose_everywhere(cluster.judge.receipts(DAY)[0].segment.upload)
+        await asyncio.sleep(10)
+        cluster.host(cluster.members[2]).kill(silent=False)
+        await asyncio.sleep(10)
+    with suppress(TimeoutError):
         await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
-        assert meanwhile and not cluster.judge.broken
+    return cluster
 
+
+@pytest.mark.parametrize("loses_both", [False, True])
+def test_a_day_whose_early_copy_is_lost_publishes_with_a_node_off(loses_both):
+    async def scenario():
+        late = File("late", file_of(5, start_s=0, packets=5).packets)
+        judge = (cluster := await without_an_early_copy_and_a_node(late)).judge
+        assert judge.day(DAY).publication and [r.packets for r in judge.receipts(DAY)] == [0, 60]
+        for member in cluster.members[:2]:
+            cluster.host(member).kill(silent=False)
+            if loses_both:
+                cluster.disks[member].lose(DAY, "captures")
+        for member in cluster.members:
+            cluster.start(member)
+        await cluster.send(late)
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+        assert [r.packets for r in judge.receipts(DAY)] == [0, 60, 5] and is_readable(cluster)
+        assert judge.day(DAY).packets == judge.day(DAY).publication.packets == 65 and not judge.broken
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C19: a day's record holds only so many shares")
+def test_a_day_whose_receipts_all_change_their_shares_publishes_with_a_node_off(monkeypatch):
+    async def scenario():
+        cluster = await without_an_early_copy_and_a_node(FILES[0])
+        assert cluster.judge.day(DAY).publication
+
+    monkeypatch.setattr(index, "MAX_SHARES_BYTES", 10)
     simulate(scenario(), 0)

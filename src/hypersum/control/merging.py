@@ -22,7 +22,7 @@ from hypersum.plan.receipt import Segment
 from hypersum.store import layout
 from hypersum.store.blobs import epoch_of, owner_of
 
-OF_DAYS = (layout.DAYS, layout.RECEIPTS, layout.RESENT)
+OF_DAYS = (layout.DAYS, layout.RECEIPTS, layout.RESENT, layout.SHELVES)
 OUTDATED = (OLD, UNHEARD)  # What another history has of these, a whole first one has done with.
 
 
@@ -36,8 +36,7 @@ class _Version:
 
     @cached_property
     def day(self) -> Day:
-        stored = self.entries.get(layout.day_key(self.name))
-        return records.decode(stored, Day) if stored else Day(self.name)
+        return layout.days(self.entries).get(self.name) or Day(self.name)
 
     @cached_property
     def sound(self) -> bool:
@@ -182,7 +181,10 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         withdrawal_ids=tuple(dict.fromkeys(pair for version in alive for pair in version.day.withdrawal_ids)),
         doubtful=any(version.day.doubtful for version in alive),
     )
-    return merged | {layout.day_key(day.day): records.encode(day)}
+    record, old = layout.split(day)
+    written = {layout.day_key(day.day): record, **layout.shelves(day.day, old)}
+    merged = {key: value for key, value in merged.items() if not key.startswith(layout.SHELVES)}
+    return merged | {key: records.encode(value) for key, value in written.items()}
 
 
 def _orphans(loser: _Version, base: _Version) -> Iterator[tuple[str, bytes]]:
@@ -191,7 +193,7 @@ def _orphans(loser: _Version, base: _Version) -> Iterator[tuple[str, bytes]]:
     knows_past = base.sound and loser.history.left_first(base.history)
     since = base.day.deleted * deleted if parted is None else (parted + 1) * (deleted or knows_past)
     for key, value in loser.entries.items():
-        if base.sound and base.entries.get(key) == value:
+        if key.startswith(layout.SHELVES) or (base.sound and base.entries.get(key) == value):
             continue
         if key.startswith(layout.RESENT):  # An upload may have begun before they parted, and ended after.
             wanted = not deleted or epoch_of(records.decode(value, Segment).upload) >= since

@@ -38,7 +38,7 @@ RETRY_S = 1.0
 # After so many failures in a row, a day rests for twice as long as its last try took, and is no close.
 QUICK_TRIES, MAX_RETRY_S = 3, 30.0
 SETTLE_S = 10.0  # Once a day has had no receipt for this long, its bare pages get their summaries.
-# Each receipt writes its day's record, which lists every kept version, and etcd holds thousands of writes.
+# Each kept version has its own copy of the tiles that it changed, and is in every audit of its day.
 # So while files keep coming, only the first versions are prompt. The rest are spread over `keep_versions_s`.
 PROMPT_VERSIONS, PACED_VERSIONS = 32, 120
 ASKED_FACTOR = 3  # So many times more are prompt if somebody asks for them.
@@ -224,7 +224,7 @@ class Rounds:
         return True
 
     def _version_pace_s(self, day: Day) -> float:
-        """How long the next version is put off, since each receipt writes the list of those that are kept."""
+        """How long the next version is put off, so that few are kept."""
         most = PROMPT_VERSIONS * (ASKED_FACTOR if day.awaited else 1)
         has_many = sum(bool(snapshot.version) for snapshot in day.snapshots) >= most
         is_busy = self._term.now_s() - day.last_received_s < SETTLE_S

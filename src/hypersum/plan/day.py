@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable
 from msgspec import Struct
 from msgspec.structs import replace
 
+from hypersum.capture.census import HourCount
 from hypersum.errors import HypersumError, InvariantError, NotFound
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.manifest import DayInfo, Part
@@ -27,6 +28,14 @@ class Snapshot(Struct, frozen=True, omit_defaults=True):
     withdrawn: tuple[
         str, ...
     ] = ()  # Taps whose sign-offs, which its manifest may name, were withdrawn since.
+
+
+class Share(Struct, frozen=True, array_like=True):
+    """What a receipt adds, as in the fields of `Receipt`."""
+
+    first: int
+    hours: tuple[HourCount, ...]
+    rules: tuple[int, ...]
 
 
 class Day(Struct, frozen=True, omit_defaults=True):
@@ -63,6 +72,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
     expired_at: int = 0  # The commit in which `expired` last grew, unless an earlier release made that.
     # The number and tap of each receipt that weak snapshots have credited to another (`plan/credit.py`).
     credits: tuple[tuple[int, str], ...] = ()
+    shares: tuple[tuple[int, Share], ...] = ()  # The same for those that they have added otherwise.
+    shelved: tuple[int, int] | None = None  # Only in the catalog: see `store/layout.py`.
     lost: dict[str, int] | None = None  # By tap, the files that its deletions took, if all were counted.
 
     @property

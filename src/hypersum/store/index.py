@@ -9,6 +9,7 @@ import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from math import inf
 
 from msgspec.structs import replace
 
@@ -16,7 +17,7 @@ from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge, require_parent
 from hypersum.plan.compaction import Compaction, compaction
-from hypersum.plan.day import Day, Snapshot
+from hypersum.plan.day import Day, Share, Snapshot
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import VOID, Receipt
@@ -30,6 +31,7 @@ PartReader = Callable[[Part], Awaitable[bytes]]
 MAX_OFFER_BYTES = MAX_COMMIT_BYTES - 2**19  # The rest is for the keys, and the journal's own record.
 DAYS_A_TURN = 4  # Of one file, each of which has all its pieces packed again.
 ARCHIVE_RECEIPTS = 2000  # Fewer stay in the catalog as well as in a snapshot, until their captures expire.
+MAX_SHARES_BYTES = 2**18  # In a day's record: those of some thousands of receipts.
 
 
 async def read_lists(day: Day, read_part: PartReader) -> list[bytes]:
@@ -49,6 +51,8 @@ class DayIndex:
     def __init__(self, commits: Commits, days: dict[str, Day], read_part: PartReader) -> None:
         self.commits, self.days, self._read_part = commits, days, read_part
         self.archives_many = True  # Otherwise receipts leave the catalog only if a round has changed one.
+        self.shelves_versions = True  # Otherwise a day's record lists them all.
+        self._shelved: dict[str, tuple[Snapshot, ...]] = {}  # As the catalog has them.
         self.edits: dict[str, int] = defaultdict(int)  # Changes to each day's receipts in this term.
         self._ledgers: dict[str, Ledger] = {}
         # Compacted appends, by day and with the time. Readers of the snapshot before may still need them.
@@ -57,10 +61,31 @@ class DayIndex:
 
     @classmethod
     async def load(cls, commits: Commits, read_part: PartReader) -> "DayIndex":
-        return cls(commits, layout.days(await commits.catalog.read(layout.DAYS)), read_part)
+        entries = await commits.catalog.read(layout.DAYS)
+        index = cls(commits, layout.days(entries | await commits.catalog.read(layout.SHELVES)), read_part)
+        for name, bare in layout.days(entries).items():
+            own = {snapshot.version for snapshot in bare.snapshots}
+            index._shelved[name] = tuple(one for one in index.days[name].snapshots if one.version not in own)
+        return index
 
     def day(self, day: str) -> Day:
         return self.days.get(day) or Day(day)
+
+    def _split(self, day: Day) -> tuple[Day, tuple[Snapshot, ...]]:
+        return layout.split(day) if self.shelves_versions else (day, ())
+
+    def _stage(self, days: Sequence[Day], puts: dict[str, object], deletes: Sequence[str] = ()) -> None:
+        """Stage these with the days' records, and those of their shelves that have changed."""
+        for day in days:
+            puts[layout.day_key(day.day)], versions = self._split(day)
+            if versions != (before := self._shelved.get(day.day, ())):
+                new, old = (layout.shelves(day.day, some) for some in (versions, before))
+                puts |= {key: shelf for key, shelf in new.items() if shelf != old.get(key)}
+                deletes, self._shelved[day.day] = (
+                    [*deletes, *(key for key in old if key not in new)],
+                    versions,
+                )
+        self.commits.stage(puts, deletes)
 
     def put(self, day: Day, stale_keys: Sequence[str] = ()) -> None:
         """Replace a day's record. Receipts leave the catalog with their captures, if not before."""
@@ -73,7 +98,7 @@ class DayIndex:
             self.days[name] = day
             deletes = layout.prefixes_up_to(name, day.archived) if day.archived > before.archived else []
             deletes += [layout.resent_prefix(name)] * (before.expired < day.expired == day.receipts)
-            self.commits.stage({layout.day_key(name): day}, [*deletes, *stale_keys])
+            self._stage([day], {}, [*deletes, *stale_keys])
 
     def is_loaded(self, day: str) -> bool:
         return day in self._ledgers
@@ -145,7 +170,8 @@ class DayIndex:
         require_parent(offer, self._ledgers)
         days = {name: (self.day(name), self._ledgers[name], own) for name, own in parts.items()}
         decision, puts = judge(offer, days, epoch=self.commits.head.commit + 1), dict[str, object]()
-        changed = decision.receipts, decision.relocations, list(map(self.day, decision.receipts))
+        written = [self._split(self.day(name))[0] for name in decision.receipts]
+        changed = decision.receipts, decision.relocations, written
         if sum(len(records.encode(one)) for one in changed) > MAX_OFFER_BYTES:
             raise Refused(f"it is too large to record in {len(names)} days: split it, as with `editcap -i`")
         for name, receipt in decision.receipts.items():
@@ -153,13 +179,13 @@ class DayIndex:
             day = self.days[name] = self.day(name).received(
                 receipt.packets, now_s or offer.segment.received_s
             )
-            puts |= {layout.day_key(name): day, layout.receipt_key(name, day.receipts): receipt}
+            puts[layout.receipt_key(name, day.receipts)] = receipt
             self.edits[name] += 1
         for name, (index, copy) in decision.relocations.items():
             self._ledgers[name].relocate(index, copy)
             puts[layout.resent_key(name, index + 1)] = copy
             self.edits[name] += 1
-        self.commits.stage(puts)
+        self._stage(list(map(self.day, decision.receipts)), puts)
         return decision.verdict
 
     def archives(self, name: str, snapshot: Snapshot, added: Sequence[Receipt]) -> bool:
@@ -168,10 +194,13 @@ class DayIndex:
             return False
         day, receipts = self.day(name), self._ledgers[name].receipts
         changed = _changed(receipts, snapshot, added)
-        if snapshot.weak:  # The day's own record can hold another tap, but not another share.
-            return any(_share(new) != _share(receipts[index]) for index, new in changed.items())
+        if snapshot.weak:  # Unless the day's own record can hold what has changed.
+            shares = _shares_after(day, receipts, changed)
+            # If this one is lost, the day goes on from its footing, with the shares that that has.
+            is_below = day.footing and min(shares, default=inf) <= day.footing.cutoff
+            return bool(is_below) or len(records.encode(shares)) > MAX_SHARES_BYTES
         many = self.archives_many and snapshot.cutoff - day.archived >= ARCHIVE_RECEIPTS
-        return bool(many or changed or day.credits)
+        return bool(many or changed or day.credits or day.shares)
 
     def point(
         self,
@@ -189,12 +218,15 @@ class DayIndex:
             )
         day, receipts = before.pointed_at(snapshot), ledger.receipts
         changed = {} if snapshot.left_out else _changed(receipts, snapshot, added)
+        more = sum(receipt.packets - receipts[index].packets for index, receipt in changed.items())
         if compactions or self.archives(name, snapshot, added):
-            more = sum(receipt.packets - receipts[index].packets for index, receipt in changed.items())
-            day = replace(day, archived=snapshot.cutoff, packets=day.packets + more, credits=())
+            day = replace(day, archived=snapshot.cutoff, packets=day.packets + more, credits=(), shares=())
         elif changed:
-            credits = dict(day.credits) | {index + 1: receipt.tap for index, receipt in changed.items()}
-            day = replace(day, credits=tuple(credits.items()))
+            taps = {index + 1: new.tap for index, new in changed.items() if new.tap != receipts[index].tap}
+            credits, shares = dict(day.credits) | taps, _shares_after(day, receipts, changed)
+            day = replace(
+                day, packets=day.packets + more, credits=(*credits.items(),), shares=(*shares.items(),)
+            )
         for index, receipt in changed.items():
             receipts[index] = receipt
         for one in compactions:
@@ -216,11 +248,18 @@ class DayIndex:
         self.evict(name)
         self._superseded.pop(name, None)
         prefixes = [layout.receipts_prefix(name), layout.resent_prefix(name)]
-        self.commits.stage({layout.day_key(name): day}, prefixes)
+        self._stage([day], {}, prefixes)
 
 
-def _share(receipt: Receipt) -> tuple[object, ...]:
-    return receipt.first, receipt.hours, receipt.rules
+def _share(receipt: Receipt) -> Share:
+    return Share(receipt.first, receipt.hours, receipt.rules)
+
+
+def _shares_after(day: Day, receipts: Sequence[Receipt], changed: dict[int, Receipt]) -> dict[int, Share]:
+    news = {
+        index + 1: _share(new) for index, new in changed.items() if _share(new) != _share(receipts[index])
+    }
+    return dict(day.shares) | news
 
 
 def _changed(receipts: Sequence[Receipt], snapshot: Snapshot, added: Sequence[Receipt]) -> dict[int, Receipt]:
