@@ -72,7 +72,7 @@ A third reader checked every change to an existing test from 21cf84e to 970c0b4.
 | Change | Verdict |
 | --- | --- |
 | The simulation's judge put back the name of a receipt that had been renamed | Looser, and it crashed ([J76](bugs/J76.md)). It is as it was |
-| S6's expected failure gave way to a bound on the number of versions | Looser. The old test still fails, so it is back beside the new one, and [S6](bugs/S6.md) is open in part |
+| S6's expected failure gave way to a bound on the number of versions | Looser. So the old test is back beside the new one, and passes since [S6](bugs/S6.md) was fixed |
 | C36's large case became one smaller file | Looser. Both files are back. The old test was wrong to expect that one day makes room for both, so it now says what each may cost |
 | O24's expected failure first runs a restore | It then failed by repeating that call for ever. It now fails at its assertion |
 | O37: a restore from old disks must be refused, where a marked day would also do | Stricter. The test of a second halt now has to override, so it also demands that this first override marks no day |
@@ -80,6 +80,7 @@ A third reader checked every change to an existing test from 21cf84e to 970c0b4.
 | O48's test also makes the cluster as 0.5.0 did | Fair. The old one had a withdrawal of 0.5.0 after the upgrade, which can't happen. The case that [remains](bugs/O48.md) now has an expected failure |
 | O49's new token begins with `new-` | As strict, since the old test's token did too, and that test passes unchanged. The fix depends on that beginning, which the manual asks for |
 | C19's test also loses both new copies | Stricter. The old one passes unchanged |
+| C19's test of a lost early copy gives the silent node up after 20 s | It had failed for another reason: a copy that may be on a silent node has no stand-in. It now also checks the shares, and loses both new copies |
 | `salvage_patiently` ends each schedule of `losses` | Stricter. It comes after all the earlier checks, and must leave out exactly the lost capture |
 | Six inputs of `analysis/test_lists.py` | The old tests asserted [R60](bugs/R60.md) and [R61](bugs/R61.md). `test_list_extents.py` demands the new outcome for such headings, and the new inputs keep the old checks |
 | `guest_from,guest_to` is refused again, and two refusals of lists have other messages | The old test asserted [R80](bugs/R80.md). Each input is still there, and demands its refusal |
