@@ -241,15 +241,21 @@ def test_a_copy_with_untimed_packets_is_refused_once_one_of_its_originals_days_i
     with_days(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P80: an original's days know nothing of 1970")
+@pytest.mark.parametrize("remedy", ["send the copy", "delete"])
 @pytest.mark.parametrize("deleted", [UNTIMED_DAY, DAYS[0]])
-def test_an_original_makes_up_exactly_for_a_deleted_day_of_its_copy(deleted):
+def test_an_original_is_refused_while_its_copy_lacks_a_deleted_day(deleted, remedy):
     async def scenario(days):
         await days.send(edited(over_midnight()))
         await days.forget(deleted)
-        with suppress(Refused):
+        with pytest.raises(Refused, match=f"{deleted} has been deleted since"):
             await days.send(over_midnight())
-            assert days.total == 1000
+        if remedy == "delete":
+            for day in {UNTIMED_DAY, *DAYS} - {deleted}:
+                await days.forget(day)
+        else:
+            await days.send(edited(over_midnight()))
+        await days.send(over_midnight())
+        assert days.total == 1000
 
     with_days(scenario)
 

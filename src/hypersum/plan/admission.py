@@ -35,6 +35,12 @@ class Offer(Struct, frozen=True):
         days = dict(self.segment.parent.days if self.segment.parent else ())
         return [day for day in self.segment.days if day in days] if self.restored else [*days]
 
+    @property
+    def copy_days(self) -> list[str]:
+        """The further day in which a copy by `editcap` may have some of its packets."""
+        is_original = self.segment.has_rewritten_copy and UNTIMED_DAY not in self.segment.days
+        return [UNTIMED_DAY] if is_original and not self.restored else []
+
 
 class Verdict(Struct, frozen=True):
     """The acknowledgement, or what to do before offering again."""
@@ -85,6 +91,23 @@ def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
         for other in (ledger.receipts[index].segment for index in ledger.going_on(parent)):
             if other.key in unlike:
                 raise ChainEnded(f"{other.name} has this append's packets in another form: {_AFRESH}")
+
+
+def require_whole_copies(offer: Offer, days: Mapping[str, tuple[Day, Ledger]]) -> None:
+    """An original can't make up for a deleted day of a copy that has its untimed packets in another."""
+    if not offer.copy_days or UNTIMED_DAY not in days:
+        return
+    for name, (_, ledger) in days.items():
+        for copy in (ledger.receipts[index] for index in ledger.relatives(offer.segment)):
+            if not copy.packets or (True, False) not in offer.segment.forms_like(copy.segment):
+                continue
+            for other in (one for one in copy.other_days if one in days and UNTIMED_DAY in (name, one)):
+                day, its_ledger = days[other]
+                if day.deleted > copy.epoch and its_ledger.index_of(copy.segment.key) is None:
+                    raise Refused(
+                        f"its copy {copy.name} (receipt {copy.id}) has its untimed packets in {UNTIMED_DAY}, "
+                        f"and {other} has been deleted since: send that copy first, or delete {name} too"
+                    )
 
 
 def _equal(offer: Offer, day: Day, ledger: Ledger, shared: Mapping[str, int]) -> int | None:

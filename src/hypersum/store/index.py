@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
 from hypersum.plan import records
-from hypersum.plan.admission import Offer, Verdict, judge, require_parent
+from hypersum.plan.admission import Offer, Verdict, judge, require_parent, require_whole_copies
 from hypersum.plan.compaction import Compaction, compaction
 from hypersum.plan.day import Day, Share, Snapshot
 from hypersum.plan.ledger import Ledger
@@ -162,12 +162,15 @@ class DayIndex:
         """
         parts = {name: own async for name, own in paced(offer.segment.by_day(), stride=DAYS_A_TURN)}
         names = list(parts)
-        known = (name for name in offer.chain_days if name in self.days)  # A tap may name any.
+        known = (
+            name for name in (*offer.chain_days, *offer.copy_days) if name in self.days
+        )  # A tap may name any.
         wanted = dict.fromkeys((*names, *known))
         while missing := [name for name in wanted if name not in self._ledgers]:
             await asyncio.gather(*map(self.ledger, missing))
         check()
         require_parent(offer, self._ledgers)
+        require_whole_copies(offer, {name: (self.day(name), self._ledgers[name]) for name in wanted})
         days = {name: (self.day(name), self._ledgers[name], own) for name, own in parts.items()}
         decision, puts = judge(offer, days, epoch=self.commits.head.commit + 1), dict[str, object]()
         written = [self._split(self.day(name))[0] for name in decision.receipts]
