@@ -1,0 +1,7 @@
+# T101: a stray packet of the next day still brings a sign-off forward, if its file is sent again
+
+- **Found by** an independent tester of the clients and connectors. It is a variant of [T67](T67.md).
+- **How it showed:** An open file of 41 packets had one dated tomorrow, and was acknowledged before midnight. It was closed just after midnight with no new packet, and the day was signed off at once. With the stray packet in a file that was closed earlier, the watcher waited its five minutes.
+- **Cause:** `Watcher._on_outcome` in `client/watch.py` calls all of a file's days new if its notes lack that stamp, even if no packet was new. `SentLog.note_days` then drops the mark of the early day.
+- **Fix:** None yet.
+- **Test:** None yet. It takes a clock near midnight.
