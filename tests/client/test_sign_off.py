@@ -77,6 +77,25 @@ def test_late_packets_in_a_file_that_is_too_short_to_be_sent_each_time_are_sent_
     assert packets_at_sign_off(tap) == 7
 
 
+def test_an_idle_open_file_with_packets_of_the_day_is_named_once(tap):
+    tap.follow(Capture(tap.noon_s), [500])
+    tap.now_s += DAY_S
+    tap.wait(1000, steps=10)
+    assert not tap.link.signed and sum("a.pcap, which is open" in note for note in tap.notes) == 1
+
+
+def test_a_stray_packet_that_is_sent_again_after_midnight_does_not_show_that_the_tap_has_moved_on(tap):
+    midnight_s = start_s(tap.day) + DAY_S
+    tap.now_s, capture = midnight_s - 30, Capture(midnight_s - 60, 41)
+    capture.packets[20] = (midnight_s + 5, capture.packets[20][1])
+    tap.follow(capture, [41])
+    tap.now_s = midnight_s + 5
+    tap.close()
+    tap.wait(200, steps=10)
+    assert not tap.names() and not tap.link.signed
+    assert signs_off(tap)
+
+
 def test_an_open_file_with_no_packet_holds_the_day_and_is_named_once(tap):
     write(tap.folder / "a.pcap", Capture(tap.noon_s).data())
     tap.open("b.pcap")

@@ -94,11 +94,11 @@ class Following:
         return path in self._checks or path in self._awaited or bool(self._track_of(path))
 
     def speaks_for(self, path: Path, day: str) -> bool:
-        """Whether `holds` answers for this file."""
+        """Whether `holding` answers for this file."""
         return bool((track := self._track_of(path)) and _has_begun(track, day))
 
-    def holds(self, tap: str, day: str) -> bool:
-        """Whether a followed file may have packets of that tap and day that aren't acknowledged."""
+    def holding(self, tap: str, day: str) -> Iterator[Path]:
+        """Yield the followed files that may have packets of that tap and day that aren't acknowledged."""
         late_s = start_s(day) + DAY_S + LATE_S
 
         def is_past(track: _Track) -> bool:
@@ -107,9 +107,7 @@ class Following:
                 return False  # Late packets may be in its writer's buffer.
             return day < day_at(chain.latest_s) <= day_at(self._clock()) and track.read_s >= late_s
 
-        return not all(
-            is_past(track) for track in self._tracks if track.tap == tap and _has_begun(track, day)
-        )
+        return (t.path for t in self._tracks if t.tap == tap and _has_begun(t, day) and not is_past(t))
 
     def hurry(self) -> None:
         """Make everything due, since the clock has been set back."""

@@ -162,7 +162,7 @@ class SentLog:
             if (key := (tap, day)) not in self._signed and day > today:
                 self._early.add(key)
                 self._write("REPLACE INTO early VALUES (?, ?)", [key])
-            elif key in self._early and day in anew and day <= today:
+            elif key in self._early and day in anew and ack.new_packets and day <= today:
                 self._early.remove(key)
                 self._write("DELETE FROM early WHERE tap = ? AND day = ?", [key])
             is_news = self._note_file(tap, day, path, ack)

@@ -354,9 +354,8 @@ class Watcher:
             for path, file in files.items()
             if not self._following.speaks_for(path, day) and not self._is_being_compressed_into(path, file)
         ]
-        if self._following.holds(tap, day):
-            return False
         holding = chain(
+            self._following.holding(tap, day),
             (item.path for item in (*self._unfinished, *unsent) if item.holds(tap, day, self._clock())),
             # A later day's packet that was written before that day is a stray, and more may be in a buffer.
             (
