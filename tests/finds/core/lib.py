@@ -330,10 +330,10 @@ def shared_disk(cluster, megabytes):
     _mount(cluster, cluster.dir / "nodes", megabytes)
 
 
-def leave_spare(path, size):
+def leave_spare(path, size, name="other"):
     """Take so much of a file system that a control node has `size` bytes to spare."""
     total, _, free = shutil.disk_usage(path)
-    _system("fallocate", "-l", int(free - 0.15 * 1.25 * total - size), path / "other")
+    _system("fallocate", "-l", int(free - 0.15 * 1.25 * total - size), path / name)
 
 
 def _connect(cluster, node):
