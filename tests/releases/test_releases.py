@@ -1,5 +1,6 @@
 """Every release's stores still open, hold exactly their cells, and take more captures."""
 
+import gzip
 import json
 import shutil
 from collections import Counter
@@ -67,6 +68,22 @@ def test_a_released_build_folder_opens_and_grows():
     run("build", "captures", "--out", "build")
     check("build", 3, [*SECOND, GROWN])
     check("build", 1, [UNPUBLISHED], NEXT_DAY)
+
+
+def test_a_released_build_folder_finds_a_capture_that_was_compressed_before_it_was_opened():
+    first, drill = Path("captures", FIRST[0]), ("drill", DAY, "--by", "proto", "--store")
+    shutil.copytree("build", "control")
+    run("build", *(Path("captures", name) for name in SECOND), "--out", "control")
+    expected = run(*drill, "control").stdout
+    first.with_suffix(".pcap.gz").write_bytes(gzip.compress(first.read_bytes()))
+    first.unlink()
+    for _ in range(2):
+        run("build", first.with_suffix(".pcap.gz"), "--out", "build")
+        assert run(*drill, "build").stdout == expected
+    version = open_source(Path("build")).days()[0].version  # It may have been counted again by today's rule.
+    check("build", version, SECOND)
+    run("build", "captures", "--out", "build")
+    check("build", version + 1, [*SECOND, GROWN])
 
 
 def test_a_released_node_starts_and_grows(node):

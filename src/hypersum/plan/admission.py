@@ -205,7 +205,7 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
             if equal.upload == segment.upload:
                 # The answer to this very upload was lost.
                 added += [] if ledger.receipts[index].resent else [ledger.receipts[index]]
-            elif index < day.expired or (equal.old and not equal.stored):
+            elif index < day.expired or (equal.old and not (equal.stored or equal.path)):
                 pass  # Its bytes have been let go.
             elif equal.upload not in offer.whole:
                 equals[equal.upload] = equal
