@@ -1,0 +1,103 @@
+"""A restore of two histories, when the old catalog has replaced what the two had in common."""
+
+import asyncio
+from contextlib import closing
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.control.compactor import Compactor
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from tests.simulation.captures import File, file_of
+from tests.simulation.live import Followed
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.test_absent_witnesses import start
+from tests.simulation.test_old_catalogs import stop
+from tests.simulation.test_restored_expiry import is_sound
+from tests.simulation.test_restores import FILES
+from tests.simulation.test_side_histories import Fork, packets
+
+LIVE = file_of(23, start_s=0, packets=120, cells=5)
+
+
+def no_compaction():
+    return patch.object(Compactor, "_due", return_value=[])
+
+
+async def with_appends(tmp_path):
+    """Only the nodes that will go back have them."""
+    settings = Settings(audit_every_s=1, give_up_node_s=10**6, keep_snapshots_s=0)
+    cluster = Followed([LIVE], tmp_path, [LIVE, *FILES], "abc" * 3, settings)
+    await cluster.start_all()
+    cluster.judge.require = lambda *_: None  # It knows of only one history.
+    await stop(cluster, (fork := Fork(cluster)).new, 10)
+    with closing((tap := cluster.taps[0]).chain):
+        for count in 100, 110, 120:
+            tap.path.write_bytes((prefix := File("live", LIVE.packets[:count])).data)
+            append = tap.chain.cut(closed=True)
+            tap.chain.advance(append, await cluster.append("live", LIVE.name, append, prefix))
+    await asyncio.sleep(5)
+    return cluster, fork
+
+
+async def part(cluster, fork, *files):
+    """The true history takes the `files`."""
+    await start(cluster, fork.new)
+    await fork.true_history()
+    await cluster.ask(api.SetTap("new", True))
+    for file in files:
+        await cluster.send(file)
+    await fork.side_history()
+
+
+async def can_be_rebuilt(cluster, expected):
+    await is_sound(cluster, expected)
+    goal = await cluster.ask(api.Rebuild(DAY))
+    await asyncio.sleep(60)
+    assert goal.is_reached(await cluster.ask(api.GetDay(DAY))) and await packets(cluster) == expected
+
+
+@pytest.mark.parametrize("true_files", [0, 1])
+def test_appends_that_only_the_old_catalog_has_compacted_are_kept(tmp_path, true_files):
+    async def scenario():
+        with no_compaction():
+            cluster, fork = await with_appends(tmp_path)
+            uploads = [one.record.segment.upload for one in await cluster.ask(api.ListReceipts(DAY))]
+            await part(cluster, fork, *FILES[:true_files])
+        await asyncio.sleep(90)
+        assert len(await cluster.ask(api.ListReceipts(DAY))) == 1
+        assert not any(up in blob for up in uploads for disk in cluster.disks.values() for blob in disk.blobs)
+        await fork.restore()
+        await can_be_rebuilt(cluster, 120 + 5 * true_files)
+
+    simulate(scenario(), 0)
+
+
+def test_a_day_that_only_the_old_catalog_has_changed_needs_none_of_its_replaced_lists(tmp_path):
+    async def scenario():
+        cluster, fork = await with_appends(tmp_path)
+        await asyncio.sleep(90)
+        await part(cluster, fork)
+        await cluster.send(FILES[0])
+        await asyncio.sleep(60)
+        await fork.restore()
+        await can_be_rebuilt(cluster, 125)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("true_files", [0, 1])
+def test_appends_that_the_old_catalog_has_compacted_and_let_go_are_not_taken_for_lost(tmp_path, true_files):
+    async def scenario():
+        with no_compaction():
+            cluster, fork = await with_appends(tmp_path)
+            await part(cluster, fork, *FILES[:true_files])
+        await asyncio.sleep(90)
+        await packets(cluster)
+        await cluster.ask(api.Delete(DAY, captures_only=True))
+        await asyncio.sleep(20)
+        await fork.restore()
+        await is_sound(cluster, 120 + 5 * true_files)
+
+    simulate(scenario(), 0)
