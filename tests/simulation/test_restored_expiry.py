@@ -8,7 +8,7 @@ from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_absent_witnesses import override
-from tests.simulation.test_restored_matrices import publish_and_expire
+from tests.simulation.test_restored_matrices import no_rounds, publish_and_expire
 from tests.simulation.test_restores import FILES, publish
 from tests.simulation.test_side_histories import forked, packets
 
@@ -82,5 +82,21 @@ def test_captures_that_the_side_history_has_let_go_are_not_taken_for_lost():
         cluster.lose_everywhere(*await publish_and_expire(cluster, []))
         await fork.restore()
         await is_sound(cluster, 10)
+
+    simulate(scenario(), 0)
+
+
+def test_a_rebuild_of_captures_that_the_side_history_has_let_go_is_called_off():
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history(FILES[:2])
+        with no_rounds():
+            goal = await cluster.ask(api.Rebuild(DAY))
+            await fork.side_history()
+        cluster.lose_everywhere(*await publish_and_expire(cluster, []))
+        await fork.restore()
+        assert "no longer kept" in goal.obstacle(await cluster.ask(api.GetDay(DAY)))
+        await cluster.send(FILES[2])
+        await is_sound(cluster, 15)
 
     simulate(scenario(), 0)

@@ -15,7 +15,7 @@ from hypersum.errors import Busy, Denied, Unavailable
 from hypersum.node.storage import Storage
 from hypersum.plan import records
 from hypersum.plan.changes import Changes
-from hypersum.plan.day import Day
+from hypersum.plan.day import KEPT_WITHDRAWALS, Day
 from hypersum.protocol import api
 from hypersum.protocol.messages import FoundCatalog
 from hypersum.protocol.view import Grant, Tokens
@@ -30,6 +30,7 @@ from tests.simulation.test_restores import FILES, publish, restored, started
 
 LONG = file_of(30, start_s=0, packets=300, cells=5)
 FORK = spliced(LONG, 150, file_of(31, start_s=0, packets=200, cells=5))
+SIGN, WITHDRAW = api.SignOff(FILES[0].tap, DAY), api.WithdrawSignOff(FILES[0].tap, DAY)
 
 
 def secret(name):
@@ -85,6 +86,27 @@ async def forked(files=()):
     cluster = await started("abc" * 3, files, give_up_node_s=10**6)
     cluster.judge.require = lambda *_: None  # It knows of only one history.
     return cluster, Fork(cluster)
+
+
+async def withdrawn_and_signed_again(*withdrawals):
+    """They part after a withdrawal. The true history then takes more, and a sign-off."""
+    cluster, fork = await forked()
+    await cluster.send(FILES[0])
+    for call in SIGN, WITHDRAW:
+        await cluster.ask(call)
+    await fork.true_history()
+    for call in *withdrawals, SIGN:
+        await cluster.ask(call)
+    return cluster, fork
+
+
+async def upgrade(fork):
+    await stop(fork.cluster, fork.old, 5)
+    await start(fork.cluster, fork.old)
+
+
+async def is_signed(cluster):
+    return (await cluster.ask(api.GetDay(DAY))).signed_off == (SIGN.tap,)
 
 
 async def packets(cluster):
@@ -328,19 +350,15 @@ def test_the_matrix_that_stands_gets_a_number_above_those_of_the_side_history(si
     simulate(scenario(), 0)
 
 
+@pytest.mark.parametrize("more", [0, KEPT_WITHDRAWALS])
 @pytest.mark.parametrize("again", [False, True])
-def test_a_withdrawal_outweighs_only_a_sign_off_that_did_not_follow_it(again):
+def test_a_withdrawal_outweighs_only_a_sign_off_that_did_not_follow_it(again, more):
     async def scenario():
-        (cluster, fork), tap = await forked(), FILES[0].tap
-        await cluster.send(FILES[0])
-        await cluster.ask(api.SignOff(tap, DAY))
-        await cluster.ask(api.WithdrawSignOff(tap, DAY))
-        await fork.true_history()
-        await cluster.ask(api.SignOff(tap, DAY))
+        cluster, fork = await withdrawn_and_signed_again(*[WITHDRAW] * more)
         await fork.side_history()
-        await (cluster.ask(api.WithdrawSignOff(tap, DAY)) if again else cluster.send(FILES[1]))
+        await (cluster.ask(WITHDRAW) if again else cluster.send(FILES[1]))
         await fork.restore()
-        assert (await cluster.ask(api.GetDay(DAY))).signed_off == (() if again else (tap,))
+        assert await is_signed(cluster) != again
 
     simulate(scenario(), 0)
 
@@ -359,24 +377,33 @@ def as_release_0_5():
 def test_a_withdrawal_of_an_earlier_release_outweighs_only_a_sign_off_that_did_not_follow_it(again):
     async def scenario():
         with as_release_0_5():
-            (cluster, fork), tap = await forked(), FILES[0].tap
-            await cluster.send(FILES[0])
-            await cluster.ask(api.SignOff(tap, DAY))
-            await cluster.ask(api.WithdrawSignOff(tap, DAY))
-            await fork.true_history()
-            await cluster.ask(api.SignOff(tap, DAY))
+            cluster, fork = await withdrawn_and_signed_again()
             if again:
                 await fork.side_history()
-                await cluster.ask(api.SignOff(tap, DAY))
-                await cluster.ask(api.WithdrawSignOff(tap, DAY))
+                await cluster.ask(SIGN)
+                await cluster.ask(WITHDRAW)
         if again:
-            await stop(cluster, fork.old, 5)
-            await start(cluster, fork.old)
+            await upgrade(fork)
         else:
             await fork.side_history()
         await cluster.send(FILES[1])
         await fork.restore()
-        assert (await cluster.ask(api.GetDay(DAY))).signed_off == (() if again else (tap,))
+        assert await is_signed(cluster) != again
+
+    simulate(scenario(), 0)
+
+
+def test_a_second_withdrawal_leaves_no_trace_in_an_earlier_release():
+    """So no restore can pass the next test, and let such a withdrawal stand: see journal/bugs/O48.md."""
+
+    async def scenario():
+        with as_release_0_5():
+            cluster, fork = await withdrawn_and_signed_again()
+            await fork.side_history()
+            before = await cluster.ask(api.Backup())
+            await cluster.ask(WITHDRAW)
+            after = await cluster.ask(api.Backup())
+        assert Batch.of_catalog(before, b"").changes == Batch.of_catalog(after, b"").changes
 
     simulate(scenario(), 0)
 
@@ -385,18 +412,12 @@ def test_a_withdrawal_of_an_earlier_release_outweighs_only_a_sign_off_that_did_n
 def test_a_sign_off_outlasts_the_withdrawal_before_it_if_an_earlier_release_ran_both_histories():
     async def scenario():
         with as_release_0_5():
-            (cluster, fork), tap = await forked(), FILES[0].tap
-            await cluster.send(FILES[0])
-            await cluster.ask(api.SignOff(tap, DAY))
-            await cluster.ask(api.WithdrawSignOff(tap, DAY))
-            await fork.true_history()
-            await cluster.ask(api.SignOff(tap, DAY))
+            cluster, fork = await withdrawn_and_signed_again()
             await fork.side_history()
             await cluster.send(FILES[1])
-        await stop(cluster, fork.old, 5)
-        await start(cluster, fork.old)
+        await upgrade(fork)
         await fork.restore()
-        assert (await cluster.ask(api.GetDay(DAY))).signed_off == (tap,)
+        assert await is_signed(cluster)
 
     simulate(scenario(), 0)
 
@@ -417,8 +438,7 @@ def test_a_token_that_an_earlier_release_revoked_in_the_side_history_stays_revok
             await create(cluster, "joiner")
             await fork.side_history()
             await cluster.ask(api.RevokeToken(revoked))
-        await stop(cluster, fork.old, 5)
-        await start(cluster, fork.old)
+        await upgrade(fork)
         await fork.restore()
         assert set(await names(cluster)) == {"admin", "leaver", "joiner"} - {revoked}
 

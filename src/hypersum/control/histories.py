@@ -49,7 +49,7 @@ class History:
     past: Past
     gap: int = 0  # The last commit of which the batch is missing, if no later checkpoint has been found.
     told: bool = True  # It has batches of its own, and so may have answered somebody since it parted.
-    batches: Sequence[Batch] = ()  # Those that it was replayed from, in order.
+    batches: Sequence[Batch] = ()  # All that were found of its past.
 
     @property
     def whole(self) -> bool:
@@ -101,13 +101,26 @@ def histories(current: Batch, batches: Sequence[Batch], witnesses: Collection[Wi
     return [*lost, History(current.changes.puts, own, told=told)]
 
 
-def _replay(past: Past, batches: Sequence[Batch]) -> History:
-    checkpoints = [batch for batch in batches if not batch.after]
-    used = sorted(checkpoints, key=lambda batch: -batch.through)[:1]
-    state, reached, gap = (used[0].changes, used[0].through, 0) if used else (Changes(), 0, 0)
+def common_entries(found: Sequence[History]) -> Mapping[str, bytes]:
+    """Return records that all of several histories once had. The journal may not show the last of those."""
+    pasts, batches = [one.past for one in found], (batch for one in found for batch in one.batches)
+    since = max(past.lineage.forgotten for past in pasts)  # A restore may have numbered receipts anew.
+    shared = [b for b in batches if b.through > since and all(past.names(_end(b)) for past in pasts)]
+    return _replay(pasts[0], shared).entries if len(found) > 1 else {}
+
+
+def replayed(batches: Sequence[Batch]) -> list[Batch]:
+    """Return the last checkpoint, if there is one, and the batches that go further, in order."""
+    run = sorted((batch for batch in batches if not batch.after), key=lambda batch: -batch.through)[:1]
     for batch in sorted(batches, key=lambda batch: (batch.through, batch.after)):
-        if batch.through > reached:
-            gap = batch.after if batch.after > reached else gap
-            state, reached = state.then(batch.changes), batch.through
-            used.append(batch)
-    return History(state.puts, past, gap, batches=used)
+        if not run or batch.through > run[-1].through:
+            run.append(batch)
+    return run
+
+
+def _replay(past: Past, batches: Sequence[Batch]) -> History:
+    state, reached, gap = Changes(), 0, 0
+    for batch in replayed(batches):
+        gap = batch.after if batch.after > reached else gap
+        state, reached = state.then(batch.changes), batch.through
+    return History(state.puts, past, gap, batches=batches)

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from hypersum.control.histories import History
+from hypersum.control.histories import History, replayed
 from hypersum.control.state import INTERIM
 from hypersum.control.tables import REVOKED, TOKENS, revoked_key, token_key, under
 from hypersum.errors import HypersumError
@@ -30,7 +30,7 @@ def _grants(history: History) -> list[Grant]:
 def made_by(history: History) -> dict[str, int]:
     """Return, by key, the end of a token's first batch, if that is known."""
     made, held, whole, term_id, reached = dict[str, int](), Changes(), True, "", 0
-    for batch in history.batches:
+    for batch in replayed(history.batches):
         tokens = {key: value for key, value in batch.changes.puts.items() if key.startswith(TOKENS)}
         whole &= batch.after <= reached
         # A checkpoint repeats older changes, and so may a term's first batch.
@@ -50,7 +50,7 @@ def remembered_tokens(first: History, last: Echo | None, *, gap: bool) -> Tokens
     # The disks of 0.5.0 remember none, and any from before a gap may have been revoked in it.
     since = Changes()
     if first.gap and last.journalled <= first.past.head.commit:
-        for batch in (batch for batch in first.batches if batch.through > first.gap):
+        for batch in (batch for batch in replayed(first.batches) if batch.through > first.gap):
             since = since.then(batch.changes)
     return Tokens.of(under(since.puts, TOKENS, Grant))
 
