@@ -8,7 +8,7 @@ that try was carried out: a `delete` took the next day of that name, and a revok
 A call that changes something first fetches a *stamp*: the term, the last commit, the coordinator's steady time and a random id. Every try carries it. The coordinator then does one of three things (`control/decisions.py`):
 
 1. If it has decided an equal call with that id, or decided one after the stamp was given, it returns that outcome. Refusals count, but "try again" does not.
-2. If the stamp is of another term, is over 30 s old, or is older than a decision about the same day, tap, token or node, it does nothing. A caller that is still there fetches a new stamp, and keeps its id and its first commit. A call whose day has been deleted since that commit is never carried out.
+2. If the stamp is of another term, is over 30 s old, or is older than a decision about the same day, tap, token or node, it does nothing. A caller that is still there fetches a new stamp, and keeps its id and its first commit. A call whose day has been deleted since that commit is never carried out. Nor is one whose first commit the catalog lacks, or has been restored since ([O110](bugs/O110.md)).
 3. Otherwise it carries the call out, and records the outcome in the catalog for an hour.
 
 A node stamps a call that comes without a stamp, so `curl` and the `send` of earlier releases get the same protection from the node onwards.
@@ -22,6 +22,7 @@ A node stamps a call that comes without a stamp, so `curl` and the `send` of ear
 | Keep the outcomes only in memory | The commonest lost reply is the coordinator's death. Its successor would run a repeated `delete` again, or report that the day isn't there |
 | Only replay equal calls | A `publish` whose caller had given up could still meet the next life of its day, for 30 s. Hence the second rule |
 | Let any call about a day outdate all others | One tap that signs off in a loop would starve `delete` and `publish`. So a sign-off outdates only that tap's calls |
+| Put the outcomes in the journal, so that a restore has them | Each refusal and poll would cost a batch. It wouldn't help after a gap, in an old catalog that serves, or with a stamp that such a catalog gave |
 | Take the stamp from a heartbeat | Several changes fit between two heartbeats |
 
 ## Cost

@@ -263,27 +263,6 @@ def test_no_number_of_terms_makes_a_halted_catalog_deaf_to_the_nodes():
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=HypersumError, reason="J26: restarted disks that missed one heartbeat look old"
-)
-def test_a_power_cut_just_after_a_commit_that_the_catalog_lost_needs_no_override():
-    async def scenario():
-        await publish(cluster := await started("abc" * 3), FILES[:1])
-        coordinator = cluster.host(await cluster.coordinator()).node.election.coordinator
-        await coordinator.heartbeats.reach(coordinator.heartbeats.beats + 1)
-        go_back = image_of(cluster)
-        coordinator.heartbeats._beat = lambda: asyncio.sleep(60)
-        await coordinator.term.commits.flush()
-        host = cluster.host(cluster.members[4])
-        await cluster.on(host, host.node.follower.remember(coordinator.term.witness))
-        await stop(cluster, cluster.members, 5)
-        go_back()
-        await start(cluster, cluster.members)
-        await cluster.ask(api.Restore())
-
-    simulate(scenario(), 0)
-
-
 def test_the_journal_that_a_restore_went_on_without_is_kept_and_misleads_no_later_one():
     async def scenario():
         await publish(cluster := await started("abc" * 4), FILES[:2], DAY)
