@@ -29,9 +29,9 @@ RETRY_S = 1.0
 STUCK_S = 20.0  # Longer than a node's restart, or a pause that it comes back from.
 
 
-def orphan_key(key: str, value: bytes, since: int) -> str:
-    """Its receipts with a lower epoch than `since` are settled: the day has them, or has deleted them."""
-    return f"{ORPHANS}{key}/{records.digest(value).hex()}@{since}"
+def orphan_key(key: str, value: bytes, since: int, had: int) -> str:
+    """The day has, or has deleted, the first `had` receipts of a list, and those of epochs below `since`."""
+    return f"{ORPHANS}{key}/{records.digest(value).hex()}@{since}-{had}"
 
 
 def _day_of(key: str) -> str:
@@ -117,22 +117,40 @@ class Orphans:
 
     async def _segments_in(self, key: str, value: bytes) -> list[tuple[Segment, bool]]:
         """Return the unsettled ones that a day's record holds or names, each with whether it has expired."""
-        (key, marked, since), deleted = key.partition("@"), self._index.day(_day_of(key)).deleted
+        (key, marked, bounds), deleted = key.partition("@"), self._index.day(_day_of(key)).deleted
         # Release 0.5.0 may have left this restore half done, and its keys say nothing of that.
-        least, receipts, expired = int(since) if marked else deleted, list[Receipt](), 0
+        least, had = map(int, bounds.split("-")) if marked else (deleted, 0)
+        receipts, expired = list[Receipt](), 0
         if key.startswith(ORPHANS + layout.RESENT):
             copy = records.decode(value, Segment)
             return [(copy, False)] if marked or epoch_of(copy.upload) >= least else []
         if key.startswith(ORPHANS + layout.RECEIPTS):
-            receipts.append(records.decode(value, Receipt))
+            receipts, had = [records.decode(value, Receipt)], 0
         elif (day := records.decode(value, Day)).deleted == deleted or marked:
             expired = day.expired
             for data in await read_lists(day, self._term.storage.part):
                 receipts += records.each_listed(data)
         # Void receipts have no day, nor have those of format 1 that added nothing.
         return [
-            (r.segment, at < expired) for at, r in enumerate(receipts) if r.epoch >= least and r.segment.days
+            (r.segment, at < expired)
+            for at, r in enumerate(receipts)
+            if r.segment.days
+            if (r.epoch >= least and at >= had) or (at >= expired and await self._may_heal(r))
         ]
+
+    async def _may_heal(self, joined: Receipt) -> bool:
+        """Whether it replaced appends which the day still names, and whose bytes may have gone since."""
+        if not joined.compacts_from:
+            return False
+        segment, [day] = joined.segment, joined.segment.days
+        ledger = await self._index.ledger(day)
+        if not ledger.ending_with(segment.head, segment.identity):
+            return False
+        kept = (at for at in ledger.relatives(segment) if at >= self._index.day(day).expired)
+        for other in [ledger.receipts[at].segment for at in kept]:
+            if other.upload != segment.upload and not await self._pieces.is_whole(other):
+                return True
+        return False
 
     async def _admit(self, segment: Segment, *, has_expired: bool) -> None:
         [day], index = segment.days, self._index
