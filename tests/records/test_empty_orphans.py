@@ -19,7 +19,7 @@ def test_a_restore_passes_over_a_side_historys_old_receipt_that_added_nothing():
         VOID.segment, upload="1-a", tap="east", name="a.pcap", old=OldDigest(b"all", 9, b"head")
     )
     value = records.encode(replace(VOID, segment=segment, epoch=5))
-    key = orphan_key(f"{layout.receipts_prefix(DAY)}1", value, since=0)
+    key = orphan_key(f"{layout.receipts_prefix(DAY)}1", value, since=0, had=0)
     with patch.object(Orphans, "_admit") as admit:
         assert asyncio.run(Orphans(Mock(), Mock(day=Day), None)._offer(key, value)) == ""
     admit.assert_not_called()

@@ -11,7 +11,7 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from hypersum.control.doubts import DOUBT, UNHEARD, Doubt
-from hypersum.control.histories import History
+from hypersum.control.histories import History, common_entries
 from hypersum.control.migration import OLD
 from hypersum.control.orphans import orphan_key
 from hypersum.control.spared import spared_entries
@@ -33,10 +33,27 @@ class _Version:
     name: str
     history: History
     entries: Mapping[str, bytes]
+    common: Mapping[str, bytes]  # Those that all the histories once had.
 
     @cached_property
     def day(self) -> Day:
-        return layout.days(self.entries).get(self.name) or Day(self.name)
+        return _day_in(self.entries, self.name)
+
+    @cached_property
+    def common_receipts(self) -> int:
+        """All the histories have had its first so many receipts."""
+        common = _day_in(self.common, self.name)
+        return common.receipts if common.deleted == self.day.deleted else 0
+
+    @cached_property
+    def is_unchanged(self) -> bool:
+        """Whether its captures and its matrix are as the others once had them."""
+
+        def essence(day: Day) -> tuple[object, ...]:
+            matrix = day.newest and day.newest.manifest
+            return day.deleted, day.receipts, day.expired, day.requested, day.rebuild, matrix
+
+        return bool(self.common_receipts) and essence(self.day) == essence(_day_in(self.common, self.name))
 
     @cached_property
     def sound(self) -> bool:
@@ -81,10 +98,16 @@ class _Version:
         is_alone = self.sound and self.history.told and self.is_unique(other) and not is_covered
         return is_alone and not other.is_unique(self)
 
+    def succeeds(self, other: "_Version") -> bool:
+        """Whether only it has gone on. It may then have deleted the blobs that the other names."""
+        return self.sound and self.history.told and other.is_unchanged and self.has_added_up(other)
+
     def has_withdrawn(self, tap: str, signer: "_Version") -> bool:
         """Whether its last word on a tap is a withdrawal that the other's sign-off may not have followed."""
-        if ids := {pair for pair in self.day.withdrawal_ids if pair[0] == tap}:
-            is_known = ids.issubset(signer.day.withdrawal_ids)
+        own, known = ({id_ for of, id_ in one.day.withdrawal_ids if of == tap} for one in (self, signer))
+        if own:  # The signer may have dropped the id of one that they shared, to note later ones.
+            shared = min(self.parted_from(signer) or 0, max(map(epoch_of, known), default=0))
+            is_known = all(id_ in known or epoch_of(id_) <= shared for id_ in own)
         else:  # Release 0.5.0 gave them no ids.
             is_known = tap in signer.day.withdrawals and self.history.was_upgraded_within(signer.history)
         return tap in self.day.withdrawals and tap not in self.day.signed_off and not is_known
@@ -94,6 +117,10 @@ class _Version:
         own = self.day.publication
         is_same = own and own.manifest.digest == publication.manifest.digest
         return self.day.last_version >= publication.version and not is_same
+
+
+def _day_in(entries: Mapping[str, bytes], name: str) -> Day:
+    return layout.days(entries).get(name) or Day(name)
 
 
 def joined(found: Sequence[History]) -> list[History]:
@@ -110,10 +137,10 @@ def merge(found: Sequence[History], commit: int) -> dict[str, bytes]:
     doubts = [records.decode(history.entries[DOUBT], Doubt) for history in found if DOUBT in history.entries]
     if doubts and (latest := max(doubts, key=lambda doubt: doubt.at_s)) is not doubts[0]:
         merged[DOUBT] = records.encode(replace(latest, epoch=commit))
-    days: dict[str, list[_Version]] = {}
+    days, common = dict[str, list[_Version]](), _by_day(common_entries(found))
     for history in found:
         for name, entries in _by_day(history.entries).items():
-            days.setdefault(name, []).append(_Version(name, history, entries))
+            days.setdefault(name, []).append(_Version(name, history, entries, common.get(name, {})))
     for versions in days.values():
         merged |= _merge_day(versions, commit)
     return merged
@@ -128,12 +155,13 @@ def _by_day(entries: Mapping[str, bytes]) -> dict[str, dict[str, bytes]]:
 
 
 def _base(versions: Sequence[_Version]) -> _Version:
-    """Return the first that is sound or published, unless another has deleted it, or outweighs it."""
+    """Return the first that is sound or published, unless another deleted, outweighs or succeeds it."""
     base, *others = versions
     for other in others:
         ends_it = other.has_deleted(base) and other.parted_from(base) != 0
         is_better = other.sound and not base.sound and not base.day.publication
-        if (ends_it or is_better or other.outweighs(base)) and not base.has_deleted(other):
+        is_ahead = other.outweighs(base) or other.succeeds(base)
+        if (ends_it or is_better or is_ahead) and not base.has_deleted(other):
             base = other
     return base
 
@@ -162,16 +190,16 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
     last_version, others = max(v.day.last_version for v in versions), (v for v in versions if v is not base)
     if day.publication and any(other.has_reached(day.publication) for other in others):
         last_version = max(last_version, day.publication.version + 1)  # See `Day.is_outnumbered`.
-    owed = (v.day.rebuild > max(v.day.last_version, day.rebuilt) for v in heard)
-    if any(owed) and day.receipts and day.keeps_all:
-        day = replace(day, rebuild=last_version + 1)
-    elif (
-        day.publication and day.rebuild <= day.last_version
-    ):  # Another may have let this matrix's captures go.
+    if day.publication:  # Another may have let this matrix's captures go.
         digest = day.publication.manifest.digest
         same = (v.day for v in alive if v.day.newest and v.day.newest.manifest.digest == digest)
         if (expired := max((other.expired for other in same), default=0)) > day.expired:
             day = replace(day, expired=expired, expired_at=commit, archived=max(day.archived, expired))
+    if day.receipts and any(v.day.rebuild > max(v.day.last_version, day.rebuilt) for v in heard):
+        if day.keeps_all:
+            day = replace(day, rebuild=last_version + 1)
+        else:
+            day = replace(day, rebuild=0, called_off="a restore found that its captures are no longer kept")
     day = replace(
         day,
         last_version=last_version,
@@ -192,8 +220,10 @@ def _orphans(loser: _Version, base: _Version) -> Iterator[tuple[str, bytes]]:
     parted, deleted = loser.parted_from(base), base.has_deleted(loser)
     knows_past = base.sound and loser.history.left_first(base.history)
     since = base.day.deleted * deleted if parted is None else (parted + 1) * (deleted or knows_past)
+    had = loser.common_receipts if base.sound else 0
     for key, value in loser.entries.items():
-        if key.startswith(layout.SHELVES) or (base.sound and base.entries.get(key) == value):
+        is_settled = base.sound and value in (base.entries.get(key), loser.common.get(key))
+        if is_settled or key.startswith(layout.SHELVES):
             continue
         if key.startswith(layout.RESENT):  # An upload may have begun before they parted, and ended after.
             wanted = not deleted or epoch_of(records.decode(value, Segment).upload) >= since
@@ -204,7 +234,7 @@ def _orphans(loser: _Version, base: _Version) -> Iterator[tuple[str, bytes]]:
         else:
             wanted = True
         if wanted:
-            yield orphan_key(key, value, since), value
+            yield orphan_key(key, value, since, had), value
 
 
 def _start_of(day: Day) -> Day:
