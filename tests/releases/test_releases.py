@@ -86,6 +86,15 @@ def test_a_released_build_folder_finds_a_capture_that_was_compressed_before_it_w
     check("build", version + 1, [*SECOND, GROWN])
 
 
+def test_a_released_build_folder_finds_a_capture_in_its_grown_self():
+    Path("captures", FIRST[0]).unlink()
+    for _ in range(2):
+        run("build", Path("captures", GROWN), "--out", "build")
+        assert open_source(Path("build")).days()[0].packets == 2100
+        run("drill", DAY, "--by", "proto", "--store", "build")
+    check("build", open_source(Path("build")).days()[0].version, [*SECOND, GROWN])
+
+
 def test_a_released_node_starts_and_grows(node):
     store = local.up(node).client_file
     check(store, 1, FIRST)

@@ -62,14 +62,16 @@ async def _adopt_beginnings(segment: Segment, day: str, crew: Crew, index: DayIn
         assert at is not None
         early = ledger.receipts[at].segment
         is_here = early.path == segment.path
-        if shared != early.end or early.old or (is_here and (early.in_longer or has_only_grown)):
+        if shared != early.end or (is_here and (early.in_longer or has_only_grown)):
             continue
         if await crew.is_whole(early):
             has_only_grown |= is_here  # So the shorter readings of it needn't be checked.
             continue
-        is_either_form = early.has_rewritten_copy or segment.has_rewritten_copy
+        moved = replace(early, upload=new_owner(0), path=segment.path, in_longer=not early.old)
+        if early.old and not (early.path and await crew.is_whole(moved)):  # It is known by its bytes.
+            continue
+        is_either_form = not early.old and (early.has_rewritten_copy or segment.has_rewritten_copy)
         if is_either_form and await crew.identities(segment, 0, [shared]) != [early.identity]:
             continue
-        moved = replace(early, upload=new_owner(0), path=segment.path, in_longer=True)
         # It is equal to a receipt, so it isn't compared with those of format 1, and any `old_start` will do.
         await index.offer(Offer(moved, whole={early.upload: False}, old_start=(b"", 0)))
