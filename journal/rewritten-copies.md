@@ -13,6 +13,7 @@ receipts that have no second identity.
 
 Times tell a copy from another tap. One copy maps each tick to one other tick, so all 100 times must be the same number of copies apart, and at
 most eight (`capture/rewriting.py`). Another tap's delay varies from packet to packet. A decimal time stands for all the ticks that would give it.
+Ticks finer than 2^-34 s overflow in `editcap` 4.0, and that one wrong time is accepted too ([P81](bugs/P81.md)).
 
 To find the other capture, a census lists the heads that its first packet may have in other forms. Most captures list none, and nothing more is
 read for them. An append can't be compared in another form, so one that meets a copy ends its chain, and the watcher sends the file whole.

@@ -2,6 +2,7 @@
 
 import io
 import shutil
+import struct
 import subprocess
 import zlib
 from collections import Counter
@@ -40,6 +41,24 @@ def test_only_packets_in_the_range(name):
     expected = Counter(KEYS[40:250])
     assert count(out.getvalue()).cells == expected
     assert copied == expected.total() > 10
+
+
+@needs_tshark
+@pytest.mark.parametrize("order", "<>")
+@pytest.mark.parametrize("form", ["pcap", "pcapng"])
+@pytest.mark.parametrize("link", [113, 276, 117])
+def test_fields_in_the_writers_byte_order_keep_their_values(link, form, order):
+    can, ng = struct.pack(f"{order}IB3x8x", 0x123, 8), Ng(order)
+    pflog = forms.pflog(ip(*V4), 100, 2)
+    frame, field = {
+        113: (struct.pack(">HHH8xH", 0, 280, 0, 12) + can, "can.id"),
+        276: (struct.pack(">H6xH10x", 12, 280) + can, "can.id"),
+        117: (pflog[:44] + struct.pack(f"{order}4I", 1, 2, 3, 4) + pflog[60:], "pflog.uid"),
+    }[link]
+    data = forms.pcap([(NOON, frame)], link, order)
+    if form == "pcapng":
+        data = ng.section() + ng.interface(link) + ng.packet(NOON * 10**6, frame)
+    assert tshark(evidence(data), field) == tshark(data, field) != [()]
 
 
 def test_untimed_and_distant_packets_keep_their_hours():

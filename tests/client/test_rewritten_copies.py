@@ -216,6 +216,21 @@ def test_a_copy_of_a_capture_that_is_no_longer_kept_is_refused(name):
     with_days(scenario)
 
 
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize(("form", "offset_s"), [("pcap", forms.NOON), ("pcapng", 0)])
+@pytest.mark.parametrize(("resolution", "per_s"), [(12, 10**12), (0x80 | 40, 2**40)])
+def test_a_copy_whose_fine_times_have_overflowed_counts_once(resolution, per_s, form, offset_s, order):
+    async def scenario(days):
+        blocks = (wire.block(p, NG, per_s + per_s * (n + 1) // 301) for n, p in enumerate(PACKETS[:300]))
+        data = NG.section() + NG.interface(resolution=resolution, offset_s=offset_s) + b"".join(blocks)
+        for one in [data, edited(data, form)][::order]:
+            with suppress(Refused):
+                await days.send(one)
+        assert days.total == 300
+
+    with_days(scenario)
+
+
 def over_midnight(end=1000):
     """Half of its packets are in each of two days, and every tenth has no time."""
     midnight_us = start_s(DAYS[1]) * 10**6

@@ -11,7 +11,7 @@ from msgspec import Struct
 from hypersum.capture.compression import Chunk
 from hypersum.capture.cursor import Column, describe
 from hypersum.capture.records import USUAL_SNAP_LENGTH
-from hypersum.capture.rewriting import NFLOG, in_other_order
+from hypersum.capture.rewriting import NFLOG, PFLOG, SWAPPED_LINKS, in_other_order
 from hypersum.native import _loops
 
 Numbers = npt.NDArray[np.int64]
@@ -35,8 +35,14 @@ class Copies(Struct, frozen=True):
         # Wireshark won't open a file with a longer frame.
         frames = np.minimum(size, USUAL_SNAP_LENGTH), details["frame"]
         copies = cls(np.column_stack(np.broadcast_arrays(*columns, *frames)), data)[:]
-        for length, offset in copies.table[copies.table[:, LINK] == NFLOG][:, [SIZE, OFFSET]].tolist():
-            _to_little_endian(memoryview(copies.frames)[offset : offset + length])
+        links, has_no_ip = details["link"], details["ip"] == details["frame"]  # As CAN frames have none.
+        swapped = np.isin(links, SWAPPED_LINKS) & (has_no_ip | np.isin(links, (PFLOG, NFLOG)))
+        for at in np.flatnonzero(swapped).tolist():
+            start, end, _, on_wire, link, *_ = details[at].tolist()
+            length, offset = copies.table[at, [SIZE, OFFSET]].tolist()
+            frame = memoryview(copies.frames)[offset : offset + length]
+            if _is_big_endian(link, frame, bytes(data[start:end]), on_wire):
+                frame[:] = in_other_order(link, bytes(frame))
         return copies
 
     @classmethod
@@ -107,10 +113,12 @@ class PcapngWriter:
         self._file.write(struct.pack("<I", kind) + size + body + size)
 
 
-def _to_little_endian(frame: memoryview) -> None:
-    """NFLOG's attributes must be in their file's byte order. The first one's small type shows theirs."""
-    if len(frame) >= 8 and not frame[6]:
-        frame[:] = in_other_order(NFLOG, bytes(frame))
+def _is_big_endian(link: int, frame: memoryview, header: bytes, wire: int) -> bool:
+    """Some fields are in their file's byte order, which NFLOG's first type or a record's header shows."""
+    if link == NFLOG:
+        return len(frame) >= 8 and not frame[6]
+    at = 24 if len(header) == 28 else 8 if len(header) == 12 else 12  # pcapng's two blocks, and pcap.
+    return int.from_bytes(header[at : at + 4], "little") != wire == int.from_bytes(header[at : at + 4], "big")
 
 
 def _copy_frames(frames: Chunk, table: Numbers, places: Numbers, out: bytearray) -> None:

@@ -23,6 +23,7 @@ GENERATIONS = 8  # Copies of copies. With no limit, any steady difference betwee
 PFLOG, NFLOG = 117, 239
 _PFLOG_NUMBERS = range(44, 60, 4)  # Where its header has numbers of users and processes.
 _COOKED = {113: (14, 16), 276: (0, 20)}  # By link type, where the protocol is, and where the header ends.
+SWAPPED_LINKS = (PFLOG, NFLOG, *_COOKED)  # Their frames may depend on the writer's byte order.
 _CAN = b"\0\x0c", b"\0\x0d"  # These frames begin with an id in the writer's byte order.
 _US, _NS = 10**6, 10**9
 _EXACT_PER_S = 512  # These parts of a second are whole nanoseconds, so no rounding crosses one.
@@ -47,6 +48,15 @@ class Sample(NamedTuple):
     @property
     def is_dated_1970(self) -> bool:
         return not (self.second or self.ticks)
+
+    @property
+    def overflows(self) -> bool:
+        """Whether its ticks are so fine that `editcap` 4.0 loses their high bits."""
+        return self.ticks_per_s * _NS >= 2**64
+
+    def overflowed(self, per_s: int) -> int:
+        """The ticks that it then has in a copy."""
+        return self.ticks * _NS % 2**64 // self.ticks_per_s * per_s // _NS
 
     def ticks_at(self, per_s: int) -> tuple[int, int]:
         """The first and the last tick of another resolution that would be written as its own."""
@@ -87,7 +97,7 @@ def in_other_order(link: int, frame: bytes) -> bytes:
 def near_heads(first: Sample) -> tuple[bytes, ...]:
     """Return the heads that a capture's copies and originals may have, or none if there is no sign of any."""
     frames = {first.frame, in_other_order(first.link, first.frame)}
-    if not (first.is_rounded or first.is_dated_1970 or first.link in (PFLOG, NFLOG, *_COOKED)):
+    if not (first.is_rounded or first.is_dated_1970 or first.overflows or first.link in SWAPPED_LINKS):
         return ()
     per_s, reach = first.ticks_per_s, GENERATIONS * first.is_rounded
     near = (first.ticks + steps * (1 + per_s // _NS) for steps in range(-reach, reach + 1))
@@ -96,6 +106,8 @@ def near_heads(first: Sample) -> tuple[bytes, ...]:
         for ticks in near
         if ticks * _EXACT_PER_S // per_s == first.ticks * _EXACT_PER_S // per_s
     }
+    if first.overflows and first.second >= 0:
+        times.update(first.second * _US + first.overflowed(one) * _US // one for one in (per_s, _US))
     times.update([_NO_TIME] * first.is_dated_1970)
     return tuple(sorted({_head(first, time_us, frame) for time_us in times for frame in frames}))
 
@@ -137,6 +149,8 @@ def _becomes(earlier: Sample, later: Sample, copies: int) -> bool:
     pair = earlier, later
     if earlier.second != later.second:
         return not (earlier.ticks or later.ticks) and any(one.is_dated_1970 for one in pair)
+    if earlier.overflows and earlier.overflowed(later.ticks_per_s) == later.ticks:
+        return True
     if not (per_s := max(one.ticks_per_s * one.is_rounded for one in pair)):
         return earlier.ticks * _US // earlier.ticks_per_s == later.ticks * _US // later.ticks_per_s
     (lo, hi), (later_lo, later_hi) = earlier.ticks_at(per_s), later.ticks_at(per_s)
