@@ -5,7 +5,10 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hypersum.protocol import volumes
+from hypersum.client.trial import request_for
+from hypersum.protocol import api, volumes
+from hypersum.store.blobs import SCRATCH
+from tests.placement.disks import until
 from tests.placement.site import capture, day_after, run
 from tests.placement.test_room import REPORT, expired, hold_leaves, offer
 
@@ -60,6 +63,63 @@ def test_room_is_made_for_all_the_copies_of_a_file_that_would_fit_once(tmp_path)
         await asyncio.sleep(3)
         assert await offer(site, data) or await offer(site, data)
         assert await expired(site) == [day_after(-4)]
+
+    run(scenario, tmp_path)
+
+
+async def with_spare(site, zones, size):
+    """Return machines on one disk, whose control nodes have this much for uploads."""
+    machines = await site.found(zones, volume="one")
+    await site.fill([-2, -1], sizes=[20_000])
+    await asyncio.sleep(15)
+    resize(machines, (used(machines) + size) / 0.8125)
+    await asyncio.sleep(3)
+    return machines
+
+
+def test_a_whole_file_that_its_sender_has_stalled_costs_no_capture_by_its_neighbours(tmp_path):
+    async def scenario(site):
+        machines = await with_spare(site, "aaa", 100_000)
+        machines[0].host.node.blobs.claim("spool", 200_000).note_written(200_000)
+        await asyncio.sleep(40)
+        assert not await expired(site)
+
+    run(scenario, tmp_path)
+
+
+def test_room_is_made_for_a_whole_file_that_is_in_the_way_of_its_neighbours_shards(tmp_path):
+    async def scenario(site):
+        data = capture(day_after(0), 0, 4000)
+        await with_spare(site, "aaa", 3.3 * len(data))
+        file = replace(request_for("tap", "file", iter([data])), held_by="0")
+        assert await site.ask(replace(file, held_by=None)) == ""
+        assert await site.ask(file) == api.MAKING_ROOM
+        await until(lambda: site.ask(file), 45)
+        assert await expired(site) == [day_after(-2)]
+
+    run(scenario, tmp_path)
+
+
+def test_control_nodes_are_no_odd_machines_on_a_disk_that_they_share_with_as_many_workers(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaaaaa", volume="one", capacity=20_000_000)
+        await site.fill([-1], sizes=[20_000])
+        await asyncio.sleep(15)
+        file = replace(request_for("tap", "file", iter([capture(day_after(0), 0, 24_000)])), held_by="0")
+        for machine in machines:
+            machine.foreign_bytes = int(0.8125 * machine.capacity - used(machines) - 1.95 * file.size)
+        await asyncio.sleep(3)
+        assert await site.ask(file) == api.MAKING_ROOM
+
+    run(scenario, tmp_path)
+
+
+def test_the_scratch_on_a_worker_goes_before_a_control_node_costs_a_capture(tmp_path):
+    async def scenario(site):
+        *_, worker = await with_spare(site, "aaaa", 50_000)
+        worker.host.node.blobs.put(f"{SCRATCH}/0-{16 * 'a'}.partial-1", bytes(100_000), "count")
+        await asyncio.sleep(40)
+        assert not await expired(site) and "full-disk" not in await site.health()
 
     run(scenario, tmp_path)
 

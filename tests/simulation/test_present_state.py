@@ -154,6 +154,27 @@ def test_a_day_is_not_given_up_while_a_silent_node_has_the_leaves_of_its_lost_ca
     simulate(scenario(), 0)
 
 
+def test_the_leaves_of_a_lost_capture_are_trusted_again_once_they_are_back():
+    async def scenario():
+        file = file_of(0, start_s=0, packets=60, cells=5)
+        await (cluster := Cluster([file], "abcabc", Settings(audit_every_s=1), piece_bytes=512)).start_all()
+        with failing_rounds():
+            await cluster.send(file, form=bytes)
+            await lose(cluster, f"{last_upload(cluster)}.stripe")
+            *_, disk = (d for d in cluster.disks.values() if any(".leaves-" in blob for blob in d.blobs))
+            away = {blob: disk.blobs.pop(blob) for blob in list(disk.blobs) if ".leaves-" in blob}
+        await cluster.ask(api.Publish(DAY))
+        await asyncio.sleep(40)
+        await cluster.ask(api.Delete(DAY, dry_run=True, give_up=True))
+        disk.blobs.update(away)
+        with pytest.raises(Busy):
+            await cluster.ask_once(api.Delete(DAY, give_up=True))
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+        assert is_readable(cluster)
+
+    simulate(scenario(), 0)
+
+
 @pytest.mark.parametrize("audit_every_s", [1, 30])
 def test_the_captures_of_a_lost_matrix_are_not_deleted(audit_every_s):
     async def scenario():

@@ -114,7 +114,7 @@ def _fits(state: State, roomy: dict[str, NodeReport], file: AskForRoom) -> bool:
     if (holder := file.held_by) and holder in ring_reports(state):  # No deletion gives any other node room.
         if holder not in roomy:
             return False
-        roomy = volumes.after(roomy, {holder: -max(0, file.size - _leeway(reports[holder]))})
+        roomy = _while_held(state, roomy, file)
         if roomy[holder].spare_bytes <= 0:
             return False
     piece = max(map(max, cut(file.size)))
@@ -156,6 +156,17 @@ def _shard_bytes(state: State, file: AskForRoom, pieces: int, shards: int) -> fl
     return fetched + uneven * file.size / pieces + UNEVEN_LEAVES * file.leaf_bytes / shards
 
 
+def _while_held(state: State, reports: dict[str, NodeReport], file: AskForRoom) -> dict[str, NodeReport]:
+    """A held file may lie in the reserve of its node. To that node's neighbours it is like any other file."""
+    if file.held_by not in reports:
+        return reports
+    own = state.reports[file.held_by]
+    in_reserve = min(file.size, _leeway(own))
+    reports = volumes.after(reports, {file.held_by: in_reserve - file.size})
+    is_shared = volumes.neighbours(state.reports, file.held_by)
+    return volumes.with_other_file(reports, own, in_reserve) if is_shared else reports
+
+
 def _leeway(report: NodeReport) -> float:
     """How much of the reserve a shard that has been begun may take, or a whole file that is held."""
     return (report.free_bytes - report.spare_bytes) * (1 - RESERVE_LEFT["upload"])
@@ -163,7 +174,7 @@ def _leeway(report: NodeReport) -> float:
 
 def odd_machine(state: State, file: AskForRoom) -> str:
     """Return why a file that doesn't fit is no sign that the whole cluster lacks room, if it isn't."""
-    spares = volumes.spare_shares(reports := ring_reports(state))
+    spares = volumes.spare_shares(_while_held(state, reports := ring_reports(state), file))
     piece, (pieces, shards) = max(map(max, cut(file.size))), _forms(state, file.size)[-1]
     share = _shard_bytes(state, file, pieces, shards) * shards / len(state.layout.ring)
     tight = [
@@ -172,7 +183,9 @@ def odd_machine(state: State, file: AskForRoom) -> str:
         if spares[node] < share
         or r.spare_bytes < max(share + bool(file.held_by) * (file.size - _leeway(r)), piece)
     ]
-    return why_roomy(state.layout, reports, tight)
+    # A file system that is short for its control nodes is short, though its workers may take a little more.
+    short = {reports[n].volume for n in tight if reports[n].free_bytes == reports[n].volume_free_bytes} - {""}
+    return why_roomy(state.layout, reports, {*tight, *(n for n, r in reports.items() if r.volume in short)})
 
 
 def small_holder(state: State, garbage: Mapping[str, float], sizes: Sequence[int], file: AskForRoom) -> str:

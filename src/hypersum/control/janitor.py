@@ -267,9 +267,9 @@ class Janitor:
             count, litter = await self._auditor.audit_sections(sections, watermark)
             del self._sections_due[-len(sections) :]
             self._litter = {name: by for name, by in self._litter.items() if name not in sections} | litter
-            self._room.garbage = Counter()
+            self._room.litter = Counter()
             for by_node in self._litter.values():
-                self._room.garbage.update(by_node)
+                self._room.litter.update(by_node)
             fitting = len(sections) * BATCH_BLOBS // max(1, count)
             self._batch_sections = max(1, min(BATCH_SECTIONS, 4 * self._batch_sections, fitting))
         redundancy.has_seen_all |= redundancy.has_begun and not self._sections_due

@@ -78,7 +78,7 @@ class Losses:
         if call.give_up and call.captures_only:
             raise HypersumError("a day is given up whole: leave out --captures")
         if call.give_up:
-            self._require_stuck(day)
+            await self._require_stuck(day)
         elif _is_unfinished(day):
             raise HypersumError(
                 f"{day.day} has captures that are not yet published: run `hypersum publish {day.day}` first, "
@@ -110,7 +110,7 @@ class Losses:
         if self._index.day(day.day) != day:
             raise Busy(f"{day.day} has changed while its receipts were read")
 
-    def _require_stuck(self, day: Day) -> None:
+    async def _require_stuck(self, day: Day) -> None:
         name, loss = day.day, self._require_loss(day.day)
         if not loss.receipts and _is_unfinished(day):
             if not day.awaited:
@@ -122,6 +122,8 @@ class Losses:
                     f"{name} may yet be published, since node {hopes[0][0]} has counted its lost captures: "
                     "start that node, or `hypersum cluster drain` it if it is gone for good"
                 )
+            if await self._rounds.may_count(name, lacking) or self._index.day(name) != day:
+                raise Busy(f"{name} may yet be published")
 
     def _silent_holders(self, receipt: Receipt) -> list[str]:
         """Return the nodes with its leaves that are down, and not yet given up on."""

@@ -8,7 +8,7 @@ from hypersum.control.audit import homes_of
 from hypersum.control.term import Term
 from hypersum.errors import Unavailable
 from hypersum.node.relay import ask_each
-from hypersum.plan.receipt import Ref, Stripe
+from hypersum.plan.receipt import Receipt, Ref, Stripe
 from hypersum.protocol.messages import HasBlobs, Inventory
 from hypersum.store.blobs import TRAILER_BYTES
 from hypersum.store.pacing import paced
@@ -67,3 +67,16 @@ async def are_in_place(term: Term, stripes: Iterable[Stripe]) -> bool:
                 blobs[node].append(stripe.shard(index))
     replies = await ask_each(term.follower, {node: HasBlobs(tuple(own)) for node, own in blobs.items()})
     return all(map(replies.get, blobs))
+
+
+async def have_leaves(term: Term, receipts: Iterable[Receipt]) -> bool:
+    """Whether each of their pieces has its leaves, sound and on nodes that answer."""
+    blobs = defaultdict[str, set[str]](set)
+    for piece in (piece for receipt in receipts for piece in receipt.segment.pieces):
+        for leaf in piece.leaves:
+            member = term.state.layout.member(leaf.ref.holders[0])
+            if not member or member.id in term.state.down:
+                return False
+            blobs[member.id].add(leaf.ref.blob)
+    calls = {node: HasBlobs(tuple(sorted(own)), verified=True) for node, own in blobs.items()}
+    return bool(calls) and all(map((await ask_each(term.follower, calls)).get, calls))

@@ -15,7 +15,7 @@ from hypersum.control.rounds import Rounds
 from hypersum.control.term import Term
 from hypersum.control.wants import Wants
 from hypersum.plan.day import Day
-from hypersum.protocol import api
+from hypersum.protocol import api, volumes
 from hypersum.protocol.config import Settings
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
@@ -37,13 +37,18 @@ class RoomMaker:
         self._term, self._state, self._index, self._journal = term, term.state, index, journal
         self._rounds, self._reader, self._redundancy = rounds, reader, redundancy
         self.wants = Wants(term.state, index, self._why_no_room)
-        self.garbage = Counter[str]()  # By node, as the audits last saw it.
+        self.litter = Counter[str]()  # By node, as the audits last saw it.
         self._short_passes = 0  # In a row, after which more than garbage had left too little room.
         self._roomy_s = monotonic()
 
     @property
     def is_short(self) -> bool:
         return self._state.short_of_room or bool(self.wants.largest())
+
+    @property
+    def _garbage(self) -> Counter[str]:
+        """What will go by itself."""
+        return self.litter + Counter(volumes.passing(self._state.reports))
 
     def watch(self) -> None:
         """At every tick, since a reason to keep the captures may pass between two audits."""
@@ -57,8 +62,8 @@ class RoomMaker:
 
     def note_routine_pass(self) -> None:
         state, file = self._state, self.wants.largest()
-        lacks = crowding.is_short(state, self.garbage) or (
-            file and not crowding.would_make_room(state, self.garbage, file)
+        lacks = crowding.is_short(state, self._garbage) or (
+            file and not crowding.would_make_room(state, self._garbage, file)
         )
         self._short_passes = self._short_passes + 1 if lacks and not self._passing_cause() else 0
 
@@ -94,7 +99,7 @@ class RoomMaker:
             return state.fullness.why_roomy
         if not self._rounds.is_idle or self._rounds.ended:
             return "a day is being added up"
-        if crowding.would_make_room(state, self.garbage, file):
+        if crowding.would_make_room(state, self._garbage, file):
             return "garbage goes first, as do the parts of files that aren't acknowledged"
         if self._index.has_superseded or expiry.pruned(days, inf, state.settings, redundancy.is_redundant):
             return "replaced snapshots and appends go first"
@@ -108,10 +113,10 @@ class RoomMaker:
         return days, self._redundancy.freed_bytes([day.day for day in days])
 
     def _all_that_could_go(self) -> dict[str, float]:
-        return crowding.freed(self._state, self.garbage, max(self._expirable(lambda _: True)[1], default=0))
+        return crowding.freed(self._state, self._garbage, max(self._expirable(lambda _: True)[1], default=0))
 
     def _why_no_room(self, file: api.AskForRoom) -> str:
-        if crowding.would_make_room(self._state, self.garbage, file, crowding.absent(self._state)):
+        if crowding.would_make_room(self._state, self._garbage, file, crowding.absent(self._state)):
             return ""
         if machine := crowding.displaced(self._term):
             return machine  # That may last for days, in which a watcher should send its other files.
@@ -119,7 +124,7 @@ class RoomMaker:
             return "it wouldn't fit even without the published captures"
         sizes = self._expirable(lambda _: True)[1]
         return crowding.odd_machine(self._state, file) or crowding.small_holder(
-            self._state, self.garbage, sizes, file
+            self._state, self._garbage, sizes, file
         )
 
     @property
@@ -135,4 +140,4 @@ class RoomMaker:
         if (file := self.wants.largest()) != self.wants.largest(self._roomy_s + CROWDED_S):
             return []  # Its sender has yet to show that it still waits.
         days, sizes = self._expirable(self._redundancy.is_redundant)
-        return days[: crowding.days_to_go(self._state, self.garbage, sizes, file)]
+        return days[: crowding.days_to_go(self._state, self._garbage, sizes, file)]

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections import defaultdict
+from collections.abc import Sequence
 from contextlib import ExitStack
 from math import inf
 from time import monotonic
@@ -10,12 +11,14 @@ from time import monotonic
 from msgspec.structs import replace
 
 from hypersum.capture.census import TRUSTING_RULE
+from hypersum.control.readable import have_leaves
 from hypersum.control.round_order import STEP_TILES, Need, choose, spans, standing
 from hypersum.control.running import Failure, Runner, Running
 from hypersum.control.term import Term
 from hypersum.errors import Busy, Corrupt, DiskFull, InvariantError, NotFound, Unavailable
 from hypersum.node.transport import as_error
 from hypersum.plan.day import Day
+from hypersum.plan.receipt import Receipt
 from hypersum.store.index import DayIndex
 from hypersum.store.waiting import wait_at_most
 from hypersum.work.gathering import CapturesMissing
@@ -102,6 +105,11 @@ class Rounds:
         except (Unavailable, NotFound, Corrupt) as error:
             self.ended.add(day.day)  # Its next audit tells whether it must be made again.
             raise Busy(f"{day.day} is not whole: {error}") from error
+
+    async def may_count(self, day: str, missing: Sequence[Receipt]) -> bool:
+        """Whether these receipts have leaves again, with which no round has failed yet."""
+        is_untried = not self.failure(day).tried.issuperset(r.segment.upload for r in missing)
+        return is_untried and await have_leaves(self._term, missing)
 
     def on_sign_off(self, day: str) -> None:
         recent = {name: at_s for name, at_s in self._signed_s.items() if at_s > monotonic() - CLOSING_S}
@@ -252,7 +260,8 @@ class Rounds:
         except Exception as error:
             failure = self._failures[name]
             failure.alarm, failure.full = isinstance(error, InvariantError), isinstance(error, DiskFull)
-            failure.missing = error.keys if isinstance(error, CapturesMissing) else failure.missing
+            if isinstance(error, CapturesMissing):
+                failure.missing, failure.tried = error.keys, failure.counted
             failure.reason, self._failed_s = str(as_error(error)), monotonic()
             failure.tries, failure.absent = failure.tries + 1, absent.union(self._state.down)
             failure.salvage_tries += running.salvage

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hypersum.control import events
 from hypersum.control.compactor import Compactor
 from hypersum.control.drafts import Drafts
-from hypersum.control.readable import Unreadable, are_in_place, require_copies
+from hypersum.control.readable import Unreadable, are_in_place, have_leaves, require_copies
 from hypersum.control.round_order import Need, step_of
 from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import shape_of
@@ -62,6 +62,9 @@ class Failure:
     salvage: frozenset[str] | None = None  # Leave out the receipts with these keys, if they can't be read.
     salvage_tries: int = 0  # Since somebody last asked for that.
     lost_leaves: set[tuple[str, ...]] = field(default_factory=set)  # By holder.
+    # The uploads of missing captures whose leaves were there when a round last looked, and so are trusted.
+    counted: frozenset[str] = frozenset()
+    tried: frozenset[str] = frozenset()  # The same, as of the last round that ended in missing a capture.
     tries: int = 0  # In a row, since somebody last asked.
     retry_s: float = 0
 
@@ -255,13 +258,17 @@ class Runner:
         if cutoff < day.receipts:
             day, running.is_step, running.awaited = replace(day, receipts=cutoff), True, False
         lost, recounted = failure.lost_leaves, dict[tuple[str, int, int], Piece]()
+        missing = [r for r in ledger.receipts if r.segment.key in failure.missing] if failure.missing else []
+        if missing and await have_leaves(self._term, missing):  # Nothing else is left of them.
+            failure.counted |= {receipt.segment.upload for receipt in missing}
 
         def distrusts(leaf: Ref) -> bool:
             # In a close, a piece is sooner counted again than its quiet node is given up on.
             missed = state.quiet if running.awaited else ()
             holders = map(state.layout.member, leaf.holders)
             absent = all(not m or m.id in state.down or m.id in missed for m in holders)
-            return rebuild or absent or leaf.holders in lost or len(lost) > LOST_HOLDERS
+            was_lost = leaf.holders in lost or len(lost) > LOST_HOLDERS
+            return rebuild or ((absent or was_lost) and owner_of(leaf.blob) not in failure.counted)
 
         sums = OwnSums(self._term.follower, day.day, shape)
         round_: Round | None = None
@@ -313,6 +320,7 @@ class Runner:
                         self._failures[day.day].afresh = not afresh
                         raise
                     lost.add(holders := error.ref.holders)
+                    failure.counted -= {owner_of(error.ref.blob)}
                     self._failures[day.day].lost_leaves = lost
                     recounted = {
                         key: piece

@@ -111,6 +111,12 @@ class Storage:
         """
         return self.limits(claimed=claimed).room
 
+    def scratch_room(self) -> int:
+        """Return its spare bytes as a control node would count them, which may share its file system."""
+        limits = self.limits()
+        catalog = 0 if self.follower.me.control else int(CATALOG_RESERVE * limits.reserve)
+        return limits._replace(on_volume=limits.on_volume - catalog).room[1]
+
     def _space(self, *, claimed: bool, purpose: Purpose = "upload") -> tuple[int, float]:
         limits = self.limits(claimed=claimed, purpose=purpose)
         return limits.free, limits.reserve

@@ -194,6 +194,7 @@ class NodeReport(Struct, frozen=True, gc=False):
     volume_free_bytes: int = 0  # `free_bytes` is the lesser of these two.
     quota_left_bytes: int | None = None
     quota_bytes: int = 0
+    passing_bytes: int = 0  # Of files still being written. It calls them free, and its neighbours don't.
 
     @property
     def is_stuck(self) -> bool:

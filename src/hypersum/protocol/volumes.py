@@ -4,7 +4,7 @@ Each then reports all of its free bytes, and gains from what any of them deletes
 or compares the room of several nodes does it through these functions.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from math import inf
 
@@ -36,6 +36,26 @@ def after(reports: Reports, freed: Mapping[str, float]) -> dict[str, NodeReport]
         result[node] = replace(
             report, free_bytes=free, spare_bytes=spare, volume_free_bytes=volume_free, quota_left_bytes=left
         )
+    return result
+
+
+def neighbours(reports: Reports, node: str) -> list[str]:
+    volume = reports[node].volume
+    return [
+        other for other, report in reports.items() if volume and report.volume == volume and other != node
+    ]
+
+
+def passing(reports: Reports) -> dict[str, int]:
+    """Return the bytes of each node's unfinished files, where other nodes count those as taken."""
+    counts = Counter(report.volume for report in reports.values() if report.volume)
+    return {node: report.passing_bytes for node, report in reports.items() if counts[report.volume] > 1}
+
+
+def with_other_file(reports: Reports, beside: NodeReport, size: float) -> dict[str, NodeReport]:
+    """Return how much room each would have, with a file that is in no quota on some node's file system."""
+    result = after({**reports, "": beside}, {"": -size})
+    del result[""]
     return result
 
 

@@ -161,7 +161,7 @@ class _Site:
     def keep(self, data: bytes) -> Ref:
         blobs, me = self._storage.blobs, self._node.me.id
         if self._room_bytes is None:  # Scratch leaves at least as much for uploads as it takes.
-            self._room_bytes = (self._storage.room()[1] - sum(blobs.inventory(SCRATCH).values())) // 2
+            self._room_bytes = (self._storage.scratch_room() - sum(blobs.inventory(SCRATCH).values())) // 2
         self._room_bytes -= len(data)
         if self._room_bytes < 0:
             raise DiskFull(f"node {me} has no room for so large a result: select less, or free some space")

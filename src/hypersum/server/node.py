@@ -218,6 +218,7 @@ class Node:
             spare_bytes=spare_bytes,
             volume=self.storage.volume,
             volume_free_bytes=max(0, limits.on_volume),
+            passing_bytes=self.blobs.claims.held_bytes - self.blobs.claims.unwritten_bytes,
             quota_bytes=self.config.settings.disk_bytes,
             quota_left_bytes=limits.in_quota and max(0, limits.in_quota),
             clock_s=self.clock_s(),
@@ -262,7 +263,8 @@ class Node:
             try:
                 self.identity.renew_if_due()
                 await asyncio.to_thread(self.blobs.empty_quarantine, time.time() - KEEP_QUARANTINE_S)
-                if self.report().full:  # A reader can ask again, and a capture that goes early is gone.
+                # A reader can ask again, and a capture that goes early is gone.
+                if self.storage.scratch_room() < 0:
                     await asyncio.to_thread(lambda: self.blobs.delete_all(self.blobs.inventory(SCRATCH)))
             except (HypersumError, OSError) as error:
                 log.warning("%s", error)
