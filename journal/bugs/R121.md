@@ -1,0 +1,7 @@
+# R121: Columns of lengths, sizes and last octets are still passed over
+
+- **Found by** an independent tester of the readers.
+- **How it showed:** `Subnet,Mask bit count` or `Network,VLAN Subnet` over `10.0.0.0,24` selects one address for 256, with no note. So does `Subnet,Size` over `10.0.0.0,/24 (256)`. `Network,Usable` over 62 and 30, and `Network,count` over 64 and 32, lose their networks though every row fits. `From IP,To` and `Guest Start IP,Guest End IP` over `10.0.0.10,50` select one address for 41. It is a variant of R111.
+- **Cause:** In `analysis/lists/`, `headings.is_count` lacks the exception for masks and prefixes that `is_measure` has, and `is_measure` takes `vlan` anywhere in a heading. `lengths._Fit` wants one size of 128 or more, even beside a column that is headed as networks, and `LIKE_LENGTH` allows no second number. `ranges.require_no_short_end` knows fewer pairs of headings than `ranges.headed`, which refuses the same headings over whole addresses.
+- **Fix:** None yet.
+- **Test:** `tests/finds/readers/r121_numbers_that_widen_are_passed_over.py`.

@@ -1,0 +1,7 @@
+# R122: A JSON object of names and addresses seems to hang
+
+- **Found by** an independent tester of the readers.
+- **How it showed:** `@hosts.json` with `{"web0": "10.0.7.3", "web1": ...}` takes 4 s for 500 hosts and a minute for 2,000. The time grows as the square of their number. A table with as many headings is as slow. It is a variant of R112.
+- **Cause:** Each key is a headed column, and `headed` in `analysis/lists/ranges.py` tries the headings of every pair of such columns, twice.
+- **Fix:** None yet.
+- **Test:** `tests/finds/readers/r122_json_object_of_hosts_seems_to_hang.py`.
