@@ -42,9 +42,9 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [fault-checks](fault-checks.md) | The promises are checked by a model that shares no code with the product. It lists each bug that this found, with its cause |
 | [changed-tests](changed-tests.md) | An independent review of each change to an existing test, with its verdict |
 | [fault-runs](fault-runs.md) | Every run of those checks, with the ones that failed or were void |
+| [figures-of-0.5.0](figures-of-0.5.0.md) | The verdict on each target of 0.5.0, its comparison with 0.4.0, and the runs that the benchmarks leave out |
 | [finding-copies](finding-copies.md) | Records named their first holders, and the roster named each leaver's successors, so repairs changed no record. [placement-groups](placement-groups.md) has replaced it |
 | [found-by-reading](found-by-reading.md) | Reading the rewritten data path found eleven faults that its tests had missed, five of them in migrating days that had already lost something |
-| [found-by-reading](found-by-reading.md) | Reading the code for losses found bugs that 700 injected faults had missed, and each now has a test |
 | [generator](generator.md) | A generated day's truth is a linear checksum and a few planted hosts, so 60 billion packets can be checked from a small report from each machine |
 | [graphblas-and-d4m](graphblas-and-d4m.md) | We take ideas from GraphBLAS and D4M, test against the first and export to both, but run on neither |
 | [guessed-framing](guessed-framing.md) | Where an IP header's place is a guess, it must show two of three signs. No address is now made up in 30,000 test frames |

@@ -476,7 +476,7 @@ No other schedule broke a promise. From 088bcbb to 9241a46 there were 2,650 that
 
 ### The last runs
 
-Every scenario ran from a fresh clone of b435011 with seed 21, and every simulated tier with seeds 30,000 to 30,099. [Benchmarks](../docs/benchmarks.md#faults) has the rows, and those of two runs on 111 machines.
+Every scenario ran from a fresh clone of b435011 with seed 21, and every simulated tier with seeds 30,000 to 30,099. [figures-of-0.5.0](figures-of-0.5.0.md#faults) has the rows, and those of two runs on 111 machines.
 A rehearsal on 19 machines, with power lost on 18, an old disk and a lost catalog, had passed before.
 
 - **`five` failed with 65 violations, all from two files.** The new sender of bundles appended its corrupt record to files that could end inside a record, where the taps use whole ones. The header is then read out of step.
