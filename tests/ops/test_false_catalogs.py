@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -65,6 +66,31 @@ def test_a_token_that_an_old_catalog_still_has_reads_nothing(start_cluster, tmp_
         for call in api.Backup(), api.Restore():
             with pytest.raises(Unavailable, match="revoked"):
                 leaver.call(call)
+
+
+def test_no_command_takes_a_halted_catalog_at_its_word(start_cluster, tmp_path):
+    cluster, later = start_cluster(1), "2027-01-05"
+    store, catalog = ("--store", cluster.client_file), cluster.directory / "catalog.sqlite"
+    run("token", "create", "ana", "--role", "read", "--out", tmp_path / "ana", *store)
+    with connect(cluster) as client:
+        client.upload("a", "first", Traffic(DAY).pcap())
+        local.down(cluster.directory)
+        old = catalog.read_bytes()
+        local.up(cluster.directory)
+        client.upload("a", "second", Traffic(later).pcap())
+        local.down(cluster.directory)
+        catalog.write_bytes(old)
+        catalog.with_name("catalog.sqlite-journal").unlink(missing_ok=True)
+        assert "gone backwards" in local.up(cluster.directory).status.halted
+        assert "needs admin" in run("cluster", "restore", "--store", tmp_path / "ana", code=1).err
+        assert "gone backwards" in run("usage", *store).err
+        assert "gone backwards" in run("discard", *store, code=1).err
+        with pytest.raises(Unavailable, match="gone backwards"):
+            client.days_in(f"{DAY}..{later}", busy_s=0)
+        with ThreadPoolExecutor() as pool:
+            days = pool.submit(client.days_in, f"{DAY}..{later}", busy_s=120)
+            run("cluster", "restore", *store)
+        assert days.result() == [DAY, later]
 
 
 def test_every_node_gives_the_halt_to_a_scraper_whose_token_was_lost(start_cluster, tmp_path):

@@ -253,7 +253,11 @@ def restore(
             call = api.Restore(records, without, prefer.value if prefer else None, no_backup)
             try:
                 days = cluster.call(call, busy_s=RESTORE_PATIENCE_S)
-            except Denied:  # A halted catalog denies nobody.
+            except Denied as denial:
+                # Only a catalog that is believed again calls a token revoked. Any one denies a wrong role.
+                with suppress(Denied):
+                    if cluster.call(api.GetStatus()).halted:
+                        raise HypersumError(f"nothing was restored: {denial}") from None
                 return note("Restored, and this token is revoked again. Run `hypersum health` with another.")
             doubt = " Some days may be incomplete, and their readers will say so."
             note("Restored." + doubt * any(day.doubtful for day in days))

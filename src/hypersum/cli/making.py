@@ -141,7 +141,7 @@ def send(
 def publish(day: DayOrRange, store: Store, timeout_s: Timeout = 600, as_json: Json = False) -> None:
     """Publish a day with every capture acknowledged so far. Returns once it is readable."""
     cluster = connect(store)
-    for one in cluster.days_in(day):
+    for one in cluster.days_in(day, timeout_s):
         _print_publication(cluster, cluster.publish(one, timeout_s), as_json)
 
 

@@ -134,7 +134,7 @@ def delete(
     from hypersum.protocol import api
 
     cluster = connect(store)
-    if len(days := cluster.days_in(day)) > 1:  # So that one unpublished day stops all of them.
+    if len(days := cluster.days_in(day, 120)) > 1:  # So that one unpublished day stops all of them.
         each(lambda one: cluster.call(api.Delete(one, captures, True, give_up), busy_s=120), days, 16)
     parts = each(lambda one: cluster.call(api.Delete(one, captures, dry_run, give_up), busy_s=120), days, 16)
     gone = api.Deletion(*map(sum, zip(*map(astuple, parts), strict=True)))
@@ -188,7 +188,7 @@ def discard(
     from hypersum.protocol import api
 
     cluster = connect(store)
-    kept = cluster.call(api.GetStatus()).upkeep.unexplained
+    kept = cluster.call(api.GetStatus(in_halt="none")).upkeep.unexplained
     if kept and not dry_run:
         cluster.call(api.Discard(tuple(one.id for one in kept)))
     if as_json:

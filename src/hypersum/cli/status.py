@@ -174,6 +174,8 @@ def usage(store: Store, as_json: Json = False) -> None:
     from hypersum.protocol import api, volumes
 
     cluster = connect(store).call(api.GetStatus())
+    if cluster.halted:
+        note(printable(f"The catalog is halted, so days may be missing: {cluster.halted}"))
     live = {node: report for node, report in cluster.reports.items() if node not in cluster.roster.down}
     used = sum(report.used_bytes for report in live.values())
     free = round(sum(volumes.free_shares(live).values()))

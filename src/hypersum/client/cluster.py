@@ -180,13 +180,13 @@ class Cluster:
     def days(self) -> list[DayInfo]:
         return self.call(api.ListDays())
 
-    def days_in(self, text: str) -> list[str]:
+    def days_in(self, text: str, busy_s: float) -> list[str]:
         """Return a day, or those of the range `FIRST..LAST` that have captures, published or not."""
         first, dots, last = text.partition("..")
         if not dots:
             return [parse_day(text)]
         first, last = parse_day(first), parse_day(last)
-        known = self.call(api.GetStatus()).days
+        known = self.call(api.GetStatus(in_halt="none"), busy_s=busy_s).days
         if not (days := [day.day for day in known if day.receipts and first <= day.day <= last]):
             raise NotFound(f"no day from {first} to {last} has captures: see `hypersum status`")
         return days

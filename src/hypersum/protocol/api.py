@@ -416,9 +416,11 @@ class GetRoster(Call[Roster], frozen=True):
     role = "read"
 
 
-class GetStatus(Call[ClusterStatus], frozen=True):
+class GetStatus(Call[ClusterStatus], frozen=True, omit_defaults=True):
+    """A halted catalog may lack days, so whoever will act on the answer asks with `in_halt="none"`."""
+
     role = "read"
-    in_halt = "any"
+    in_halt: Halts = "any"  # type: ignore[misc]
 
 
 class ListDays(Call[list[DayInfo]], frozen=True):

@@ -53,6 +53,9 @@ _NODE_TOKEN = api.Token("node", "node", None, 0)
 _UNCHECKED_TOKEN = api.Token("unchecked", "tap", None, 0)
 METRICS = "/v1/metrics"
 _FORWARDED = {api.Reserve.route(), *(kind.route() for kind in coordinator.CALLS)}
+# Readers need the roster to find tiles, and taps to tell a dead node from a busy one.
+# A stamp allows nothing, and only the call that it is for can say which role is lacking.
+_FOR_ANY_ROLE = api.GetRoster.route(), api.GetStamp.route()
 
 
 def _json(value: object) -> web.Response:
@@ -163,8 +166,7 @@ class Routes:
         # The token may have been revoked in what the catalog has lost. The coordinator refuses by itself.
         if not follower.is_trusting and request.path not in _FORWARDED:
             raise Unavailable("the catalog is halted, or waits for its nodes: see `hypersum health`")
-        # Readers need the roster to find tiles, and taps to tell a dead node from a busy one.
-        if token.role not in (role, "admin") and request.path != api.GetRoster.route():
+        if token.role not in (role, "admin") and request.path not in _FOR_ANY_ROLE:
             raise Denied(f"the token {token.name!r} has the role {token.role}, and this needs {role}")
         return token
 
