@@ -5,6 +5,8 @@ import shutil
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, patch
 
+import pytest
+
 from hypersum.etcd import upkeep
 from hypersum.etcd.process import peer_url
 from hypersum.store.etcd import BARRIER, EtcdReply, Header
@@ -64,6 +66,31 @@ def test_the_members_of_an_abandoned_grow_count_until_they_are_retired(tmp_path)
         await writer.check(rig)
         rig.start(3)  # It is wanted after all, and still has its folder.
         await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
+
+
+@needs_etcd
+@pytest.mark.slow
+@pytest.mark.parametrize("back", [(0, 3, 4), (0, 1, 2), (0, 1, 2, 3, 4)])
+def test_a_majority_restarts_after_a_power_cut_in_the_middle_of_a_grow(tmp_path, back):
+    async def scenario(rig, writer):
+        grow(rig)
+        grown = rig.config
+        rig.start(3, 4)
+        await writer.check(rig)
+        await until(lambda: all(rig.progress(member).voters == 5 for member in range(3)))
+        rig.kill(*range(5))
+        for member in back:
+            (log := tmp_path / f"{member}.log").write_text("")
+            (count := tmp_path / f"count-{member}").unlink()
+            rig.configure(grown, control=grown.control[: 3 if member < 3 else 5])
+            rig.start(member)
+            await until(count.exists)
+            assert "Traceback" not in log.read_text()
+        await writer.check(rig)
+        # With fewer, the first to start would have had to be found stuck.
+        assert sum("starting etcd, cold" in rig.log(member) for member in back) == 3
 
     under_writes(tmp_path, scenario)
 

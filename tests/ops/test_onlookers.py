@@ -43,8 +43,10 @@ def test_an_onlooker_keeps_the_highest_revisions_until_they_may_be_used_again():
 
 
 @pytest.mark.parametrize("third", [at(4), None])
-def test_an_onlooker_calls_no_disk_old_once_a_majority_has_gone_back(third):
-    memory = seen_at(at(4), at(5), third, memory=seen_at(at(90), at(90), at(90)))
+@pytest.mark.parametrize("partial_starts", [0, 1])
+def test_an_onlooker_calls_no_disk_old_once_a_majority_has_gone_back(third, partial_starts):
+    lost = replace(at(90), partial_starts=partial_starts)
+    memory = seen_at(at(4), at(5), third, memory=seen_at(lost, lost, lost))
     two = gate.reminded(at(4), memory), gate.reminded(at(5), memory)
     assert set(starters(waiting(*two, None), ABSENT_S)) == {0, 1}
     assert max(memory.seen) == 5

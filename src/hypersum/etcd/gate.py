@@ -16,6 +16,8 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from hypersum.protocol.config import Control
+
 ABSENT_S = 15.0  # How long a majority waits for the rest, whose disks may hold more.
 STUCK_S = 60.0  # After this, the members that started first evidently can't elect a leader alone.
 
@@ -28,6 +30,7 @@ class Progress(Struct, frozen=True):
     seen: tuple[int, ...] = ()  # The highest revision that each member has advertised to this one.
     partial_starts: int = 0  # How often a majority has gone on without the rest.
     version: tuple[int, ...] = ()  # Of the etcd that last ran on it, if that is known.
+    voters: int = 0  # By etcd's own list, if that is known. During a grow, its settings may name fewer.
 
 
 class Advert(Struct, frozen=True):
@@ -39,6 +42,13 @@ class Advert(Struct, frozen=True):
     failed: bool = False  # etcd couldn't run on this folder.
     invites: tuple[str, ...] = ()  # From a founder: the nonces of the waits that found with it.
     named: int = 0  # While it runs: how many members its settings name.
+
+
+class Reminder(Struct, frozen=True):
+    """What the caller brings when it asks for an advert."""
+
+    memory: Progress | None = None  # An onlooker's.
+    members: tuple[Control, ...] = ()  # Those that another member's settings name.
 
 
 class Start(Struct, frozen=True):
@@ -101,6 +111,14 @@ def present_in(adverts: Sequence[Advert | None]) -> dict[int, Advert]:
     return {i: advert for i, advert in enumerate(adverts) if advert and advert.state != "busy"}
 
 
+def voters(me: int, adverts: Sequence[Advert | None]) -> int:
+    """Return how many members count: those that the settings name, or more if the newest folder has more."""
+    present = [advert.progress for advert in present_in(adverts).values()]
+    own = present_in(adverts)[me].progress
+    ours = [one for one in present if one.founding == own.founding] if own.founding else present
+    return max(len(adverts), max(ours, key=lambda one: one.revision).voters)
+
+
 def needs_founding(adverts: Sequence[Advert | None]) -> bool:
     """Whether all members are present, and have no catalog to continue.
 
@@ -118,7 +136,11 @@ def remembered(memory: Progress, adverts: Sequence[Advert | None]) -> Progress:
     for one in (one for one in served if one.revision):
         if one.founding != memory.founding or one.partial_starts > memory.partial_starts:
             memory = Progress(one.founding, partial_starts=one.partial_starts)
+    eras = [(one.founding, one.partial_starts) for one in served if one.revision]
     era = memory.founding, memory.partial_starts
+    for other in eras:
+        if other != era and eras.count(other) >= majority(len(served)):  # Their images are from before it.
+            memory, era = Progress(other[0], partial_starts=other[1]), other
     seen = tuple(one.revision * ((one.founding, one.partial_starts) == era) for one in served)
     if sum(map(bool, seen)) >= majority(len(seen)):  # They are the catalog now, even if it has gone back.
         kept = zip_longest(seen, memory.seen, fillvalue=0)

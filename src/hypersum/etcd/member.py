@@ -23,7 +23,7 @@ from hypersum.errors import Corrupt, HypersumError, Unavailable
 from hypersum.etcd import folder as etcd_folder
 from hypersum.etcd import gate, joining, onlooker, upkeep
 from hypersum.etcd import process as etcd_process
-from hypersum.etcd.gate import Advert, Progress, Start
+from hypersum.etcd.gate import Advert, Progress, Reminder, Start
 from hypersum.etcd.members import ASK_S, Members, Status
 from hypersum.protocol.config import ClusterConfig, host_of
 from hypersum.protocol.tls import Identity
@@ -85,13 +85,16 @@ class EtcdMember:
             etcd_process.require_step(self._program, etcd_folder.read_progress(self._folder).version)
         self._members = Members(config, self._me, identity.peer_context)
         self._adverts: list[Advert | None] = []  # The latest, since etcd was started.
+        self._voters = 0  # By etcd's own list, once that has been read since it was started.
         self._failures = 0  # In a row.
         self._backoff_s = 0.0  # Grows with each failure, until etcd is found sound.
 
-    def advert(self, memory: bytes = b"") -> bytes:
-        """An onlooker brings its `memory`."""
-        if memory:
-            self._at_gate = gate.reminded(self._at_gate, parse(memory, Progress))
+    def advert(self, body: bytes = b"") -> bytes:
+        reminder = parse(body or b"{}", Reminder)
+        if reminder.memory:
+            self._at_gate = gate.reminded(self._at_gate, reminder.memory)
+        if self._named and (added := reminder.members[self._named :]):
+            self._members.added = added
         return msgspec.json.encode(self._advert)
 
     async def run(self) -> NoReturn:
@@ -130,12 +133,14 @@ class EtcdMember:
         version = await asyncio.to_thread(etcd_process.require_step, self._program, progress.version)
         progress = await asyncio.to_thread(self._prepare_folder, progress, way)
         self._advert = Advert("running", progress=progress, invites=start.invites, named=self._named)
-        self._adverts = []
+        self._adverts, self._voters = [], 0
         log.info("starting etcd, %s", "behind a leader" if peer_urls else "cold")
         async with etcd_process.running(command, lock) as process, asyncio.TaskGroup() as group:
             ended = asyncio.Event()
             group.create_task(self._keep_recording(ended, version))
-            failure = await self._watch(process, joins=bool(peer_urls))
+            stalled = group.create_task(upkeep.until_stalled(self._members, self._can_be_spared))
+            failure = await self._watch(process, stalled, joins=bool(peer_urls))
+            stalled.cancel()
             ended.set()
         return failure
 
@@ -160,10 +165,12 @@ class EtcdMember:
         excused_at, report_at = monotonic(), monotonic() + REPORT_EVERY_S
         while True:
             self._advert = waiting = replace(waiting, progress=self._at_gate)
-            adverts = await members.adverts(waiting)
+            adverts = named = await members.adverts(waiting)
+            if (voters := gate.voters(self._me, named)) > self._named:
+                adverts = await members.adverts(waiting, voters)
             # Asked last, so that a cold start doesn't meet a leader that remembers a longer log of ours.
             serving = await members.serving(members.other_addresses)
-            if serving or len(gate.present_in(adverts)) < gate.majority(self._named):
+            if serving or len(gate.present_in(adverts)) < gate.majority(voters):
                 excused_at = monotonic()
             reason = "it is about to join the other members"
             if not serving:
@@ -173,7 +180,7 @@ class EtcdMember:
                 reason = decision.reason
             elif monotonic() >= join_at:
                 try:
-                    return await self._join(serving, adverts)
+                    return await self._join(serving, named)
                 except Unavailable as error:
                     reason = f"it can't join the other members yet: {error}"
             if monotonic() > report_at:
@@ -218,6 +225,7 @@ class EtcdMember:
                 tuple(seen.get(i, 0) for i in range(self._named)),
                 max(each.partial_starts for each in (saved, *known.values())),
                 version,
+                self._voters or saved.voters,
             )
             if progress != saved:
                 try:
@@ -240,7 +248,8 @@ class EtcdMember:
         """Remove a member that a grow added, once it is drained and off, and the grow has gone no further."""
         members, named = self._members, set(map(etcd_process.member_name, range(self._named)))
         listed = await members.listed(members.own_address)
-        self.count = max(self._named, sum(not member.is_learner for member in listed))
+        self._voters = sum(not member.is_learner for member in listed)
+        self.count = max(self._named, self._voters)
         if all(advert and advert.named == self._named for advert in self._adverts):
             for member in (member for member in listed if member.name and member.name not in named):
                 host = host_of(member.peer_urls[0].removeprefix("https://"))
@@ -248,12 +257,22 @@ class EtcdMember:
                     await members.remove(members.own_address, member)
                     log.warning("the etcd member on %s is removed, since its node is drained and off", host)
 
-    async def _watch(self, process: subprocess.Popen[bytes], *, joins: bool) -> str:
+    def _can_be_spared(self) -> bool:
+        """Whether a majority runs without this member."""
+        running = sum(bool(advert and advert.state == "running") for advert in self._adverts)
+        return running > gate.majority(self._named)
+
+    async def _watch(
+        self, process: subprocess.Popen[bytes], stalled: asyncio.Task[None], *, joins: bool
+    ) -> str:
         """Return how etcd failed, or nothing if it should only be started again."""
         members = self._members
         led_at = excused_at = audit_at = room_at = count_at = monotonic()
         while process.poll() is None:
             await asyncio.sleep(WATCH_POLL_S)
+            if stalled.done():
+                log.warning("etcd leads but commits nothing, and gives way: check this machine's network")
+                return ""
             self._adverts = await members.adverts(self._advert)
             status = await members.status(members.own_address)
             if not (status and status.leader):

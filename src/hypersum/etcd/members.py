@@ -9,9 +9,9 @@ import msgspec
 from msgspec import Struct
 
 from hypersum.errors import Unavailable
-from hypersum.etcd.gate import Advert
+from hypersum.etcd.gate import Advert, Reminder
 from hypersum.etcd.process import client_address
-from hypersum.protocol.config import ClusterConfig
+from hypersum.protocol.config import ClusterConfig, Control
 from hypersum.store.etcd import Gateway, Header, Json, parse
 
 T = TypeVar("T")
@@ -56,6 +56,7 @@ class Members:
         self.config, self.me, self.ssl_context = config, me, ssl_context
         self.other_addresses = [client_address(member) for member in config.etcd_members]
         self.own_address = self.other_addresses.pop(me)
+        self.added: tuple[Control, ...] = ()  # Those that only a caller's settings name, as during a grow.
         self.silent: dict[int, str] = {}  # Why each other supervisor didn't answer.
         self._gateway = Gateway(ssl_context)
         self._lasting: dict[int, asyncio.Task[Advert | str]] = {}  # One request to each may outlast ASK_S.
@@ -93,8 +94,9 @@ class Members:
     async def remove(self, via: str, member: ListedMember) -> None:
         await self.post(via, "cluster/member/remove", {"ID": member.id}, Json, WRITE_S)
 
-    async def adverts(self, mine: Advert) -> list[Advert | None]:
-        others = (i for i in range(len(self.config.etcd_members)) if i != self.me)
+    async def adverts(self, mine: Advert, count: int = 0) -> list[Advert | None]:
+        """Return those of the members that the settings name, or of the first `count`."""
+        others = (i for i in range(count or len(self.config.etcd_members)) if i != self.me)
         adverts = await asyncio.gather(*map(self._fresh_advert, others))
         return [*adverts[: self.me], mine, *adverts[self.me :]]
 
@@ -104,7 +106,10 @@ class Members:
         One that starts again at the back each second must wait for the whole queue to drain. A late answer
         is dropped, since the gate may rely only on what was asked during the present wait.
         """
-        url = f"https://{self.config.etcd_members[member].address}{ADVERT_ROUTE}"
+        if member >= len(known := (*self.config.etcd_members, *self.added)):
+            self.silent[member] = f"control node {member}, which a grow has added, hasn't called"
+            return None
+        url = f"https://{known[member].address}{ADVERT_ROUTE}"
         request = asyncio.create_task(self._fetch_advert(url))
         if member not in self._lasting or self._lasting[member].done():
             self._lasting[member] = request
@@ -123,8 +128,9 @@ class Members:
     async def _fetch_advert(self, url: str) -> Advert | str:
         """Return the advert, or why there is none."""
         headers = {"Authorization": f"Bearer {self.config.secret}"}
+        body = msgspec.json.encode(Reminder(members=self.config.etcd_members))
         try:
             async with asyncio.timeout(QUEUE_S):
-                return parse(await self._gateway.fetch("GET", url, None, headers), Advert)
+                return parse(await self._gateway.fetch("POST", url, body, headers), Advert)
         except (Unavailable, TimeoutError) as error:
             return str(error) or f"{url}: no answer"

@@ -19,7 +19,7 @@ import msgspec
 from hypersum.errors import Unavailable
 from hypersum.etcd import folder as etcd_folder
 from hypersum.etcd import gate
-from hypersum.etcd.gate import Advert, Progress
+from hypersum.etcd.gate import Advert, Progress, Reminder
 from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.protocol.api import Member
 from hypersum.protocol.config import ClusterConfig
@@ -49,7 +49,7 @@ async def look_on(
     async def remind(address: str, memory: Progress) -> Advert | None:
         with contextlib.suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(LOOK_S):
-                url, body = f"https://{address}{ADVERT_ROUTE}", msgspec.json.encode(memory)
+                url, body = f"https://{address}{ADVERT_ROUTE}", msgspec.json.encode(Reminder(memory))
                 return parse(await gateway.fetch("POST", url, body, headers), Advert)
         return None
 

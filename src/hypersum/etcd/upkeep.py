@@ -1,7 +1,11 @@
-"""Looking after a running member's database: finding damage, and making room when it is full."""
+"""Looking after a running member: finding damage and stalls, and making room when it is full."""
 
+import asyncio
 import contextlib
 import logging
+import math
+from collections.abc import Callable
+from time import monotonic
 
 from msgspec import Struct
 
@@ -13,6 +17,9 @@ log = logging.getLogger(__name__)
 
 ROOMY_SHARE = 0.9  # Of the quota. With less room than this leaves, the alarm would be back at once.
 REWRITE_S = 600.0  # To compact or rewrite a database of the full quota.
+PROBE_EVERY_S = 1.0
+STALLED_S = 10.0  # Longer than one probe may take, so a pause of the supervisor alone shows nothing.
+SPARED_S = 60.0  # A link that stalls commits may also hide that the others run.
 
 
 class Alarms(Struct):
@@ -43,6 +50,27 @@ async def audit(members: Members) -> None:
         await catalog.read("")
     finally:
         await catalog.close()
+
+
+async def until_stalled(members: Members, can_be_spared: Callable[[], bool]) -> None:
+    """Return once this member leads, but has long got nothing committed in time, and others could lead.
+
+    etcd keeps a leader whose heartbeats arrive, even if its entries don't, as when large packets are lost.
+    """
+    failing_s, spared_at = 0.0, -math.inf
+    while failing_s < STALLED_S or monotonic() - spared_at > SPARED_S:
+        began_at = monotonic()
+        await asyncio.sleep(PROBE_EVERY_S)
+        if can_be_spared():
+            spared_at = monotonic()
+        if not (status := await members.status(members.own_address)):
+            continue
+        try:
+            if status.leader == status.header.member_id:
+                await members.post(members.own_address, *BARRIER, EtcdReply, WRITE_S)
+            failing_s = 0
+        except Unavailable:
+            failing_s += min(monotonic() - began_at, PROBE_EVERY_S + WRITE_S)
 
 
 def is_over_quota(status: Status) -> bool:

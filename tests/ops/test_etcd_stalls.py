@@ -1,0 +1,104 @@
+"""A member that leads etcd and can't commit gives way, and no other does."""
+
+import asyncio
+import contextlib
+from functools import partial
+from types import SimpleNamespace
+
+import pytest
+
+from hypersum.deploy.local_processes import HOST
+from hypersum.errors import Unavailable
+from hypersum.etcd import upkeep
+from hypersum.etcd.members import Status
+from hypersum.store.etcd import Gateway, Header
+from tests.ops.etcd_rig import Rig, Writer, needs_etcd, until
+from tests.simulation.loop import simulate
+
+BEHIND = "127.0.0.2"  # Where the members listen for each other, behind the links.
+LARGE = 8000  # More than a handshake has.
+
+
+class Links:
+    """The members' traffic. A connection ends at the first large packet that the `narrow` one sends."""
+
+    narrow, has_lost = None, False
+
+    async def carry(self, member, port, reader, writer):
+        async def copy(source, target, from_member):
+            stuck = False
+            with contextlib.suppress(OSError), contextlib.closing(target):
+                while data := await source.read(2**16):
+                    # Any other member's caller may be that one.
+                    suspect = self.narrow is not None and from_member == (member == self.narrow)
+                    stuck |= suspect and len(data) > LARGE
+                    self.has_lost |= stuck
+                    target.write(b"" if stuck else data)
+
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            answers, requests = await asyncio.open_connection(BEHIND, port)
+            await asyncio.gather(copy(reader, requests, False), copy(answers, writer, True))
+
+
+@needs_etcd
+@pytest.mark.slow
+def test_a_leader_that_cannot_send_large_packets_gives_way(tmp_path):
+    async def scenario(rig):
+        links, ports = Links(), [member.etcd_peer_port for member in rig.config.control]
+        servers = [
+            await asyncio.start_server(partial(links.carry, *pair), HOST, pair[1])
+            for pair in enumerate(ports)
+        ]
+        moved = f"$(echo $word | sed '/^--listen-peer/s/{HOST}/{BEHIND}/')"
+        rig.wrap_etcd(f'for word; do shift; set -- "$@" "{moved}"; done')
+        rig.start(0, 1, 2)
+        async with contextlib.aclosing(Writer(rig.catalog())) as writer:
+            await writer.check(rig)
+            links.narrow = leader = await rig.leader()
+            gateway, large = (
+                Gateway(rig.identity.peer_context),
+                b'{"key":"eA==","value":"%s"}' % (b"A" * 10**5),
+            )
+            put = asyncio.create_task(gateway.post(rig.addresses[leader], "kv/put", large))
+            await until(lambda: links.has_lost)
+            await writer.more(20)
+            links.narrow = None
+            await writer.check(rig)
+            await asyncio.gather(put, return_exceptions=True)
+            await gateway.close()
+        for server in servers:
+            server.close()
+
+    with Rig(tmp_path) as rig:
+        asyncio.run(scenario(rig))
+
+
+@pytest.mark.parametrize(
+    ("leader", "probes_s", "spared", "gives_way"),
+    [
+        (1, [5] * 50, True, True),
+        (2, [5] * 50, True, False),  # It only follows.
+        (1, [5] * 50, False, False),  # The others are too few.
+        (1, [5, None] * 25, True, False),  # It commits in between.
+        (1, [60, None] * 2, True, False),  # The supervisor was paused.
+    ],
+)
+def test_only_a_lasting_stall_of_a_leader_that_can_be_spared_counts(leader, probes_s, spared, gives_way):
+    waits = iter(probes_s)
+
+    async def status(_):
+        return Status(Header(member_id=1), leader)
+
+    async def post(*_):
+        if wait_s := next(waits, None):
+            await asyncio.sleep(wait_s)
+            raise Unavailable("no answer")
+
+    async def scenario():
+        members = SimpleNamespace(status=status, post=post, own_address="own")
+        stalled = asyncio.ensure_future(upkeep.until_stalled(members, lambda: spared))
+        await asyncio.wait([stalled], timeout=15 if gives_way else 200)
+        assert stalled.done() == gives_way
+        stalled.cancel()
+
+    simulate(scenario(), 0)
