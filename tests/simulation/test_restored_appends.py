@@ -1,7 +1,7 @@
 """A restore of two histories, when the old catalog has replaced what the two had in common."""
 
 import asyncio
-from contextlib import closing
+from contextlib import closing, nullcontext
 from unittest.mock import patch
 
 import pytest
@@ -15,6 +15,7 @@ from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_absent_witnesses import start
 from tests.simulation.test_old_catalogs import stop
 from tests.simulation.test_restored_expiry import is_sound
+from tests.simulation.test_restored_matrices import no_rounds
 from tests.simulation.test_restores import FILES
 from tests.simulation.test_side_histories import Fork, packets
 
@@ -27,7 +28,7 @@ def no_compaction():
 
 async def with_appends(tmp_path):
     """Only the nodes that will go back have them."""
-    settings = Settings(audit_every_s=1, give_up_node_s=10**6, keep_snapshots_s=0)
+    settings = Settings(audit_every_s=1, give_up_node_s=10**6, keep_snapshots_s=0, keep_versions_s=0)
     cluster = Followed([LIVE], tmp_path, [LIVE, *FILES], "abc" * 3, settings)
     await cluster.start_all()
     cluster.judge.require = lambda *_: None  # It knows of only one history.
@@ -48,6 +49,7 @@ async def part(cluster, fork, *files):
     await cluster.ask(api.SetTap("new", True))
     for file in files:
         await cluster.send(file)
+    await asyncio.sleep(10)
     await fork.side_history()
 
 
@@ -74,15 +76,23 @@ def test_appends_that_only_the_old_catalog_has_compacted_are_kept(tmp_path, true
     simulate(scenario(), 0)
 
 
-def test_a_day_that_only_the_old_catalog_has_changed_needs_none_of_its_replaced_lists(tmp_path):
+@pytest.mark.parametrize("true_files", [0, 1])
+@pytest.mark.parametrize("added", [False, True])
+def test_a_restore_needs_no_list_that_the_old_catalog_has_replaced(tmp_path, true_files, added):
     async def scenario():
         cluster, fork = await with_appends(tmp_path)
         await asyncio.sleep(90)
-        await part(cluster, fork)
+        shared = {blob for blob in cluster.judge.copies.data if blob.startswith(DAY)}
+        with nullcontext() if added else no_rounds():
+            await part(cluster, fork, *FILES[1 : 1 + true_files])
         await cluster.send(FILES[0])
+        await packets(cluster)
+        await cluster.ask(api.Rebuild(DAY))
         await asyncio.sleep(60)
+        assert not any(blob in disk.blobs for blob in shared for disk in map(cluster.disks.get, fork.old))
+        cluster.lose_everywhere(*shared)
         await fork.restore()
-        await can_be_rebuilt(cluster, 125)
+        await can_be_rebuilt(cluster, 125 + 5 * true_files)
 
     simulate(scenario(), 0)
 

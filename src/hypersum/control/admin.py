@@ -1,6 +1,9 @@
 """Who may send, read and administer, and which taps must sign a day off."""
 
+from msgspec.structs import replace
+
 from hypersum.control import events
+from hypersum.control.tables import TAPS_SET
 from hypersum.control.term import Term
 from hypersum.errors import Denied
 from hypersum.node.follower import first_digest, token_digest
@@ -30,6 +33,8 @@ class Admin:
 
     async def set_tap(self, call: api.SetTap) -> None:
         self._term.handle(call)
+        at = replace(now := self._term.witness, commit=now.commit + 1)
+        self._term.commits.stage({TAPS_SET + name: at for name in (call.tap, *call.others)})
 
     async def list_taps(self, _: api.ListTaps) -> list[api.Tap]:
         return [tap for _, tap in sorted(self._state.taps.items())]

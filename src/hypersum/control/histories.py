@@ -50,6 +50,7 @@ class History:
     gap: int = 0  # The last commit of which the batch is missing, if no later checkpoint has been found.
     told: bool = True  # It has batches of its own, and so may have answered somebody since it parted.
     batches: Sequence[Batch] = ()  # All that were found of its past.
+    is_present: bool = False  # It is the catalog's own, and so was the last to delete anything.
 
     @property
     def whole(self) -> bool:
@@ -98,7 +99,7 @@ def histories(current: Batch, batches: Sequence[Batch], witnesses: Collection[Wi
     pasts.sort(key=lambda past: -sum(seen.term_id in past.ends for seen in witnesses))
     lost = [_replay(past, [batch for batch in batches if past.includes(_end(batch))]) for past in pasts]
     told = any(own.names(end) and not any(past.names(end) for past in pasts) for end in map(_end, batches))
-    return [*lost, History(current.changes.puts, own, told=told)]
+    return [*lost, History(current.changes.puts, own, told=told, is_present=True)]
 
 
 def common_entries(found: Sequence[History]) -> Mapping[str, bytes]:

@@ -1,7 +1,7 @@
 """The days and other records that a restore makes of its histories. No I/O.
 
-The first history stands. Another adds the deletions, sign-offs, withdrawals and revocations that it made
-since they parted, and its receipts are offered again by the ordinary rules (`orphans.py`).
+The first history stands. Another adds the deletions, sign-offs, withdrawals, revocations and taps that it
+made since they parted, and its receipts are offered again by the ordinary rules (`orphans.py`).
 """
 
 from collections.abc import Iterator, Mapping, Sequence
@@ -15,10 +15,12 @@ from hypersum.control.histories import History, common_entries
 from hypersum.control.migration import OLD
 from hypersum.control.orphans import orphan_key
 from hypersum.control.spared import spared_entries
-from hypersum.control.tables import TOKENS
+from hypersum.control.tables import TAPS, TAPS_SET, TOKENS, under
 from hypersum.plan import records
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.receipt import Segment
+from hypersum.protocol.api import Tap
+from hypersum.protocol.witness import Witness
 from hypersum.store import layout
 from hypersum.store.blobs import epoch_of, owner_of
 
@@ -75,7 +77,7 @@ class _Version:
     def has_added_up(self, other: "_Version") -> bool:
         """Whether its newest snapshot is from after they parted."""
         newest = self.day.newest
-        return bool(newest and epoch_of(owner_of(newest.manifest.ref.blob)) > (self.parted_from(other) or 0))
+        return bool(newest and _epoch(newest) > (self.parted_from(other) or 0))
 
     def has_let_go(self, other: "_Version") -> bool:
         """Whether it may have let captures go since they parted. Earlier ones are in the other's matrix."""
@@ -99,8 +101,14 @@ class _Version:
         return is_alone and not other.is_unique(self)
 
     def succeeds(self, other: "_Version") -> bool:
-        """Whether only it has gone on. It may then have deleted the blobs that the other names."""
-        return self.sound and self.history.told and other.is_unchanged and self.has_added_up(other)
+        """Whether it may have deleted blobs that the other needs, and can take all that the other adds."""
+        if not (self.sound and self.history.told and self.has_added_up(other)):
+            return False
+        # A snapshot names parts of the one before, so the other's may rest on the last that they shared.
+        rests = (other.day.archived or not other.day.keeps_all) and not other.is_unique(self)
+        is_same_life = self.day.first_received_s == other.day.first_received_s
+        has_pruned = min(map(_epoch, self.day.snapshots)) > (self.parted_from(other) or 0)
+        return other.is_unchanged or bool(rests and is_same_life and has_pruned and self.history.is_present)
 
     def has_withdrawn(self, tap: str, signer: "_Version") -> bool:
         """Whether its last word on a tap is a withdrawal that the other's sign-off may not have followed."""
@@ -117,6 +125,10 @@ class _Version:
         own = self.day.publication
         is_same = own and own.manifest.digest == publication.manifest.digest
         return self.day.last_version >= publication.version and not is_same
+
+
+def _epoch(snapshot: Snapshot) -> int:
+    return epoch_of(owner_of(snapshot.manifest.ref.blob))
 
 
 def _day_in(entries: Mapping[str, bytes], name: str) -> Day:
@@ -137,13 +149,29 @@ def merge(found: Sequence[History], commit: int) -> dict[str, bytes]:
     doubts = [records.decode(history.entries[DOUBT], Doubt) for history in found if DOUBT in history.entries]
     if doubts and (latest := max(doubts, key=lambda doubt: doubt.at_s)) is not doubts[0]:
         merged[DOUBT] = records.encode(replace(latest, epoch=commit))
-    days, common = dict[str, list[_Version]](), _by_day(common_entries(found))
+    shared = common_entries(found)
+    for name, listed in sorted(_taps_set(found, shared)):  # If they disagree, to wait for it is the safer.
+        merged[TAPS + name] = records.encode(replace(records.decode(merged[TAPS + name], Tap), listed=listed))
+    days, common = dict[str, list[_Version]](), _by_day(shared)
     for history in found:
         for name, entries in _by_day(history.entries).items():
             days.setdefault(name, []).append(_Version(name, history, entries, common.get(name, {})))
     for versions in days.values():
         merged |= _merge_day(versions, commit)
     return merged
+
+
+def _taps_set(found: Sequence[History], common: Mapping[str, bytes]) -> Iterator[tuple[str, bool]]:
+    """Yield each tap that a history has listed or retired since they parted, with which of the two."""
+    before = {tap.name: tap.listed for tap in under(common, TAPS, Tap)}
+    for history in found:
+        for tap in under(history.entries, TAPS, Tap):
+            is_new = tap.listed != before.get(tap.name, tap.listed)  # Release 0.5.0 left no other trace.
+            if mark := history.entries.get(key := TAPS_SET + tap.name):
+                at = records.decode(mark, Witness)
+                is_new = not all(one.past.includes(at) or one.entries.get(key) == mark for one in found)
+            if is_new:
+                yield tap.name, tap.listed
 
 
 def _by_day(entries: Mapping[str, bytes]) -> dict[str, dict[str, bytes]]:

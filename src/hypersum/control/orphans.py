@@ -128,7 +128,7 @@ class Orphans:
             receipts, had = [records.decode(value, Receipt)], 0
         elif (day := records.decode(value, Day)).deleted == deleted or marked:
             expired = day.expired
-            for data in await read_lists(day, self._term.storage.part):
+            for data in await read_lists(day, self._term.storage.part, had):
                 receipts += records.each_listed(data)
         # Void receipts have no day, nor have those of format 1 that added nothing.
         return [

@@ -23,6 +23,7 @@ from hypersum.protocol.witness import Lineage, Witness
 T = TypeVar("T")
 
 MEMBERS, GROUPS, TOKENS, TAPS = "member/", "group/", "token/", "tap/"
+TAPS_SET = "tap-set/"  # When each tap was last listed or retired, which only a restore reads.
 REVOKED = "revoked/"  # Before the digest of each token that ever was, so that nothing can bring it back.
 TAP_HEARD_S = 30  # A tap's liveness is written to the catalog at most this often.
 ROTATION_GAP_S = 60  # A new file's beginning is no append. One that follows this soon keeps its tap live.

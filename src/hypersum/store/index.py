@@ -9,6 +9,7 @@ import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from itertools import accumulate
 from math import inf
 
 from msgspec.structs import replace
@@ -19,7 +20,7 @@ from hypersum.plan.admission import Offer, Verdict, judge, require_parent, requi
 from hypersum.plan.compaction import Compaction, compaction
 from hypersum.plan.day import Day, Share, Snapshot
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.manifest import Part
+from hypersum.plan.manifest import Part, ReceiptList
 from hypersum.plan.receipt import VOID, Receipt
 from hypersum.store import layout
 from hypersum.store.catalog import MAX_COMMIT_BYTES
@@ -34,12 +35,19 @@ ARCHIVE_RECEIPTS = 2000  # Fewer stay in the catalog as well as in a snapshot, u
 MAX_SHARES_BYTES = 2**18  # In a day's record: those of some thousands of receipts.
 
 
-async def read_lists(day: Day, read_part: PartReader) -> list[bytes]:
-    """Return the encoded lists that hold a day's archived receipts."""
+async def read_lists(day: Day, read_part: PartReader, needless: int = 0) -> list[bytes]:
+    """Return the encoded lists of a day's archived receipts. The first `needless` may have been deleted."""
+
+    async def read_run(run: ReceiptList, end: int) -> bytes:
+        with suppress(*[NotFound] * (end <= needless)):
+            return await read_part(run.part)
+        return records.encode([run.count])
 
     async def read(snapshot: Snapshot) -> list[bytes]:
-        manifest = records.decode_manifest(await read_part(snapshot.manifest))
-        return list(await asyncio.gather(*(read_part(run.part) for run in manifest.lists)))
+        with suppress(*[NotFound] * (day.archived <= needless)):
+            runs = records.decode_manifest(await read_part(snapshot.manifest)).lists
+            return list(await asyncio.gather(*map(read_run, runs, accumulate(run.count for run in runs))))
+        return []
 
     for snapshot in (listers := day.listers)[:-1]:
         with suppress(Unavailable, NotFound, Corrupt):
