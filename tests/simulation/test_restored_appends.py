@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import closing, nullcontext
+from itertools import product
 from unittest.mock import patch
 
 import pytest
@@ -9,35 +10,43 @@ import pytest
 from hypersum.control.compactor import Compactor
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
+from hypersum.store.blobs import JOURNAL
 from tests.simulation.captures import File, file_of
 from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_absent_witnesses import start
+from tests.simulation.test_absent_witnesses import holding, start
 from tests.simulation.test_old_catalogs import stop
 from tests.simulation.test_restored_expiry import is_sound
 from tests.simulation.test_restored_matrices import no_rounds
 from tests.simulation.test_restores import FILES
 from tests.simulation.test_side_histories import Fork, packets
 
-LIVE = file_of(23, start_s=0, packets=120, cells=5)
+LIVE = file_of(23, start_s=0, packets=140, cells=5)
 
 
 def no_compaction():
     return patch.object(Compactor, "_due", return_value=[])
 
 
-async def with_appends(tmp_path):
+async def append_up_to(cluster, count, *, noted=True):
+    (tap := cluster.taps[0]).path.write_bytes((prefix := File("live", LIVE.packets[:count])).data)
+    ack = await cluster.append("live", LIVE.name, append := tap.chain.cut(closed=True), prefix)
+    if noted:
+        tap.chain.advance(append, ack)
+
+
+async def with_appends(tmp_path, keep_versions_s=0):
     """Only the nodes that will go back have them."""
-    settings = Settings(audit_every_s=1, give_up_node_s=10**6, keep_snapshots_s=0, keep_versions_s=0)
+    settings = Settings(
+        audit_every_s=1, give_up_node_s=10**6, keep_snapshots_s=0, keep_versions_s=keep_versions_s
+    )
     cluster = Followed([LIVE], tmp_path, [LIVE, *FILES], "abc" * 3, settings)
+    asyncio.get_running_loop().patches.enter_context(closing(cluster.taps[0].chain))
     await cluster.start_all()
     cluster.judge.require = lambda *_: None  # It knows of only one history.
     await stop(cluster, (fork := Fork(cluster)).new, 10)
-    with closing((tap := cluster.taps[0]).chain):
-        for count in 100, 110, 120:
-            tap.path.write_bytes((prefix := File("live", LIVE.packets[:count])).data)
-            append = tap.chain.cut(closed=True)
-            tap.chain.advance(append, await cluster.append("live", LIVE.name, append, prefix))
+    for count in 100, 110, 120:
+        await append_up_to(cluster, count)
     await asyncio.sleep(5)
     return cluster, fork
 
@@ -60,18 +69,23 @@ async def can_be_rebuilt(cluster, expected):
     assert goal.is_reached(await cluster.ask(api.GetDay(DAY))) and await packets(cluster) == expected
 
 
-@pytest.mark.parametrize("true_files", [0, 1])
-def test_appends_that_only_the_old_catalog_has_compacted_are_kept(tmp_path, true_files):
+@pytest.mark.parametrize(("true_files", "published"), [(0, False), (1, False), (1, True)])
+def test_appends_that_only_the_old_catalog_has_compacted_are_kept(tmp_path, true_files, published):
     async def scenario():
         with no_compaction():
-            cluster, fork = await with_appends(tmp_path)
+            cluster, fork = await with_appends(tmp_path, keep_versions_s=3600)
+            if published:  # The old catalog then keeps the snapshot that they shared.
+                await packets(cluster)
             uploads = [one.record.segment.upload for one in await cluster.ask(api.ListReceipts(DAY))]
             await part(cluster, fork, *FILES[:true_files])
+        if published:
+            await cluster.send(FILES[1])
         await asyncio.sleep(90)
-        assert len(await cluster.ask(api.ListReceipts(DAY))) == 1
         assert not any(up in blob for up in uploads for disk in cluster.disks.values() for blob in disk.blobs)
         await fork.restore()
-        await can_be_rebuilt(cluster, 120 + 5 * true_files)
+        await can_be_rebuilt(cluster, 120 + 5 * true_files + 5 * published)
+        listed = await cluster.ask(api.ListReceipts(DAY))
+        assert published or all(holding(cluster, one.record.segment.upload) for one in listed)
 
     simulate(scenario(), 0)
 
@@ -109,5 +123,26 @@ def test_appends_that_the_old_catalog_has_compacted_and_let_go_are_not_taken_for
         await asyncio.sleep(20)
         await fork.restore()
         await is_sound(cluster, 120 + 5 * true_files)
+
+    simulate(scenario(), 0)
+
+
+def test_an_append_is_taken_in_though_the_other_history_has_compacted_past_its_parent(tmp_path):
+    async def scenario():
+        with no_compaction():
+            cluster, fork = await with_appends(tmp_path)
+            await start(cluster, fork.new)
+            await fork.true_history()
+            for own, new in product((cluster.disks[old].blobs for old in fork.old), fork.new):
+                cluster.disks[new].blobs |= {b: own[b] for b in own if not b.startswith(JOURNAL)}
+            await append_up_to(cluster, 130, noted=False)
+        await asyncio.sleep(90)
+        assert len(await cluster.ask(api.ListReceipts(DAY))) == 1
+        with no_compaction(), no_rounds():
+            await fork.side_history()
+            await append_up_to(cluster, 140)
+            await fork.halt()
+        await cluster.ask(api.Restore(without=5))
+        await is_sound(cluster, 140)
 
     simulate(scenario(), 0)

@@ -105,7 +105,8 @@ class _Version:
         if not (self.sound and self.history.told and self.has_added_up(other)):
             return False
         # A snapshot names parts of the one before, so the other's may rest on the last that they shared.
-        rests = (other.day.archived or not other.day.keeps_all) and not other.is_unique(self)
+        # And it archives its receipts when it compacts appends, which the other may still name.
+        rests = (other.day.archived or self.day.archived or other.day.unkept) and not other.is_unique(self)
         is_same_life = self.day.first_received_s == other.day.first_received_s
         has_pruned = min(map(_epoch, self.day.snapshots)) > (self.parted_from(other) or 0)
         return other.is_unchanged or bool(rests and is_same_life and has_pruned and self.history.is_present)

@@ -71,12 +71,22 @@ def require_modest(parent: Parent | None) -> None:
         raise Refused("the append's `parent` is malformed: it has a field that is too long, or a day twice")
 
 
+def _may_be_within_run(segment: Segment, ledger: Ledger) -> bool:
+    """Whether compacted appends go past its parent, as far as it has been compared with them yet."""
+    shared = {fact.other: fact.shared for fact in segment.comparisons}
+    related = (ledger.receipts[index] for index in ledger.relatives(segment))
+    runs = (one.segment for one in related if one.compacts_from and one.segment.head == segment.head)
+    return any(run.first < segment.first <= shared.get(run.key, run.end) for run in runs)
+
+
 def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
     """A day takes an append as proof that it has the packets before it, and would skip them in any file."""
     if not (parent := offer.segment.parent):
         return
     proven, ends = offer.restored, dict(parent.days)
     for name in offer.chain_days:
+        if offer.restored and _may_be_within_run(offer.segment, ledgers[name]):
+            continue  # Another history took it. `judge` records nothing before it has been compared.
         receipt = ledgers[name].ending_with(parent.head, ends[name]) if name in ledgers else None
         if not receipt or receipt.segment.start != parent.start:
             raise ChainEnded(f"{name} doesn't hold the packets that this append continues: {_AFRESH}")
