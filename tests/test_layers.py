@@ -10,7 +10,7 @@ import hypersum
 
 ROOT = Path(hypersum.__file__).parent
 LAYERS = [
-    *("errors", "forks", "periods", "native", "matrix", "capture", "plan", "store", "work"),
+    *("errors", "forks", "paths", "periods", "native", "matrix", "capture", "plan", "store", "work"),
     *("protocol", "client"),
     *("node", "etcd", "control", "server", "deploy"),
     *("analysis", "build", "generate", "console", "__init__", "cli", "__main__"),

@@ -5,4 +5,4 @@
 - **Cause:** `_walk` in `capture/files.py` knows a folder by `resolve()`, which reads `/proc/PID/root` as `/`. So two folders pass for one, and only a link is reported as skipped. The watcher lists its folders in the same way.
 - **Fix:** A folder or file is known by its device and inode as well as its real path (`place_of`).
 - **Cost:** None.
-- **Test:** `test_two_containers_spools_with_one_path_are_both_sent_and_emptied`, in `tests/client/test_removal.py`.
+- **Test:** `test_two_containers_spools_with_one_path_are_both_sent_and_emptied`, in `tests/client/test_containers.py`.

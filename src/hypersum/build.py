@@ -21,6 +21,7 @@ from hypersum.capture.census import COUNTING_RULE
 from hypersum.capture.files import chunks_of, find_captures
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.matrix.cells import reuse_memory
+from hypersum.paths import real_path
 from hypersum.plan.bands import Shape, Worker
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
@@ -94,7 +95,7 @@ def _is_a_clusters(out: Path) -> bool:
 
 def _is_stored_in(path: Path, out: Path) -> bool:
     """`build . --out store` must not read its own files."""
-    path, out = Path(os.path.realpath(path)), Path(os.path.realpath(out))
+    path, out = real_path(path), real_path(out)
     in_own_folder = any(path.is_relative_to(out / folder) for folder in ("blobs", "drafts"))
     return in_own_folder or (path.parent == out and path.name.startswith(CATALOG_FILE))
 

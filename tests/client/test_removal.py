@@ -4,8 +4,6 @@
 
 import mmap
 import os
-import subprocess
-from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -200,22 +198,3 @@ def test_an_open_file_with_a_hole_and_a_file_with_other_damage_keep_their_names(
         result = sending.send(sending.Sender(NotingCluster()), [folder], remove_sent=True)
     assert len(result.failures) == 2
     assert sorted(path.name for path in folder.iterdir()) == ["a.pcap", "b.pcap"]
-
-
-@pytest.mark.slow
-@pytest.mark.skipif(os.geteuid() != 0, reason="making a mount namespace needs root")
-def test_two_containers_spools_with_one_path_are_both_sent_and_emptied(tmp_path):
-    (folder := tmp_path / "east").mkdir()
-    script, paths, cluster = f"mount -t tmpfs tmpfs {folder} && echo && exec cat", [], NotingCluster()
-    with ExitStack() as stack:
-        for size in 10, 20:
-            command = ["unshare", "--mount", "--propagation", "private", "sh", "-c", script]
-            process = stack.enter_context(
-                subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-            )
-            if not process.stdout.readline():
-                pytest.skip("mounts aren't permitted here")
-            paths.append(write(Path(f"/proc/{process.pid}/root{folder}/a.pcap"), Capture(10**9, size).data()))
-        sending.send(sending.Sender(cluster), [path.parent for path in paths], remove_sent=True)
-        assert sorted(cluster.sent) == [("a.pcap", 10), ("a.pcap", 20)]
-        assert not any(path.exists() for path in paths)

@@ -33,6 +33,7 @@ from hypersum.cli.selection import (
     print_rows,
     selects,
 )
+from hypersum.paths import real_path
 
 if TYPE_CHECKING:
     from hypersum.analysis.hunt.follow import Search
@@ -195,7 +196,7 @@ def hunt(
 
     if follow:
         taps = [word for tap in choice.tap or () for word in ("--tap", tap)]
-        identity = [str(choice.store.resolve()), choice.days, choice.hour, options + taps, days, webhook]
+        identity = [str(real_path(choice.store)), choice.days, choice.hour, options + taps, days, webhook]
         _follow(choice, findings, state or _state_file(identity), webhook)
         return
     view = choice.open(narrow=lambda whole, taps: search.of_taps(whole, taps, days))

@@ -18,6 +18,7 @@ import msgspec
 from hypersum.client.chain import Mark
 from hypersum.client.tapfiles import Stamp, first_time_us
 from hypersum.errors import HypersumError
+from hypersum.paths import for_sqlite, real_path
 from hypersum.periods import parse_day
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
@@ -57,7 +58,7 @@ class SentLog:
         self, cluster_id: str, tap: str | None, folders: Sequence[Path], on_note: Callable[[str], None]
     ) -> None:
         """Open the one for this cluster, tap and folders, so that another cluster gets every file."""
-        identity = repr((cluster_id, tap, sorted(str(folder.resolve()) for folder in folders)))
+        identity = repr((cluster_id, tap, sorted(str(real_path(folder)) for folder in folders)))
         self._path = state_folder() / f"watch-{hashlib.sha256(identity.encode()).hexdigest()[:16]}.sqlite"
         self._on_note, self._has_failed = on_note, False
         self._db: sqlite3.Connection | None = None
@@ -76,7 +77,7 @@ class SentLog:
     def _connect(self) -> sqlite3.Connection:
         if not self._db:
             self._path.parent.mkdir(parents=True, exist_ok=True)
-            self._db = sqlite3.connect(self._path)
+            self._db = sqlite3.connect(for_sqlite(self._path))
             self._db.executescript(SCHEMA)
         return self._db
 

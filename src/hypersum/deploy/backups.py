@@ -12,6 +12,7 @@ from hypersum.control.histories import Past
 from hypersum.control.state import LINEAGE, speaks_truly
 from hypersum.control.tables import TAPS, TOKENS, revoked_key, under
 from hypersum.errors import Corrupt, HypersumError
+from hypersum.paths import real_path
 from hypersum.protocol.api import Tap
 from hypersum.protocol.config import save_secret
 from hypersum.protocol.view import Grant
@@ -43,7 +44,7 @@ def write(path: Path, records: dict[str, bytes], authority: str) -> None:
                 )
     body = msgspec.msgpack.encode(BackupFile(authority, records))
     packed = zstandard.ZstdCompressor(write_checksum=True).compress(body)
-    save_secret(path.resolve(), MAGIC + VERSION + b"\n" + packed)  # A link stays one.
+    save_secret(real_path(path), MAGIC + VERSION + b"\n" + packed)  # A link stays one.
 
 
 def _continues(new: Mapping[str, bytes], old: Mapping[str, bytes]) -> bool:

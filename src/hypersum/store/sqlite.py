@@ -18,6 +18,7 @@ from tempfile import TemporaryDirectory
 import msgspec
 
 from hypersum.errors import Unavailable
+from hypersum.paths import for_sqlite
 from hypersum.store import sqlite_worker
 from hypersum.store.catalog import HEAD, key_range, seal, sealed_puts, unseal
 from hypersum.store.sqlite_worker import Commit, Reply, Rows, Select
@@ -39,7 +40,8 @@ def read_file(path: Path, prefix: str) -> dict[str, bytes]:
 
 
 def _read(path: Path, prefix: str) -> dict[str, bytes]:
-    with contextlib.closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True)) as database:
+    uri = for_sqlite(path).absolute().as_uri()
+    with contextlib.closing(sqlite3.connect(f"{uri}?mode=rw", uri=True)) as database:
         return dict(unseal(*row) for row in sqlite_worker.perform(database, Select(*key_range(prefix))))
 
 
@@ -98,12 +100,12 @@ class SqliteCatalog:
         return dict(unseal(*row) for row in rows)
 
     def _ask_here(self, request: Select | Commit) -> Rows:
-        self._database = self._database or sqlite_worker.connect(self._path)
+        self._database = self._database or sqlite_worker.connect(for_sqlite(self._path))
         return sqlite_worker.perform(self._database, request)
 
     def _ask_worker(self, request: Select | Commit) -> Rows:
         self._worker = self._worker or subprocess.Popen(
-            [sys.executable, "-P", sqlite_worker.__file__, str(self._path)],
+            [sys.executable, "-P", sqlite_worker.__file__, str(for_sqlite(self._path))],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             start_new_session=True,

@@ -28,6 +28,7 @@ from hypersum.analysis.selection import Lengths, Rollup, parse_lengths
 from hypersum.capture.formats import is_graphblas
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section, reason_text
+from hypersum.paths import real_path
 
 ByteOrder = Literal["numeric", "reversed"]
 
@@ -109,10 +110,10 @@ class _Reader:
         return Held(list(filter(len, cells)), name, Rollup(*ends), kind, unit, caveats)
 
     def add_path(self, path: Path) -> None:
-        if matrices := self._unproven.pop(path.resolve(), None):
+        if matrices := self._unproven.pop(real_path(path), None):
             for matrix in matrices:
                 self._add_csv(find_rest(matrix, ""))
-            self._rests.add(path.resolve())
+            self._rests.add(real_path(path))
             return
         if path.is_dir():
             if not (files := sorted([*path.rglob("*.tar"), *path.rglob("*.grb")])):
@@ -135,10 +136,10 @@ class _Reader:
             elif may_be_own:
                 self._unmarked.append(path)
                 if find_rest(path, "").exists():
-                    self._unproven[rest_of(path).resolve()].append(path)
+                    self._unproven[real_path(rest_of(path))].append(path)
         elif head.startswith(b"ustar", 257):
             self._add_tar(path)
-        elif path.resolve() not in self._rests:
+        elif real_path(path) not in self._rests:
             self._add_csv(path)
 
     def add_object(self, source: Any) -> None:
@@ -181,7 +182,7 @@ class _Reader:
             raise HypersumError(f"its IPv6 and unaddressed packets are in {rest.name}: put that beside it")
         if expected:
             self._add_csv(rest)
-            self._rests.add(rest.resolve())
+            self._rests.add(real_path(rest))
         if expected and (found := self._total - before) != expected:
             raise HypersumError(
                 f"{rest.name} has {found:,} packets, where its own had {expected:,}: export both files again"

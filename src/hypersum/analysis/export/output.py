@@ -8,6 +8,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
+from hypersum.paths import real_path
 from hypersum.store import durable
 
 _ACL = "system.posix_acl_access"
@@ -24,7 +25,7 @@ def writing(path: Path | None, *, like: Sequence[Path] = ()) -> Iterator[BinaryI
             yield file
     else:
         olds = [_Rights.of(each) for each in (*like, path) if each.exists()]
-        with durable.writing(path.resolve(), _OWNER if olds else 0o666) as file:
+        with durable.writing(real_path(path), _OWNER if olds else 0o666) as file:
             if olds:
                 _grant(file.fileno(), olds)
             yield file

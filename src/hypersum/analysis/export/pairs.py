@@ -17,6 +17,7 @@ from typing import BinaryIO
 from hypersum.analysis.export.output import is_stream, writing
 from hypersum.analysis.export.provenance import REST_SUFFIX
 from hypersum.errors import HypersumError
+from hypersum.paths import real_path
 from hypersum.store import durable
 
 _TOKEN_BYTES = 4
@@ -33,7 +34,7 @@ def writing_pair(out: Path | None, *, has_rest: bool) -> Iterator[tuple[BinaryIO
         with writing(out) as file:
             yield file, None
         return
-    rest = rest_of(out).resolve() if has_rest else rest_of(out)
+    rest = real_path(rest_of(out)) if has_rest else rest_of(out)
     if is_stream(rest):
         raise HypersumError(f"{rest_of(out)} is not a file, so it can't be replaced: export to another name")
     old, new = (
@@ -66,7 +67,7 @@ def find_rest(matrix: Path, digest: str) -> Path:
     """Return where the matrix's rest should be. One without a digest is older than any hidden new rest."""
     if (rest := rest_of(matrix)).exists():
         return rest
-    found = filter(Path.exists, _hidden(rest.resolve()))
+    found = filter(Path.exists, _hidden(real_path(rest)))
     return next(
         (own for own in found if (digest_of(own) == digest if digest else own.suffix == ".old")), rest
     )

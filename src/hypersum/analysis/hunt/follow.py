@@ -25,6 +25,7 @@ from hypersum.analysis.view import View
 from hypersum.client.cluster import Cluster
 from hypersum.client.watch import DENIED_S
 from hypersum.errors import Denied, HypersumError
+from hypersum.paths import for_sqlite
 from hypersum.periods import parse_day
 from hypersum.protocol import api
 from hypersum.store.source import Source
@@ -90,7 +91,7 @@ class Follower:
         try:
             state.parent.mkdir(parents=True, exist_ok=True)
             state.touch(0o600)
-            self._db = sqlite3.connect(state, timeout=0)
+            self._db = sqlite3.connect(for_sqlite(state), timeout=0)
             self._db.executescript(SCHEMA)
         except sqlite3.Error as error:
             raise HypersumError(f"{state}: {error}: stop the other `hunt --follow`, or use --state") from None

@@ -1,0 +1,90 @@
+"""A path through /proc/PID/root names the container's file, and never the host's or another container's."""
+
+import os
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from hypersum.build import build
+from hypersum.client import sending, watch
+from hypersum.errors import HypersumError
+from hypersum.paths import real_path
+from hypersum.periods import start_s
+from hypersum.store.folder import CATALOG_FILE
+from tests.client.commands import run, write
+from tests.client.spools import NotingCluster
+from tests.client.test_watch import MONDAY, TUESDAY, pcap
+
+
+@pytest.fixture
+def container(tmp_path):
+    """Return a maker of containers, which each have a folder of their own where the host has `shared`."""
+    (folder := tmp_path / "shared").mkdir()
+    script = f"mount -t tmpfs tmpfs {folder} && echo && exec cat"
+    command = ["unshare", "--mount", "--propagation", "private", "sh", "-c", script]
+
+    def start():
+        process = stack.enter_context(
+            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        )
+        if not process.stdout.readline():
+            pytest.skip("mounts aren't permitted here")
+        return Path(f"/proc/{process.pid}/root{folder}")
+
+    with ExitStack() as stack:
+        yield start
+
+
+def test_other_paths_are_resolved_as_ever_so_that_notes_keep_their_names(tmp_path, monkeypatch):
+    (tmp_path / "a/b").mkdir(parents=True)
+    for name, target in {"far": tmp_path / "a/b", "near": "far/..", "none": "x/../y", "loop": "loop"}.items():
+        (tmp_path / name).symlink_to(target)
+    monkeypatch.chdir(tmp_path)
+    for path in ".", "/..", "far/../..", "near/b/new", "none", "loop", "/proc/self/cwd/far", f"/{tmp_path}":
+        assert str(real_path(Path(path))) == os.path.realpath(path)
+
+
+@pytest.mark.slow
+def test_two_containers_spools_with_one_path_are_both_sent_and_emptied(container):
+    paths, cluster = [write(container() / "a.pcap", pcap(MONDAY, size)) for size in (10, 20)], NotingCluster()
+    sending.send(sending.Sender(cluster), [path.parent for path in paths], remove_sent=True)
+    assert sorted(cluster.sent) == [("a.pcap", 10), ("a.pcap", 20)]
+    assert not any(path.exists() for path in paths)
+
+
+@pytest.mark.slow
+def test_a_watcher_does_not_sign_off_the_tap_of_another_containers_spool(container):
+    cluster, now_s = NotingCluster(), start_s(TUESDAY)
+    for tap, names in ("west", ["a.pcap", "b.pcap.part"]), ("east", ["a.pcap"]):
+        spool = container()
+        for name in names:
+            write(spool / tap / name, pcap(MONDAY))
+        watcher = watch.Watcher(sending.Sender(cluster), [spool], clock=lambda: now_s)  # noqa: B023
+        for _ in range(6):
+            watcher.step()
+            now_s += watch.IDLE_S
+        watcher.close()
+    assert cluster.signed == [("east", MONDAY)]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("linked", [False, True])
+@pytest.mark.parametrize(("command", "name"), [("packets", "a.pcap"), ("export", "a.mtx")])
+def test_an_output_in_a_container_leaves_the_hosts_file_alone(tmp_path, container, command, name, linked):
+    build([write(tmp_path / "east/a.pcap", pcap(MONDAY, 300))], tmp_path / "store")
+    own, out = write(tmp_path / "shared" / name, b"the host's"), container() / name
+    (link := tmp_path / name).symlink_to(out)
+    run(command, MONDAY, "--out", link if linked else out, "--store", tmp_path / "store")
+    assert (list(own.parent.iterdir()), own.read_bytes()) == ([own], b"the host's")
+    assert out.stat().st_size > 100 and link.is_symlink()
+
+
+@pytest.mark.slow
+def test_a_build_into_a_container_leaves_the_hosts_catalog_alone(tmp_path, container):
+    build([write(tmp_path / "east/a.pcap", pcap(MONDAY))], own := tmp_path / "shared/store")
+    before = (own / CATALOG_FILE).read_bytes()
+    with pytest.raises(HypersumError, match="in a container"):
+        build([write(tmp_path / "east/b.pcap", pcap(TUESDAY))], container() / "store")
+    assert (own / CATALOG_FILE).read_bytes() == before
