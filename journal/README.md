@@ -21,6 +21,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [capture-walk](capture-walk.md) | Records are walked in C, at 7 ns a packet against Python's 384 |
 | [catalog](catalog.md) | Every change to the catalog is one compare-and-swap, which fences an old coordinator alike in SQLite and etcd |
 | [catalog-journal](catalog-journal.md) | The catalog's changes are copied to the nodes before any answer, so a restore replays them and decides nothing again |
+| [caveats](caveats.md) | Each caveat in the documents of 0.5.0, and whether a fix has outdated it. One of them hid a bug |
 | [client-failover](client-failover.md) | A client races a second node against a silent one, so a paused node costs it 0.26 s and not 5 |
 | [close-time](close-time.md) | With separate taps, a close takes under half as long as in 0.4.0, and 7.8 s on 120 nodes with a full share. It has every series on separate machines, and the run on 959 that did not take a full day |
 | [cold-start](cold-start.md) | Workers pace their joins. A cluster of 2,000 then formed in three runs of three, where it had formed in one |
