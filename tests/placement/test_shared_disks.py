@@ -67,6 +67,20 @@ def test_room_is_made_for_all_the_copies_of_a_file_that_would_fit_once(tmp_path)
     run(scenario, tmp_path)
 
 
+def test_another_programs_files_on_the_disk_that_most_nodes_share_cost_no_capture(tmp_path):
+    async def scenario(site):
+        shared = await site.found("aaa", volume="one")
+        await site.add("a")
+        await site.fill([-2, -1], sizes=[20_000])
+        await asyncio.sleep(15)
+        for machine in shared:
+            machine.foreign_bytes = int(0.8125 * machine.capacity) - used(shared) + 100_000
+        await asyncio.sleep(60)
+        assert not await expired(site) and "has lost much" in (await site.health())["full-disk"]
+
+    run(scenario, tmp_path)
+
+
 async def with_spare(site, zones, size):
     """Return machines on one disk, whose control nodes have this much for uploads."""
     machines = await site.found(zones, volume="one")

@@ -112,6 +112,26 @@ def test_room_is_made_while_packets_keep_coming_for_a_published_day(tmp_path):
     run(scenario, tmp_path)
 
 
+def test_room_is_made_while_a_day_is_published_again_and_again(tmp_path):
+    async def scenario(site):
+        _, file = await with_room_for(site, "aaa", 150_000)
+
+        async def publish_often():
+            for stream in count(1):
+                await site.send(capture(day_after(0), 1 + stream, 1))
+                site.sent[day_after(0)] += 1
+                await site.publish(day_after(0))
+                await asyncio.sleep(8)
+
+        publishing = asyncio.ensure_future(publish_often())
+        await until(lambda: site.ask(file), 60)
+        publishing.cancel()
+        await site.publish(day_after(0))
+        assert await expired(site) == [day_after(-2)]
+
+    run(scenario, tmp_path)
+
+
 def test_no_room_is_made_for_a_sender_that_has_gone(tmp_path):
     async def scenario(site):
         _, file = await with_room_for(site, "aaa", 100_000)

@@ -86,11 +86,13 @@ class Capacities:
         """Return those that have lost much more and have much less than most, or than a few to take over.
 
         One that its quota limits is compared with the best, since a quota that is meant is set on all.
+        So is one that shares its file system, since one machine's nodes may be most.
         """
         sizes, copies = self._present(), self._state.layout.copies
         if not sizes:
             return []
         kept = {node: min(1, (size + 1) / (self._before(node) + 1)) for node, size in sizes.items()}
+        sharing = volumes.sharing(self._state.reports)
         best = max(sizes.values()), max(kept.values())
         usual = [
             max(median(some.values()), nlargest(copies, some.values())[-1]) if len(sizes) > copies else 0
@@ -99,7 +101,8 @@ class Capacities:
 
         def has_shrunk(node: str) -> bool:
             report = self._state.reports[node]
-            other_size, other_kept = best if report.free_bytes == report.quota_left_bytes else usual
+            is_limited = report.free_bytes == report.quota_left_bytes
+            other_size, other_kept = best if is_limited or node in sharing else usual
             return LIKE_SIZE * sizes[node] < other_size and LIKE_SIZE * kept[node] < other_kept
 
         return list(filter(has_shrunk, sizes))

@@ -163,7 +163,7 @@ def _while_held(state: State, reports: dict[str, NodeReport], file: AskForRoom) 
     own = state.reports[file.held_by]
     in_reserve = min(file.size, _leeway(own))
     reports = volumes.after(reports, {file.held_by: in_reserve - file.size})
-    is_shared = volumes.neighbours(state.reports, file.held_by)
+    is_shared = file.held_by in volumes.sharing(state.reports)
     return volumes.with_other_file(reports, own, in_reserve) if is_shared else reports
 
 

@@ -64,7 +64,7 @@ class Rounds:
         self._asked: set[str] = set()
         self._unfit: set[str] = set()  # Days whose rebuilds this term has called off.
         self._ready_s: dict[str, float] = {}  # Since when each day has waited for its turn.
-        self._failed_s = -inf
+        self._failed_s = self._ended_s = -inf
         self._due_s: dict[str, float] = {}  # When each day's next background round may start.
         self._signed_s: dict[str, float] = {}  # Of each day's latest sign-off, while that counts.
 
@@ -209,6 +209,9 @@ class Rounds:
             failure.tries and self._term.is_crowded and now_s < self._failed_s + MAX_RETRY_S
         ):
             return False
+        # Room is made only in a pause, which publications that keep coming would never leave.
+        if self._term.makes_room and not failure.damaged and now_s < self._ended_s + MAX_RETRY_S:
+            return False
         behind = _behind(day)
         if not day.awaited and failure.salvage is None:
             unsettled = self.runner.is_bare(name) and self._term.now_s() - day.last_received_s > SETTLE_S
@@ -279,6 +282,7 @@ class Rounds:
             )
         finally:
             self.ended.add(name)
+            self._ended_s = monotonic()
             if self._running.get(name) is running:
                 del self._running[name]
                 self.wake.set()

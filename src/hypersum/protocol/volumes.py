@@ -39,17 +39,15 @@ def after(reports: Reports, freed: Mapping[str, float]) -> dict[str, NodeReport]
     return result
 
 
-def neighbours(reports: Reports, node: str) -> list[str]:
-    volume = reports[node].volume
-    return [
-        other for other, report in reports.items() if volume and report.volume == volume and other != node
-    ]
+def sharing(reports: Reports) -> set[str]:
+    """Return the nodes that have another on their file system."""
+    counts = Counter(report.volume for report in reports.values() if report.volume)
+    return {node for node, report in reports.items() if counts[report.volume] > 1}
 
 
 def passing(reports: Reports) -> dict[str, int]:
     """Return the bytes of each node's unfinished files, where other nodes count those as taken."""
-    counts = Counter(report.volume for report in reports.values() if report.volume)
-    return {node: report.passing_bytes for node, report in reports.items() if counts[report.volume] > 1}
+    return {node: reports[node].passing_bytes for node in sorted(sharing(reports))}
 
 
 def with_other_file(reports: Reports, beside: NodeReport, size: float) -> dict[str, NodeReport]:
