@@ -45,6 +45,20 @@ def test_a_heartbeat_that_waited_for_a_paused_node_makes_no_old_token_good():
     simulate(scenario(), 0)
 
 
+def test_a_revocation_waits_for_a_node_that_only_misses_a_heartbeat():
+    async def scenario():
+        cluster = await started(5)
+        await make_token(cluster)
+        late = cluster.members[4]
+        cluster.dropped = links(coordinators(cluster), [late])
+        asyncio.get_running_loop().call_later(1.4, setattr, cluster, "dropped", set())
+        await cluster.host(cluster.members[3]).node.follower.ask(api.RevokeToken("ana"), 10)
+        with pytest.raises(Denied):
+            cluster.host(late).node.follower.token(SECRET)
+
+    simulate(scenario(), 0)
+
+
 def test_the_time_that_a_machine_is_suspended_counts_against_its_tokens():
     async def scenario():
         cluster = await started(5)

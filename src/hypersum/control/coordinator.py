@@ -230,10 +230,8 @@ class Coordinator:
 
         reply = await self._decisions.once(call, carry_out)
         # The nodes have heard of it, also when this is a repeat.
-        if isinstance(call, api.CreateToken):
+        if isinstance(call, api.CreateToken | api.RevokeToken):
             await self.heartbeats.tell_all()
-        elif isinstance(call, api.RevokeToken):
-            await self.heartbeats.fresh()
         return reply
 
     def _halt(self) -> str:

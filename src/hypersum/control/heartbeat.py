@@ -99,11 +99,11 @@ class Heartbeats:
         await self.fresh()
         state, (beat, since_s) = self._state, self._regranted
 
-        def may_deny(node: str) -> bool:
+        def may_be_behind(node: str) -> bool:
             answered, at_s = self._echoed.get(node, (0, self._began_s))
             return answered < beat and monotonic() - at_s <= SURE_S
 
-        while monotonic() - since_s <= SURE_S and any(map(may_deny, state.members)):
+        while monotonic() - since_s <= SURE_S and any(map(may_be_behind, state.members)):
             await self.reach(self.beats + 1)
 
     async def reach(self, beats: int) -> None:
