@@ -121,7 +121,9 @@ class Election:
                 if head is None or self._is_own(last := decode_head(head)):
                     return head
                 if last.term_id == canvassing.outvoted:
-                    return await self._unseat(head)
+                    if vacant := await self._unseat(head):
+                        return vacant
+                    continue  # At once, since a writer is least likely to commit just after it has.
                 canvassing.incumbent = last.term_id, last.machine
                 if told:  # Any later commit came before the next heartbeat was due, or more will follow.
                     later = last.commit != told[0].commit
@@ -133,15 +135,14 @@ class Election:
                     return head
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1))
 
-    async def _unseat(self, head: bytes) -> bytes:
-        """Stop a writer that is still at work, and return the new head.
+    async def _unseat(self, head: bytes) -> bytes | None:
+        """Stop a writer that is still at work, and return the new head, or None if it committed first.
 
         Otherwise it would commit again before this node had loaded the catalog, at every try.
         """
         vacant = records.encode(replace(decode_head(head), writer=""))
-        if not await self._catalog.commit(old_head=head, new_head=vacant, puts={}, deletes=()):
-            raise Unavailable("the last coordinator is still at work")
-        return vacant
+        won = await self._catalog.commit(old_head=head, new_head=vacant, puts={}, deletes=())
+        return vacant if won else None
 
     def _is_own(self, head: Head) -> bool:
         return head.writer == self._me and head.machine in ("", self._storage.follower.me.endpoint)
