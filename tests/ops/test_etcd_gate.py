@@ -93,7 +93,7 @@ def test_the_rest_start_if_the_first_cannot_elect_a_leader():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="J4: with no worker up, only the absent member could tell"
+    strict=True, raises=AssertionError, reason="J4: with no workers, only the absent member could tell"
 )
 def test_a_lagging_member_and_an_old_disk_do_not_start_without_the_best():
     """The first lagged, the second's image was taken after that, and the third has revision 9."""

@@ -134,6 +134,16 @@ def test_clusters_made_at_once_get_different_ports():
     assert max(ports) < 32768
 
 
+def test_programs_with_different_temporary_folders_get_different_ports(tmp_path, monkeypatch):
+    ports = set()
+    monkeypatch.setattr("random.randbytes", bytes)  # Where a new cursor begins.
+    for name in "first", "second":
+        (tmp_path / name).mkdir()
+        monkeypatch.setattr("tempfile.tempdir", str(tmp_path / name))
+        ports.update(free_ports(50))
+    assert len(ports) == 100
+
+
 @needs_etcd
 def test_machines_set_up_by_init_form_a_cluster_and_grow_to_five_control_nodes(tmp_path):
     """Each loopback address is a machine, which runs the unit's command on its own copy of the files."""

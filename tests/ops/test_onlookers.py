@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from hypersum.control.proving import needs_workers
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import spawn
 from hypersum.etcd import gate, onlooker
@@ -52,6 +53,20 @@ def test_an_onlooker_calls_no_disk_old_once_a_majority_has_gone_back(third, part
     assert max(memory.seen) == 5
 
 
+def test_a_majority_waits_for_workers_only_where_it_could_answer_nobody_without_them():
+    adverts = waiting(at(3), replace(at(5), needs_workers=True), None)
+    assert not starters(adverts, 1e9)
+    assert set(starters([*adverts[:2], *waiting(at(9))])) == {1, 2}
+    assert set(starters([replace(adverts[0], has_workers=True), *adverts[1:]], ABSENT_S)) == {0, 1}
+
+    def needed(control, workers):
+        zones = enumerate(control + workers)
+        return needs_workers([api.Member(str(n), "", zone, 1, n < len(control)) for n, zone in zones])
+
+    assert needed("abc", "a") and needed("abc", "ab") and needed("abcab", "abc" * 9)
+    assert not (needed("abc", "") or needed("abcab", "c") or needed("abc", "a" * 9))
+
+
 def test_the_onlookers_are_a_few_workers_of_every_zone():
     members = [api.Member(f"{zone}{n}", "", zone, 1, n == 0) for zone in "abc" for n in range(9)]
     members[1] = replace(members[1], state="out")
@@ -65,6 +80,7 @@ def test_a_lagging_member_and_an_old_disk_wait_for_the_best_and_need_no_restore(
     lagging, old, best, *workers = cluster.nodes
     folder, image, memory = Path(old.dir, "etcd"), tmp_path / "image", Path(workers[0].dir, "etcd.seen")
     with connect(cluster) as client:
+        wait_for(lambda: recorded(folder).needs_workers, "it knows of the workers")
         end(lagging)
         day.send(client)
         os.killpg(old.pid, signal.SIGSTOP)
@@ -77,12 +93,14 @@ def test_a_lagging_member_and_an_old_disk_wait_for_the_best_and_need_no_restore(
         shutil.rmtree(folder)
         shutil.move(image, folder)
         before = len(old.log.read_text())
-        for node in lagging, old, workers[0]:
+        for node in lagging, old:
             spawn(node.command, node.log)
 
         def has_said(text):
             return text in old.log.read_text()[before:]
 
+        wait_for(lambda: has_said("start the workers") or has_said("starting etcd"), "it awaits them")
+        spawn(workers[0].command, workers[0].log)
         wait_for(lambda: has_said("neither old nor empty") or has_said("starting etcd"), "it decides")
         time.sleep(ABSENT_S)
         assert not has_said("starting etcd")

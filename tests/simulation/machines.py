@@ -31,7 +31,7 @@ async def _read_ahead(captures, stored, offset, size):
 @contextmanager
 def on_network(network, stored, piece_bytes):
     """Have nodes use a simulated network and catalog, and cut even small files into pieces."""
-    idle = SimpleNamespace(waiting=False, count=0, run=lambda: asyncio.sleep(10**9))
+    idle = SimpleNamespace(waiting=False, count=0, on_worker=lambda: None, run=lambda: asyncio.sleep(10**9))
     parts = {
         "Identity": lambda *given: SimpleNamespace(
             peer_context=None, expires_s=4e9, host=given[-1], renew_if_due=lambda: None

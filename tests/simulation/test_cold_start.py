@@ -9,7 +9,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.heartbeat import SETTLE_S, Teams
+from hypersum.control.doubts import Doubts
+from hypersum.control.heartbeat import SETTLE_S, Heartbeats, Teams
 from hypersum.errors import Unavailable
 from hypersum.etcd import members as etcd_members
 from hypersum.etcd.gate import Advert
@@ -20,7 +21,7 @@ from hypersum.node.joining import Crowd
 from hypersum.node.label import Disk
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig, Control, Settings
-from hypersum.protocol.messages import Join
+from hypersum.protocol.messages import FoundCatalog, Join
 from hypersum.protocol.placement import Layout
 from tests.simulation.loop import Process, simulate
 from tests.simulation.network import Host, MemoryPeers, Network
@@ -204,5 +205,30 @@ def test_the_gate_gets_through_a_long_queue_and_takes_no_late_advert():
             assert all(float(advert.nonce) >= asked_s for advert in adverts if advert)
             await asyncio.sleep(GATE_POLL_S)
         assert all(adverts)
+
+    simulate(scenario(), 0)
+
+
+def test_a_node_that_joins_just_as_the_catalog_is_proven_is_waited_for():
+    async def scenario():
+        cluster, fresh = Cluster([], "abc", Settings()), Heartbeats.fresh
+        *first, last = cluster.members
+        for member in first:
+            cluster.start(member)
+        while len((await cluster.ask(api.GetStatus())).reports) < len(first):
+            await asyncio.sleep(0.5)
+
+        async def join_after(heartbeats):
+            await fresh(heartbeats)
+            if last.id not in heartbeats._state.members:
+                cluster.start(last)
+                while last.id not in heartbeats._state.members:
+                    await asyncio.sleep(0.001)
+
+        with patch.object(Heartbeats, "fresh", join_after), patch.object(Doubts, "add") as doubt:
+            await cluster.ask(FoundCatalog())
+            await cluster.ask(api.ListDays())
+        assert last.id in (await cluster.ask(api.GetStatus())).reports
+        doubt.assert_not_called()
 
     simulate(scenario(), 0)

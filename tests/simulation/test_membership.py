@@ -101,7 +101,7 @@ def test_a_drain_is_refused_if_the_catalog_needs_the_node():
         cluster = await started(7)
         for member in cluster.members[:3]:
             node = cluster.host(member).node
-            node.etcd = type(node.etcd)(waiting=False, count=3)
+            node.etcd = type(node.etcd)(waiting=False, count=3, on_worker=lambda: None)
         await asyncio.sleep(2)
         first, second = (member for member in cluster.members[:3] if member not in coordinators(cluster))
         await drain(cluster, first)

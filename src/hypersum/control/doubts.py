@@ -38,7 +38,8 @@ class Doubts:
     def add(self, members: Collection[Member]) -> None:
         """Note that the catalog serves though some of these have not been heard."""
         unheard = frozenset(member.id for member in members) - self._state.reports.keys()
-        epoch, parted = self._term.witness.commit + 1, max(end.commit for end in self._state.lineage.ends)
+        epoch = self._term.witness.commit + 1
+        parted = max((end.commit for end in self._state.lineage.ends), default=epoch)
         doubt = Doubt(self._term.now_s(), epoch, tuple(members), unheard, parted)
         self._doubts[key := f"{UNHEARD}{epoch}/"] = doubt
         self._term.commits.stage({key: doubt})

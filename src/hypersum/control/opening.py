@@ -49,9 +49,12 @@ class Opening:
         if state.unproven:
             stored = await self._term.commits.catalog.read(OLD + MEMBERS)
             self._old_members = {member.id: member for member in under(stored, OLD + MEMBERS, Member)}
-            while self.obstacle:
-                await asyncio.sleep(POLL_S)
-            await self._heartbeats.fresh()
+            while True:
+                while self.obstacle:
+                    await asyncio.sleep(POLL_S)
+                await self._heartbeats.fresh()
+                if not self.obstacle:  # A node that has joined meanwhile hasn't been given up.
+                    break
             if state.is_trusted and self._unheard():
                 self._doubts.add(self._members())
             self._term.handle(events.Proven())

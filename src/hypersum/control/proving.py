@@ -57,6 +57,13 @@ def unheard_witnesses(members: Iterable[Member], heard: Collection[str]) -> list
     return [] if enough else [member.id for member in unheard]
 
 
+def needs_workers(members: Collection[Member]) -> bool:
+    """Whether workers are in service, and the control nodes, less any one, are too few to be believed."""
+    control = {member.id for member in members if member.control}
+    has_workers = any(member.state == "in" and not member.control for member in members)
+    return has_workers and all(unheard_witnesses(members, control - {absent}) for absent in control)
+
+
 def names_text(names: Sequence[str], count: int = 0) -> str:
     """Name the first few of `count`, or of all."""
     more = (count or len(names)) - len(shown := names[:NAMES_SHOWN])

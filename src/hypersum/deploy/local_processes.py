@@ -17,6 +17,7 @@ from hypersum.errors import HypersumError
 HOST = "127.0.0.1"
 # Below the ports that Linux gives to outgoing connections, which would take a stopped node's.
 PORTS = range(10_000, 32_768)
+SHARED = "/tmp"
 STOP_S = 10.0
 POLL_S = 0.05
 
@@ -30,7 +31,9 @@ def free_ports(count: int) -> list[int]:
     A port that is free now may belong to a node that is starting or stopped. The cursor comes back to
     it only after all the others.
     """
-    cursor = Path(tempfile.gettempdir(), f"hypersum-ports-{os.getuid()}")
+    # Ports are the whole machine's, so programs with different TMPDIRs must share the cursor too.
+    folder = SHARED if os.access(SHARED, os.W_OK) else tempfile.gettempdir()
+    cursor = Path(folder, f"hypersum-ports-{os.getuid()}")
     with os.fdopen(
         os.open(cursor, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "rb+", buffering=0
     ) as file:

@@ -6,7 +6,8 @@ wins. The others then join behind the leader.
 
 If some members stay away, a majority goes on without them, but no disk that is empty or known to be
 old counts towards it. An old disk that only absent members and onlookers (`onlooker.py`) could have exposed
-may then lose commits. The nodes notice that, and halt the cluster until it is restored.
+may then lose commits. The nodes notice that, and halt the cluster until it is restored. To make that rare,
+a majority that could answer nobody without workers waits for those too.
 """
 
 from collections.abc import Sequence
@@ -31,6 +32,7 @@ class Progress(Struct, frozen=True):
     partial_starts: int = 0  # How often a majority has gone on without the rest.
     version: tuple[int, ...] = ()  # Of the etcd that last ran on it, if that is known.
     voters: int = 0  # By etcd's own list, if that is known. During a grow, its settings may name fewer.
+    needs_workers: bool = False  # There are some, and a majority's catalog isn't believed without them.
 
 
 class Advert(Struct, frozen=True):
@@ -42,6 +44,7 @@ class Advert(Struct, frozen=True):
     failed: bool = False  # etcd couldn't run on this folder.
     invites: tuple[str, ...] = ()  # From a founder: the nonces of the waits that found with it.
     named: int = 0  # While it runs: how many members its settings name.
+    has_workers: bool = False  # One has called since its wait began.
 
 
 class Reminder(Struct, frozen=True):
@@ -68,7 +71,7 @@ def majority(members: int) -> int:
 def cold_start(me: int, adverts: Sequence[Advert | None], waited_s: float) -> Start | Wait:
     """Decide for the waiting member `me`, from adverts fetched since its wait began (None: no answer).
 
-    `waited_s` is how long a majority has been present without a leader.
+    `waited_s` is how long a majority has been present without a leader, and hasn't awaited workers.
     """
     present, needed = present_in(adverts), majority(len(adverts))
     mine, everyone = present[me], len(present) == len(adverts)
@@ -92,6 +95,11 @@ def cold_start(me: int, adverts: Sequence[Advert | None], waited_s: float) -> St
                 f"it needs {needed} control nodes whose etcd folders are neither old nor empty, or all"
                 f" {len(adverts)}; start the absent ones, or replace those that are gone for good"
             )
+        if awaits_workers(me, adverts):
+            return Wait(
+                "only the workers or the absent control nodes could show that a folder is old;"
+                " start the workers, or any node with a new folder if they are gone for good"
+            )
         if waited_s < ABSENT_S:
             return Wait(f"it gives the absent control nodes {ABSENT_S:g} s")
     if me not in (holders if everyone else sound):
@@ -113,10 +121,21 @@ def present_in(adverts: Sequence[Advert | None]) -> dict[int, Advert]:
 
 def voters(me: int, adverts: Sequence[Advert | None]) -> int:
     """Return how many members count: those that the settings name, or more if the newest folder has more."""
-    present = [advert.progress for advert in present_in(adverts).values()]
-    own = present_in(adverts)[me].progress
-    ours = [one for one in present if one.founding == own.founding] if own.founding else present
-    return max(len(adverts), max(ours, key=lambda one: one.revision).voters)
+    return max(len(adverts), _newest(me, adverts).voters)
+
+
+def awaits_workers(me: int, adverts: Sequence[Advert | None]) -> bool:
+    """Whether to go on without some members would be of no use yet, and onlookers may still come."""
+    has_workers = any(advert.has_workers for advert in present_in(adverts).values())
+    return _newest(me, adverts).needs_workers and not has_workers
+
+
+def _newest(me: int, adverts: Sequence[Advert | None]) -> Progress:
+    present = present_in(adverts)
+    ours = (
+        a.progress for a in present.values() if present[me].progress.founding in ("", a.progress.founding)
+    )
+    return max(ours, key=lambda one: one.revision)
 
 
 def needs_founding(adverts: Sequence[Advert | None]) -> bool:

@@ -72,7 +72,10 @@ class EtcdMember:
         # Whether the control node on that host has been drained. The node sets this.
         self.is_retired: Callable[[str], bool] = lambda _: False
         self.waiting = bool(self._named)  # While it is, this member adds nothing to the catalog's safety.
-        self.is_onlooker: Callable[[], bool | None] = lambda: None  # The node sets this too.
+        self.is_onlooker: Callable[[], bool | None] = lambda: None  # The node sets these too.
+        self.needs_workers: Callable[[], bool | None] = lambda: None  # As in `Progress`, if it knows.
+        self._needs_workers: bool | None = None  # Its latest answer.
+        self._has_workers = False
         self._advert = Advert()
         self._at_gate = Progress()  # Its folder's, with what onlookers have added during the last wait.
         self._config, self._identity, self._folder = config, identity, data_dir / "etcd"
@@ -92,10 +95,14 @@ class EtcdMember:
     def advert(self, body: bytes = b"") -> bytes:
         reminder = parse(body or b"{}", Reminder)
         if reminder.memory:
+            self.on_worker()
             self._at_gate = gate.reminded(self._at_gate, reminder.memory)
         if self._named and (added := reminder.members[self._named :]):
             self._members.added = added
         return msgspec.json.encode(self._advert)
+
+    def on_worker(self) -> None:
+        self._has_workers = True
 
     async def run(self) -> NoReturn:
         if not self._named:
@@ -132,8 +139,14 @@ class EtcdMember:
         command = await asyncio.to_thread(etcd_process.command, self._program, flags)
         version = await asyncio.to_thread(etcd_process.require_step, self._program, progress.version)
         progress = await asyncio.to_thread(self._prepare_folder, progress, way)
-        self._advert = Advert("running", progress=progress, invites=start.invites, named=self._named)
-        self._adverts, self._voters = [], 0
+        self._advert = Advert(
+            "running",
+            progress=progress,
+            invites=start.invites,
+            named=self._named,
+            has_workers=self._has_workers,
+        )
+        self._adverts, self._voters, self._needs_workers = [], 0, None
         log.info("starting etcd, %s", "behind a leader" if peer_urls else "cold")
         async with etcd_process.running(command, lock) as process, asyncio.TaskGroup() as group:
             ended = asyncio.Event()
@@ -158,19 +171,21 @@ class EtcdMember:
         return progress
 
     async def _pass_gate(self, progress: Progress) -> Start | Behind:
-        members, self._at_gate = self._members, progress
+        members, self._at_gate, self._has_workers = self._members, progress, False
         waiting = Advert("waiting", secrets.token_hex(8), progress, self._failures > 0)
         # Each join moves the leadership, so a member that keeps failing would disturb the others.
         join_at = monotonic() + (self._backoff_s if self._failures else 0)
         excused_at, report_at = monotonic(), monotonic() + REPORT_EVERY_S
         while True:
-            self._advert = waiting = replace(waiting, progress=self._at_gate)
+            self._advert = waiting = replace(waiting, progress=self._at_gate, has_workers=self._has_workers)
             adverts = named = await members.adverts(waiting)
             if (voters := gate.voters(self._me, named)) > self._named:
                 adverts = await members.adverts(waiting, voters)
             # Asked last, so that a cold start doesn't meet a leader that remembers a longer log of ours.
             serving = await members.serving(members.other_addresses)
-            if serving or len(gate.present_in(adverts)) < gate.majority(voters):
+            present = len(gate.present_in(adverts))
+            is_early = present < voters and gate.awaits_workers(self._me, adverts)
+            if serving or present < gate.majority(voters) or is_early:
                 excused_at = monotonic()
             reason = "it is about to join the other members"
             if not serving:
@@ -226,6 +241,7 @@ class EtcdMember:
                 max(each.partial_starts for each in (saved, *known.values())),
                 version,
                 self._voters or saved.voters,
+                saved.needs_workers if self._needs_workers is None else self._needs_workers,
             )
             if progress != saved:
                 try:
@@ -305,7 +321,7 @@ class EtcdMember:
                     await upkeep.make_room(members, status)
                     room_at = monotonic() + AGAIN_S
                 if self._named > 1 and led_at >= count_at:
-                    count_at = led_at + COUNT_EVERY_S
+                    count_at, self._needs_workers = led_at + COUNT_EVERY_S, self.needs_workers()
                     await self._count_members()
                 if self._named > 1 and led_at >= audit_at:
                     audit_at = led_at + AGAIN_S

@@ -21,7 +21,7 @@ from typing import Any
 
 from aiohttp import web
 
-from hypersum.control import coordinator
+from hypersum.control import coordinator, proving
 from hypersum.control.election import Election
 from hypersum.control.state import shape_of
 from hypersum.errors import DiskFull, HypersumError, Unavailable
@@ -132,12 +132,14 @@ class Node:
         importer = Importer(self.ingest)
         self.etcd = EtcdMember(config, config_dir, folder, me.id, self.identity)
         self.etcd.is_retired, self.etcd.is_onlooker = self.follower.is_retired, self._is_onlooker
+        self.etcd.needs_workers = self._needs_workers
         self.election: Election | None = None
         self.handlers[messages.Join] = self._refuse_join
         if me.control:
             catalog = open_catalog(config, config_dir, self.identity)
             self.election = Election(catalog, self.storage, self.pieces, config.admin_token)
             self.handlers.update(dict.fromkeys(coordinator.CALLS, self.election.answer))
+            self.handlers[messages.Join] = partial(self._on_join, self.election)
         self.handlers.update(
             {
                 messages.Heartbeat: self.follower.on_heartbeat,
@@ -190,6 +192,11 @@ class Node:
     def is_stuck(self) -> bool:
         """Whether work that it has begun may never end."""
         return self.is_hung() or self.follower.voice.is_mute
+
+    async def _on_join(self, election: Election, call: messages.Join) -> messages.Refusal | None:
+        if not call.member.control:
+            self.etcd.on_worker()
+        return await election.answer(call)
 
     async def _refuse_join(self, _: messages.Join) -> messages.Refusal:
         """During a grow, others' files name a machine as a control node before it has that file itself."""
@@ -284,6 +291,11 @@ class Node:
         else:
             # Such a copy can be made again only elsewhere, which the smallest cluster doesn't have.
             self._failing = self.blobs.has_stuck_names and len(self.follower.layout.members) > COPIES
+
+    def _needs_workers(self) -> bool | None:
+        if not (self.follower.view and self.follower.is_trusting):
+            return None
+        return proving.needs_workers(self.follower.layout.members.values())
 
     def _is_onlooker(self) -> bool | None:
         if not (self.follower.view and self.follower.is_trusting):
