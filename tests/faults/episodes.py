@@ -182,10 +182,28 @@ class Episodes:
         end = self.inject(kind, victims, self.rng.choice(STEPS), long=True)
         time.sleep(1)
         since_s = self.record.now()
-        time.sleep(LONG_S)
-        for what, when in (("upload", self.load.acknowledged_s), ("publication", self.load.published_s)):
+        time.sleep(LONG_S / 2)
+        # The load may have drawn only days that it leaves to their taps, and so not have asked.
+        late = self.load.published_s <= since_s and self.why_unpublished(LONG_S / 2)
+        time.sleep(max(0, since_s + LONG_S - self.record.now()))
+        served = {"upload": self.load.acknowledged_s, "publication": 0 if late else self.load.published_s}
+        for what, when in served.items():
             self.load.expect("service", when > since_s, f"no {what} in {LONG_S} s of a tolerated {kind}")
         return end
+
+    def why_unpublished(self, limit_s):
+        """Ask for the newest day with captures, and return why it wasn't published in time."""
+        day = max(self.load.acknowledged & set(map(self.load.calendar.day, (-2, -1, 0))) or {self.load.first})
+
+        def unpublished():
+            try:
+                self.load.publish(day)
+            except Failed as error:
+                return str(error)
+            return ""
+
+        with self.load.calendar.using([day]) as is_open:
+            return is_open and wait_until_clear(unpublished, limit_s)
 
     def long(self, kinds=None):
         """An outage that outlasts every timeout, and that service must not wait for."""
@@ -203,18 +221,8 @@ class Episodes:
         end = self.inject("nearly_full_disk", self.machines, self.rng.choice(STEPS))
         since_s = self.record.now()
         time.sleep(3)
-        day = max(self.load.acknowledged & set(map(self.load.calendar.day, (-2, -1, 0))) or {self.load.first})
-
-        def unpublished():
-            try:
-                self.load.publish(day)
-            except Failed as error:
-                return f"full disks can't publish: {error}"
-            return ""
-
-        with self.load.calendar.using([day]) as is_open:
-            problem = is_open and wait_until_clear(unpublished, LONG_S)
-        self.load.expect("full", not problem, problem)
+        problem = self.why_unpublished(LONG_S)
+        self.load.expect("full", not problem, f"full disks can't publish: {problem}")
         self.load.expect("full", self.load.acknowledged_s < since_s, "a full disk took an upload")
         end()
 
