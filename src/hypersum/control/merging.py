@@ -15,11 +15,11 @@ from hypersum.control.histories import History, common_entries
 from hypersum.control.migration import OLD
 from hypersum.control.orphans import orphan_key
 from hypersum.control.spared import spared_entries
-from hypersum.control.tables import TAPS, TAPS_SET, TOKENS, under
+from hypersum.control.tables import GROUPS, TAPS, TAPS_SET, TOKENS, under
 from hypersum.plan import records
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.receipt import Segment
-from hypersum.protocol.api import Tap
+from hypersum.protocol.api import Group, Tap
 from hypersum.protocol.witness import Witness
 from hypersum.store import layout
 from hypersum.store.blobs import epoch_of, owner_of
@@ -150,6 +150,11 @@ def merge(found: Sequence[History], commit: int) -> dict[str, bytes]:
     doubts = [records.decode(history.entries[DOUBT], Doubt) for history in found if DOUBT in history.entries]
     if doubts and (latest := max(doubts, key=lambda doubt: doubt.at_s)) is not doubts[0]:
         merged[DOUBT] = records.encode(replace(latest, epoch=commit))
+    for group in (group for other in found[1:] for group in under(other.entries, GROUPS, Group)):
+        # The other's lists are read before any audit has looked for copies that are out of place.
+        own = records.decode(merged[GROUPS + group.id], Group)
+        more = sorted({*group.nodes, *group.leaving} - {*own.nodes, *own.leaving, ""})
+        merged[GROUPS + own.id] = records.encode(replace(own, leaving=(*own.leaving, *more)))
     shared = common_entries(found)
     for name, listed in sorted(_taps_set(found, shared)):  # If they disagree, to wait for it is the safer.
         merged[TAPS + name] = records.encode(replace(records.decode(merged[TAPS + name], Tap), listed=listed))

@@ -95,11 +95,14 @@ class Orphans:
     def _leave_out(self) -> None:
         for why in self._stuck.values():
             log.error("left out of the restore: %s", why)
-        # A list that can't be read doesn't say whose blobs it names.
         for name in sorted(set(map(_day_of, self._stuck))):
-            reason = f"captures of {name} that a restore couldn't take in"
-            self._term.spared.add(reason, below=self._state.lineage.forgotten)
-            self._index.put(replace(self._index.day(name), doubtful=True))
+            self._doubt(name)
+
+    def _doubt(self, name: str) -> None:
+        # A list that can't be read doesn't say whose blobs it names.
+        reason = f"captures of {name} that a restore couldn't take in"
+        self._term.spared.add(reason, below=self._state.lineage.forgotten)
+        self._index.put(replace(self._index.day(name), doubtful=True))
 
     async def _offer(self, key: str, value: bytes) -> str:
         """Return why some of a record's receipts can't be taken in now, or nothing."""
@@ -130,6 +133,11 @@ class Orphans:
             expired = day.expired
             for data in await read_lists(day, self._term.storage.part, had):
                 receipts += records.each_listed(data)
+        elif day.receipts:
+            self._doubt(day.day)
+        # That release took the deletion with the higher number, which need not have come after them.
+        if not marked and any(0 < receipt.epoch < least for receipt in receipts):
+            self._doubt(_day_of(key))
         # Void receipts have no day, nor have those of format 1 that added nothing.
         return [
             (r.segment, at < expired)
