@@ -17,7 +17,7 @@ It is excused only if it answers. A catalog that goes back by less than one hear
 
 **Why that outage needs a restore at all.** One member lagged, one came back from an image taken after that, and the third was off for 40 s. To the two, that looks like a clean
 restart beside a dead machine, so after 15 s [they go on](control-majority.md), and their new term outranks the third's log. Waiting for it instead would stop a site with one dead control node at every restart.
-The workers could tell, but they were off too. So the catalog goes back, answers nobody, and the restore puts it right.
+The workers could tell, but they were off too. So the catalog went back, answered nobody, and the restore put it right. Such a majority now [waits for the workers](bugs/J4.md).
 
 ## Clusters of three or four nodes
 
