@@ -6,12 +6,13 @@ from msgspec.structs import replace
 from hypersum.client import health
 from hypersum.client.health import judge
 from hypersum.protocol import api
+from hypersum.protocol.copies import DayUsage, Upkeep
 
 NOW_S = 1.8e9
 NODES = "abcd"
 REPORT = api.NodeReport("disk", "boot", 10, 90, False, (), 0, NOW_S + 60 * 86400, 0, 0)
 DAY = api.DayStatus("2027-01-04", 3, 9, 3, 9, 3, 1, False, False, (), (), "")
-USAGE = api.DayUsage("2027-01-04", 5, 5, 0, (), True)
+USAGE = DayUsage("2027-01-04", 5, 5, 0, (), True)
 TAPS = [api.Tap("east", True, NOW_S - 3600), api.Tap("retired", False, 0)]
 
 
@@ -28,7 +29,7 @@ def status(down="", day=DAY, usage=USAGE, halted="", state="in", drained=False, 
         (day,),
         (usage,),
         halted,
-        upkeep or api.Upkeep(),
+        upkeep or Upkeep(),
     )
 
 
@@ -55,9 +56,9 @@ def status(down="", day=DAY, usage=USAGE, halted="", state="in", drained=False, 
         (status(a={"failing": True}), [(1, "failing-disk")]),
         (status(day=replace(DAY, late=True, alarm=True)), [(2, "inexact")]),
         (status(day=replace(DAY, doubtful=True)), [(1, "doubtful")]),
-        (status(upkeep=api.Upkeep(wrong_clocks={"a": 9e5})), [(1, "wrong-clock")]),
-        (status(upkeep=api.Upkeep(other_settings=("a",))), [(1, "settings")]),
-        (status(upkeep=api.Upkeep(moving_bytes=5)), [(0, "moving")]),
+        (status(upkeep=Upkeep(wrong_clocks={"a": 9e5})), [(1, "wrong-clock")]),
+        (status(upkeep=Upkeep(other_settings=("a",))), [(1, "settings")]),
+        (status(upkeep=Upkeep(moving_bytes=5)), [(0, "moving")]),
         (status(a={"damaged": 1}), [(1, "damage")]),
         (status(a={"certificate_expires_s": NOW_S + 10 * 86400}), [(1, "certificate")]),
         (status(a={"certificate_expires_s": NOW_S + 3600}), [(2, "certificate")]),
@@ -104,18 +105,18 @@ def test_a_wait_trusts_neither_an_old_report_nor_a_control_node_without_etcd(mon
     ("upkeep", "fate"),
     [
         (
-            api.Upkeep(waiting_copies=2, waiting_s=240),
+            Upkeep(waiting_copies=2, waiting_s=240),
             "2 are on silent nodes, and they are made again in 4 minutes",
         ),
         (
-            api.Upkeep(waiting_copies=2, waiting_s=None),
+            Upkeep(waiting_copies=2, waiting_s=None),
             "2 are on silent nodes, and none is made again while half",
         ),
         (
-            api.Upkeep(2, moving_bytes=3 * 10**9, moving_s=60),
+            Upkeep(2, moving_bytes=3 * 10**9, moving_s=60),
             "2 are being made again (3,000.0 MB left to move, for about 60 s)",
         ),
-        (api.Upkeep(stuck_copies=2), "2 can't be made"),
+        (Upkeep(stuck_copies=2), "2 can't be made"),
     ],
 )
 def test_missing_copies_are_said_to_be_made_again_only_when_they_are(upkeep, fate):

@@ -14,6 +14,7 @@ from hypersum.client.cluster import Cluster
 from hypersum.client.windows import progress
 from hypersum.errors import NotFound
 from hypersum.protocol import api
+from hypersum.protocol.copies import DayUsage
 from hypersum.store.folder import Folder
 from tests.client.commands import COMMAND, Traffic, json_lines, run, wait_for, write
 
@@ -99,9 +100,9 @@ def test_a_reader_is_told_that_its_day_has_been_deleted(client, day):
 
 
 def test_usage_gives_no_size_before_a_day_is_audited(day):
-    assert usage_row(api.DayUsage(day, 0, 0, 0, (), audited=False)) == (day, "not audited yet", None, None)
+    assert usage_row(DayUsage(day, 0, 0, 0, (), audited=False)) == (day, "not audited yet", None, None)
     # When another audit is owed, the last one's sizes still stand.
-    assert usage_row(api.DayUsage(day, 7, 5, 1, (), audited=False)) == (day, "7 B", "5 B", 1)
+    assert usage_row(DayUsage(day, 7, 5, 1, (), audited=False)) == (day, "7 B", "5 B", 1)
 
 
 def test_health_follows_a_cluster_down(start_cluster, monkeypatch):

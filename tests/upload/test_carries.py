@@ -12,6 +12,7 @@ from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import HypersumError
 from hypersum.plan.receipt import pack
 from hypersum.protocol import api
+from hypersum.protocol.listing import Listed
 from hypersum.store.blobs import TRAILER_BYTES, Blobs
 from tests.capture.counting import count_pieces
 from tests.client.commands import cells_of
@@ -54,11 +55,11 @@ def test_a_day_is_rebuilt_though_its_carries_are_of_an_earlier_counting_rule(nin
 def test_a_reader_cannot_pass_other_bytes_off_as_a_carry(nine, client, day, blob):
     client.upload("tap", "name", capture(day, 20_000)[0])
     [receipt] = client.receipts(day)
-    client.call(api.Recount(api.Listed.of(receipt)))
+    client.call(api.Recount(Listed.of(receipt)))
     first, second, *others = receipt.segment.pieces
     blobs = Blobs(Path(next(node.dir for node in nine.nodes if node.id == second.carry.holders[0])))
     blobs.put(blob := blob.format("0" * 16), blobs.read(second.carry))
     forged = replace(second, carry=replace(second.carry, blob=blob))
     receipt = replace(receipt, segment=replace(receipt.segment, packed=pack([first, forged, *others])))
     with pytest.raises(HypersumError, match="can't be read"):
-        client.call(api.Recount(api.Listed.of(receipt)))
+        client.call(api.Recount(Listed.of(receipt)))

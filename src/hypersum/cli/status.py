@@ -12,7 +12,8 @@ from hypersum.periods import parse_day
 
 if TYPE_CHECKING:
     from hypersum.client.windows import Progress
-    from hypersum.protocol.api import ClusterStatus, DayStatus, DayUsage
+    from hypersum.protocol.api import ClusterStatus, DayStatus
+    from hypersum.protocol.copies import DayUsage
 
 NODES_SHOWN = 40  # Of a larger cluster, only those that need attention are listed.
 HEALTH_PATIENCE_S = 8.0  # Monitoring systems commonly give a check ten seconds.

@@ -11,6 +11,7 @@ from hypersum.client.cluster import Cluster
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.periods import DAY_S
 from hypersum.protocol import api, volumes
+from hypersum.protocol.copies import Upkeep
 from hypersum.protocol.placement import Layout
 
 SILENT_TAP_S = 2 * 3600  # Two of the longest usual rotations.
@@ -171,7 +172,7 @@ def duration_text(seconds: float) -> str:
     return f"{seconds / 60:.0f} minutes" if seconds < 7200 else f"{seconds / 3600:.0f} hours"
 
 
-def moving_text(upkeep: api.Upkeep) -> str:
+def moving_text(upkeep: Upkeep) -> str:
     return f"{upkeep.moving_bytes / 1e6:,.1f} MB left to move, for about {duration_text(upkeep.moving_s)}"
 
 

@@ -15,6 +15,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
 from hypersum.plan.receipt import VOID
 from hypersum.protocol import api
+from hypersum.protocol.listing import Listed
 from hypersum.store.blobs import new_owner
 from hypersum.store.index import DayIndex
 from hypersum.store.pacing import paced
@@ -79,7 +80,7 @@ class Days:
             found.manifest.ref, found.manifest.digest, self._doubts.covers(day), found.withdrawn, day.expired
         )
 
-    async def list_receipts(self, call: api.ListReceipts) -> list[api.Listed]:
+    async def list_receipts(self, call: api.ListReceipts) -> list[Listed]:
         has_more = call.start + call.after < self._index.day(call.day).receipts
         receipts = (await self._index.ledger(call.day)).receipts[call.after :] if has_more else []
         if call.life not in (None, (day := self._index.day(call.day)).deleted):
@@ -89,7 +90,7 @@ class Days:
         numbered = enumerate(receipts, call.after + 1)
         page = islice(((n, r) for n, r in numbered if r is not VOID), call.start, call.start + RECEIPTS_PAGE)
         return [
-            api.Listed.of(
+            Listed.of(
                 replace(receipt, segment=receipt.segment.expired()) if number <= day.expired else receipt,
                 number,
                 day.deleted,

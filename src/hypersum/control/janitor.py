@@ -34,6 +34,7 @@ from hypersum.node.relay import ask_each
 from hypersum.node.transport import as_error
 from hypersum.plan.day import Day
 from hypersum.protocol import api
+from hypersum.protocol.copies import Upkeep
 from hypersum.protocol.repairs import ListSections
 from hypersum.protocol.watermark import Watermark
 from hypersum.store.blobs import SECTION_EPOCHS, capture_section
@@ -89,7 +90,7 @@ class Janitor:
         self._routine_s = self._swept_s = self._passed_s = monotonic()
         self._epoch = self._term.commits.head.commit
 
-    def upkeep(self) -> api.Upkeep:
+    def upkeep(self) -> Upkeep:
         found = upkeep(self._state, self.redundancy.troubles, monotonic())
         unchecked = self.redundancy.unchecked()
         if monotonic() > self._routine_s + OVERDUE_S:

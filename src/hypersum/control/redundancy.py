@@ -16,7 +16,7 @@ from hypersum.control.reading import CatalogReader
 from hypersum.control.term import Term
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import Receipt, Stripe
-from hypersum.protocol import api
+from hypersum.protocol.copies import DayUsage
 from hypersum.store.index import DayIndex
 
 NAMED_LOSSES = 20
@@ -189,12 +189,12 @@ class Redundancy:
             kept: copies for kept, copies in lost.items() if not kept.receipt or kept.stripe in loss.captures
         }
 
-    def usage(self, day: Day) -> api.DayUsage:
+    def usage(self, day: Day) -> DayUsage:
         name, totals, gone = day.day, self._totals, self.lost(day.day)
         lost = {f"{k.origin} (receipt {k.receipt})" if k.receipt else k.stripe.blob for k in gone}
         capture_bytes, matrix_bytes = totals.capture_bytes[name], self._sizes.get(name, {}).get((name,), 0)
         seen = bool(capture_bytes or matrix_bytes or lost or not day.receipts)
-        return api.DayUsage(
+        return DayUsage(
             day=name,
             capture_bytes=capture_bytes,
             matrix_bytes=matrix_bytes,

@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterable, Mapping
 from msgspec import Struct
 
 from hypersum.plan import records
-from hypersum.protocol import api
+from hypersum.protocol.copies import Unexplained
 from hypersum.store.blobs import JOURNAL, epoch_of, folder_of, owner_of
 from hypersum.store.commits import Commits
 
@@ -91,9 +91,9 @@ class Spared:
     def sections(self) -> Collection[str]:
         return self._sizes.keys()
 
-    def report(self) -> tuple[api.Unexplained, ...]:
+    def report(self) -> tuple[Unexplained, ...]:
         sizes = sum(self._sizes.values(), Counter[str]())
         return tuple(
-            api.Unexplained(id_, record.reason, len(record.owners), sizes[id_])
+            Unexplained(id_, record.reason, len(record.owners), sizes[id_])
             for id_, record in sorted(self._records.items())
         )

@@ -6,10 +6,10 @@ from collections.abc import Mapping
 from hypersum.control.audit import Trouble
 from hypersum.control.state import State
 from hypersum.node.repair import SLOW_SHARE
-from hypersum.protocol import api
+from hypersum.protocol.copies import Upkeep
 
 
-def upkeep(state: State, troubles: Mapping[str, Trouble], steady_s: float) -> api.Upkeep:
+def upkeep(state: State, troubles: Mapping[str, Trouble], steady_s: float) -> Upkeep:
     settings, repairs, seconds = state.settings, Counter[str](), dict[str, float]()
     for trouble in troubles.values():
         repairs.update(trouble.repairs)
@@ -19,7 +19,7 @@ def upkeep(state: State, troubles: Mapping[str, Trouble], steady_s: float) -> ap
     stuck = sum(repairs[node] for node in state.full)
     silences_s = [state.silence_s(node, steady_s) for node in state.down if state.members[node].state == "in"]
     waiting_s = max(0, settings.give_up_node_s - min(silences_s)) if silences_s else 0
-    return api.Upkeep(
+    return Upkeep(
         repairing_copies=repairs.total() - stuck,
         waiting_copies=sum(trouble.waiting for trouble in troubles.values()),
         waiting_s=None if state.mostly_silent else waiting_s,

@@ -16,10 +16,10 @@ from typing import Annotated, ClassVar, Generic, Literal, Self, TypeVar
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from hypersum.capture.census import HourCount
 from hypersum.plan.manifest import DayInfo, Part
-from hypersum.plan.receipt import Receipt, Stored
 from hypersum.protocol.config import Settings
+from hypersum.protocol.copies import DayUsage, Upkeep
+from hypersum.protocol.listing import Listed
 from hypersum.protocol.witness import Witness
 
 R = TypeVar("R")
@@ -211,16 +211,6 @@ class Roster(Struct, frozen=True):
     full: frozenset[str] = frozenset()  # They take no uploads, for lack of room or a disk that fails.
 
 
-class DayUsage(Struct, frozen=True):
-    day: str
-    capture_bytes: int  # With parity or copies, and leaves.
-    matrix_bytes: int  # All copies of all kept snapshots.
-    missing_copies: int  # As of the day's last audit.
-    lost: tuple[str, ...]  # Captures and tiles with too few copies left to restore.
-    audited: bool  # False while an audit is owed, after a node left, restarted or found damage.
-    lost_count: int = 0  # `lost` names only the first 20.
-
-
 class DayStatus(Struct, frozen=True):
     """Receipts 1 to `included` are in the newest snapshot, and 1 to `published` in `version`."""
 
@@ -250,65 +240,6 @@ class Found(Part, frozen=True):
     doubtful: bool = False
     withdrawn: tuple[str, ...] = ()  # Taps whose sign-offs were withdrawn after it was written.
     expired: int = 0  # The captures of the day's first so many receipts are no longer kept.
-
-
-class Census(Struct, frozen=True):
-    digest: bytes  # The capture's identity.
-    packets: int  # In the file.
-    cut_short: bool
-    skipped: int  # Its first so many packets are added by other receipts.
-    hours: tuple[HourCount, ...]  # Of those that it adds to this day.
-
-
-class Listed(Struct, frozen=True):
-    """A receipt for scripts. Its `record` has all of it, in a form that may change between releases."""
-
-    tap: str
-    name: str
-    received_s: float
-    census: Census
-    stored: Stored | None
-    days: tuple[str, ...]
-    record: Receipt
-    number: int = 0
-    life: int = 0  # As in `DayStatus`.
-
-    @classmethod
-    def of(cls, receipt: Receipt, number: int = 0, life: int = 0) -> "Listed":
-        segment = receipt.segment
-        census = Census(segment.identity, segment.end, segment.cut_short, receipt.first, receipt.hours)
-        days = tuple(sorted((*segment.days, *receipt.other_days)))
-        return cls(
-            segment.tap, segment.name, segment.received_s, census, segment.stored, days, receipt, number, life
-        )
-
-
-class Unexplained(Struct, frozen=True):
-    """Blobs that no record names, which a restore or an upgrade has kept."""
-
-    id: str
-    reason: str
-    owners: int  # How many uploads and rounds made them, or 0 if that isn't known.
-    bytes: int  # On all disks, as of the last audits.
-
-
-class Upkeep(Struct, frozen=True):
-    """What is being done to keep every copy in its place, and what stands in the way."""
-
-    repairing_copies: int = 0  # Missing, and being made again now.
-    waiting_copies: int = 0  # On nodes that are silent, and not yet given up on.
-    waiting_s: float | None = None  # Until those are. None while half of the cluster is silent.
-    stuck_copies: int = 0  # Missing, and no disk that may take them has room.
-    moving_bytes: int = 0  # Yet to be copied, for repairs, drains and evening out.
-    moving_s: float = 0  # How long that takes at `repair_bytes_per_s`.
-    wrong_clocks: dict[str, float] = {}  # By how many seconds each is ahead of most nodes.
-    clocks_agree: bool = True  # Otherwise nothing expires.
-    other_settings: tuple[str, ...] = ()  # Control nodes whose cluster.toml differs from the catalog.
-    unexplained: tuple[Unexplained, ...] = ()
-    unchecked: str = ""  # Why a loss might not be known yet; or empty.
-    kept_though_full: str = ""  # Why no capture goes early, although the disks have stopped the uploads.
-    uploads_stopped: bool = False  # The disks that aren't full can't take one between them.
-    unfit_files: dict[str, str] = {}  # By tap and name, why each file that lacks room isn't taken.
 
 
 class ClusterStatus(Struct, frozen=True):

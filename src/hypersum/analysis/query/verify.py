@@ -131,7 +131,8 @@ def _recount_all(source: Source, listed: Receipts, receipts: list[Receipt], repo
 
 def _recount(source: Source, receipt: Receipt) -> None:
     from hypersum.client.cluster import Cluster
-    from hypersum.protocol.api import Listed, Recount
+    from hypersum.protocol.api import Recount
+    from hypersum.protocol.listing import Listed
     from hypersum.store.originals import count_again
     from hypersum.work.gathering import recounts_of, require_same
 
