@@ -1,0 +1,7 @@
+# P93: the refusal of a copy says to cut off too few packets, and the rest then counts twice
+
+- **Found by** an independent tester of the rule for copies. It came with the [rule for rewritten copies](../rewritten-copies.md).
+- **How it showed:** A folder had the first 60 and the first 300 packets of a capture in binary times, as pcap. Its copy as pcapng was refused, with the advice `editcap IN OUT 1-60`. After that rest was added, the day had 640 packets for 400. The number is also too low if the longest form that was counted is another one, and too high if one of its days has been deleted.
+- **Cause:** `_refusal` in `work/rewritten_copies.py` takes the longest capture with the same head and `start` as the first that matches. One of under 100 packets has no `start`, and another form has another.
+- **Fix:** None yet.
+- **Test:** `tests/finds/captures/p93_refusal_names_too_few_packets.py`.
