@@ -62,6 +62,7 @@ def require_caught(folder, plants):
         assert promise in {violation.promise for violation in judge(history)}, plant.__name__
 
 
+@pytest.mark.slow
 @needs_etcd
 def test_faults_break_no_promise_and_planted_errors_are_caught(tmp_path):
     shape = Shape(readers=2, files_per_s=3, reads_per_s=2, day_s=15, spread=1500)

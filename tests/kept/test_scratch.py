@@ -55,10 +55,11 @@ def test_scratch_that_is_always_lost_ends_the_command():
 
 
 def test_others_do_the_jobs_of_a_node_that_can_not_write(start_cluster, tmp_path):
-    store = fill(nodes := start_cluster(), tmp_path / "in")
+    """The other three can hold the journal, once these two have found that they can't write."""
+    store = fill(nodes := start_cluster(5), tmp_path / "in")
     lines = [*LINES, f"query {DAY} --tap east --json"]
     expected = [run(store, line).stdout_bytes for line in lines]
-    for node in nodes.nodes[1:]:
+    for node in nodes.nodes[3:]:
         shutil.rmtree(scratch := Path(node.dir, "blobs/scratch"), ignore_errors=True)
         scratch.symlink_to("/proc/self")  # Not even root can make a file there.
     assert [run(store, line).stdout_bytes for line in lines] == expected
