@@ -167,12 +167,14 @@ def append_after_removal(path, data, noted):
         file.write(data[noted:])
 
 
+@pytest.mark.parametrize("name", ["a.pcap", "a.pcap.gz"])
 @pytest.mark.parametrize("watches", [False, True])
 def test_a_file_that_a_removal_left_with_a_hole_gives_way_and_goes_only_with_its_whole_copy(
-    tmp_path, watches, monkeypatch
+    tmp_path, watches, name, monkeypatch
 ):
     monkeypatch.setattr(tapfiles, "READ_BYTES", 1000)
     spool, capture = test_watch.Tap(tmp_path / "east"), Capture(10**9)
+    pack = bytes if name == "a.pcap" else forms.COMPRESSORS["gzip"]
 
     def names_after_sending():
         if watches:
@@ -186,10 +188,10 @@ def test_a_file_that_a_removal_left_with_a_hole_gives_way_and_goes_only_with_its
         append_after_removal(spool.folder / "a.pcap", capture.data(count), len(capture.data(noted)))
         assert "a.pcap" not in names_after_sending()
     for other in capture.data(299), Capture(10**9, seed=1).data():
-        write(spool.folder / "a.pcap", other)
+        write(spool.folder / name, pack(other))
         assert names_after_sending() == ["holed-1-a.pcap", "holed-2-a.pcap"]
-    write(spool.folder / "a.pcap", capture.data())
-    assert (names_after_sending(), spool.sent[-1]) == ([], ("a.pcap", 600))
+    write(spool.folder / name, pack(capture.data()))
+    assert (names_after_sending(), spool.sent[-1]) == ([], (name, 600))
 
 
 def test_an_open_file_with_a_hole_and_a_file_with_other_damage_keep_their_names(tmp_path):

@@ -224,6 +224,23 @@ def test_a_deleted_day_waits_for_a_file_that_was_credited_to_another_tap(tap):
 
 
 @pytest.mark.parametrize("followed", [False, True])
+@pytest.mark.parametrize("has_unseen", [False, True])
+def test_a_file_that_was_credited_to_another_tap_makes_up_for_none_of_this_ones(tap, has_unseen, followed):
+    tap.link.upload("west", "a.pcap", (capture := Capture(tap.noon_s)).data())
+    if has_unseen:
+        tap.link.upload("east", "b.pcap", Capture(tap.noon_s + 100, seed=1).data())
+    tap.follow(capture, [200, 400] * followed + [600])
+    tap.close()
+    tap.wait(10, steps=10)
+    delete_day(tap)
+    tap.restart()
+    tap.now_s += DAY_S
+    write(tap.folder / "a.pcap", capture.data())
+    write(tap.folder / "next.pcap", Capture(tap.now_s).data())
+    assert signs_off(tap) != has_unseen
+
+
+@pytest.mark.parametrize("followed", [False, True])
 def test_a_corrected_file_takes_the_place_of_one_that_began_at_the_same_instant(tap, followed):
     tap.now_s += DAY_S
     write(tap.folder / "next.pcap", Capture(tap.now_s).data())
@@ -271,6 +288,39 @@ def test_a_packet_that_came_before_its_day_does_not_show_that_the_tap_has_moved_
     spool.add("b.pcap", pcap(TUESDAY))
     spool.wait()
     assert spool.signed == [("east", MONDAY)]
+
+
+@pytest.mark.parametrize("is_copied_before_midnight", [False, True])
+@pytest.mark.parametrize("stray", [150, 399], ids=["inside", "last"])
+def test_a_stray_packet_in_a_copy_that_grows_does_not_show_that_the_tap_has_moved_on(
+    tmp_path, stray, is_copied_before_midnight
+):
+    spool, capture = test_watch.Tap(tmp_path / "east"), Capture(start_s(TUESDAY) - 50)
+    capture.packets[stray] = (start_s(TUESDAY) + 7200, capture.packets[stray][1])
+    spool.now_s = start_s(TUESDAY) - 20
+    if is_copied_before_midnight:
+        spool.add("a.pcap", capture.data(200))
+    spool.wait(25)
+    spool.add("a.pcap", capture.data(400))
+    spool.wait(20)
+    assert (spool.sent[-1], spool.signed) == (("a.pcap", 400), [])
+    spool.add("a.pcap", capture.data())  # It ends ten seconds after midnight.
+    spool.wait()
+    assert spool.signed == [("east", MONDAY)]
+
+
+def test_a_stray_packet_in_a_backlog_does_not_show_that_the_tap_has_moved_on(tmp_path):
+    spool, capture = test_watch.Tap(tmp_path / "east"), Capture(start_s(MONDAY))
+    capture.packets[300] = (start_s(TUESDAY), capture.packets[300][1])
+    spool.add("a.pcap", capture.data())
+    spool.add("stray.pcap", pcap(TUESDAY, 1))
+    os.utime(spool.folder / "stray.pcap", (start_s(TUESDAY) - 1,) * 2)
+    spool.wait(20)
+    spool.restart(remove_sent=True)
+    for _ in range(3):
+        spool.watcher.step()
+    spool.wait(20)
+    assert (spool.names(), spool.signed) == ([], [])
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -12,11 +12,12 @@ from contextlib import closing
 
 import pytest
 
-from hypersum.client import sent_log, watch
-from hypersum.client.sending import Sender
+from hypersum.client import sent_log, tapfiles, watch
+from hypersum.client.sending import Sender, send
 from hypersum.errors import Denied, HypersumError
+from hypersum.periods import DAY_S
 from tests.client.commands import COMMAND, Traffic, wait_for, write
-from tests.client.test_watch import MONDAY, TUESDAY, pcap, tap  # noqa: F401
+from tests.client.test_watch import MONDAY, TUESDAY, WEDNESDAY, Tap, pcap, tap  # noqa: F401
 
 
 def fail_with(error):
@@ -171,3 +172,56 @@ def test_a_watcher_goes_on_when_nothing_reads_its_terminal(cluster, past_day, tm
         watcher.wait()
         os.close(reading)
         os.close(writing)
+
+
+@pytest.mark.parametrize("link", ["east", "east/b.pcap"])
+def test_a_link_whose_disk_goes_missing_holds_the_sign_off(tmp_path, link):
+    spool, disk = Tap(tmp_path / "spool"), tmp_path / "disk"
+    write(disk / "east/b.pcap", pcap(MONDAY, 5))
+    (spool.folder / link).parent.mkdir(exist_ok=True)
+    (spool.folder / link).symlink_to(disk / link)
+    spool.add("east/a.pcap", pcap(MONDAY))
+    spool.wait()
+    disk.rename(away := tmp_path / "away")
+    disk.mkdir()
+    spool.wait(1000)
+    result = send(Sender(spool, tap="east"), [spool.folder], done=[MONDAY])
+    assert spool.signed == [] and f"{link} is a link to nothing" in str(result.failures)
+    away.replace(disk)
+    spool.wait()
+    spool.wait(1000)
+    assert spool.signed == [("east", MONDAY)]
+
+
+@pytest.mark.parametrize("name", ["latest", "latest.pcap"])
+def test_a_link_to_a_file_that_has_been_removed_holds_nothing(tmp_path, name):
+    spool = Tap(tmp_path / "east")
+    spool.restart(remove_sent=True)
+    spool.add("a.pcap", pcap(MONDAY))
+    (spool.folder / name).symlink_to("a.pcap")
+    spool.wait()
+    spool.wait(1000)
+    assert (spool.names(), spool.signed) == ([name], [("east", MONDAY)])
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_disk_that_is_no_longer_mounted_holds_the_days_that_it_may_have(tmp_path, monkeypatch, restarts):
+    spool = Tap(tmp_path / "east")
+    mounted = {spool.folder}
+    monkeypatch.setattr(tapfiles, "is_mounted", mounted.__contains__)
+    spool.add("a.pcap", pcap(MONDAY))
+    spool.add("b.pcap.part", pcap(MONDAY, 5))
+    spool.wait()
+    spool.folder.rename(tmp_path / "away")
+    spool.folder.mkdir()
+    mounted.clear()
+    if restarts:
+        spool.restart()
+    spool.wait(2 * DAY_S)
+    spool.add("c.pcap", pcap(WEDNESDAY))
+    spool.wait()
+    spool.wait(1000)
+    assert spool.signed == [("east", WEDNESDAY)]
+    mounted.add(spool.folder)
+    spool.wait()
+    assert spool.signed[1:] == [("east", MONDAY)]

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
+from hypersum.errors import NotFound
 from hypersum.periods import day_of
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
@@ -203,6 +204,16 @@ def test_a_day_whose_archive_is_lost_keeps_its_matrix_and_holds_up_no_other(stop
     assert Cluster(store).call(api.GetDay(EXPIRED)).packets == 600
     run("delete", EXPIRED, "--store", store)
     assert versions(store) == {MISCOUNTED: 2}
+
+
+def test_only_done_signs_off_a_day_that_an_earlier_release_deleted(stopped):
+    cluster = Cluster(store := local.up(stopped).client_file)
+    run("send", "captures/a/deleted.pcap", "--store", store)
+    with pytest.raises(NotFound, match="has been deleted"):
+        cluster.sign_off(api.SignOff("a", DELETED, resent=1), 60)  # As a watcher does.
+    assert not cluster.call(api.GetDay(DELETED)).signed_off
+    run("send", "--tap", "a", "--done", DELETED, "captures/a/deleted.pcap", "--store", store)
+    assert "a" in cluster.call(api.GetDay(DELETED)).signed_off
 
 
 def test_a_day_whose_matrix_is_lost_is_reported_and_can_be_deleted(stopped):

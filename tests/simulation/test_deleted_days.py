@@ -1,9 +1,11 @@
 """A day is deleted, and files of it are sent again that cross into a day that is kept."""
 
 import asyncio
+from contextlib import nullcontext
 
 import pytest
 
+from hypersum.errors import NotFound
 from hypersum.node.ingest import Ingest
 from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol import api
@@ -75,6 +77,31 @@ def test_a_day_whose_receipts_are_lost_can_be_given_up_though_a_capture_crosses_
             await cluster.all_copies_are_back()
             await cluster.publish(api.Rebuild, NEXT_DAY)
         assert not cluster.judge.broken and cluster.judge.day(NEXT_DAY).publication.packets == 4
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("is_readable", [False, True])
+def test_no_watcher_signs_off_a_day_that_was_deleted_without_its_receipts(is_readable):
+    async def scenario():
+        file = file_of(1, start_s=0, packets=5)
+        cluster = Cluster([file], "abc", Settings(audit_every_s=1), judge=LossJudge)
+        await cluster.start_all()
+        await cluster.send(file)
+        await cluster.publish(api.Publish, DAY)
+        await cluster.ask(api.Delete(DAY, captures_only=True))
+        if not is_readable:
+            cluster.lose_everywhere(DAY)
+        await cluster.blackout(None, 1)
+        for deletions in 1, 2:  # A later deletion, which can count, doesn't hide the first.
+            await cluster.ask(api.Delete(DAY))
+            await cluster.send(file)
+            with nullcontext() if is_readable else pytest.raises(NotFound, match="has been deleted"):
+                await cluster.ask(api.SignOff(file.tap, DAY, resent=deletions))
+            assert (file.tap in (await cluster.ask(api.GetDay(DAY))).signed_off) == is_readable
+            await cluster.publish(api.Publish, DAY)
+        await cluster.ask(api.SignOff(file.tap, DAY))  # As `send --done` does.
+        assert file.tap in (await cluster.ask(api.GetDay(DAY))).signed_off
 
     simulate(scenario(), 0)
 

@@ -44,6 +44,8 @@ _OTHER = re.compile(
 )
 _UTF16 = (b"\xff\xfe", b"\xfe\xff")
 
+DANGLING = "a link to nothing"
+
 Place = tuple[str, int, int]
 
 
@@ -131,7 +133,7 @@ def reason_to_skip(path: Path) -> str | None:
             return "not a regular file"
     except OSError as error:
         is_broken = error.errno in (errno.ENOENT, errno.ELOOP) and os.path.islink(path)
-        return "a link to nothing" if is_broken else None
+        return DANGLING if is_broken else None
     name = _COMPRESSED.sub("", path.name)
     if _CAPTURE.search(name) or _ARCHIVE.search(name):
         return None
@@ -148,6 +150,11 @@ def reason_to_skip(path: Path) -> str | None:
     if is_text(head) or head.startswith(_UTF16):
         return "text, not a capture"
     return "not a capture" if _OTHER.search(name) else None
+
+
+def is_named_as_a_file(path: Path) -> bool:
+    name = _COMPRESSED.sub("", path.name)
+    return any(kind.search(name) for kind in (_CAPTURE, _ARCHIVE, _OTHER))
 
 
 def skipped_files(entry: Path, *, deep: bool) -> Iterator[Path]:

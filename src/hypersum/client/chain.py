@@ -63,6 +63,10 @@ class Chain:
     def close(self) -> None:
         self._file.close()
 
+    @property
+    def written_s(self) -> float:
+        return os.fstat(self._file.fileno()).st_mtime
+
     def restart(self) -> None:
         self.mark: Mark | None = None  # A file of under SHARED_START packets has none, and is sent whole.
         self.ack: Ack | None = None  # From this process, and not from its notes.
@@ -199,4 +203,5 @@ def _joined(earlier: Ack, ack: Ack) -> Ack:
         days=tuple(sorted({*earlier.days, *ack.days})),
         overlaps=tuple(dict.fromkeys((*earlier.overlaps, *ack.overlaps))),
         lives=earlier.lives | ack.lives,
+        uncredited=tuple(sorted({*earlier.uncredited}.difference(ack.days).union(ack.uncredited))),
     )

@@ -29,15 +29,18 @@ PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS sent (path BLOB PRIMARY KEY, stamp TEXT);
 CREATE TABLE IF NOT EXISTS days (tap TEXT, day TEXT, signed INTEGER, PRIMARY KEY (tap, day));
 CREATE TABLE IF NOT EXISTS lives (
-    tap TEXT, day TEXT, head TEXT, packets, life, first_us, resent, PRIMARY KEY (tap, day, head)
+    tap TEXT, day TEXT, head TEXT, packets, life, first_us, credited, resent, own_resent,
+    PRIMARY KEY (tap, day, head)
 );
-CREATE TABLE IF NOT EXISTS early (tap TEXT, day TEXT, PRIMARY KEY (tap, day));
+CREATE TABLE IF NOT EXISTS reached (tap TEXT, day TEXT, PRIMARY KEY (tap, day));
+CREATE TABLE IF NOT EXISTS disks (tap TEXT, point BLOB, day TEXT, PRIMARY KEY (tap, point));
 CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (tap, start));
 """
 CATCH_UP_S = 10.0
 KEPT_MARKS = 1000  # The latest. A file needs its mark only until it is closed and compressed.
 KEPT_FILES = 50_000  # Of signed days. If an older one is deleted, it needs `send --done`.
 NO_TIME = -1
+_LIVES = "lives VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)"
 
 
 class _Held(NamedTuple):
@@ -46,7 +49,12 @@ class _Held(NamedTuple):
     packets: int
     life: int
     first_us: int
+    credited: bool = False  # To this tap, in that life. Otherwise a deletion doesn't count it as its loss.
     resent: int = 0  # How many deletions it has made up for.
+    own_resent: int = 0  # How many of those were counted as this tap's loss.
+
+    def made_up_for(self) -> tuple[int, int]:
+        return self.resent + 1, self.own_resent + self.credited
 
 
 def state_folder() -> Path:
@@ -65,7 +73,8 @@ class SentLog:
         self._sent: dict[bytes, str] = {}
         self._signed: dict[tuple[str, str], bool] = {}  # By tap and day.
         self._lives: dict[tuple[str, str], dict[str, _Held]] = {}  # The same, and then by a file's head.
-        self._early: set[tuple[str, str]] = set()  # Days whose packets all came before they had begun.
+        self._reached: set[tuple[str, str]] = set()  # See `day_reached`.
+        self._disks: dict[tuple[str, bytes], str] = {}  # When files of a tap last came to each mount point.
         self._marks: dict[tuple[str, bytes], Mark] = {}
         self._is_saved = True  # Otherwise the file lacks something, and is written afresh.
         self._retry_s = 0.0
@@ -89,7 +98,9 @@ class SentLog:
         for tap, day, head, *held in db.execute("SELECT * FROM lives"):
             if all(isinstance(number, int) for number in held):
                 self._lives.setdefault((tap, day), {})[head] = _Held(*held)
-        self._early.update(db.execute("SELECT * FROM early"))
+        self._reached.update((str(tap), str(day)) for tap, day in db.execute("SELECT * FROM reached"))
+        for tap, point, day in db.execute("SELECT * FROM disks WHERE typeof(point) = 'blob'"):
+            self._disks[tap, point] = str(day)
         self._sent.update(db.execute("SELECT * FROM sent"))
         for tap, start, mark in db.execute("SELECT * FROM marks ORDER BY rowid"):
             with suppress(msgspec.DecodeError, TypeError, UnicodeError):
@@ -122,10 +133,11 @@ class SentLog:
         self._retry_s = time.monotonic() + CATCH_UP_S
         tables: dict[str, Iterable[Sequence[object]]] = {
             "sent VALUES (?, ?)": self._sent.items(),
-            "lives VALUES (?, ?, ?, ?, ?, ?, ?)": (
+            _LIVES: (
                 (*key, head, *held) for key, files in self._lives.items() for head, held in files.items()
             ),
-            "early VALUES (?, ?)": self._early,
+            "reached VALUES (?, ?)": self._reached,
+            "disks VALUES (?, ?, ?)": ((*key, day) for key, day in self._disks.items()),
             "days VALUES (?, ?, ?)": ((*key, signed) for key, signed in self._signed.items()),
             "marks VALUES (?, ?, ?)": ((*key, msgspec.msgpack.encode(m)) for key, m in self._marks.items()),
         }
@@ -157,15 +169,9 @@ class SentLog:
         self._sent.pop(_key(path), None)
         self._write("DELETE FROM sent WHERE path = ?", [(_key(path),)])
 
-    def note_days(self, tap: str, path: Path, ack: Ack, today: str, *, anew: Container[str]) -> None:
+    def note_days(self, tap: str, path: Path, ack: Ack, *, anew: Container[str]) -> None:
         """Days that were sent something `anew` are signed off again, since they may have been deleted."""
         for day in ack.days:
-            if (key := (tap, day)) not in self._signed and day > today:
-                self._early.add(key)
-                self._write("REPLACE INTO early VALUES (?, ?)", [key])
-            elif key in self._early and day in anew and ack.new_packets and day <= today:
-                self._early.remove(key)
-                self._write("DELETE FROM early WHERE tap = ? AND day = ?", [key])
             is_news = self._note_file(tap, day, path, ack)
             if (tap, day) not in self._signed or (self._signed[tap, day] and (day in anew or is_news)):
                 self._put_day(tap, day, signed=False)
@@ -182,23 +188,24 @@ class SentLog:
             own = _Held(0, life, NO_TIME if first_us is None else first_us)
         if ack.packets < own.packets or life < own.life:
             return False
-        resent = own.resent + (life > own.life)
+        resent, own_resent = own.made_up_for() if life > own.life else (own.resent, own.own_resent)
         for head, old in files.items() if life and not resent and own.first_us != NO_TIME else ():
             if old.life < life and old.first_us == own.first_us and old.packets <= ack.packets:
-                resent = files.pop(head).resent + 1
+                resent, own_resent = files.pop(head).made_up_for()
                 self._write("DELETE FROM lives WHERE tap = ? AND day = ? AND head = ?", [(tap, day, head)])
                 break
         is_news = ack.head not in files or resent > own.resent
-        if (held := _Held(ack.packets, life, own.first_us, resent)) != files.get(ack.head):
+        held = _Held(ack.packets, life, own.first_us, day not in ack.uncredited, resent, own_resent)
+        if held != files.get(ack.head):
             files[ack.head] = held
-            self._write("REPLACE INTO lives VALUES (?, ?, ?, ?, ?, ?, ?)", [(tap, day, ack.head, *held)])
+            self._write(f"REPLACE INTO {_LIVES}", [(tap, day, ack.head, *held)])
         return is_news
 
     def sign_off(self, tap: str, day: str) -> api.SignOff:
         """Return the call that says what these notes vouch for. The cluster counts the files they lack."""
         files = self._lives.get((tap, day), {}).values()
         since = min((held.life - 1 for held in files), default=None)
-        return api.SignOff(tap, day, ended=True, since=since, resent=sum(held.resent for held in files))
+        return api.SignOff(tap, day, ended=True, since=since, resent=sum(held.own_resent for held in files))
 
     def _put_day(self, tap: str, day: str, *, signed: bool) -> None:
         self._signed[tap, day] = signed
@@ -233,9 +240,24 @@ class SentLog:
         """Return each (tap, day) with acknowledged packets and no sign-off."""
         return [(tap, day) for (tap, day), signed in self._signed.items() if not signed and day < before]
 
-    def days(self, tap: str) -> list[str]:
-        """Return those that the tap has reached."""
-        return [day for other, day in self._signed if other == tap and (tap, day) not in self._early]
+    def note_reached(self, tap: str, day: str | None) -> None:
+        if day and (tap, day) not in self._reached:
+            self._reached.add((tap, day))
+            self._write("REPLACE INTO reached VALUES (?, ?)", [(tap, day)])
+
+    def reached(self, tap: str, today: str) -> str:
+        """Return the tap's latest day, or "". One that hasn't come yet was a wrong clock's."""
+        return max((day for other, day in self._reached if other == tap and day <= today), default="")
+
+    def note_disk(self, tap: str, point: Path, today: str) -> None:
+        if self._disks.get(key := (tap, _key(point))) != today:
+            self._disks[key] = today
+            self._write("REPLACE INTO disks VALUES (?, ?, ?)", [(*key, today)])
+
+    def disks(self, tap: str, since: str) -> list[Path]:
+        """Return the mount points under which files of the tap came on that day or later."""
+        points = (point for (other, point), day in self._disks.items() if other == tap and day >= since)
+        return [Path(os.fsdecode(point)) for point in points]
 
     def sign(self, tap: str, day: str) -> None:
         """Note that no sign-off is owed, until more of the day is sent."""

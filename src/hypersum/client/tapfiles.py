@@ -14,8 +14,10 @@ from itertools import count, takewhile
 from pathlib import Path
 from typing import NamedTuple
 
+from hypersum.capture.files import chunks_of, uncompressed_name
 from hypersum.capture.writers import HEAD_BYTES, has_writer
-from hypersum.errors import HypersumError
+from hypersum.errors import HypersumError, Refused
+from hypersum.paths import real_path
 from hypersum.periods import DAY_S, day_of
 
 # tcpdump rotates only when a packet comes, so a quiet tap's file can stay open for days. One that can't
@@ -24,6 +26,7 @@ IDLE_S = 300.0
 SETTLE_S = 1.0  # A closed file must stay unchanged this long, in which `tcpdump -z` starts on it.
 RETRY_S = 60.0  # For a file that couldn't be read or removed.
 LATE_S = 1  # A writer with several queues may store a packet this long after a later one.
+AHEAD_S = 60  # A capture card's clock may be this far ahead of the files'. TAI is, by 37 s.
 HOLE_BYTES = 24  # The shortest capture, which has only a header.
 READ_BYTES = 2**20
 
@@ -56,6 +59,17 @@ def changes_of(folders: Iterable[Path]) -> dict[Path, int]:
     return found
 
 
+def mount_points(folder: Path) -> Iterator[Path]:
+    """Yield those that a folder lies under. Without its disk, one is an empty folder like any other."""
+    return filter(is_mounted, ((real := real_path(folder)), *real.parents))
+
+
+def is_mounted(point: Path) -> bool:
+    with suppress(OSError):  # `os.path.ismount` would compare a container's folder with the host's.
+        return point.stat().st_dev != (point / "..").stat().st_dev
+    return False
+
+
 def is_compressed_copy(compressed: Path, of: Path) -> bool:
     """Return whether one file decompresses to exactly the other's bytes."""
     from hypersum.capture.compression import Content
@@ -67,6 +81,30 @@ def is_compressed_copy(compressed: Path, of: Path) -> bool:
 
 def day_at(time_s: float) -> str:
     return day_of(int(time_s // 3600))
+
+
+def day_reached(last_s: int, written_s: float, now_s: float) -> str | None:
+    """Return the day that a file shows its tap to have reached: its last packet's, if that time had come.
+
+    Any other packet may be a stray with a wrong time. So is one that was written before its time.
+    """
+    has_come = day_at(last_s) <= day_at(min(written_s, now_s)) and last_s <= written_s + AHEAD_S
+    return day_at(last_s) if has_come else None
+
+
+def last_time_s(path: Path, stamp: Stamp) -> int | None:
+    """Return the second of a file's last packet, unless the file has changed. This reads all of it."""
+    from hypersum.capture.census import WINDOW_PACKETS
+    from hypersum.capture.cursor import Cursor
+    from hypersum.capture.window import UNTIMED
+
+    with suppress(HypersumError, OSError), path.open("rb") as file:
+        cursor = Cursor(file, None, last=True)
+        while cursor.step(WINDOW_PACKETS):
+            pass
+        if cursor.window.latest_s != UNTIMED and Stamp.of(os.fstat(file.fileno())) == stamp:
+            return cursor.window.latest_s
+    return None
 
 
 class Opening(NamedTuple):
@@ -174,7 +212,8 @@ def set_aside_if_holed(path: Path, refused: Stamp) -> str | None:
     """Free the name of a closed file that has zeros for its beginning, and return a note that says so.
 
     `rsync --append` makes one if a file is removed after rsync has noted its length, and then only adds to
-    it. Its packets may be nowhere else, so it is kept until a sent file of its old name has all its bytes.
+    it. Its packets may be nowhere else, so it is kept until a sent file of its old name has all its bytes,
+    once decompressed if need be.
     """
     with suppress(OSError, HypersumError):
         stamp, head = _closed(path) or (None, b"")
@@ -190,24 +229,29 @@ def _holed_names(path: Path) -> Iterator[Path]:
 
 
 def _remove_holed_copies(path: Path, sent: Stamp) -> None:
-    """The last goes first, so that their numbers have no gap."""
-    with suppress(OSError):
-        for holed in reversed(list(takewhile(os.path.lexists, _holed_names(path)))):
-            stamp = Stamp.of(holed.stat())
-            if not (_is_part(holed, of=path) and Stamp.of(path.stat()) == sent and remove_sent(holed, stamp)):
-                return
+    """Its source may have been compressed since. The last goes first, so that their numbers have no gap."""
+    for name in filter(None, (path, uncompressed_name(path))):
+        with suppress(OSError):
+            for holed in reversed(list(takewhile(os.path.lexists, _holed_names(name)))):
+                stamp, is_part = Stamp.of(holed.stat()), _is_part(holed, of=path, unpacked=name != path)
+                if not (is_part and Stamp.of(path.stat()) == sent and remove_sent(holed, stamp)):
+                    break
 
 
-def _is_part(holed: Path, of: Path) -> bool:
+def _is_part(holed: Path, of: Path, *, unpacked: bool) -> bool:
     """Return whether all that follows a file's leading zeros is at the same place in another."""
-    with holed.open("rb") as part, of.open("rb") as whole:
+    from hypersum.capture.compression import Content
+
+    with suppress(Refused), holed.open("rb") as part, of.open("rb") as whole:
         in_hole = True
-        while chunk := part.read(READ_BYTES):
+        for expected in Content(whole) if unpacked else chunks_of(whole, READ_BYTES):
+            chunk = part.read(len(expected))
             data = chunk.lstrip(b"\0") if in_hole else chunk
-            if whole.read(len(chunk))[len(chunk) - len(data) :] != data:
+            if bytes(expected[len(chunk) - len(data) : len(chunk)]) != data:
                 return False
-            in_hole = not data
-    return True
+            in_hole &= not data
+        return not part.read(1)
+    return False
 
 
 def _closed(path: Path) -> tuple[Stamp, bytes] | None:

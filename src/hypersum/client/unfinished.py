@@ -9,9 +9,16 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from hypersum.capture.files import is_like_a_capture, skipped_files
+from hypersum.capture.files import (
+    DANGLING,
+    is_like_a_capture,
+    is_named_as_a_file,
+    reason_to_skip,
+    skipped_files,
+)
 from hypersum.client import tapfiles
 from hypersum.client.tapfiles import IDLE_S, LATE_S, Stamp
+from hypersum.paths import real_path
 from hypersum.periods import DAY_S, start_s
 
 VANISHED = "has just been renamed or removed: let the copying end"
@@ -47,6 +54,13 @@ class Unfinished:
             return False
         return opening.cut_short or now_s < end_s + LATE_S  # Late packets may be in its writer's buffer.
 
+    def day_reached(self, now_s: float) -> str | None:
+        """Judge it by its opening, as one that lies in one day."""
+        if self.abandoned or not self.stamp or not (opening := tapfiles.opening_of(self.path, self.stamp)):
+            return None
+        day_s = opening.earliest_s - opening.earliest_s % DAY_S
+        return tapfiles.day_reached(day_s, self.stamp.modified_ns / 1e9, now_s)
+
 
 def survey(
     captures: Iterable[Path], others: Iterable[Path], tap_of: Callable[[Path], str]
@@ -74,6 +88,9 @@ def skipped_captures(
 ) -> Iterator[Unfinished]:
     """Yield what may be a capture on its way to a name that is sent. `deep` is for folders in hidden ones."""
     for entry in entries:
+        if os.path.islink(entry) and reason_to_skip(entry) == DANGLING:  # noqa: PTH114
+            with suppress(OSError):  # It has just gone.
+                yield from _judge_dangling(entry, tap_of(entry))
         for path in skipped_files(entry, deep=deep):
             # Deeper in a hidden folder, there is no telling which tap's folder it is bound for.
             tap = tap_of(entry) if entry in (path, path.parent) else None
@@ -84,6 +101,18 @@ def skipped_captures(
                 item = Unfinished(path, reason, tap)
             if item:
                 yield item
+
+
+def _judge_dangling(link: Path, tap: str) -> Iterator[Unfinished]:
+    """What it leads to may be on a disk that isn't mounted."""
+    target, reason = real_path(link), f"is {DANGLING}: bring back what it leads to, or remove it"
+    if not (is_named_as_a_file(link) or is_named_as_a_file(target)):
+        yield Unfinished(link, reason, None)  # A folder may hold any tap's files.
+        return
+    with suppress(OSError):
+        if any(target.parent.iterdir()):
+            return  # The disk is there, so the file was removed, as `latest.pcap` often finds.
+    yield Unfinished(link, reason, tap, Stamp.of(link.lstat()), abandoned=True)
 
 
 def _judge(path: Path, tap: str | None) -> Unfinished | None:

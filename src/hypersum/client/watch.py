@@ -1,16 +1,17 @@
 """Follows folders that tcpdump rotates into: sends their files, open or closed, and signs days off.
 
 A day is signed off when it has ended, no file may hold or yet get packets of it that aren't acknowledged,
-each file that a deletion of the day took has been sent again, and the tap has moved on: it has packets of
-a later day, or has long been quiet.
+each file that a deletion of the day took has been sent again, and the tap has moved on: a file ends in
+a later day, or it has long been quiet.
 Only a refused token ends a watcher. Any other trouble is reported, and sending goes on.
 """
 
 import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, replace
+from functools import cache
 from itertools import chain
 from math import inf
 from pathlib import Path
@@ -23,7 +24,7 @@ from hypersum.client.chain import Mark
 from hypersum.client.following import Following, Unsent
 from hypersum.client.sending import Outcome, Sender, Vanished
 from hypersum.client.sent_log import SentLog
-from hypersum.client.tapfiles import IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
+from hypersum.client.tapfiles import IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at, day_reached
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import VANISHED, Unfinished, survey
 from hypersum.errors import Denied, HypersumError, NotFound, Refused, Unavailable
@@ -76,6 +77,7 @@ class Watcher:
         self._unfinished: list[Unfinished] = []
         self._changes: dict[Path, int] = {}
         self._notes: set[str] = set()
+        self._note_once = cache(sender.on_note)
         self._began_s, self._scan_cost_s = clock(), 0.0
         self._changed_s: dict[str, float] = {}  # When each tap's files last changed.
         self._finished: set[tuple[str, str]] = set()
@@ -159,14 +161,31 @@ class Watcher:
         self._notes = notes
         before, self._files = self._files, {}
         inodes = {file.stamp.inode: file for file in before.values()}
+        arriving = [item.path for item in self._unfinished if item.stamp]
         for path, stamp in stamps.items():
             if not (file := before.get(path)) or file.stamp != stamp:
                 file = self._meet(path, stamp, inodes.get(stamp.inode))
+                arriving.append(path)
             self._files[path] = file
         self._has_scanned = True
+        self._note_disks(arriving)
         if before.keys() - self._files.keys():
             self._log.keep_only(self._files)
         self._ask_writers([path for path, file in self._files.items() if not file.closed])
+
+    def _note_disks(self, paths: Iterable[Path]) -> None:
+        for folder, path in {path.parent: path for path in paths}.items():
+            for point in tapfiles.mount_points(folder):
+                self._log.note_disk(self._sender.tap_of(path), point, day_at(self._clock()))
+
+    def _is_a_disk_missing(self, tap: str, day: str) -> bool:
+        missing = [point for point in self._log.disks(tap, since=day) if not tapfiles.is_mounted(point)]
+        for point in missing:
+            self._note_once(
+                f"the sign-off of {day} waits for {point} to be mounted again: "
+                f"if it had no more of that day, run `hypersum send --tap {tap} --done {day}`"
+            )
+        return bool(missing)
 
     def _ask_writers(self, paths: Sequence[Path]) -> None:
         newest: dict[Path, int] = {}
@@ -240,13 +259,8 @@ class Watcher:
             file.retry_s = self._clock() + RETRY_S
         elif outcome.stamp:
             anew = bool(outcome.result.new_packets) or not self._log.was_sent(outcome.path, outcome.stamp)
-            self._log.note_days(
-                outcome.tap,
-                outcome.path,
-                outcome.result,
-                day_at(self._clock()),
-                anew=outcome.result.days * anew,
-            )
+            self._log.note_days(outcome.tap, outcome.path, outcome.result, anew=outcome.result.days * anew)
+            self._note_reached(outcome.tap, outcome.path, outcome.stamp, outcome.result.days)
             if outcome.was_open:
                 file.closed, file.retry_s = False, inf  # Until it changes, or is closed.
             elif outcome.stamp == file.stamp:
@@ -254,6 +268,14 @@ class Watcher:
                 self._acknowledge(outcome.path, file)
                 if original:
                     self._acknowledge(original, self._files[original])
+
+    def _note_reached(self, tap: str, path: Path, stamp: Stamp, days: Sequence[str]) -> None:
+        """Only a file of several days has to be read for its end, and only if that may be news."""
+        today = day_at(now_s := self._clock())
+        if any(self._log.reached(tap, today) < day <= today for day in days):
+            last_s = start_s(days[0]) if len(days) == 1 else tapfiles.last_time_s(path, stamp)
+            if last_s is not None:
+                self._log.note_reached(tap, day_reached(last_s, stamp.modified_ns / 1e9, now_s))
 
     def _original_of(self, path: Path, file: _File) -> Path | None:
         """zstd and lz4 keep their input. It is acknowledged too, if it has the very same bytes."""
@@ -367,13 +389,11 @@ class Watcher:
         if held := next(holding, None):
             self._name_if_idle(held, day)
             return False
-        seen_days = self._log.days(tap)
-        openings = (
-            item.stamp and tapfiles.opening_of(item.path, item.stamp) for item in unsent if not item.abandoned
-        )
-        seen_days += [day_at(opening.first_s) for opening in openings if opening]
-        # A day that hasn't come yet is a wrong clock's, and proves nothing.
-        if any(day < seen <= today for seen in seen_days):
+        if self._is_a_disk_missing(tap, day):
+            return False
+        # The unsent files hold no packet of the day, so they needn't be acknowledged to show that it is over.
+        reached = (item.day_reached(self._clock()) for item in unsent)
+        if any(later and day < later for later in chain([self._log.reached(tap, today)], reached)):
             return True
         return self._clock() - max(self._changed_s.get(tap, self._began_s), end_s) >= IDLE_S
 

@@ -27,6 +27,7 @@ from hypersum.deploy.local_processes import (
 from hypersum.deploy.setup import CLIENT_FILE, CONFIG_FILE
 from hypersum.errors import HypersumError
 from hypersum.etcd import process as etcd_process
+from hypersum.paths import real_path
 from hypersum.protocol import api
 from hypersum.protocol.config import (
     DEFAULT_CONTROL,
@@ -86,7 +87,7 @@ def up(
     What isn't given stays as it was; a new cluster has three nodes on SQLite. Nodes that are already
     running are left alone, unless the config changes. On failure, the nodes started here are stopped.
     """
-    directory = directory.resolve()
+    directory = real_path(directory)
     durable.make_folder(directory)
     with _exclusive(directory):
         addresses = [node.address for node in read_nodes(directory)]

@@ -13,6 +13,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from hypersum.errors import HypersumError
+from hypersum.paths import real_path
 
 HOST = "127.0.0.1"
 # Below the ports that Linux gives to outgoing connections, which would take a stopped node's.
@@ -73,12 +74,10 @@ def find_nodes(config_path: Path) -> dict[int, Path]:
             options = words.index("node")
             if Path(words[options - 1]).name != "hypersum":
                 continue
-            config, data = (
-                process / "cwd" / words[words.index(o, options) + 1] for o in ("--config", "--dir")
-            )
-            if config.samefile(config_path):
+            config, data = (words[words.index(o, options) + 1] for o in ("--config", "--dir"))
+            if (process / "cwd" / config).samefile(config_path):
                 parent = int((process / "stat").read_bytes().rpartition(b")")[2].split()[1])
-                found[int(process.name)] = data.resolve(), parent
+                found[int(process.name)] = real_path((process / "cwd").resolve() / data), parent
     # A node's children have its command line.
     return {pid: data for pid, (data, parent) in found.items() if parent not in found}
 

@@ -248,4 +248,15 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
     overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)
     lives = ((name, day.deleted) for name, (day, _, _) in days.items() if day.deleted)
     ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps, lives)
-    return Decision(Verdict(ack), receipts, relocations)
+    uncredited = (
+        name
+        for (name, ledger), index in zip(ledgers.items(), indexes, strict=True)
+        if name not in receipts and not _is_credited(segment, ledger, index)
+    )
+    return Decision(Verdict(replace(ack, uncredited=tuple(uncredited))), receipts, relocations)
+
+
+def _is_credited(segment: Segment, ledger: Ledger, equal: int | None) -> bool:
+    """Whether a deletion would count it among its tap's files. One of format 1 has another head."""
+    indexes = ledger.family(segment.head) if equal is None else (equal, *ledger.family(segment.head))
+    return any(ledger.receipts[index].tap == segment.tap for index in indexes)

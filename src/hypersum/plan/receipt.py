@@ -452,6 +452,7 @@ class Ack(Struct, frozen=True):
     left_over: int = 0  # The bytes at the end of a file that is cut short, which gave no packet.
     head: str = ""  # The identity of its first packet, which stays the same while the file grows.
     lives: dict[str, int] = {}  # For each of `days` that has ever been deleted, the life that holds the file.
+    uncredited: tuple[str, ...] = ()  # Those of `days` that hold it only as another file, or another tap's.
 
     @classmethod
     def of(
