@@ -189,3 +189,46 @@ def test_a_folder_that_is_built_again_with_as_many_packets_is_another_day(browse
         wait_for(browser, "#version.unfinished", "version 1, deleted")
         browser.execute_script("getSelection().empty()")
         wait_for(browser, ".fan-out", "10.2.2.2")
+
+
+@pytest.fixture
+def signed(admin):
+    """A published day that both of its taps have signed off."""
+    for number, tap in enumerate(["east", "west"]):
+        admin.call(api.SetTap(tap, listed=True))
+        admin.upload(tap, "a.pcap", pcap([(start_s(MONDAY), f"10.0.0.{number}", "10.9.9.9", 3 + number)]))
+        admin.call(api.SignOff(tap, MONDAY), busy_s=30)
+    admin.publish(MONDAY)
+
+
+@pytest.mark.parametrize("seen_before", [False, True])
+def test_one_tap_is_shown_while_another_has_not_signed_off(browser, admin, running, signed, seen_before):
+    if seen_before:
+        assert running.get("pin", day=MONDAY)[1]["caveats"] == []
+    admin.call(api.WithdrawSignOff("west", MONDAY), busy_s=30)
+    sign_in(browser, running, "tap=east")
+    wait_for(browser, ".figures", "Packets3L")
+    assert texts(browser, ".content .failure") == []
+    # The findings are those of all taps.
+    assert "no sign-off from west" in "".join(texts(browser, ".caveat"))
+
+
+def test_a_withdrawn_sign_off_reaches_a_page_that_is_in_use(browser, admin, running, signed):
+    sign_in(browser, running)
+    wait_for(browser, ".figures", "Packets7L")
+    browser.find_element("name", "src").send_keys("10.0.")
+    admin.call(api.WithdrawSignOff("west", MONDAY), busy_s=30)
+    wait_for(browser, ".caveat", "no sign-off from west")
+    assert browser.find_element("name", "src").get_property("value") == "10.0."
+
+
+def test_filling_says_that_its_day_was_deleted(browser, admin, running, signed):
+    sign_in(browser, running, f"view=filling&day={MONDAY}")
+    wait_for(browser, ".figures", "Packets included7")
+    admin.call(api.Delete(MONDAY))
+    wait_for(browser, "#version.unfinished", "deleted, now not published")
+    wait_for(browser, ".caveat", f"{MONDAY} has been deleted")
+    send(admin, MONDAY, 4)
+    admin.publish(MONDAY)
+    wait_for(browser, ".figures", "Packets included4")
+    wait_for(browser, "#version.unfinished", "deleted, now version")

@@ -104,14 +104,16 @@ class Console:
         if name == "filling":
             day = parse_day(query.get("day", ""))
             return self._fillings.get((day, *moment), lambda: self._filling(day))
-        views = [
+        wholes = [
             self._open(source, query, side) for side in (["", "against_"] if name == "changes" else [""])
         ]
-        manifests = [manifest for view in views for manifest in view.manifests.values()]
+        views = [self._narrowed(whole, query) for whole in wholes]
+        # A snapshot and its caveats are those of all taps, as a page's findings are.
+        manifests = [manifest for whole in wholes for manifest in whole.manifests.values()]
         if name == "pin":
             shown = {"day": manifests[0].day, "version": manifests[0].version, "files": manifests[0].files}
             return msgspec.json.encode(
-                shown | {"snapshot": _snapshot_id(manifests[0]), "caveats": views[0].caveats()}
+                shown | {"snapshot": _snapshot_id(manifests[0]), "caveats": wholes[0].caveats()}
             )
         if name not in PANELS and name != "changes":
             raise NotFound(f"the console has no panel {name!r}")
@@ -146,12 +148,17 @@ class Console:
                 raise NotFound(f"{day}: this page's snapshot has been replaced: reload the page")
             return newest
 
-        view = replace(self._snapshots.get((day, wanted), first_seen), source=source, selection=selection)
+        return replace(self._snapshots.get((day, wanted), first_seen), source=source, selection=selection)
+
+    def _narrowed(self, view: View, query: Query) -> View:
+        (manifest,) = view.manifests.values()
 
         def of_taps(text: str) -> View:
             taps = taps_of(text, view.known_taps)
-            summed = self._of_taps.get((id(source), wanted, taps), lambda: view.of_taps(taps))
-            return replace(summed, selection=structs.replace(selection, taps=taps))
+            summed = self._of_taps.get(
+                (id(view.source), _snapshot_id(manifest), taps), lambda: view.of_taps(taps)
+            )
+            return replace(summed, selection=structs.replace(view.selection, taps=taps))
 
         return read(query, "tap", of_taps) or view
 

@@ -7,16 +7,17 @@ import { href, scope } from "./link.js";
 
 const RELOAD_MS = 3000;
 
-export async function fillingView(state, badge, signal) {
+export async function fillingView(state, badge, pin, signal) {
   const page = h("div");
   let shown;
   const load = async () => {
     const day = await get("filling", { day: state.day }, signal);
     // Drawing the same again would close tooltips and drop the reader's selection.
-    if (shown === (shown = JSON.stringify(day))) return;
+    if (shown === (shown = JSON.stringify([day, pin.isDeleted()]))) return;
     const later = day.later_files ? `, and ${exact(day.later_files)} later file${day.later_files === 1 ? "" : "s"}` : "";
-    badge.textContent = day.version ? `version ${day.version}${later}` : "not published";
-    badge.classList.toggle("unfinished", !day.version || day.later_files > 0 || day.is_short);
+    const name = day.version ? `version ${day.version}${later}` : "not published";
+    badge.textContent = pin.isDeleted() ? `deleted, now ${name}` : name;
+    badge.classList.toggle("unfinished", pin.isDeleted() || !day.version || day.later_files > 0 || day.is_short);
     page.replaceChildren(h("div", {}, draw(state, day)));
   };
   const reload = async () => {
@@ -56,7 +57,7 @@ function draw(state, day) {
 }
 
 function tapGrid(taps, unsigned) {
-  if (!taps.length) return empty("No tap has sent any of this day.");
+  if (!taps.length) return empty("The store has no packets of this day.");
   const values = taps.flatMap((tap) => tap.packets).filter(Boolean);
   const [least, most] = [Math.min(...values), Math.max(...values)];
   const cell = (tap, packets, hour) => {

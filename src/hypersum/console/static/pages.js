@@ -5,14 +5,14 @@
 //   isBehind(days)   whether it should be opened again
 
 import { compareView } from "./compare.js";
-import { caveats, empty, failure, h } from "./dom.js";
+import { empty, failure, h } from "./dom.js";
 import { drillView } from "./drill.js";
 import { fillingView } from "./filling.js";
 import { filterForm } from "./filters.js";
 import { hostView } from "./host.js";
 import { huntView } from "./hunt.js";
 import { href } from "./link.js";
-import { differ, pinDay } from "./pins.js";
+import { differ, pinDay, pinLife } from "./pins.js";
 
 const VIEWS = { hunt: huntView, host: hostView, drill: drillView, compare: compareView };
 
@@ -35,7 +35,8 @@ export async function openPage(link, days, signal) {
     if (state.view !== "filling") return { ...page, ...(await pinned(state, days, signal)) };
     // With no day in its link, it stays with the newest.
     const isBehind = (now) => !link.day && newestDay(state.view, now) !== state.day;
-    return { ...page, element: await fillingView(state, page.badge, signal), isBehind };
+    const pin = { ...pinLife(state.day, days), isWrong: isBehind };
+    return { ...page, pins: { version: pin }, element: await fillingView(state, page.badge, pin, signal), isBehind };
   } catch (error) {
     const version = [state.version, state.against_version].some((each) => each && each !== "so-far");
     const element = error.field ? filterForm(state, error) : h("div", {}, failure(error),
@@ -57,7 +58,7 @@ async function pinned(state, days, signal) {
     if (other) Object.assign(state, { against: other.day, against_version: other.query.version });
   }
   const view = Object.hasOwn(VIEWS, state.view) ? VIEWS[state.view] : huntView;
-  const element = h("div", {}, caveats([...pin.caveats, ...(other?.caveats ?? [])]), filterForm(state), view(state, pin, other, days));
+  const element = h("div", {}, pin.notes, other?.notes, filterForm(state), view(state, pin, other, days));
   const hasNewDay = (now) => state.view === "compare" && now.length !== days.length;
   const pins = { version: pin, ...(other && { against_version: other }) };
   const isBehind = (now) => Object.values(pins).some((each) => each.isBehind(now)) || hasNewDay(now);

@@ -1,12 +1,12 @@
 // A pin is one snapshot of a day, which all of a page's panels read. It has:
 //   query, panel(name)   how to ask for its figures
-//   badge                what it is, kept true by `check`
+//   badge, notes         what it is, and its caveats, both kept true by `check`
 //   check(days)          `{deleted}` or `{newer}`, if it isn't the day's current version
 //   isBehind(days)       whether its page should be opened again,
 //   isWrong(days)        and whether that can't wait
 
 import { get } from "./api.js";
-import { h } from "./dom.js";
+import { caveats, h } from "./dom.js";
 import { filtersOf } from "./link.js";
 
 const find = (days, day) => days.find((each) => each.day === day);
@@ -15,6 +15,20 @@ export const differ = (one, other) => JSON.stringify(one) !== JSON.stringify(oth
 
 // "So far" ends when the day has, and all of it is published. After an early publication every snapshot is a version.
 const isWhole = (day) => Boolean(day?.version && day.ended && !day.unpublished);
+
+const wasDeleted = (then, now) => Boolean(then) && (!now || now.life !== then.life || now.version < then.version);
+
+// Filling reads no one snapshot, so its pin only notices a deletion.
+export function pinLife(day, days) {
+  let then = find(days, day);
+  let deleted = false;
+  const check = (all) => {
+    deleted ||= wasDeleted(then, find(all, day));
+    then = find(all, day);
+    return { deleted };
+  };
+  return { day, check, isDeleted: () => deleted };
+}
 
 export async function pinDay(day, version, state, days, signal) {
   const known = find(days, day);
@@ -26,24 +40,32 @@ export async function pinDay(day, version, state, days, signal) {
   const name = soFar ? `so far · ${pin.files} file${pin.files === 1 ? "" : "s"}` : `version ${pin.version}`;
   const badge = h("span", { class: "badge" });
   const then = find(days, pin.day);
+  const notes = h("div", {}, caveats(pin.caveats));
+  let marks = then?.marks;
   let failed = false;
 
-  const isDeleted = (now) => Boolean(then) && (!now || now.life !== then.life || now.version < then.version);
+  // A page that is in use isn't drawn again, but a new caveat can't wait. The first of "so far" names a snapshot.
+  const addCaveats = async () => {
+    const fresh = (await get("pin", { day: pin.day, version: query.version }, signal)).caveats.slice(Number(soFar));
+    notes.append(...caveats(fresh.filter((text) => ![...notes.children].some((shown) => shown.textContent === text))));
+  };
   const isWrong = (all) => {
     const now = find(all, pin.day);
-    return isDeleted(now) || (soFar ? isWhole(now) && differ(now, then) : differ(now?.marks, then?.marks));
+    return wasDeleted(then, now) || (soFar ? isWhole(now) && differ(now, then) : differ(now?.marks, then?.marks));
   };
   return {
     ...pin,
     query,
     badge,
+    notes,
     panel: (panel, more = {}) => get(panel, { ...query, ...filtersOf(state), ...more }, signal).catch((error) => {
       failed ||= error.status !== 400; // Only a mistake in the question is sure to fail again.
       throw error;
     }),
     check(all) {
       const now = find(all, pin.day);
-      const deleted = isDeleted(now);
+      const deleted = wasDeleted(then, now);
+      if (!deleted && differ(marks, (marks = now?.marks))) addCaveats().catch(() => (marks = null));
       const newer = !deleted && !soFar && now?.version > pin.version && now.version;
       const text = `${name}${deleted ? ", deleted" : newer ? ", superseded" : ""}`;
       if (badge.textContent !== text) badge.textContent = text;
