@@ -53,3 +53,21 @@ def test_a_hunt_of_one_tap_finds_that_it_is_dead(tmp_path, monkeypatch, lived, n
     with closing(follower):
         follower.turn()
     assert [each["address"] for each in found if each["kind"] == "quiet-tap"] == ["east"]
+
+
+@pytest.mark.parametrize("packets", [1000, 2])
+def test_a_dead_tap_is_reported_until_the_baseline_has_no_day_of_it(tmp_path, packets):
+    days = [f"2020-03-0{n}" for n in range(1, 5)]
+    for tap, lived, count in ("east", days[:1], packets), ("west", days, 1000):
+        periods = [(day, hour) for day in lived for hour in range(24)]
+        cells = {(f"10.0.{ord(tap[0])}.1", "10.1.0.1"): count}
+        write_captures(tmp_path / "in", dict.fromkeys(periods, cells), tap)
+    build([tmp_path / "in"], store := tmp_path / "store", jobs=2)
+
+    def quiet(day, options=""):
+        found = read(store, f"hunt {day} --baseline 2d {options}")
+        return [(each["address"], each["recurring"]) for each in found if each["kind"] == "quiet-tap"]
+
+    for options in "", "--tap east":
+        assert [quiet(day, options) for day in days[1:3]] == [[("east", False)], [("east", True)]]
+    assert quiet(days[3]) == []

@@ -258,12 +258,18 @@ class Judge:
 
 
 def quiet_taps(
-    manifest: Manifest, earlier: Sequence[Manifest], options: Sequence[str], arrived: int
+    manifest: Manifest,
+    earlier: Sequence[Manifest],
+    latest: Manifest | None,
+    options: Sequence[str],
+    arrived: int,
 ) -> Iterator[Finding]:
-    """Find the hours in which a tap saw far less than it usually does, given what the others saw."""
+    """Find the hours in which a tap saw far less than it usually does, given what the others saw.
+
+    `earlier` are the baseline's days, and `latest` is the last earlier day, even if it is too small for that.
+    """
     usual = {tap: _busy_hour(seen.packets) for old in reversed(earlier) for tap, seen in old.taps.items()}
-    # A tap that has been gone since before the latest earlier day was reported then.
-    usual = {tap: packets for tap, packets in usual.items() if tap in earlier[0].taps}
+    gone = {*usual, *latest.unsigned_taps} - {*latest.taps} if latest else set()
     # The larger, since a dead tap's few packets would otherwise pass for its usual traffic.
     usual |= {tap: max(_busy_hour(seen.packets), usual.get(tap, 0)) for tap, seen in manifest.taps.items()}
     names = sorted({*usual, *manifest.unsigned_taps})
@@ -283,11 +289,12 @@ def quiet_taps(
     watched = np.isin(HOURS, range(first, min(arrived, last + 1)))
     quiet = (QUIET_RATIO * seen < expected) & (expected >= QUIET_PACKETS) & watched
     for tap, packets, due, marks in zip(names, seen, expected, quiet, strict=True):
-        if not packets.any() and tap in manifest.unsigned_taps:
+        if not packets.any() and (tap in manifest.unsigned_taps or arrived == len(HOURS)):
             marks = watched
         if hours := _hours(marks):
             value, baseline = int(packets[hours].sum()), round(due[hours].sum())
             why = f"saw {value:,} packets in hours {hours_text(hours)}, "
+            unexpected = "and has not signed off" if tap in manifest.unsigned_taps else "and is absent"
             yield Finding(
                 id=_id(manifest.day, "quiet-tap", tap),
                 kind="quiet-tap",
@@ -295,10 +302,11 @@ def quiet_taps(
                 hours=hours,
                 value=value,
                 baseline=baseline,
-                why=why + (f"where {baseline:,} were expected" if baseline else "and has not signed off"),
+                why=why + (f"where {baseline:,} were expected" if baseline else unexpected),
                 command=_command("taps", manifest.day, *options),
                 day=manifest.day,
                 score=_score(max(baseline, QUIET_PACKETS), value, QUIET_PACKETS),
+                recurring=tap in gone,
             )
 
 

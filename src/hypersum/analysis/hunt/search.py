@@ -150,7 +150,9 @@ def _hunt_day(
     options = ["--so-far"] if view.selection.so_far else []
     if view.selection.version is not None:
         options = ["--version", str(view.selection.version)]
-    quiet = quiet_taps(whole(manifest), [whole(past.manifests[old]) for old in comparable], options, arrived)
+    earlier = [whole(past.manifests[old]) for old in comparable]
+    latest = whole(past.manifests[max(volumes)]) if volumes else None
+    quiet = quiet_taps(whole(manifest), earlier, latest, options, arrived)
     yield from (found for found in quiet if not view.selection.taps or found.address in view.selection.taps)
     if not full_hours:
         return
