@@ -16,3 +16,11 @@ Without one, values can only cause a refusal. The one exception is two rising co
 
 The price is time: the rows are read twice, and again if a column may hold lengths or a second address. On a busy machine, in one run each,
 a million plain addresses took 3 s for 1.8, and a CSV feed of a million rows 14 s for 1.6. That misses the feed's target of 4.8 s.
+
+## Unknown headings
+
+The reader once refused only under headings that it knew to be dangerous, such as `end` or `mask`. Each word that it lacked lost addresses, and three rounds of adding words didn't end that (R80, R110, R111, R120, R121).
+Now a column beside the addresses is weighed by its values unless its whole heading is known to be harmless, and the choice of a column excuses nothing. A missing word can then cause a needless refusal, which names the way on.
+
+Refusing every unknown column was the other option, but it would stop nearly every inventory. So values that look harmless still pass: a range under unknown headings that leaves its /8 and is no whole block,
+or a count of addresses that is no network's size.

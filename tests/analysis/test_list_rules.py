@@ -1,5 +1,6 @@
 """A list selects just what its writer meant, or is refused."""
 
+import json
 from contextlib import suppress
 from random import Random
 
@@ -7,6 +8,7 @@ import pytest
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.labels import Labels
+from hypersum.analysis.lists import headings
 from hypersum.analysis.lists.reader import Table
 from hypersum.errors import HypersumError
 from tests.analysis.test_lists import read
@@ -87,6 +89,93 @@ def test_what_a_heading_or_a_choice_decides_is_read(tmp_path, data, column, mean
 def test_what_has_two_readings_is_refused(tmp_path, data, column, message):
     with pytest.raises(HypersumError, match=message):
         read(tmp_path, data, column)
+
+
+POOL = "10.0.0.10,10.0.0.99"
+SWAPPED = f"{POOL}\n" * 4 + "10.0.1.99,10.0.1.10\n"
+
+
+@pytest.mark.parametrize(
+    ("data", "column"),
+    [
+        *((f"name,{names}\nlab,{POOL}\n", ":2") for names in ("ip,end_ip", "start_ip,until", "von,bis")),
+        *((f"{names}\n{POOL}\n", "") for names in ("ip,until", "von,bis")),
+        ("name,network,broadcast\nlab,10.0.0.0,10.0.0.255\n", ":network"),
+        (f"Name,IPv4 address,Last IP\nweb,10.0.1.1,\npool,{POOL}\n", ":IPv4 address"),
+        (f"von,bis\n{SWAPPED}", ":1"),
+        (f"von,bis,gateway\n{POOL},10.0.0.1\n", ""),
+        (f"{POOL},lab\n", ":1"),
+        ("10.0.0.0,10.0.0.255,10.0.0.1,lab\n", ":1"),
+        (f"{POOL},10.0.0.1\n10.0.1.10,10.0.1.99,10.0.1.1\n", ""),
+        ('{"network": "10.0.0.0", "broadcast": "10.0.0.255", "gateway": "10.0.0.1"}', ""),
+        *(
+            (f"{own},{other}\n10.0.0.0,{cell}\n", column)
+            for own in ("Subnet", "IP")
+            for column in ("", ":1")
+            for other, cell in [
+                *(("Mask bit count", 24), ("VLAN Subnet", 24), ("Size", "/24 (256)"), ("Usable", 62)),
+                *(("count", 64), ("Umfang", "256 Adressen")),
+            ]
+        ),
+        ("Maske,IP\n24,10.0.0.0\n", ""),
+        ("Network,Class\n10.0.0.0,C\n", ""),
+        *((f"{n}\n10.0.0.10,50\n", "") for n in ("From IP,To", "Guest Start IP,Guest End IP", "ip,bis")),
+        ("Guest Start IP,count\n10.0.0.10,41\n", ""),
+    ],
+)
+def test_no_heading_or_choice_lets_an_entry_lose_its_extent(tmp_path, data, column):
+    with pytest.raises(HypersumError, match=r"line \d: .*: (head|write)"):
+        read(tmp_path, data, column)
+
+
+@pytest.mark.parametrize(
+    ("data", "column", "meant"),
+    [
+        *((f"ip,{n}\n10.0.0.10,50\n", "", "10.0.0.10") for n in ("count", "Total packets", "dst_port")),
+        ("ip,hostname,comment\n10.0.0.8,web,2 disks\n10.0.0.12,db,\n", "", "10.0.0.8 10.0.0.12"),
+        *(
+            (f"name,{names}\nlab,{POOL}\n", ":2", "10.0.0.10")
+            for names in ("src,dst", "Client IP,Server IP", "id.orig_h,id.resp_h", "ip,gateway")
+        ),
+        ("prefix,name\n8.8.8.8,resolver\n", "", "8.8.8.8"),
+        (f"a,b,packets\n{POOL},7\n", ":a", "10.0.0.10"),
+        ("state,ip\nunaddressed,10.0.0.1\nfixed,10.0.0.2\n", "", "10.0.0.1-2"),
+        ('name,ip\n"#1 floor",10.0.0.1\n# //nas/a,10.0.0.3\n#10.0.0.4,10.0.0.5\n', "", "10.0.0.1"),
+        ('["10.0.0.1", "163.com", "1.2.example.org", "5d41402abc4b2a76b9719d911017c592"]', "", "10.0.0.1"),
+        ('{"version": "1.2", "times": [1700000000], "ips": ["10.0.0.1"]}', "", "10.0.0.1"),
+    ],
+)
+def test_a_plain_table_is_read_whole(tmp_path, data, column, meant):
+    assert read(tmp_path, data, column) == Addresses.parse(meant.split())
+
+
+@pytest.mark.parametrize("separator", ", \t")
+@pytest.mark.parametrize("name", ["#1 floor", "//nas/a"])
+def test_a_row_that_may_be_a_remark_is_refused(tmp_path, name, separator):
+    with pytest.raises(HypersumError, match=r"line 3: .*may be a cell"):
+        read(tmp_path, f"name,ip\nweb,10.0.0.1\n{name},10.0.0.2\n".replace(",", separator))
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        *(f'["10.0.0.1", "10.0.0.3", {entry}]' for entry in ('"10.0.1.x"', '"10.0.1.xxx"', 167772421)),
+        *(f'[{{"ip": "10.0.0.1"}}, {{"ip": {n}}}]' for n in ('"10.0.1.x"', '"10,0,1,5"', 167772421)),
+        '["2001:db8::1", "2001:db8::g"]',
+        '{"10.0.0.1": "web", "10.0.1.x": "db"}',
+        '{"web": "10.0.0.1", "db": "10.0.1.x"}',
+    ],
+)
+def test_a_mistyped_entry_in_json_is_refused(tmp_path, data):
+    with pytest.raises(HypersumError, match="line 1: "):
+        read(tmp_path, data)
+
+
+def test_the_headings_of_a_wide_table_are_not_tried_in_pairs(tmp_path, monkeypatch):
+    hosts, asked = {f"web{n}": f"10.0.{n // 100}.{n % 100 * 2 + 1}" for n in range(300)}, []
+    monkeypatch.setattr(headings, "_words", lambda text, real=headings._words: asked.append(0) or real(text))
+    assert read(tmp_path, json.dumps(hosts)) == Addresses.parse(hosts.values())
+    assert len(asked) < 50 * len(hosts)
 
 
 @pytest.mark.parametrize(("header", "label"), [("ip,name\n", "#30"), ("", "was 10.0.0.7")])

@@ -6,11 +6,12 @@ An address outside the columns that are read needs a heading over it, or the use
 import re
 from collections import defaultdict
 from collections.abc import Collection
+from itertools import pairwise
 
 from hypersum.analysis.lists import headings, lengths, ranges
 from hypersum.analysis.lists.grid import Grid, cell_at
 from hypersum.analysis.lists.tally import Tallied
-from hypersum.analysis.lists.words import is_mask, mentions_address
+from hypersum.analysis.lists.words import host_of, is_mask, mentions_address
 from hypersum.analysis.notation import Unreadable
 
 
@@ -27,8 +28,8 @@ class Columns(Tallied):
         others, found = sorted({*self.tallies} - {*found}), sorted({*found} - {*masks})
 
         self.lasts = ranges.headed(self, found, chosen)  # For the column of a range's first addresses.
-        is_open = len(found) == 2 and chosen in (None, found[0]) and not (masks or self.lasts)
-        if is_open and ranges.unexplained(self, found[0], found[1], chosen, has_others=bool(others)):
+        is_open = len(found) == 2 and chosen is None and not (masks or self.lasts)
+        if is_open and ranges.unexplained(self, found[0], found[1], has_others=bool(others)):
             self.lasts = {found[0]: found[1]}
         self._all = sorted({*found} - {*self.lasts.values()})
         self._shared_line = self._first_shared_row()
@@ -42,11 +43,13 @@ class Columns(Tallied):
                 self.lengths[owner].append(at)
         self.others = sorted(set(others).difference(*self.lengths.values()))
 
-        for at in (at for at in single if at not in self.lengths):
-            self._require_no_extent_left(at)
+        bare = [at for at in single if at not in self.lengths]
+        self._require_no_extent_left(bare)
         if chosen is None:
             self._require_no_choice()
             self._require_no_stray()
+        self._require_no_range(bare, chosen)
+        self._require_no_bare_network(bare)
 
     def is_named(self, at: int) -> bool:
         return self._is_headed and bool(self.heading(at))
@@ -108,13 +111,38 @@ class Columns(Tallied):
             )
         return found
 
-    def _require_no_extent_left(self, own: int) -> None:
+    def _require_no_extent_left(self, bare: list[int]) -> None:
         """No column is passed over that may say how far an entry reaches."""
-        for at in (at for at in self.others if self.tallies[at].odd_lengths):
+        for at in (at for at in self.others if bare and self.tallies[at].odd_lengths):
             raise Unreadable(
                 f"column {self.names(at)} may be a length or a mask: write ADDRESS/LENGTH", self.line
             )
-        ranges.require_no_short_end(self, own, self.others)
+        ends = [at for at in self.others if self.tallies[at].numbers or headings.is_last(self.heading(at))]
+        for own in bare:
+            ranges.require_no_short_end(self, own, ends)
+
+    def _require_no_range(self, bare: list[int], chosen: int | None) -> None:
+        # Without headings, a mask follows its address.
+        firsts = {at for at in bare if not (at + 1 in self._all and self.tallies[at + 1].sure_masks)}
+        pairs = pairwise(self._all) if chosen is None else ((chosen, at) for at in self._all if at != chosen)
+        is_headed, count = any(self.grid.header), len(self._all)
+        if chosen is None and count == 2 and not is_headed:  # `unexplained` has judged them.
+            return
+        is_list = chosen is None and count > 2 and (self.grid.has_arrays or not is_headed)
+        ranges.require_no_range(self, [pair for pair in pairs if pair[0] in firsts], is_list=is_list)
+
+    def _require_no_bare_network(self, bare: list[int]) -> None:
+        """Whatever gives the extent of such a column's entries, it was not understood."""
+        has_numbers = any(self.tallies[at].numbers for at in self.others)
+        for at in (at for at in bare if at in self.tallies and headings.is_of_networks(self.heading(at))):
+            hosts = (host_of(cell_at(cells, at)) for _, cells in self.grid)
+            starts = [host[-1] for host in hosts if host and not host[-1] % 4]
+            if 2 * len(starts) > self.tallies[at].addresses and (has_numbers or 0 in starts):
+                raise Unreadable(
+                    f"column {self.names(at)} has no lengths, though it is headed as networks: "
+                    "write ADDRESS/LENGTH, head a column of lengths prefix_length, or head this one host",
+                    self.line,
+                )
 
     def _require_no_choice(self) -> None:
         mixed = [own for at in self._all if (own := self.tallies[at]).addresses <= own.filled / 2]

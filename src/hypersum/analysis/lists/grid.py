@@ -47,6 +47,11 @@ _JSON = re.compile(r'((?:\s*+(?:#|//)[^\r\n]*+)*+)\s*(?:\{|\[\s*[\]\["{])')
 _INVISIBLE = re.compile("[\u200b-\u200f\u202a-\u202e\u2060\ufeff]")
 _DATE = re.compile(r"[0-9]{1,2}\.[0-9]{1,2}\.[0-9]{4}").fullmatch
 _MISTYPED = re.compile(r"[0-9]{1,3}(?:\.[0-9a-zA-Z.*/]+|/[0-9]{1,2})|\w*(?:\.[0-9]+){3}").fullmatch
+# It starts as an address does, and doesn't end as a host's name does.
+_NEARLY = re.compile(
+    r"(?![\w.-]*\.(?!x+$)[a-z]{2,}\.?$)(?:[0-9]{1,3}[.,][0-9]|\w*(?:\.[0-9]+){3}|[0-9a-f]{4}:\w*:)",
+    re.IGNORECASE,
+).match
 _HOST_NAME = re.compile(r"(?:[\w-]+\.)+([a-zA-Z]{2,})").fullmatch
 
 
@@ -139,12 +144,13 @@ class _Text(Grid):
                 yield number, line, [line]
                 continue
             try:
-                if _is_remark(line, separator, self._has_labels) or _RULE(line):
+                if _is_remark(line, separator) or _RULE(line):
                     continue
                 cells = self._words(line) if self.is_spaced else self._cells(line, lines)
             except Unreadable as error:
                 raise Unreadable(error.args[0], number) from None
-            if any(cells) and cells[0] != "unaddressed":  # As we export.
+            is_exported = cells[:1] == ["unaddressed"] and not any(map(starts_with_address, cells))
+            if any(cells) and not is_exported:
                 yield number, line, cells
 
     def _words(self, line: str) -> list[str]:
@@ -201,20 +207,26 @@ def _separator_of(text: str) -> str:
     return votes.most_common(1)[0][0] if votes else " "
 
 
-def _is_remark(line: str, separator: str, has_labels: bool) -> bool:
-    if (bare := line.lstrip()).startswith("#"):
-        first, _, rest = bare.partition(separator)
-        is_label = has_labels and re.match(r"#\w", first) and not mentions_address(first)
-        if separator != " " and (is_label or re.fullmatch(r"#[0-9]+", first)) and mentions_address(rest):
-            raise Unreadable(f'{first} may be a cell or start a remark: write "{first}", or a space after #')
-        return separator == " " or not _FAILED_FORMULA(first)
+def _is_remark(line: str, separator: str) -> bool:
+    if (bare := line.lstrip()).startswith(("#", "//")):
+        first, *rest = re.split(r"[\s,;|]" if separator == " " else re.escape(separator), bare)
+        if separator != " " and _FAILED_FORMULA(first):
+            return False
+        # Between spaces, a row can't be told from a sentence, so only a number or a path counts.
+        is_cell = re.match(r"#[0-9]|//\S+/" if separator == " " else r"(?:#|//)[^\s#/]", first)
+        has_entry = any(starts_with_address(cell.strip(' "')) for cell in rest)
+        if is_cell and has_entry and not mentions_address(first):
+            raise Unreadable(
+                f"{first[:80]} may be a cell or start a remark: quote it, or write # and a space before it"
+            )
+        return True
     if line.startswith(";"):
         is_remark = separator != ";" or (line.startswith("; ") and ";" not in line[1:])
         after = line.lstrip('; "' if separator == ";" else ';"')
         if is_remark and is_like_address(re.split(r"""[\s,;|"']""", after)[0]):
             raise Unreadable("the semicolon may start a remark or a cell: write # or drop it")
         return is_remark
-    return bare.startswith("//")
+    return False
 
 
 def _before_remark(text: str) -> str:
@@ -269,8 +281,7 @@ class _Json(Grid):
     def __iter__(self) -> Iterator[Row]:
         for number, record in self._documents():
             keys = self._of_addresses.intersection(record)
-            # Feeds put host names and hashes under the same key as addresses.
-            others = [k for k in keys if not (starts_with_address(record[k]) or mentions_address(record[k]))]
+            others = [key for key in keys if not _is_entry(record[key])]
             if len(others) < len(keys):
                 record |= {key: "" for key in others if not record[key].isdigit()}
                 yield number, [record.get(name, "") for name in self._names]
@@ -303,6 +314,8 @@ class _Json(Grid):
                     own = item if isinstance(item, dict) else {1: item}
                     entry: Record = {"key": key.strip()}
                     yield entry | _scalars(own.items()) | entry  # It comes first, as in a table.
+                elif _NEARLY(key):
+                    yield {"key": key}
             yield record
             nested = {key: item for key, item in value.items() if isinstance(item, list | dict)}
             others = {k: text for k, text in record.items() if nested and not starts_with_address(text)}
@@ -322,10 +335,16 @@ class _Json(Grid):
                     yield _scalars(enumerate(item))
                     item = [inner for inner in item if isinstance(inner, list | dict)]
                 yield from self._records(item, name, around)
-        elif isinstance(value, str) and (starts_with_address(value) or mentions_address(value)):
+        elif type(value) in (str, int) and _is_entry(text := str(value).strip()):
             if len(self._arrays) < MAX_ARRAY_NAMES:
                 self._arrays.add(name)
-            yield {**around, name if name in self._arrays else "address": value.strip()}
+            yield {**around, name if name in self._arrays else "address": text}
+
+
+def _is_entry(text: str) -> bool:
+    """Feeds put host names and hashes under the same key as addresses, but these are meant as addresses."""
+    is_number = text.isdigit() and 8 <= len(text) <= 10
+    return is_number or bool(_NEARLY(text)) or starts_with_address(text) or mentions_address(text)
 
 
 def _with_ends(value: dict[str, Any]) -> dict[str, Any]:

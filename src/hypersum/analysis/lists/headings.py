@@ -2,6 +2,7 @@
 
 import re
 from functools import lru_cache
+from itertools import permutations
 
 _OF_ADDRESS = r"ip(?:v?[46])?|v[46]|address(?:es)?|addr|subnet|network|net|host|range|block|pool|inet6?"
 _SIDES = {"src": "src|source", "dst": "dst|dest", "v4": "v4|ip4", "v6": "v6|ip6"}
@@ -17,8 +18,19 @@ _NO_RANGE = re.compile(r"hop|seen|login|logon", re.IGNORECASE).search
 _OF_PATH = re.compile(
     r"hop|seen|log[io]n|tunnel|link|path|route|node|point|peer|edge|conn|session|flow"
 ).search
+# Only headings made of known words are passed over unweighed, so a word that is missing here loses nothing.
+_MEASURE = (
+    "packet|pkt|byte|[sd]?port|vlan|hit|score|peer|link|flow|fan|asn|proto|protocol|ttl|hour|day|id"
+    "|confidence|severity|priority|risk|rank|seen|attempt|event|alert|request|connection|session"
+)
+_COUNT = "count|total|num|number|no?"
 _ENDS = ("start", "end"), ("start", "stop"), ("begin", "end"), ("first", "last")
 _TO = "to", "until", "till", "thru", "through"
+_ROUTER = "(?:default)?(?:gateway|gw|router|via|dns)[0-9]?"
+_CALLER, _CALLED = (
+    "src|source|client|local|(?:id)?orig|sa?",
+    "dst|dest|destination|server|remote|(?:id)?resp|da?",
+)
 _NETWORK = r"(?:(?:sub)?net(?:work)?|prefix|cidr|route|(?:net)?block)s?"
 
 
@@ -56,6 +68,18 @@ def are_from_and_to(first: str, last: str) -> bool:
     return "from" in first and any(last == first.replace("from", word) for word in _TO)
 
 
+def may_be_ends(first: str, last: str) -> bool:
+    """Whether their words hint at a range."""
+    return (may_be_first(first) or is_from(first)) and may_be_last(last)
+
+
+def are_unrelated(first: str, last: str) -> bool:
+    """Whether they say that a row's two addresses are two machines."""
+    if any(_says(heading, _ROUTER) or _NO_RANGE(heading) for heading in (first, last)):
+        return True
+    return any(_says(a, _CALLER, "h") and _says(b, _CALLED, "h") for a, b in permutations((first, last)))
+
+
 def is_of_any_address(heading: str) -> bool:
     """Whether it says that the column has addresses, and not whose, as `IP` and `ip_from` do."""
     return bool(re.fullmatch(r"(?:ip(?:v?[46])?|addr(?:ess)?)+(?:from)?", _words(heading).replace(" ", "")))
@@ -90,9 +114,8 @@ def may_be_first(heading: str) -> bool:
 
 
 def may_be_last(heading: str) -> bool:
-    found = re.search(
-        r"end|last|stop|final|finish|\b(?:hi|high(?:e\w+)?|upper|max(?:imum)?|to)\b", _words(heading)
-    )
+    words = "|".join([r"hi|high(?:e\w+)?|upper|max(?:imum)?", *_TO])
+    found = re.search(rf"end|last|stop|final|finish|\b(?:{words})\b", _words(heading))
     return is_last(heading) or bool(found and not _NO_RANGE(heading))
 
 
@@ -117,15 +140,14 @@ def may_be_size(heading: str) -> bool:
 
 def is_measure(heading: str) -> bool:
     """Whether it names what its numbers are, and that is no network's length or size."""
-    words = "packets|bytes|port|vlan|hits|score|peers|links|flows|fan|asn|proto|ttl|hour|day"
-    if may_be_size(heading) or re.search("mask|prefix|cidr", heading, re.IGNORECASE):
-        return False
-    return bool(re.search(f"{words}|(?<![a-z])id$", heading, re.IGNORECASE))
+    words, filler = _words(heading), f"(?:{_COUNT}|{_SIDE}|in|out|sent|received|tcp|udp)"
+    pattern = f"{filler}{{0,3}}(?:(?:{_MEASURE})s?{filler}{{0,3}}){{1,3}}"
+    return bool(re.fullmatch(pattern, words.replace(" ", "")) or re.search(r" (?:id|port)$", words))
 
 
 def is_count(heading: str) -> bool:
     """Its numbers are no lengths, but it doesn't say what they count."""
-    return bool(re.search("count|total|(?<![a-z])no?$", heading, re.IGNORECASE))
+    return bool(re.fullmatch(f"(?:{_COUNT})s?", _words(heading)))
 
 
 def is_router(heading: str) -> bool:
@@ -137,6 +159,7 @@ def sides(heading: str) -> set[str]:
     return {side for side, pattern in _SIDES.items() if re.search(pattern, heading, re.IGNORECASE)}
 
 
+@lru_cache(1024)
 def _words(heading: str) -> str:
     return " ".join(re.findall(r"[a-z0-9]+", re.sub(r"(?<=[a-z])(?=[A-Z])", " ", heading).lower()))
 

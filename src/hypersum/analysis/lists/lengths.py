@@ -1,7 +1,7 @@
 """Which columns of numbers are prefix lengths.
 
 Headings such as `prefix_length` or `packets` decide. Under any other, or none, numbers that fit half
-of their addresses as lengths or as networks' sizes are refused.
+of their addresses as lengths or as networks' sizes are refused, and so are those that may all end ranges.
 """
 
 from collections.abc import Collection
@@ -11,7 +11,7 @@ from hypersum.analysis.lists import headings
 from hypersum.analysis.lists.grid import cell_at
 from hypersum.analysis.lists.tally import Tallied
 from hypersum.analysis.lists.words import LIKE_LENGTH, WHOLE_NUMBER, host_of, starts_network
-from hypersum.analysis.notation import Unreadable, prefix_range
+from hypersum.analysis.notation import V4, Unreadable, prefix_range
 
 # The least number that hints at a network's size. Counts of packets are often smaller, and fit by chance.
 LEAST_SIZE, LEAST_SIZE_OF_COUNT = 4, 128
@@ -29,13 +29,16 @@ class _Fit:
     lengths: int = 0  # Those that are small enough to be one.
     networks: int = 0  # Those lengths that leave no host bits.
     line: int = 0  # Of the first such.
+    octets: int = 0  # Those that may be the last octet of a range.
 
     def add(self, cell: str, host: bytes, line: int) -> None:
+        cell = cell if LIKE_LENGTH(cell) else cell.split()[0]  # As in `256 hosts` or `/24 (256)`.
         size, length = _size(cell, host), LIKE_LENGTH(cell)
+        self.octets += bool(length and len(host) == V4 and host[-1] < int(length[1]) <= 255)
         self.rows += 1
         self.words += not (length or cell[0].isdigit())
         self.sizes += size > 0
-        self.large += size >= self.least_size
+        self.large += size >= (self.least_size if host[-1] else LEAST_SIZE)  # A host hardly ends in .0.
         if length and (bits := int(length[1])) <= 8 * len(host):
             self.lengths += 1
             self.networks += prefix_range(host, bits)[0] == host
@@ -49,9 +52,7 @@ def among(table: Tallied, others: Collection[int], read: list[int], *, is_headed
         tally, heading = table.tallies[at], table.heading(at)
         if tally.slashes == tally.filled or (tally.filled > tally.blanks and headings.is_length(heading)):
             found.append(at)
-        elif (tally.has_whole_number or tally.lengths) and (
-            tally.slashes or not headings.is_measure(heading)
-        ):
+        elif (tally.numbers or tally.lengths) and (tally.slashes or not headings.is_measure(heading)):
             fits[at] = _Fit(LEAST_SIZE_OF_COUNT if at < read[0] or (is_headed and heading) else LEAST_SIZE)
     for number, cells in table.grid if fits else ():
         host = host_of(next(filter(None, (cell_at(cells, at) for at in read)), ""))
@@ -70,11 +71,17 @@ def _are_lengths(table: Tallied, at: int, fit: _Fit, address_at: int, is_headed:
     sizes = fit.sizes if is_size or do_all_fit else fit.large
     if is_likely and fit.networks == fit.rows > sizes * is_size:
         return True
-    may_be_lengths = fit.line and (is_size or (at > address_at and not is_count))
+    may_be_lengths = fit.line and (is_size or ((at > address_at or heading) and not is_count))
     lengths = fit.lengths if is_likely else fit.networks if may_be_lengths else 0
     # Under a heading, words show that it isn't one of numbers. Otherwise they are other hosts' names.
     rows = fit.rows + (fit.words if is_headed and heading and not is_likely else -fit.words)
     if not (sizes or lengths) or 2 * (sizes + lengths) < rows + is_count:  # A tie goes to a heading.
+        if heading and at == address_at + 1 and fit.octets == fit.rows > 0 and not is_count:
+            raise Unreadable(
+                f"column {table.names(at)} may give the ends of ranges: write FIRST-LAST, "
+                "or head it hits if it counts something else",
+                table.line,
+            )
         return False
     if sizes and (is_size or sizes > lengths):
         raise Unreadable(

@@ -9,10 +9,10 @@ from hypersum.analysis.lists.grid import Grid
 from hypersum.analysis.lists.words import (
     DHCP_HOSTS,
     LIKE_LENGTH,
+    NEAR_ADDRESS,
     NOTHING,
     ODD_LENGTH,
     SHORT_MASK,
-    WHOLE_NUMBER,
     is_mask,
     mentions_address,
     starts_with_address,
@@ -35,7 +35,6 @@ class Tally:
     slashes: int = 0
     odd_lengths: int = 0
     blanks: int = 0  # Those that say that they are empty.
-    has_whole_number: bool = False
     has_mention: bool = False  # Of an address, amid text.
     line: int = 0  # Of the first that holds addresses and nothing else.
 
@@ -43,7 +42,7 @@ class Tally:
         self.filled += 1
         if self.line and _PLAIN(cell):  # Most are, and a list can have a million.
             self.addresses += 1
-        elif starts_with_address(cell):
+        elif starts_with_address(cell) or NEAR_ADDRESS(cell):
             self.addresses += 1
             self.masks += bool(is_mask(cell) or SHORT_MASK(cell))
             self.sure_masks += is_mask(cell) and cell not in DHCP_HOSTS
@@ -56,7 +55,6 @@ class Tally:
             self.odd_lengths += 1
         else:
             self.numbers += cell.lstrip("/+-. ")[:1].isdigit()
-            self.has_whole_number = self.has_whole_number or bool(WHOLE_NUMBER(cell.replace(",", "")))
             self.has_mention = self.has_mention or mentions_address(cell)
             if LIKE_LENGTH(cell):
                 self.lengths += 1

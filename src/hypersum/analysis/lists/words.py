@@ -32,6 +32,7 @@ LIKE_LENGTH = re.compile(
     re.IGNORECASE,
 ).fullmatch
 NOTHING = re.compile(r"|[-\N{EN DASH}\N{EM DASH}]+|none|null|n/?a", re.IGNORECASE).fullmatch
+NEAR_ADDRESS = re.compile(r"(?:[0-9]{1,3}\.){2}[0-9xXO?]{1,4}\.[0-9xXO?]{1,4}").fullmatch  # As in `10.0.1.x`.
 DHCP_HOSTS = ("0.0.0.0", "255.255.255.255")  # Or masks.
 
 _SEPARATORS = re.compile(r"""(?:[\[({]["']|["'][\])}]|[\s,;|"'])+""")  # As Python prints a list.
