@@ -20,6 +20,7 @@ from hypersum.client.sending import Sender
 from hypersum.client.sent_log import state_folder
 from hypersum.client.watch import Watcher
 from hypersum.client.windows import progress
+from hypersum.console.filling import filling
 from hypersum.errors import ChainEnded, Refused, Unavailable
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.receipt import Ack, Parent
@@ -257,6 +258,17 @@ def test_a_power_cut_that_shortens_the_file_loses_nothing_acknowledged(tap, zero
     tap.restart()
     tap.wait()
     assert (tap.names(), tap.cells()) == ([], capture.cells())
+
+
+@pytest.mark.parametrize("counts", [[200, 400, 600], [400, 500, 600]])
+def test_a_file_counts_once_in_each_of_its_days_wherever_its_appends_end(tap, counts):
+    midnight_s = start_s(tap.day) + DAY_S
+    tap.now_s = midnight_s - 10
+    tap.follow(Capture(midnight_s - 30), counts)
+    for day in tap.day, day_of(midnight_s // 3600):
+        tap.link.publish(day)
+        assert tap.link.manifest(day).files == filling(tap.link, day)["totals"]["included"]["files"] == 1
+        run("verify", day, "--store", tap.store)
 
 
 def test_a_day_is_signed_off_while_the_file_that_crosses_midnight_is_open(tap):

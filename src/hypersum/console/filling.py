@@ -55,7 +55,6 @@ def filling(source: Source, day: str) -> object:
     pending: dict[str, list[int]] = defaultdict(lambda: [0] * len(HOURS))
     for receipt in receipts:
         total = totals["included" if is_included(receipt.number) else "pending"]
-        total["files"] += not _continues(receipt)
         total["packets"] += receipt.packets
         total["windows"] += sum(end - start for start, end in receipt.windows)
         for hour, runs in receipt.hours.items() if not is_included(receipt.number) else ():
@@ -66,6 +65,10 @@ def filling(source: Source, day: str) -> object:
     signed, unsigned = _sign_offs(state, published)
     included = snapshot.taps if snapshot else {}
     files = _by_file(receipts)
+    for first, *_ in files:
+        # An append may be its file's first in this day.
+        is_new = first.append or not _continues(first)
+        totals["included" if is_included(first.number) else "pending"]["files"] += is_new
     views = [View(source, Selection((day,)), {day: published})] if published else []
     if snapshot and not snapshot.version:
         views.append(View(source, Selection((day,), so_far=True), {day: snapshot}))

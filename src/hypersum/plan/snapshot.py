@@ -83,19 +83,27 @@ def check(
 
 
 def has_tap_hours(taps: Mapping[str, TapHours], receipts: Sequence[Receipt]) -> bool:
-    """Releases before 0.6.0 counted a file for each longer copy too, and later rounds add to that."""
-    own, most = tap_hours(receipts), Counter(r.tap for r in receipts if r.segment.parent is None)
+    """Releases before 0.6.0 counted a file for each longer copy and for no append. Rounds add to that."""
+    own, most = tap_hours(receipts), Counter(r.tap for r in receipts if not r.segment.parent or _begins(r))
+    least = Counter(r.tap for r in receipts if r is not VOID and not r.segment.parent and _begins(r))
     return own.keys() == taps.keys() and all(
-        own[tap].packets == hours.packets and own[tap].files <= hours.files <= most[tap]
+        own[tap].packets == hours.packets and least[tap] <= hours.files <= most[tap]
         for tap, hours in taps.items()
     )
+
+
+def _begins(receipt: Receipt) -> bool:
+    """Whether it has its file's first packets of its day."""
+    if parent := receipt.segment.parent:
+        return not dict(parent.days).keys() >= {*receipt.segment.days}
+    return not receipt.first
 
 
 def tap_hours(receipts: Iterable[Receipt], base: Mapping[str, TapHours] = {}) -> dict[str, TapHours]:
     packets = defaultdict(lambda: [0] * 24, {tap: list(hours.packets) for tap, hours in base.items()})
     files = Counter({tap: hours.files for tap, hours in base.items()})
     for receipt in (receipt for receipt in receipts if receipt is not VOID):
-        files[receipt.tap] += receipt.segment.parent is None and not receipt.first  # Or it continues one.
+        files[receipt.tap] += _begins(receipt)
         hours = packets[receipt.tap]
         for hour in receipt.hours:
             hours[hour.epoch_hour % 24] += hour.packets
