@@ -137,6 +137,8 @@ def test_no_heading_or_choice_lets_an_entry_lose_its_extent(tmp_path, data, colu
             (f"name,{names}\nlab,{POOL}\n", ":2", "10.0.0.10")
             for names in ("src,dst", "Client IP,Server IP", "id.orig_h,id.resp_h", "ip,gateway")
         ),
+        *((f"ip,{n}\n10.0.0.10,100\n", "", "10.0.0.10") for n in ("abuseScore", "Login count")),
+        ("ip,comment\n10.0.0.1,8 cores\n", "", "10.0.0.1"),
         ("prefix,name\n8.8.8.8,resolver\n", "", "8.8.8.8"),
         (f"a,b,packets\n{POOL},7\n", ":a", "10.0.0.10"),
         ("state,ip\nunaddressed,10.0.0.1\nfixed,10.0.0.2\n", "", "10.0.0.1-2"),

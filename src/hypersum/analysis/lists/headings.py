@@ -142,7 +142,8 @@ def is_measure(heading: str) -> bool:
     """Whether it names what its numbers are, and that is no network's length or size."""
     words, filler = _words(heading), f"(?:{_COUNT}|{_SIDE}|in|out|sent|received|tcp|udp)"
     pattern = f"{filler}{{0,3}}(?:(?:{_MEASURE})s?{filler}{{0,3}}){{1,3}}"
-    return bool(re.fullmatch(pattern, words.replace(" ", "")) or re.search(r" (?:id|port)$", words))
+    is_of_kind = re.search(" (?:id|port|score|packets|bytes|hits)$", words)  # Whatever comes before.
+    return bool(is_of_kind or re.fullmatch(pattern, words.replace(" ", "")))
 
 
 def is_count(heading: str) -> bool:

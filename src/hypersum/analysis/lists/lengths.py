@@ -32,9 +32,10 @@ class _Fit:
     octets: int = 0  # Those that may be the last octet of a range.
 
     def add(self, cell: str, host: bytes, line: int) -> None:
-        cell = cell if LIKE_LENGTH(cell) else cell.split()[0]  # As in `256 hosts` or `/24 (256)`.
+        number = LIKE_LENGTH(cell)
+        self.octets += bool(number and len(host) == V4 and host[-1] < int(number[1]) <= 255)
+        cell = cell if number else cell.split()[0]  # As in `256 hosts` or `/24 (256)`.
         size, length = _size(cell, host), LIKE_LENGTH(cell)
-        self.octets += bool(length and len(host) == V4 and host[-1] < int(length[1]) <= 255)
         self.rows += 1
         self.words += not (length or cell[0].isdigit())
         self.sizes += size > 0
@@ -76,7 +77,8 @@ def _are_lengths(table: Tallied, at: int, fit: _Fit, address_at: int, is_headed:
     # Under a heading, words show that it isn't one of numbers. Otherwise they are other hosts' names.
     rows = fit.rows + (fit.words if is_headed and heading and not is_likely else -fit.words)
     if not (sizes or lengths) or 2 * (sizes + lengths) < rows + is_count:  # A tie goes to a heading.
-        if heading and at == address_at + 1 and fit.octets == fit.rows > 0 and not is_count:
+        may_end = heading and at == address_at + 1 and not (is_count or heading.lower().endswith("count"))
+        if may_end and fit.octets == fit.rows > 0:
             raise Unreadable(
                 f"column {table.names(at)} may give the ends of ranges: write FIRST-LAST, "
                 "or head it hits if it counts something else",
