@@ -1,5 +1,6 @@
 """Format 1 with a history opens whole: expired, miscounted, unpublished, growing and deleted days."""
 
+import gzip
 import os
 import random
 import shutil
@@ -204,6 +205,19 @@ def test_a_day_whose_archive_is_lost_keeps_its_matrix_and_holds_up_no_other(stop
     assert Cluster(store).call(api.GetDay(EXPIRED)).packets == 600
     run("delete", EXPIRED, "--store", store)
     assert versions(store) == {MISCOUNTED: 2}
+
+
+@pytest.mark.parametrize("pack", [bytes, gzip.compress])
+def test_a_folder_finds_both_readings_of_a_grown_file_that_was_moved_before_it_was_opened(pack):
+    data = history.captures()["a/expired.pcap"]
+    run("build", write(Path("control/a/whole.pcap"), data), "--out", "control/store")
+    for path in Path("captures/a").glob("expired*"):
+        path.unlink()
+    for _ in range(2):
+        run("build", write(Path("captures/a/moved.pcap"), pack(data)), "--out", "build")
+        drills = [run("drill", EXPIRED, "--by", "proto", "--store", at) for at in ("build", "control/store")]
+        assert drills[0].stdout == drills[1].stdout
+    assert cells_of("build", EXPIRED) == Traffic(EXPIRED, 1000).cells(600)
 
 
 def test_only_done_signs_off_a_day_that_an_earlier_release_deleted(stopped):

@@ -6,6 +6,7 @@ from typing import BinaryIO, TypeVar
 from msgspec.structs import replace
 
 from hypersum.plan.admission import Offer
+from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ack, Piece, Recount, Ref, Segment
 from hypersum.store.blobs import new_owner
@@ -54,10 +55,18 @@ class _Reading:
         return segment.path != self._segment.path and await self._crew.is_whole(segment)
 
 
+def _old_beginnings(segment: Segment, ledger: Ledger) -> dict[str, int]:
+    """Return the lengths of those of format 1 that it may begin with. An equal file is compared with none."""
+    olds = [ledger.receipts[index].segment for index in ledger.olds]
+    heads = {old.head for old in olds if old.path == segment.path}
+    return {old.key: old.end for old in olds if old.head in heads and old.end < segment.end}
+
+
 async def _adopt_beginnings(segment: Segment, day: str, crew: Crew, index: DayIndex) -> None:
     """What was read while the file grew lies in this one, if it has been moved or compressed since."""
     ledger, has_only_grown = await index.ledger(day), False
-    for key, shared in sorted(ledger.shared_with(segment.key), key=lambda fact: -fact[1]):
+    facts = _old_beginnings(segment, ledger) | dict(ledger.shared_with(segment.key))
+    for key, shared in sorted(facts.items(), key=lambda fact: -fact[1]):
         at = ledger.index_of(key)
         assert at is not None
         early = ledger.receipts[at].segment
