@@ -86,11 +86,11 @@ def test_a_day_whose_captures_have_expired_publishes_a_late_file_with_a_node_off
     simulate(scenario(), 0)
 
 
-def alike_files():
-    """Return tap0's short copy, tap1's file that begins like it, and tap0's whole file. Both have 60."""
+def alike_files(early_tap="tap0"):
+    """Return a short copy, tap1's file that begins like it, and tap0's whole file. Both have 60."""
     own, other = (file_of(stream, start_s=0, packets=60, cells=5) for stream in range(2))
     other = spliced(own, 20, other)
-    return File("tap0", own.packets[:20]), File("tap1", other.packets[:60]), File("tap0", own.packets)
+    return File(early_tap, own.packets[:20]), File("tap1", other.packets[:60]), File("tap0", own.packets)
 
 
 def assert_each_tap_has_its_own(cluster):
@@ -103,16 +103,16 @@ def assert_each_tap_has_its_own(cluster):
 
 
 @pytest.mark.parametrize("loses_both", [False, True])
-@pytest.mark.parametrize("early_copy", ["new", "archived", "expired"])
+@pytest.mark.parametrize("early_copy", ["new", "archived", "expired", "tap1's"])
 def test_a_day_whose_taps_files_begin_alike_publishes_with_a_node_off(monkeypatch, early_copy, loses_both):
     async def scenario():
-        *early, whole = alike_files()
+        *early, whole = alike_files("tap1" if early_copy == "tap1's" else "tap0")
         late = [File("late", file_of(stream, start_s=0, packets=5).packets) for stream in (5, 6)]
         await (cluster := Cluster([*early, whole, *late], "abc", Settings(audit_every_s=1))).start_all()
         with failing_rounds():
             for file in early:
                 await cluster.send(file)
-        if early_copy != "new":
+        if early_copy in ("archived", "expired"):
             await cluster.publish(api.Publish, DAY)
         if early_copy == "expired":
             await cluster.ask(api.Delete(DAY, captures_only=True))
