@@ -18,6 +18,17 @@ Ticks finer than 2^-34 s overflow in `editcap` 4.0, and that one wrong time is a
 To find the other capture, a census lists the heads that its first packet may have in other forms. Most captures list none, and nothing more is
 read for them. An append can't be compared in another form, so one that meets a copy ends its chain, and the watcher sends the file whole.
 
+## Copies that date packets 1970
+
+An untimed packet takes its neighbour's second, and `editcap` dates it 1970. So the two files have it in different days. Each day adds up its own
+receipts, and a compaction, a loss or an expiry can change which of two receipts adds their shared packets.
+
+Letting each file go on from the other was tried, and every repair left a variant ([P50](bugs/P50.md), [P71](bugs/P71.md), [P72](bugs/P72.md),
+[P80](bugs/P80.md), [P90](bugs/P90.md), [P91](bugs/P91.md)). Now the later file gets no receipt (`plan/dated_copies.py`). It is a duplicate if the earlier one has all its
+packets and has lost none of the days in question. Otherwise it is refused. So an original that follows a copy of its beginning has to be cut, even a watched one.
+
+A refusal advises a cut only if the days hold exactly that many packets of the file. After a deletion they may hold its end and not its beginning.
+
 ## What was rejected
 
 | Option | Why |
@@ -33,5 +44,5 @@ A pair of files that begin alike, of which one has something to rewrite, is read
 whole file is read once more, to see that it hasn't changed. A receipt in binary times has up to 17 more heads, of 16 bytes each.
 
 If the other capture is no longer kept, its receipt is all the evidence. The upload is then refused if its first packet is another form of that
-capture's, or if it has the same first packet and the same cells. That can refuse a second tap in binary times whose clock is within eight
+capture's, or if it has the same first packet and either the same cells, or packets in 1970 where the other has none, or the reverse. That can refuse a second tap in binary times whose clock is within eight
 ticks of the first's. So can a delay that is the same whole number of ticks, up to eight, for all 100 packets. The message says how to go on.

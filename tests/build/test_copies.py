@@ -10,11 +10,6 @@ import pytest
 
 from hypersum.build import build
 from hypersum.errors import Refused
-from hypersum.plan.admission import Offer, judge
-from hypersum.plan.day import Day
-from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import UNTIMED_DAY
-from hypersum.store.folder import Folder
 from tests.capture import forms, wire
 from tests.client.commands import cells_of, run, write
 
@@ -158,40 +153,32 @@ def partly_untimed(packets):
 
 
 @needs_editcap
+@pytest.mark.parametrize("count", [50, 200])
+def test_a_copy_of_a_beginning_adds_no_untimed_packet_again(count, tmp_path):
+    data = partly_untimed(PACKETS)
+    files = data, beginning_of(data, count, tmp_path)
+    assert added(tmp_path, *files, *files) == [len(PACKETS), 0, 0, 0]
+
+
+@needs_editcap
 @each_order
 @pytest.mark.parametrize("count", [50, 200])
-def test_a_copy_of_a_beginning_adds_no_untimed_packet_again(count, order, tmp_path):
+def test_a_form_that_goes_on_from_another_adds_no_untimed_packet_again(count, order, tmp_path):
     data = partly_untimed(PACKETS)
-    files = [data, beginning_of(data, count, tmp_path)][::order]
-    assert sum(added(tmp_path, *files, *files)) == len(PACKETS)
+    short = partly_untimed(PACKETS[:count]) if order == 1 else beginning_of(data, count, tmp_path)
+    long = copy_of(data, tmp_path) if order == 1 else data
+    rest = subprocess.check_output(["editcap", write(tmp_path / "long", long), "-", f"1-{count}"])
+    first, refusal, last = added(tmp_path, short, long, rest)
+    assert (first, last) == (count, len(PACKETS) - count)
+    assert f"`editcap IN OUT 1-{count}`" in refusal
 
 
 @needs_editcap
-def test_a_copy_gives_a_deleted_day_its_untimed_packets_back(tmp_path):
+def test_a_copy_goes_on_from_an_earlier_copy_though_their_original_came_between(tmp_path):
     data = partly_untimed(PACKETS)
-    assert added(tmp_path, beginning_of(data, 200, tmp_path), data) == [200, 100]
-    folder = Folder(tmp_path / "out", None)
-    ledger = Ledger(folder.receipts(DAY))
-    [copy] = (receipt.segment for receipt in folder.receipts(UNTIMED_DAY))
-    own = ledger.receipts[0].segment
-    days = {UNTIMED_DAY: (Day(UNTIMED_DAY, deleted=9), Ledger(), copy), DAY: (Day(DAY), ledger, own)}
-    assert judge(Offer(own), days, 9).receipts[UNTIMED_DAY].packets == 20
-
-
-@needs_editcap
-def test_a_copy_that_goes_on_from_its_original_adds_no_untimed_packet_again(tmp_path):
-    copy = copy_of(partly_untimed(PACKETS), tmp_path)
-    rest = subprocess.check_output(["editcap", write(tmp_path / "copy", copy), "-", "1-200"])
-    first, refusal, last = added(tmp_path, partly_untimed(PACKETS[:200]), copy, rest)
+    first, refusal, last = added(tmp_path, beginning_of(data, 200, tmp_path), data, copy_of(data, tmp_path))
     assert (first, last) == (200, 100)
-    assert "`editcap IN OUT 1-200`" in refusal
-
-
-@needs_editcap
-def test_a_copy_between_an_earlier_copy_and_their_original_adds_no_untimed_packet_again(tmp_path):
-    data = partly_untimed(PACKETS)
-    files = beginning_of(data, 200, tmp_path), data, beginning_of(data, 250, tmp_path)
-    assert added(tmp_path, *files) == [200, 100, 0]
+    assert "1970-01-01" in refusal
 
 
 def test_a_file_in_binary_times_may_go_on_after_its_clock_has_fallen_back_to_1970(tmp_path):

@@ -3,8 +3,10 @@
 import asyncio
 import io
 import random
+import re
 import shutil
 import subprocess
+from collections import Counter
 from contextlib import suppress
 from functools import cache
 
@@ -14,8 +16,11 @@ from msgspec.structs import replace
 from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
 from hypersum.capture.cursor import read_packets
 from hypersum.capture.pieces import count_piece, identities
+from hypersum.capture.rewriting import read_samples
 from hypersum.errors import ChainEnded, NotFound, Refused
-from hypersum.periods import start_s
+from hypersum.periods import day_of, start_s
+from hypersum.plan.compaction import runs
+from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import UNTIMED_DAY, Parent, Piece, Segment, Stored, pack
 from hypersum.work.intake import admit
 from hypersum.work.pieces import first_carry
@@ -63,6 +68,15 @@ def cooked(link, can_at):
     ]
 
 
+def on_a_second_interface(ng, second, change):
+    """Every tenth packet is on it, from the sixth. `change` gives its ticks and its frame."""
+    blocks = (
+        ng.packet(*change(p), interface=1) if n % 10 == 5 else wire.block(p, ng)
+        for n, p in enumerate(PACKETS)
+    )
+    return ng.section() + ng.interface() + ng.interface(**second), [*blocks]
+
+
 # Each has a header and records.
 ORIGINALS = {f"2^-{bits}": binary(bits) for bits in (10, 16, 20, 32)} | {
     "often untimed": untimed(range(0, COUNT, 7)),
@@ -90,6 +104,13 @@ def edited(data, form="pcapng"):
 @cache
 def copy_of(name, generations, end):
     return edited(copy_of(name, generations - 1, end)) if generations else joined(ORIGINALS[name], end)
+
+
+@cache
+def numbers(data, first=0, day=None):
+    """Count a capture's frames from `first` on, in one day or in all."""
+    found = read_samples(io.BytesIO(data), None, first, 2**32)
+    return Counter(one.frame for one in found if day in (None, day_of(one.second // 3600)))
 
 
 class Days(World):
@@ -123,6 +144,16 @@ class Days(World):
     async def forget(self, day):
         self.total -= sum(receipt.packets for receipt in (await self.index.ledger(day)).receipts)
         self.index.delete(day)
+
+    async def packets(self, backwards=False):
+        """Count the frames that a rebuild would add. It may take the receipts in any order."""
+        frames = Counter()
+        for name in self.index.days:
+            ledger = await self.index.ledger(name)
+            ledger = Ledger(ledger.receipts[:: -1 if backwards else 1])
+            for index, first in ledger.share_out(0, len(ledger.receipts), (), adds_last=True).items():
+                frames += numbers(self.files[ledger.receipts[index].segment.upload], first, name)
+        return frames
 
     async def follow(self, original, end, parent, rule=COUNTING_RULE):
         """Do as a watcher does when its file has grown."""
@@ -231,14 +262,15 @@ def test_a_copy_whose_fine_times_have_overflowed_counts_once(resolution, per_s, 
     with_days(scenario)
 
 
-def over_midnight(end=1000):
-    """Half of its packets are in each of two days, and every tenth has no time."""
-    midnight_us = start_s(DAYS[1]) * 10**6
+def over_midnight(end=1000, bits=0):
+    """Half of its packets are in each of two days, and every tenth has no time. `bits` makes times binary."""
+    midnight, step = (start_s(DAYS[1]) << bits, 1051) if bits else (start_s(DAYS[1]) * 10**6, 1)
+    numbered = (p._replace(frame=p.frame + n.to_bytes(2), wire=0) for n, p in enumerate(PACKETS[:end]))
     blocks = (
-        NG.simple(p.frame) if n % 10 == 5 else wire.block(p, NG, midnight_us + n - 500)
-        for n, p in enumerate(PACKETS[:end])
+        NG.simple(p.frame) if n % 10 == 5 else wire.block(p, NG, midnight + (n - 500) * step)
+        for n, p in enumerate(numbered)
     )
-    return NG.section() + NG.interface() + b"".join(blocks)
+    return NG.section() + NG.interface(resolution=0x80 | bits if bits else 6) + b"".join(blocks)
 
 
 @pytest.mark.parametrize("end", [800, 1000])
@@ -248,7 +280,7 @@ def test_a_copy_with_untimed_packets_is_refused_once_one_of_its_originals_days_i
         await days.send(over_midnight())
         await days.send(edited(over_midnight(end)))
         await days.forget(deleted)
-        with pytest.raises(Refused, match="Send its original"):
+        with pytest.raises(Refused, match="send that file again, or delete"):
             await days.send(edited(over_midnight(end)))
         await days.send(over_midnight())
         assert days.total == 1000
@@ -262,7 +294,7 @@ def test_an_original_is_refused_while_its_copy_lacks_a_deleted_day(deleted, reme
     async def scenario(days):
         await days.send(edited(over_midnight()))
         await days.forget(deleted)
-        with pytest.raises(Refused, match=f"{deleted} has been deleted since"):
+        with pytest.raises(Refused, match="send that file again, or delete"):
             await days.send(over_midnight())
         if remedy == "delete":
             for day in {UNTIMED_DAY, *DAYS} - {deleted}:
@@ -271,6 +303,119 @@ def test_an_original_is_refused_while_its_copy_lacks_a_deleted_day(deleted, reme
             await days.send(edited(over_midnight()))
         await days.send(over_midnight())
         assert days.total == 1000
+
+    with_days(scenario)
+
+
+def without(data, count):
+    command = ["editcap", "-", "-", f"1-{count}"]
+    return subprocess.run(command, input=data, capture_output=True, check=True).stdout
+
+
+async def has_packets_of(days, data):
+    """Send it, or its rest if a refusal asks for that. Return whether the days should now have all of it."""
+    try:
+        await days.send(data)
+    except Refused as refusal:
+        if not (advice := re.search(r"editcap IN OUT 1-(\d+)", str(refusal))):
+            return False
+        if numbers(rest := without(data, advice[1])):
+            await days.send(rest)
+    return True
+
+
+@pytest.mark.parametrize("bits", [0, 20])
+def test_forms_with_and_without_1970_count_once_through_deletions_and_in_any_order_of_receipts(bits):
+    @cache
+    def form(name, end):
+        return edited(over_midnight(end, bits), name) if name else over_midnight(end, bits)
+
+    async def scenario(days):
+        rng, story = random.Random(seed), [seed]
+        for _ in range(6):
+            story.append(step := rng.choice([UNTIMED_DAY, *DAYS, *["", "pcap", "pcapng"] * 3]))
+            if step in (UNTIMED_DAY, *DAYS):
+                await days.forget(step)
+                continue
+            story.append(end := rng.choice([60, 300, 700, 1000]))
+            with suppress(Refused):
+                await days.send(form(step, end))
+                assert await days.packets() >= numbers(form("", end)), story
+            assert max((await days.packets()).values(), default=1) == 1, story
+            assert await days.packets(backwards=True) == await days.packets(), story
+        story.append(rng.choice(["", "pcap", "pcapng"]))
+        if await has_packets_of(days, form(story[-1], 1000)):
+            assert days.total == 1000, str(story)
+
+    for seed in (*range(80), 198):  # noqa: B007
+        with_days(scenario)
+
+
+@pytest.mark.parametrize("is_copy_watched", [False, True])
+def test_a_form_that_comes_between_appends_takes_no_packets_from_them(is_copy_watched):
+    async def scenario(days):
+        original = ORIGINALS["often untimed"]
+        copy = edited(joined(original, 200))
+        await days.send(copy if is_copy_watched else joined(original, 200))
+        await days.send(joined(original, 150) if is_copy_watched else edited(joined(original, 150)))
+        assert await days.packets(backwards=True) == await days.packets()
+        assert days.total == 200
+
+    with_days(scenario)
+
+
+def test_a_run_of_appends_is_not_compacted_across_a_copy_with_another_head():
+    async def scenario(days):
+        original = ORIGINALS["2^-10"]
+        parent = await days.follow(original, 200, None)
+        await days.send(edited(joined(original, 150)))
+        await days.follow(original, 400, await days.follow(original, 300, parent))
+        ledger = await days.index.ledger(DAYS[0])
+        assert ledger.receipts[1].segment.head != parent.head
+        assert [run for run, _ in runs(ledger, parent.head, days.index.day(DAYS[0]), ())] == [[2, 3]]
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("deleted", [None, UNTIMED_DAY, DAYS[0]])
+def test_an_original_is_refused_after_its_copy_as_pcap_has_gone(deleted):
+    async def scenario(days):
+        await days.send(edited(over_midnight(400, 20), "pcap"))
+        days.files = dict.fromkeys(days.files)
+        if deleted:
+            await days.forget(deleted)
+        with pytest.raises(Refused, match="it may be another form of 1-0"):
+            await days.send(over_midnight(400, 20))
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("earlier", [[("pcap", 60), ("pcap", 300)], [("", 200), ("pcapng", 300)]], ids=str)
+def test_a_refusal_says_to_cut_off_the_longest_form(earlier):
+    async def scenario(days):
+        for form, end in earlier:
+            await days.send(edited(copy_of("2^-20", 0, end), form) if form else copy_of("2^-20", 0, end))
+        assert await has_packets_of(days, copy_of("2^-20", 3, 400))
+        assert days.total == 400
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("name", ["CAN", "picoseconds"])
+def test_a_copy_counts_once_if_only_a_second_interface_is_rewritten(name, order):
+    async def scenario(days):
+        if name == "CAN":
+            can = bytes(14) + b"\0\x0c\0\0\1\x23\x08" + bytes(11)
+            original = on_a_second_interface(forms.Ng(">"), {"link": 113}, lambda p: (p.time_us, can))
+        else:
+            second = {"resolution": 12, "offset_s": forms.NOON}
+            original = on_a_second_interface(NG, second, lambda p: (10**12 // 3, p.frame))
+        data = joined(original, 300)
+        for one in [data, edited(data, "pcapng" if name == "CAN" else "pcap")][::order]:
+            with suppress(Refused):
+                await days.send(one)
+        assert days.total == 300
 
     with_days(scenario)
 
@@ -303,10 +448,10 @@ def test_decimal_copies_of_two_generations_count_once():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="P6: no receipt of 0.5.0 tells it from a fork")
 def test_a_part_of_a_capture_that_is_no_longer_kept_counts_once():
     async def scenario(days):
-        await days.send(copy_of("untimed early", 0, COUNT), rule=TRUSTING_RULE)
+        await days.send(copy_of("CAN early", 0, COUNT), rule=TRUSTING_RULE)
         days.files = dict.fromkeys(days.files)
         with suppress(Refused):
-            await days.send(copy_of("untimed early", 1, 150))
+            await days.send(copy_of("CAN early", 1, 150))
         assert days.total == COUNT
 
     with_days(scenario)

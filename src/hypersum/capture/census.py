@@ -49,6 +49,7 @@ class PieceCensus(Struct, frozen=True, gc=False):
     before_last: bytes = b""  # The identity before the last packet, which a cut may have spoiled unnoticed.
     rewritten_start: bytes = b""  # As `rewritten`, for `start`.
     near_heads: tuple[bytes, ...] = ()  # Beside `head`, those that copies and originals may have.
+    changeable: bool = False  # Whether it has an interface whose packets a copy may change unforeseen.
 
 
 class Leaf(Struct, frozen=True):

@@ -27,6 +27,7 @@ SWAPPED_LINKS = (PFLOG, NFLOG, *_COOKED)  # Their frames may depend on the write
 _CAN = b"\0\x0c", b"\0\x0d"  # These frames begin with an id in the writer's byte order.
 _US, _NS = 10**6, 10**9
 _EXACT_PER_S = 512  # These parts of a second are whole nanoseconds, so no rounding crosses one.
+_OVERFLOWING_PER_S = 2**64 // _NS + 1
 _NO_TIME = 2**64 - 1
 
 
@@ -52,7 +53,7 @@ class Sample(NamedTuple):
     @property
     def overflows(self) -> bool:
         """Whether its ticks are so fine that `editcap` 4.0 loses their high bits."""
-        return self.ticks_per_s * _NS >= 2**64
+        return self.ticks_per_s >= _OVERFLOWING_PER_S
 
     def overflowed(self, per_s: int) -> int:
         """The ticks that it then has in a copy."""
@@ -92,6 +93,12 @@ def in_other_order(link: int, frame: bytes) -> bytes:
             struct.pack_into(wanted, other, at, length, kind)
             at += length + -length % 4
     return bytes(other)
+
+
+def is_changeable(interfaces: bytes) -> bool:
+    """Whether a copy may change the packets of one of these, though no identity foresees it."""
+    each = INTERFACE.iter_unpack(interfaces)
+    return any(link in SWAPPED_LINKS or per_s >= _OVERFLOWING_PER_S for link, _, per_s, _ in each)
 
 
 def near_heads(first: Sample) -> tuple[bytes, ...]:

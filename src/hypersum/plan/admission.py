@@ -6,13 +6,13 @@ together.
 """
 
 from collections.abc import Mapping, Sequence
-from functools import reduce
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.capture.cutting import MAX_DAYS
 from hypersum.errors import ChainEnded, Refused
+from hypersum.plan.dated_copies import find_clash, holds, is_dated, lacks_a_day
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part
@@ -51,6 +51,8 @@ class Verdict(Struct, frozen=True):
     recounts: tuple[tuple[int, int], ...] = ()  # Count these pieces with these skips.
     wants_old_start: bool = False
     matrices: dict[str, Part] = {}  # The manifests of the days' publications, if a relative has format 1.
+    dated: tuple[str, ...] = ()  # The keys of the relatives whose files have packets in 1970.
+    partial: tuple[str, ...] = ()  # And of those where only some days have that file, or this one.
 
 
 class Decision(Struct, frozen=True):
@@ -103,23 +105,6 @@ def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
                 raise ChainEnded(f"{other.name} has this append's packets in another form: {_AFRESH}")
 
 
-def require_whole_copies(offer: Offer, days: Mapping[str, tuple[Day, Ledger]]) -> None:
-    """An original can't make up for a deleted day of a copy that has its untimed packets in another."""
-    if not offer.copy_days or UNTIMED_DAY not in days:
-        return
-    for name, (_, ledger) in days.items():
-        for copy in (ledger.receipts[index] for index in ledger.relatives(offer.segment)):
-            if not copy.packets or (True, False) not in offer.segment.forms_like(copy.segment):
-                continue
-            for other in (one for one in copy.other_days if one in days and UNTIMED_DAY in (name, one)):
-                day, its_ledger = days[other]
-                if day.deleted > copy.epoch and its_ledger.index_of(copy.segment.key) is None:
-                    raise Refused(
-                        f"its copy {copy.name} (receipt {copy.id}) has its untimed packets in {UNTIMED_DAY}, "
-                        f"and {other} has been deleted since: send that copy first, or delete {name} too"
-                    )
-
-
 def _equal(offer: Offer, day: Day, ledger: Ledger, shared: Mapping[str, int]) -> int | None:
     """Return the index of a receipt with the same packets. One of format 1 must have been compared."""
     if (index := ledger.index_of(offer.segment.key)) is not None:
@@ -132,54 +117,31 @@ def _equal(offer: Offer, day: Day, ledger: Ledger, shared: Mapping[str, int]) ->
 
 
 def _is_counted(segment: Segment, ledgers: Sequence[Ledger], equals: Sequence[int | None]) -> bool:
-    """Whether some of its days have all its packets, from a copy or a rule that dated a few otherwise."""
-    packets = 0
-    for ledger, index in zip(ledgers, equals, strict=True):
-        if (index := ledger.in_other_form(segment) if index is None else index) is not None:
-            packets += sum(hour.packets for hour in ledger.receipts[index].segment.census.hours)
+    """Whether some of its days have all its packets, from a rule that dated a few otherwise."""
+    found = (ledger.receipts[at] for ledger, at in zip(ledgers, equals, strict=True) if at is not None)
+    packets = sum(hour.packets for one in found for hour in one.segment.census.hours)
     return packets >= segment.end - segment.first
 
 
-def _added_untimed(segment: Segment, ledger: Ledger) -> list[tuple[int, int, Segment]]:
-    """Return the runs of a copy that a day has in an original's form, with none in UNTIMED_DAY."""
-    runs, compared = [], {fact.other: fact.shared for fact in segment.comparisons}
-    if (twin := ledger.in_other_form(segment)) is not None:
-        compared[ledger.receipts[twin].segment.key] = segment.end
-    for one, packets in ledger.receipts_of(dict(ledger.shared_with(segment.key)) | compared):
-        if one.segment.has_rewritten_copy and UNTIMED_DAY not in one.other_days:
-            others = ledger.receipts_of(dict(ledger.shared_with(one.segment.key)))
-            dated = (n for other, n in others if UNTIMED_DAY in other.other_days and other.first < n)
-            runs.append((min(one.first, max(dated, default=0)), packets, one.segment))
-    return sorted(runs, key=lambda run: run[:2])
+def _uncompared(offer: Offer, ledger: Ledger) -> list[int]:
+    """Return the indexes of the relatives that it has yet to be compared with."""
+    compared = {fact.other for fact in offer.segment.comparisons}
+    olds = ledger.old_relatives(*offer.old_start) if offer.old_start else []
+    related = sorted(ledger.relatives(offer.segment) + olds)
+    return [index for index in related if ledger.receipts[index].segment.key not in compared]
 
 
-def _has_only_untimed(
-    offer: Offer, own: Segment, first: int, ledgers: Mapping[str, Ledger], recounts: set[tuple[int, int]]
-) -> bool:
-    """Whether originals have added, in their own days, all that a copy would add to UNTIMED_DAY.
-
-    If they have added only some, it is refused. A receipt that skipped those on another day's word would
-    stand in for a lost original without them.
-    """
-    by_day = [
-        _added_untimed(offer.segment, ledger) for name, ledger in ledgers.items() if name != UNTIMED_DAY
-    ]
-    if not (runs := [run for runs in by_day for run in runs if run[1] > max(first, run[0])]):
-        return False
-    # Any of its days may have been deleted, and its untimed packets with it.
-    ends = (reduce(lambda end, run: max(end, run[1]) if run[0] <= end else end, one, first) for one in by_day)
-    if min(ends) == own.end:
-        return True
-    _, end, original = max(runs, key=lambda run: run[1])
-    repeats = _packets_from(own, first, recounts) > _packets_from(own, end, recounts)
-    if repeats and not (recounts or offer.restored):
-        raise Refused(
-            f"its first {end:,} packets are a copy of {original.name} (receipt {original.id}), but it dates "
-            "1970 those that have no time there, and they could count again. Send its original"
-            + f", or just the rest, from `editcap IN OUT 1-{end}`"
-            * (end < own.end)
-        )
-    return False
+def _comparing(segment: Segment, unseen: Sequence[tuple[Day, int]], ledgers: Mapping[str, Ledger]) -> Verdict:
+    """Ask for comparisons with these receipts, each as a day has it that still keeps its bytes."""
+    found = [(ledgers[day.day].receipts[index], index >= day.expired) for day, index in unseen]
+    relatives = {one.segment.key: one.segment.expired() for one, is_kept in found if not is_kept}
+    relatives |= {one.segment.key: one.segment for one, is_kept in found if is_kept}
+    is_in_some = any(holds(ledger, segment) for ledger in ledgers.values())
+    return Verdict(
+        relatives=tuple(relatives.values()),
+        dated=tuple(one.segment.key for one, _ in found if is_dated(one.segment, *one.other_days)),
+        partial=tuple(one.segment.key for one, _ in found if is_in_some or lacks_a_day(one, ledgers)),
+    )
 
 
 def _packets_from(own: Segment, first: int, recounts: set[tuple[int, int]]) -> int:
@@ -194,16 +156,32 @@ def _counted(own: Segment, first: int, recounts: set[tuple[int, int]]) -> list[P
     return [piece for piece in pieces.values() if piece]
 
 
-def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: int) -> Decision:
+def judge(
+    offer: Offer,
+    days: Mapping[str, tuple[Day, Ledger, Segment]],
+    epoch: int,
+    copy_days: Sequence[tuple[Day, Ledger]] = (),
+) -> Decision:
     """Decide on an offer, given each day that it has packets in, with the segment's part in that day."""
     segment, shared = offer.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
     if not (offer.old_start or segment.parent) and any(ledger.olds for _, ledger, _ in days.values()):
         return Decision(Verdict(wants_old_start=True))
-    relatives, equals, recounts = dict[str, Segment](), dict[str, Segment](), set[tuple[int, int]]()
+    unseen, equals, recounts = list[tuple[Day, int]](), dict[str, Segment](), set[tuple[int, int]]()
     receipts, relocations, added = dict[str, Receipt](), dict[str, tuple[int, Segment]](), list[Receipt]()
     indexes = [_equal(offer, day, ledger, shared) for day, ledger, _ in days.values()]
     ledgers = {name: ledger for name, (_, ledger, _) in days.items()}
     is_counted = _is_counted(segment, list(ledgers.values()), indexes)
+
+    def dates_any_before(end: int) -> bool:
+        *_, own = days[UNTIMED_DAY]
+        return _packets_from(own, own.first, recounts) > _packets_from(own, end, recounts)
+
+    all_ledgers = ledgers | {day.day: ledger for day, ledger in copy_days}
+    clash = None if is_counted else find_clash(segment, all_ledgers, dates_any_before)
+    is_counted |= bool(clash and clash.is_all and clash.packets == segment.end)
+    for day, ledger in copy_days:
+        if not is_counted and ledger.in_other_form(segment) is None:
+            unseen += [(day, index) for index in _uncompared(offer, ledger)]
     for (name, (day, ledger, own)), index in zip(days.items(), indexes, strict=True):
         if (twin := ledger.in_other_form(segment) if index is None else index) is not None:
             # The day gets no receipt for it, so the one that it has must remember what links its forms.
@@ -224,27 +202,24 @@ def judge(offer: Offer, days: Mapping[str, tuple[Day, Ledger, Segment]], epoch: 
             continue
         if is_counted or twin is not None:
             continue
-        related = ledger.relatives(segment) + (
-            ledger.old_relatives(*offer.old_start) if offer.old_start else []
-        )
-        others = [(index, ledger.receipts[index].segment) for index in sorted(related)]
-        if unseen := [(index, other) for index, other in others if other.key not in shared]:
-            relatives |= {other.key: other for index, other in unseen if index >= day.expired}
-            relatives = {other.key: other.expired() for _, other in unseen} | relatives
+        if uncompared := _uncompared(offer, ledger):
+            unseen += [(day, index) for index in uncompared]
             continue
         first = ledger.first_new(segment)
-        if name == UNTIMED_DAY and _has_only_untimed(offer, own, first, ledgers, recounts):
-            continue
         other_days = tuple(other for other in days if other != name)
         receipt = Receipt(own, max(epoch, day.deleted), first, own.census.hours, own.packed.rules, other_days)
         if first > own.first or own.old:  # Otherwise it adds all, and its pieces stay packed.
             receipt = receipt.adding(first, _counted(own, first, recounts))
         added.append(receipts.setdefault(name, replace(receipt, overlaps=ledger.overlaps(receipt))))
-    if relatives or equals or recounts:
+    if unseen or equals or recounts:
         published = (day for day, ledger, _ in days.values() if ledger.olds)
         matrices = {day.day: day.publication.manifest for day in published if day.publication}
-        wanted = tuple(relatives.values()), tuple(equals.values()), tuple(sorted(recounts))
-        return Decision(Verdict(None, *wanted, matrices=matrices))
+        verdict = replace(
+            _comparing(segment, unseen, all_ledgers), equals=tuple(equals.values()), matrices=matrices
+        )
+        return Decision(replace(verdict, recounts=tuple(sorted(recounts))))
+    if clash and not (is_counted or offer.restored):
+        raise clash.refusal(segment)
     overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)
     lives = ((name, day.deleted) for name, (day, _, _) in days.items() if day.deleted)
     ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps, lives)

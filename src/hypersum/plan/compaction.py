@@ -1,6 +1,6 @@
 """Which runs of appends are to be stored again as one segment, and the receipt that then stands for each.
 
-A run is consecutive among the receipts that start with its packet, so their order stays as it was. Its
+A run is consecutive among the receipts that may share its packets, so their order stays as it was. Its
 receipt takes the last one's number, so no cutoff covers it sooner. It adds just what they added: no tile
 changes, and a day's records grow with its files and not with its appends.
 """
@@ -28,12 +28,13 @@ def runs(ledger: Ledger, head: bytes, day: Day, skipped: Container[str]) -> Iter
     """Yield the runs of one capture, each with the time from which it is due. `skipped` names uploads."""
     # Files that begin together would all fall due together, so each one's first run has a size of its own.
     run, size, first_bytes = list[int](), 0, SMALL_BYTES + (RUN_BYTES - SMALL_BYTES) * sum(head[:1]) // 255
-    for index in [*ledger.family(head), None]:
+    for index in [*_kin(ledger, head), None]:
         receipt = VOID if index is None else ledger.receipts[index]
         most = RUN_BYTES if run and ledger.receipts[run[0]].segment.parent else first_bytes
         segment, is_full = receipt.segment, len(run) >= RUN_APPENDS or size >= most
         own_size = segment.stored.size if segment.stored else SMALL_BYTES
         fits = own_size < SMALL_BYTES and _adds_all(receipt) and segment.upload not in skipped
+        fits &= segment.head == head
         if run and (is_full or not fits or not _continues(ledger.receipts[run[-1]], receipt)):
             # If the finished file came too, one receipt already has that key.
             while run and ledger.index_of(_key_of(ledger, run)) is not None:
@@ -43,6 +44,13 @@ def runs(ledger: Ledger, head: bytes, day: Day, skipped: Container[str]) -> Iter
             run, size = [], 0
         if fits and index is not None and index >= day.expired:
             run, size = [*run, index], size + own_size
+
+
+def _kin(ledger: Ledger, head: bytes) -> list[int]:
+    """Return the indexes of a family, and of the copies with another head that share its packets."""
+    family = ledger.family(head)
+    keys = {key for index in family for key, _ in ledger.shared_with(ledger.receipts[index].segment.key)}
+    return sorted({*family, *(index for index in map(ledger.index_of, keys) if index is not None)})
 
 
 def _adds_all(receipt: Receipt) -> bool:
@@ -61,7 +69,7 @@ def _key_of(ledger: Ledger, run: Sequence[int]) -> str:
 
 def compaction(ledger: Ledger, day: Day, indexes: Sequence[int], segment: Segment) -> Compaction | None:
     """Return None unless the receipts are still such a run, and `segment` counts as just what they add."""
-    family = [index for index in ledger.family(segment.head) if indexes[0] <= index <= indexes[-1]]
+    family = [index for index in _kin(ledger, segment.head) if indexes[0] <= index <= indexes[-1]]
     if family != list(indexes) or not day.expired <= indexes[0] < indexes[-1] < day.included:
         return None
     members = [ledger.receipts[index] for index in indexes]

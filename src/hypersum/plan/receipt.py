@@ -135,6 +135,7 @@ def pack(pieces: Sequence[Piece]) -> PackedPieces:
         rewritten_start=b"".join(one.rewritten_start for one in each),
         near_heads=tuple(head for one in each for head in one.near_heads),
         before_last=each[-1].before_last,
+        changeable=each[-1].changeable,
     )
     rules = tuple(sorted({one.rule for one in each if one.hours}))
     return PackedPieces(census, rules, zlib.compress(msgpack.encode(pieces), 1))
@@ -302,7 +303,8 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
 
     def may_be_form_of(self, other: "Segment") -> bool:
         """Whether `editcap` could be why it differs from one whose first packet is near its own."""
-        is_changeable = any(one.census.rewritten or one.census.near_heads for one in (self, other))
+        both = self.census, other.census
+        is_changeable = any(one.rewritten or one.near_heads or one.changeable for one in both)
         may_be_dated = any(hour.first_s == 0 for hour in self.census.hours[:1])
         return is_changeable or may_be_dated or self.head != other.head
 

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
 from hypersum.plan import records
-from hypersum.plan.admission import Offer, Verdict, judge, require_parent, require_whole_copies
+from hypersum.plan.admission import Offer, Verdict, judge, require_parent
 from hypersum.plan.compaction import Compaction, compaction
 from hypersum.plan.day import Day, Share, Snapshot
 from hypersum.plan.ledger import Ledger
@@ -178,9 +178,9 @@ class DayIndex:
             await asyncio.gather(*map(self.ledger, missing))
         check()
         require_parent(offer, self._ledgers)
-        require_whole_copies(offer, {name: (self.day(name), self._ledgers[name]) for name in wanted})
         days = {name: (self.day(name), self._ledgers[name], own) for name, own in parts.items()}
-        decision, puts = judge(offer, days, epoch=self.commits.head.commit + 1), dict[str, object]()
+        further = [(self.day(name), self._ledgers.get(name, Ledger())) for name in offer.copy_days]
+        decision, puts = judge(offer, days, self.commits.head.commit + 1, further), dict[str, object]()
         written = [self._split(self.day(name))[0] for name in decision.receipts]
         changed = decision.receipts, decision.relocations, written
         if sum(len(records.encode(one)) for one in changed) > MAX_OFFER_BYTES:

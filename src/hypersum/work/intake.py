@@ -44,7 +44,7 @@ async def admit(
             informed = replace(segment, comparisons=(*segment.comparisons, *facts))
             relatives = compared | {other.key: other for other in verdict.relatives}
             if not restored:
-                await require_distinct(pieces, informed, verdict.relatives, relatives.values())
+                await require_distinct(pieces, informed, verdict, relatives.values())
         except Refused:
             # A relative's bytes also go when a re-send replaces them, it is compacted, or its day is deleted.
             if verdict.relatives == unreadable:
