@@ -12,7 +12,8 @@ need different evidence. These options were reasoned out, not timed.
 | inotify reported its closing | The watcher wasn't running then. |
 | The kernel grants a read lease (chosen) | The watcher is neither the owner nor root. It then gets an error, not a wrong answer. |
 
-Without a lease, the "newer file" rule decides sending, and nothing is removed.
+Without a lease, the "newer file" rule decides sending, and nothing is removed. A sign-off also needs a newer file
+that is named like the old one ([T190](bugs/T190.md)).
 
 The table's last row was wrong for NFSv4. Its client answers EAGAIN, which elsewhere means "open for writing",
 for every file that the server hasn't delegated. The file system's type is now read first, and a network one

@@ -1,15 +1,26 @@
 """Two writers share one tap's folder."""
 
+from dataclasses import replace
+
 import pytest
 
+from hypersum.client.tapfiles import IDLE_S
+from hypersum.periods import DAY_S
 from tests.client.commands import Traffic
 from tests.client.spools import pretend_nfs
-from tests.client.test_watch import MONDAY, TUESDAY, Tap, pcap
+from tests.client.test_watch import MONDAY, TUESDAY, WEDNESDAY, Tap, pcap
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T190: it is taken for closed")
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T190: they look like one writer's")
 
 
-@pytest.mark.parametrize("on_nfs", [False, pytest.param(True, marks=UNSEEN)])
+@pytest.fixture
+def tap(tmp_path, monkeypatch):
+    tap = Tap(tmp_path / "east")
+    pretend_nfs(monkeypatch, tap.folder)
+    return tap
+
+
+@pytest.mark.parametrize("on_nfs", [False, True])
 def test_a_quiet_writers_open_file_holds_its_day_beside_a_newer_one(tmp_path, monkeypatch, on_nfs):
     tap = Tap(tmp_path / "east")
     if on_nfs:
@@ -17,3 +28,73 @@ def test_a_quiet_writers_open_file_holds_its_day_beside_a_newer_one(tmp_path, mo
     with tap.open("eth0.pcap", Traffic(MONDAY, 20).pcap(8)), tap.open("eth1.pcap", pcap(TUESDAY)):
         tap.wait(10)
         assert tap.signed == []
+
+
+@pytest.mark.parametrize(
+    ("quiet", "busy", "rotated"),
+    [
+        ("eth0-20270104-235500.pcap", "eth1-20270105-000000.pcap", "eth0-20270105-000007.pcap"),
+        ("2027-01-04T23.ens1f0.pcap", "2027-01-05T00.ens1f1.pcap", "2027-01-05T00.ens1f0.pcap"),
+        ("a_1_00009_20270104235500.pcap", "a_2_00010_20270105000000.pcap", "a_1_00010_20270105000007.pcap"),
+        ("log.pcap.1.1799106900", "log.pcap.2.1799107200", "log.pcap.1.1799107207"),
+        ("vlan10-20270104.pcap", "vlan20-20270105.pcap", "vlan10-20270105.pcap"),
+        ("lan.pcap", "wan.pcap7", "lan.pcap1"),
+        pytest.param("port-1.pcap", "port-2.pcap", "port-1.pcap1", marks=UNSEEN),
+    ],
+)
+def test_on_nfs_a_day_waits_until_each_writer_has_rotated(tap, quiet, busy, rotated):
+    tap.add(quiet, pcap(MONDAY))
+    tap.add(busy, pcap(TUESDAY))
+    tap.wait(2 * IDLE_S)
+    assert tap.signed == []
+    tap.add(rotated, pcap(TUESDAY, 30))
+    tap.wait()
+    assert tap.signed == [("east", MONDAY)]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["eth0-20270104-235500.pcap.gz", "eth0-20270105-000000.pcap"],
+        ["east_00009_20270104235500.pcapng", "east_00010_20270105000000.pcapng"],
+        ["2027-01-04T23h55m00s.pcap", "2027-01-05T00h00m00s.pcap"],
+        ["Thu-31Dec2026-11PM.pcap", "Fri-01Jan2027-12AM.pcap"],
+        ["east-04-01-2027_23-55-00.pcap", "east-05-01-2027_00-00-00.pcap"],
+        ["dump23:55.pcap", "dump00:00.pcap"],
+        ["20270104-288.pcap", "20270105-1.pcap"],
+        ["east.pcap", "east.pcap1"],
+        ["east", "east1"],
+        ["23.pcap", "00.pcap"],
+        [f"trace{number}.pcap" for number in range(12)],
+    ],
+    ids=lambda names: names[0],
+)
+def test_on_nfs_one_writers_day_is_signed_off_once_it_has_rotated(tap, names):
+    for seed, name in enumerate(names[:-1]):
+        tap.add(name, Traffic(MONDAY, 20, seed=seed).pcap())
+    tap.add(names[-1], pcap(TUESDAY))
+    tap.wait()
+    assert tap.signed == [("east", MONDAY)]
+
+
+def test_on_nfs_a_writer_that_has_stopped_is_named_and_holds_only_its_last_day(tap):
+    notes = []
+    tap.watcher._sender = replace(tap.watcher._sender, on_note=notes.append)
+    tap.now_s -= 60
+    tap.add("trial.pcap", pcap(MONDAY))
+    tap.now_s += 60
+    tap.add("1.pcap", pcap(TUESDAY))
+    tap.wait(DAY_S)
+    tap.add("2.pcap", pcap(WEDNESDAY))
+    tap.wait()
+    assert tap.signed == [("east", TUESDAY)]
+    (note,) = (note for note in notes if "trial.pcap, which may be open" in note)
+    assert f"--tap east --done {MONDAY}" in note
+
+
+def test_on_nfs_a_file_that_is_taken_for_closed_is_not_removed(tap):
+    tap.restart(remove_sent=True)
+    with tap.open("1.pcap", pcap(MONDAY)), tap.open("2.pcap", pcap(TUESDAY)):
+        tap.wait(2 * IDLE_S)
+        assert ("1.pcap", 20) in tap.sent
+        assert tap.names() == ["1.pcap", "2.pcap"]

@@ -8,7 +8,7 @@ Only a refused token ends a watcher. Any other trouble is reported, and sending 
 
 import os
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from functools import cache
@@ -24,6 +24,7 @@ from hypersum.client.chain import Mark
 from hypersum.client.following import Following, Unsent
 from hypersum.client.sending import Outcome, Sender, Vanished
 from hypersum.client.sent_log import SentLog
+from hypersum.client.series import last_of_each_writer
 from hypersum.client.tapfiles import IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at, day_reached
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import VANISHED, Unfinished, survey
@@ -48,6 +49,7 @@ class _File:
     state: Literal["new", "acknowledged", "refused"]
     past: Past
     closed: bool = False
+    is_guessed: bool = False  # Linux won't say, so `closed` only means that its folder has a newer file.
     is_unreadable: bool = False  # That has been reported.
     is_named: bool = False  # As one that holds a sign-off up.
     retry_s: float = 0
@@ -204,6 +206,7 @@ class Watcher:
             closed = file.stamp.modified_ns < newest[path.parent] if writing is None else not writing
             if closed and file.retry_s == inf:
                 file.retry_s = 0
+            file.is_guessed = writing is None
             file.closed, file.past = closed, Past.REUSED if closed else file.past
 
     def _meet(self, path: Path, stamp: Stamp, earlier: _File | None) -> _File:
@@ -358,11 +361,31 @@ class Watcher:
     def _name_if_idle(self, path: Path, day: str) -> None:
         """Its writer may have packets in a buffer for as long as it likes, so only an operator can tell."""
         file = self._files.get(path)
-        if file and not (file.closed or file.is_named) and self._clock() - file.seen_s >= IDLE_S:
-            file.is_named = True
-            self._sender.on_note(
-                f"the sign-off of {day} waits for {path}, which is open but idle: let it be closed"
+        if not file or file.is_named or self._clock() - file.seen_s < IDLE_S:
+            return
+        if file.is_guessed and (file.state == "acknowledged" or not file.closed):
+            reason = (
+                "may be open, since no newer file is named like it: if its writer has stopped, "
+                f"run `hypersum send --tap {self._sender.tap_of(path)} --done {day}`"
             )
+        elif not file.closed:
+            reason = "is open but idle: let it be closed"
+        else:
+            return
+        file.is_named = True
+        self._sender.on_note(f"the sign-off of {day} waits for {path}, which {reason}")
+
+    def _may_be_open(self, tap: str, day: str) -> Iterator[Path]:
+        """Yield what may be another writer's open file. One that wrote nothing all day has stopped."""
+        if not any(file.is_guessed for file in self._files.values()):
+            return
+        for path in last_of_each_writer({path: file.stamp.modified_ns for path, file in self._files.items()}):
+            file = self._files[path]
+            written_s = file.stamp.modified_ns / 1e9 - start_s(day)
+            if file.is_guessed and file.closed and written_s >= 0 and self._sender.tap_of(path) == tap:
+                item = Unfinished(path, file.state, tap, file.stamp)
+                if written_s < DAY_S or item.holds(tap, day, self._clock()):
+                    yield path
 
     def _is_finished(self, tap: str, day: str, today: str) -> bool:
         end_s = start_s(day) + DAY_S
@@ -385,6 +408,7 @@ class Watcher:
                 for path, file in files.items()
                 if not file.closed and file.stamp.modified_ns < end_s * 10**9
             ),
+            self._may_be_open(tap, day),
         )
         if held := next(holding, None):
             self._name_if_idle(held, day)
