@@ -12,7 +12,7 @@ import pytest
 from hypersum.analysis.kept import jobs as kept_jobs
 from hypersum.analysis.kept import packets, requests
 from hypersum.analysis.kept.conditions import Conditions
-from hypersum.analysis.kept.teams import Forget
+from hypersum.analysis.kept.teams import Forget, Team
 from hypersum.analysis.selection import Filter
 from hypersum.errors import DiskFull, HypersumError
 from hypersum.node import precedence
@@ -79,7 +79,7 @@ def test_scratch_takes_half_of_the_room_and_goes_by_itself(tmp_path, monkeypatch
         return b""
 
     async def scenario():
-        runner = jobs.Jobs(node_with(keep, blobs=blobs, room=lambda: (0, 10_000)))
+        runner = jobs.Jobs(node_with(keep, blobs=blobs, scratch_room=lambda: 10_000))
         with pytest.raises(DiskFull, match="select less"):
             await runner.run(QUERY, b"123456")
         assert len(kept) == 5 and not blobs.inventory(SCRATCH)
@@ -121,3 +121,9 @@ def test_a_job_of_release_0_5_is_refused_since_its_reader_would_misread_the_resu
     requests.run_job(records.encode(Forget()), site)
     with pytest.raises(HypersumError, match="install the nodes' version"):
         requests.run_job(records.encode({"type": "Forget"}), site)
+
+
+@pytest.mark.parametrize(("full", "is_done"), [("ab", True), ("abc", False)])
+def test_others_do_the_jobs_of_two_nodes_that_have_no_room(full, is_done):
+    team = Team(dict.fromkeys("abcde", 1), lambda node, job: DiskFull("no room") if node in full else job)
+    assert (team.try_all(list(enumerate("abcde"))) == [0, 1, 2, 3, 4]) == is_done
