@@ -1,0 +1,8 @@
+# O121: a restore undoes `delete --captures`, if the old catalog has replaced the day's version
+
+- **Found by** an independent tester of restores. The fix of [O95](O95.md) brought it in, and it mirrors [O87](O87.md).
+- **Promise:** After a restore every acknowledged deletion "comes back as it was" (docs/operations.md).
+- **How it showed:** A day is published before the histories part. The lost history acknowledges `delete DAY --captures`. The old catalog publishes a late file, and after `keep_versions_s` drops the first version. After "Restored.", the deleted capture is kept again, and nothing says so.
+- **Cause:** The old catalog's day stands, by `_Version.succeeds` in `control/merging.py`. `_merge_day` carries another history's `expired` over only if both end with the same matrix, though these receipts are from before the parting and the matrix that stands covers them.
+- **Fix:** None yet.
+- **Test:** `tests/finds/operator/o121_restore_undoes_delete_captures.py`.
