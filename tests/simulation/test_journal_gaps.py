@@ -1,6 +1,7 @@
 """A high commit of one history says nothing of how much of another's journal has been found."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
@@ -11,7 +12,7 @@ from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_absent_witnesses import lose_catalog, override, start
 from tests.simulation.test_old_catalogs import image_of, stop
 from tests.simulation.test_restores import FILES, publish, started
-from tests.simulation.test_side_histories import forked
+from tests.simulation.test_side_histories import forked, packets
 
 
 def journal(cluster):
@@ -112,5 +113,42 @@ def test_a_gap_in_either_of_two_lost_histories_is_noticed(gap):
         await start(cluster, cluster.members)
         await (cluster.ask(api.Restore()) if gap == "none" else override(cluster))
         assert (await cluster.ask(api.GetDay(DAY))).doubtful == (gap != "none")
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("then", ["nothing", "a takeover", "a restart"])
+def test_an_old_catalogs_checkpoint_leaves_the_journal_that_the_lost_history_rests_on(then):
+    async def scenario():
+        cluster = await started("abc" * 3, give_up_node_s=60)
+        cluster.judge.require = lambda *_: None
+        old, new = cluster.members[:5], cluster.members[5:]
+        await stop(cluster, new, 10)
+        await publish(cluster, FILES[:1], DAY)  # Its batches are only on the five.
+        await asyncio.sleep(6)
+        go_back = image_of(cluster, *old)
+        await start(cluster, new)
+        await stop(cluster, old[1:], 10)
+        await cluster.send(FILES[1])
+        await stop(cluster, [old[0], *new], 5)
+        go_back()
+        await start(cluster, old)
+        if then != "nothing":
+            await stop(cluster, some := old if then == "a restart" else old[:1], 20)
+            await start(cluster, some)
+        with patch("hypersum.store.journal.MAX_BATCHES", 3):
+            for file in FILES[2:6]:
+                await cluster.send(file)
+            await asyncio.sleep(120)
+        await start(cluster, new)
+        assert "gone backwards" in (await cluster.ask(api.GetStatus())).halted
+        await cluster.ask(api.Restore())
+        assert await packets(cluster) == 30
+        assert not (await cluster.ask(api.GetDay(DAY))).doubtful
+        await asyncio.sleep(30)
+        assert (
+            len({blob for disk in cluster.disks.values() for blob in disk.blobs if ".checkpoint" in blob})
+            == 1
+        )
 
     simulate(scenario(), 0)

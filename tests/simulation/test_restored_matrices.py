@@ -224,3 +224,42 @@ def test_captures_that_only_an_old_catalog_has_let_expire_stay_in_a_matrix(loses
             assert [usage.lost for usage in (await cluster.ask(api.GetStatus())).usage] == [()]
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("expirer", ["nobody", "true", "side"])
+def test_a_rebuild_that_the_old_catalog_has_finished_is_not_undone(expirer):
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history(FILES[:1])
+        await (
+            publish_and_expire(cluster, FILES[1:2])
+            if expirer == "true"
+            else publish(cluster, FILES[1:2], DAY)
+        )
+        await fork.side_history()
+        goal = await cluster.ask(api.Rebuild(DAY))
+        await asyncio.sleep(10)
+        assert goal.is_reached(await cluster.ask(api.GetDay(DAY)))
+        if expirer == "side":
+            await publish_and_expire(cluster, [])
+        await fork.restore()
+        await cluster.send(FILES[2])
+        assert await packets(cluster) == 15
+        status = await cluster.ask(api.GetDay(DAY))
+        assert "no longer kept" in goal.obstacle(status) if expirer == "true" else goal.is_reached(status)
+
+    simulate(scenario(), 0)
+
+
+def test_a_rebuild_from_before_they_parted_is_not_made_again():
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history(FILES[:1], api.Rebuild(DAY))
+        await cluster.ask(api.SetTap("new", True))
+        await fork.side_history()
+        await cluster.send(FILES[1])
+        await fork.restore()
+        assert await packets(cluster) == 10
+        assert (await cluster.ask(api.GetDay(DAY))).rebuilt == 2
+
+    simulate(scenario(), 0)

@@ -21,7 +21,7 @@ from hypersum.node.relay import ask_each
 from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol.repairs import Remove, Repair, Stock, Survey
 from hypersum.protocol.watermark import Watermark
-from hypersum.store.blobs import folder_of, owner_of, section_of
+from hypersum.store.blobs import JOURNAL, epoch_of, folder_of, owner_of, section_of
 from hypersum.store.journal import Journal
 from hypersum.store.pacing import paced
 
@@ -93,13 +93,16 @@ class Auditor:
         unlisted = self._reader.unread_snapshots.keys() | (
             {CAPTURES} if self._reader.unread_ledgers else set()
         )
+        forkable = state.forkable
         async for blob, nodes in paced(audit.unclaimed.items(), self._rest_s):
             size = sum(stocks[node].sizes[blob] for node in nodes)
             if days := holdings.days_keeping(blob):
                 sizes[section_of(blob)][days] += size
             elif record := spared.keeping(blob):
                 unexplained[section_of(blob)][record] += size
-            elif folder_of(blob) in unlisted:
+            elif folder_of(blob) in unlisted or (
+                folder_of(blob) == JOURNAL and epoch_of(owner_of(blob)) < forkable
+            ):
                 litter[section_of(blob)].update(())  # It is looked at again, but can't be counted on.
             else:
                 litter[section_of(blob)].update({node: stocks[node].sizes[blob] for node in nodes})

@@ -92,11 +92,17 @@ class _Version:
         made = self.has_added_up(other) and self.day.newest not in other.day.snapshots
         return made and self.has_let_go(other)
 
+    def has_recounted(self, other: "_Version") -> bool:
+        """Whether it owes or has made a rebuild, and the other's last is earlier, or by an older rule."""
+        own, theirs = (max(day.rebuild, day.rebuilt) for day in (self.day, other.day))
+        rule, their_rule = (min(d.newest.rules, default=0) if d.newest else 0 for d in (self.day, other.day))
+        return own > theirs or (own > 0 and rule > their_rule > 0)
+
     def outweighs(self, other: "_Version") -> bool:
         """Whether only its own matrix may have some capture, while the other's can all be added to that."""
         # The clocks can only mislead it into a restore that names a capture and waits (`orphans.py`).
         has_more = self.day.last_received_s > other.day.last_received_s
-        is_covered = other.day.published >= self.day.expired and not has_more
+        is_covered = other.day.published >= self.day.expired and not (has_more or self.has_recounted(other))
         is_alone = self.sound and self.history.told and self.is_unique(other) and not is_covered
         return is_alone and not other.is_unique(self)
 
@@ -229,8 +235,11 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         same = (v.day for v in alive if v.day.newest and v.day.newest.manifest.digest == digest)
         if (expired := max((other.expired for other in same), default=0)) > day.expired:
             day = replace(day, expired=expired, expired_at=commit, archived=max(day.archived, expired))
-    if day.receipts and any(v.day.rebuild > max(v.day.last_version, day.rebuilt) for v in heard):
-        if day.keeps_all:
+    recounted = [version.day for version in heard if version.has_recounted(base)]
+    if day.receipts and (
+        recounted or any(v.day.rebuild > max(v.day.last_version, day.rebuilt) for v in heard)
+    ):
+        if day.keeps_all and all(other.keeps_all for other in recounted):
             day = replace(day, rebuild=last_version + 1)
         else:
             day = replace(day, rebuild=0, called_off="a restore found that its captures are no longer kept")

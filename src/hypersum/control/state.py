@@ -31,6 +31,7 @@ from hypersum.protocol.watermark import Watermark
 from hypersum.protocol.witness import Lineage, Witness
 
 LINEAGE, WATERMARK, HALTED, SETTINGS = "state/lineage", "state/watermark", "state/halted", "settings"
+PROVEN_AT = "state/proven-at"  # The first commit of the last term that had to prove the catalog.
 MIGRATING = "the data of format 1 is being migrated. If that waits for a node, the coordinator's log says so"
 # The operator's token may be one that a restored catalog lacks. It lasts under this name until the end.
 INTERIM = "restoring/"
@@ -78,6 +79,7 @@ class State:
         # Those whose disks, as of their last echo, saw none. Each has its `Echo.term_id`.
         self.unaware: Mapping[str, str] = self._unaware
         self.unproven, self.founded = UNPROVEN in entries, under(entries, UNPROVEN, bool) != [True]
+        (self._proven_at,) = [start.commit] if self.unproven else under(entries, PROVEN_AT, int) or [0]
         (self.lineage,) = under(entries, LINEAGE, Lineage) or [Lineage()]
         (self.watermark,) = under(entries, WATERMARK, Watermark) or [Watermark()]
         (self.halted,) = under(entries, HALTED, str) or [""]
@@ -114,6 +116,12 @@ class State:
         """Then the fault is more likely here, and the rest have no room. Retired nodes don't count."""
         serving = {node for node, member in self.members.items() if member.state == "in"}
         return 2 * len(self.down & serving) > len(serving)
+
+    @property
+    def forkable(self) -> int:
+        """Until every node is heard, a lost history may rest on the journal from before this commit."""
+        unheard = any(not m.drained and m.id not in self.reports for m in self.members.values())
+        return self._proven_at if unheard or self.ahead else 0
 
     def view(self) -> View:
         """Return the newest cluster view, which may be told to others only after a flush."""
@@ -191,7 +199,7 @@ class State:
                 pass
             case events.Proven():
                 self.unproven, self.founded = False, True
-                return [Stage({}, [UNPROVEN])]
+                return [Stage({PROVEN_AT: self._proven_at}, [UNPROVEN])]
             case events.Resumed():
                 return self._on_resume(event) if self.halted == event.reason else ()
             case events.CloseAwaited():
