@@ -1,0 +1,7 @@
+# T147: a holed file holds its day's sign-off for good if its compressed whole is there before it is refused
+
+- **Found by** an independent tester of the taps. It is a variant of [T123](T123.md).
+- **How it showed:** A holed `b.pcap` and the whole `b.pcap.gz` both came while the watcher was off. It sent and removed the whole one, and then renamed the other to `holed-1-b.pcap`, which held the sign-off. Only copying the whole one again frees it.
+- **Cause:** `Watcher._send` puts a compressed file before its uncompressed name, and `_remove_holed_copies` in `client/tapfiles.py` looks only at files that have been renamed already.
+- **Fix:** None yet.
+- **Test:** `tests/finds/taps/t147_whole_copy_before_the_hole.py`.
