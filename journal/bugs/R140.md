@@ -1,0 +1,7 @@
+# R140: `hunt --follow` passes over a day whose folder was built anew
+
+- **Found by** an independent tester of the readers.
+- **How it showed:** A followed `build` folder is removed and built again with one more capture, of a day before yesterday. `hunt DAY` reports that capture's scan, and `--follow` never does, nor has it a note. The manual says that it covers any day that gets packets. A cluster is not affected, since a deleted day's versions go on counting.
+- **Cause:** `Follower._days` in `analysis/hunt/follow.py` picks an older day only if its version's number differs from the one that was hunted, and a new folder starts at 1 again.
+- **Fix:** None yet.
+- **Test:** `tests/finds/readers/r140_follow_misses_a_day_made_again.py`.
