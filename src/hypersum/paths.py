@@ -3,14 +3,18 @@
 import errno
 import os
 import re
+from contextlib import suppress
 from pathlib import Path
 
 _MOST_LINKS = 40  # As in the kernel.
-_PROCESS_LINK = re.compile(r"(/proc/\d+)(/task/\d+)?/(root|cwd|fd/\d+)")
+_PROCESS_LINK = re.compile(r"(.*/\d+)/(root|cwd|fd/\d+)")  # /proc may be mounted anywhere.
+_WORKING_FOLDER = Path("/proc/self/cwd")
 
 
 def real_path(path: Path) -> Path:
     """Return what `resolve()` does, but keep each link that only the kernel can follow."""
+    if not path.is_absolute() and _is_misnamed(_WORKING_FOLDER):
+        path = _WORKING_FOLDER / path
     real, left, links = Path("/"), list(path.absolute().parts), 0
     while left:
         real /= left.pop(0).replace("//", "/")  # Both are the root.
@@ -22,12 +26,33 @@ def real_path(path: Path) -> Path:
 
 
 def _leads_into_container(link: Path) -> bool:
-    if not (match := _PROCESS_LINK.fullmatch(str(link))):
+    match = _PROCESS_LINK.fullmatch(str(link))
+    if not match or not os.path.exists(f"{match[1]}/mountinfo"):  # noqa: PTH110
         return False
     try:
-        return not Path(match[1], "ns/mnt").samefile("/proc/self/ns/mnt")
+        is_here = Path(match[1], "ns/mnt").samefile("/proc/self/ns/mnt")
     except OSError:
         return True
+    return not is_here or (match[2] == "cwd" and _is_misnamed(link))
+
+
+def _is_misnamed(link: Path) -> bool:
+    """Return whether a working folder's name leads elsewhere, as after `cd /proc/PID/root`."""
+    with suppress(OSError):
+        mount = _mount_of(link)
+        try:
+            return mount != _mount_of(link.readlink())
+        except (FileNotFoundError, NotADirectoryError):
+            return True
+    return False
+
+
+def _mount_of(path: Path) -> list[str]:
+    descriptor = os.open(path, os.O_PATH)
+    try:
+        return re.findall(r"mnt_id:.*", Path(f"/proc/self/fdinfo/{descriptor}").read_text())
+    finally:
+        os.close(descriptor)
 
 
 def for_sqlite(path: Path) -> Path:

@@ -13,7 +13,7 @@ from hypersum.errors import HypersumError
 from hypersum.paths import real_path
 from hypersum.periods import start_s
 from hypersum.store.folder import CATALOG_FILE
-from tests.client.commands import run, write
+from tests.client.commands import COMMAND, run, write
 from tests.client.spools import NotingCluster
 from tests.client.test_watch import MONDAY, TUESDAY, pcap
 
@@ -41,7 +41,10 @@ def test_other_paths_are_resolved_as_ever_so_that_notes_keep_their_names(tmp_pat
     (tmp_path / "a/b").mkdir(parents=True)
     for name, target in {"far": tmp_path / "a/b", "near": "far/..", "none": "x/../y", "loop": "loop"}.items():
         (tmp_path / name).symlink_to(target)
+    (tmp_path / "7").mkdir()
+    (tmp_path / "7/root").symlink_to("../a")
     monkeypatch.chdir(tmp_path)
+    assert real_path(Path("7/root/b")) == (tmp_path / "a/b").resolve()
     for path in ".", "/..", "far/../..", "near/b/new", "none", "loop", "/proc/self/cwd/far", f"/{tmp_path}":
         assert str(real_path(Path(path))) == os.path.realpath(path)
 
@@ -79,6 +82,19 @@ def test_an_output_in_a_container_leaves_the_hosts_file_alone(tmp_path, containe
     run(command, MONDAY, "--out", link if linked else out, "--store", tmp_path / "store")
     assert (list(own.parent.iterdir()), own.read_bytes()) == ([own], b"the host's")
     assert out.stat().st_size > 100 and link.is_symlink()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("way", ["cd {folder}", "cd {root}", "mount --rbind /proc {proc}"])
+def test_other_ways_into_a_container_leave_the_hosts_file_alone(tmp_path, container, way):
+    build([write(tmp_path / "east/a.pcap", pcap(MONDAY, 300))], store := tmp_path / "store")
+    own, out = write(tmp_path / "shared/a.pcap", b"the host's"), container() / "a.pcap"
+    (proc := tmp_path / "proc").mkdir()
+    way = way.format(folder=out.parent, root=Path(*out.parts[:4]), proc=proc)
+    given = out.relative_to(way[3:]) if way.startswith("cd ") else proc / out.relative_to("/proc")
+    shell = "unshare", "--mount", "--propagation", "private", "sh", "-c", f'{way} && exec "$@"', "sh"
+    subprocess.run([*shell, *COMMAND, "packets", MONDAY, "--out", given, "--store", store], check=True)
+    assert own.read_bytes() == b"the host's" and out.stat().st_size > 100
 
 
 @pytest.mark.slow
