@@ -3,5 +3,6 @@
 - **Found by** an independent tester of the taps. It is a variant of [T131](T131.md).
 - **How it showed:** The spool was a bind mount of the host's mount point, as `docker run -v` makes. A half-copied file held the sign-off. After a restart without the disk, the watcher signed off at once, and the day was published as complete with 500 of 1,000 packets.
 - **Cause:** The volume is then the host's empty folder, and still a mount point. `SentLog.note_disk` keeps only the path, and `is_mounted` in `client/tapfiles.py` asks only whether something is mounted there, and not what.
-- **Fix:** None yet.
-- **Test:** `tests/finds/taps/t140_volume_without_its_disk.py`.
+- **Fix:** The notes also keep the inode of the folder that each mount point showed (`Disk`), and another folder there holds the days as no disk does.
+- **Cost:** If files come to the host's folder meanwhile, it counts as a disk too, and leaves the days up to then to `send --done`. So does a volume whose inode changes, as a subfolder's can on SMB or FUSE. Another disk with the same inode at its top passes for the old one.
+- **Test:** `test_a_volume_that_shows_the_hosts_empty_folder_holds_the_days_of_its_disk`, in `tests/client/test_watcher_troubles.py`.

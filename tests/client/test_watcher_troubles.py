@@ -193,12 +193,13 @@ def test_a_link_whose_disk_goes_missing_holds_the_sign_off(tmp_path, link):
     assert spool.signed == [("east", MONDAY)]
 
 
+@pytest.mark.parametrize("target", ["a.pcap", "snort.log.1799020800", "trace7"])
 @pytest.mark.parametrize("name", ["latest", "latest.pcap"])
-def test_a_link_to_a_file_that_has_been_removed_holds_nothing(tmp_path, name):
+def test_a_link_to_a_file_that_has_been_removed_holds_nothing(tmp_path, name, target):
     spool = Tap(tmp_path / "east")
     spool.restart(remove_sent=True)
-    spool.add("a.pcap", pcap(MONDAY))
-    (spool.folder / name).symlink_to("a.pcap")
+    spool.add(target, pcap(MONDAY))
+    (spool.folder / name).symlink_to(target)
     spool.wait()
     spool.wait(1000)
     assert (spool.names(), spool.signed) == ([name], [("east", MONDAY)])
@@ -222,6 +223,41 @@ def test_a_disk_that_is_no_longer_mounted_holds_the_days_that_it_may_have(tmp_pa
     spool.wait()
     spool.wait(1000)
     assert spool.signed == [("east", WEDNESDAY)]
+    spool.folder.rename(tmp_path / "beneath")
+    (tmp_path / "away").rename(spool.folder)
+    (spool.folder / "b.pcap.part").rename(spool.folder / "b.pcap")
     mounted.add(spool.folder)
     spool.wait()
     assert spool.signed[1:] == [("east", MONDAY)]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_day_that_a_wrong_clock_reached_does_not_count_when_it_comes(tap, restarts):
+    tap.restart(remove_sent=True)
+    tap.add("wrong.pcap", pcap(TUESDAY))
+    tap.wait()
+    tap.now_s -= 100
+    if restarts:
+        tap.restart(remove_sent=True)
+    tap.add("a.pcap", pcap(MONDAY))
+    tap.wait(120)
+    assert (tap.names(), tap.signed) == ([], [])
+    tap.wait(2 * watch.IDLE_S)
+    assert tap.signed == [("east", MONDAY)]
+
+
+def test_a_volume_that_shows_the_hosts_empty_folder_holds_the_days_of_its_disk(tap, tmp_path, monkeypatch):
+    monkeypatch.setattr(tapfiles, "is_mounted", tap.folder.__eq__)
+    tap.add("a.pcap", pcap(MONDAY))
+    tap.add("b.pcap.part", pcap(MONDAY, 5))
+    tap.wait()
+    tap.folder.rename(disk := tmp_path / "disk")
+    tap.folder.mkdir()
+    tap.restart()
+    tap.wait(1000)
+    assert tap.signed == []
+    (disk / "b.pcap.part").rename(disk / "b.pcap")
+    disk.replace(tap.folder)
+    tap.wait()
+    tap.wait(1000)
+    assert tap.signed == [("east", MONDAY)]

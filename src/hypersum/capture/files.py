@@ -154,7 +154,8 @@ def reason_to_skip(path: Path) -> str | None:
 
 def is_named_as_a_file(path: Path) -> bool:
     name = _COMPRESSED.sub("", path.name)
-    return any(kind.search(name) for kind in (_CAPTURE, _ARCHIVE, _OTHER))
+    names = name, re.sub(r"[-.]\d+$", "", name)  # As in snort.log.1799020800.
+    return any(kind.search(one) for kind in (_CAPTURE, _ARCHIVE, _OTHER) for one in names)
 
 
 def skipped_files(entry: Path, *, deep: bool) -> Iterator[Path]:

@@ -16,7 +16,7 @@ from typing import NamedTuple
 import msgspec
 
 from hypersum.client.chain import Mark
-from hypersum.client.tapfiles import Stamp, first_time_us
+from hypersum.client.tapfiles import Disk, Stamp, first_time_us
 from hypersum.errors import HypersumError
 from hypersum.paths import for_sqlite, real_path
 from hypersum.periods import parse_day
@@ -33,7 +33,9 @@ CREATE TABLE IF NOT EXISTS lives (
     PRIMARY KEY (tap, day, head)
 );
 CREATE TABLE IF NOT EXISTS reached (tap TEXT, day TEXT, PRIMARY KEY (tap, day));
-CREATE TABLE IF NOT EXISTS disks (tap TEXT, point BLOB, day TEXT, PRIMARY KEY (tap, point));
+CREATE TABLE IF NOT EXISTS disks (
+    tap TEXT, point BLOB, inode TEXT, day TEXT, PRIMARY KEY (tap, point, inode)
+);
 CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (tap, start));
 """
 CATCH_UP_S = 10.0
@@ -74,7 +76,7 @@ class SentLog:
         self._signed: dict[tuple[str, str], bool] = {}  # By tap and day.
         self._lives: dict[tuple[str, str], dict[str, _Held]] = {}  # The same, and then by a file's head.
         self._reached: set[tuple[str, str]] = set()  # See `day_reached`.
-        self._disks: dict[tuple[str, bytes], str] = {}  # When files of a tap last came to each mount point.
+        self._disks: dict[tuple[str, Disk], str] = {}  # When files of a tap last came to each.
         self._marks: dict[tuple[str, bytes], Mark] = {}
         self._is_saved = True  # Otherwise the file lacks something, and is written afresh.
         self._retry_s = 0.0
@@ -99,8 +101,9 @@ class SentLog:
             if all(isinstance(number, int) for number in held):
                 self._lives.setdefault((tap, day), {})[head] = _Held(*held)
         self._reached.update((str(tap), str(day)) for tap, day in db.execute("SELECT * FROM reached"))
-        for tap, point, day in db.execute("SELECT * FROM disks WHERE typeof(point) = 'blob'"):
-            self._disks[tap, point] = str(day)
+        for tap, point, inode, day in db.execute("SELECT * FROM disks"):
+            with suppress(TypeError, ValueError):
+                self._disks[tap, Disk(Path(os.fsdecode(point)), int(inode))] = str(day)
         self._sent.update(db.execute("SELECT * FROM sent"))
         for tap, start, mark in db.execute("SELECT * FROM marks ORDER BY rowid"):
             with suppress(msgspec.DecodeError, TypeError, UnicodeError):
@@ -137,13 +140,14 @@ class SentLog:
                 (*key, head, *held) for key, files in self._lives.items() for head, held in files.items()
             ),
             "reached VALUES (?, ?)": self._reached,
-            "disks VALUES (?, ?, ?)": ((*key, day) for key, day in self._disks.items()),
+            "disks VALUES (?, ?, ?, ?)": (_disk_row(*key, day) for key, day in self._disks.items()),
             "days VALUES (?, ?, ?)": ((*key, signed) for key, signed in self._signed.items()),
             "marks VALUES (?, ?, ?)": ((*key, msgspec.msgpack.encode(m)) for key, m in self._marks.items()),
         }
         try:
             with self._connect() as db:
                 db.execute("DELETE FROM lives")  # A replaced file's row would be counted twice.
+                db.execute("DELETE FROM reached")
                 for table, rows in tables.items():
                     db.executemany(f"REPLACE INTO {table}", rows)
             self._is_saved = True
@@ -245,19 +249,24 @@ class SentLog:
             self._reached.add((tap, day))
             self._write("REPLACE INTO reached VALUES (?, ?)", [(tap, day)])
 
-    def reached(self, tap: str, today: str) -> str:
-        """Return the tap's latest day, or "". One that hasn't come yet was a wrong clock's."""
-        return max((day for other, day in self._reached if other == tap and day <= today), default="")
+    def forget_reached(self, *, after: str) -> None:
+        """A day that hasn't come yet was a wrong clock's, and must show nothing when it does come."""
+        if wrong := {(tap, day) for tap, day in self._reached if day > after}:
+            self._reached -= wrong
+            self._write("DELETE FROM reached WHERE tap = ? AND day = ?", wrong)
 
-    def note_disk(self, tap: str, point: Path, today: str) -> None:
-        if self._disks.get(key := (tap, _key(point))) != today:
+    def reached(self, tap: str) -> str:
+        """Return the tap's latest day, or ""."""
+        return max((day for other, day in self._reached if other == tap), default="")
+
+    def note_disk(self, tap: str, disk: Disk, today: str) -> None:
+        if self._disks.get(key := (tap, disk)) != today:
             self._disks[key] = today
-            self._write("REPLACE INTO disks VALUES (?, ?, ?)", [(*key, today)])
+            self._write("REPLACE INTO disks VALUES (?, ?, ?, ?)", [_disk_row(*key, today)])
 
-    def disks(self, tap: str, since: str) -> list[Path]:
-        """Return the mount points under which files of the tap came on that day or later."""
-        points = (point for (other, point), day in self._disks.items() if other == tap and day >= since)
-        return [Path(os.fsdecode(point)) for point in points]
+    def disks(self, tap: str, since: str) -> list[Disk]:
+        """Return those to which files of the tap came on that day or later."""
+        return [disk for (other, disk), day in self._disks.items() if other == tap and day >= since]
 
     def sign(self, tap: str, day: str) -> None:
         """Note that no sign-off is owed, until more of the day is sent."""
@@ -267,6 +276,10 @@ class SentLog:
             if (count := count + len(self._lives[key])) > KEPT_FILES:
                 del self._lives[key]
                 self._write("DELETE FROM lives WHERE tap = ? AND day = ?", [key])
+
+
+def _disk_row(tap: str, disk: Disk, day: str) -> tuple[str, bytes, str, str]:
+    return tap, _key(disk.point), str(disk.inode), day  # An inode may be too large for SQLite's integers.
 
 
 def _key(path: Path) -> bytes:

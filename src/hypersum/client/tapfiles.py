@@ -59,9 +59,22 @@ def changes_of(folders: Iterable[Path]) -> dict[Path, int]:
     return found
 
 
-def mount_points(folder: Path) -> Iterator[Path]:
-    """Yield those that a folder lies under. Without its disk, one is an empty folder like any other."""
-    return filter(is_mounted, ((real := real_path(folder)), *real.parents))
+class Disk(NamedTuple):
+    """Without it, its mount point is an empty folder like any other, or a volume that shows such a one."""
+
+    point: Path
+    inode: int  # Of the folder that it shows there. Unlike a device's number, this outlasts a restart.
+
+    @classmethod
+    def at(cls, point: Path) -> "Disk | None":
+        with suppress(OSError):
+            return cls(point, point.stat().st_ino) if is_mounted(point) else None
+        return None
+
+
+def disks_of(folder: Path) -> Iterator[Disk]:
+    """Yield those that a folder lies under."""
+    return filter(None, map(Disk.at, ((real := real_path(folder)), *real.parents)))
 
 
 def is_mounted(point: Path) -> bool:

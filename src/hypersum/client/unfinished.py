@@ -106,6 +106,8 @@ def skipped_captures(
 def _judge_dangling(link: Path, tap: str) -> Iterator[Unfinished]:
     """What it leads to may be on a disk that isn't mounted."""
     target, reason = real_path(link), f"is {DANGLING}: bring back what it leads to, or remove it"
+    if target.parent == real_path(link.parent):
+        return  # It was on the link's own disk.
     if not (is_named_as_a_file(link) or is_named_as_a_file(target)):
         yield Unfinished(link, reason, None)  # A folder may hold any tap's files.
         return

@@ -25,7 +25,7 @@ from hypersum.client.following import Following, Unsent
 from hypersum.client.sending import Outcome, Sender, Vanished
 from hypersum.client.sent_log import SentLog
 from hypersum.client.series import last_of_each_writer
-from hypersum.client.tapfiles import IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at, day_reached
+from hypersum.client.tapfiles import IDLE_S, RETRY_S, SETTLE_S, Disk, Stamp, day_at, day_reached
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import VANISHED, Unfinished, survey
 from hypersum.errors import Denied, HypersumError, NotFound, Refused, Unavailable
@@ -143,6 +143,7 @@ class Watcher:
             for file in self._files.values():
                 file.seen_s, file.retry_s, file.confirmed_s = now_s, 0, -inf
         self._stepped_s = now_s
+        self._log.forget_reached(after=day_at(now_s))
 
     def _scan(self) -> None:
         self._changes = tapfiles.changes_of(self._following.folders)
@@ -177,11 +178,11 @@ class Watcher:
 
     def _note_disks(self, paths: Iterable[Path]) -> None:
         for folder, path in {path.parent: path for path in paths}.items():
-            for point in tapfiles.mount_points(folder):
-                self._log.note_disk(self._sender.tap_of(path), point, day_at(self._clock()))
+            for disk in tapfiles.disks_of(folder):
+                self._log.note_disk(self._sender.tap_of(path), disk, day_at(self._clock()))
 
     def _is_a_disk_missing(self, tap: str, day: str) -> bool:
-        missing = [point for point in self._log.disks(tap, since=day) if not tapfiles.is_mounted(point)]
+        missing = [disk.point for disk in self._log.disks(tap, since=day) if Disk.at(disk.point) != disk]
         for point in missing:
             self._note_once(
                 f"the sign-off of {day} waits for {point} to be mounted again: "
@@ -275,7 +276,7 @@ class Watcher:
     def _note_reached(self, tap: str, path: Path, stamp: Stamp, days: Sequence[str]) -> None:
         """Only a file of several days has to be read for its end, and only if that may be news."""
         today = day_at(now_s := self._clock())
-        if any(self._log.reached(tap, today) < day <= today for day in days):
+        if any(self._log.reached(tap) < day <= today for day in days):
             last_s = start_s(days[0]) if len(days) == 1 else tapfiles.last_time_s(path, stamp)
             if last_s is not None:
                 self._log.note_reached(tap, day_reached(last_s, stamp.modified_ns / 1e9, now_s))
@@ -321,7 +322,7 @@ class Watcher:
 
     def _sign_off(self) -> None:
         today = day_at(self._clock())
-        finished = {pair for pair in self._log.unsigned(before=today) if self._is_finished(*pair, today)}
+        finished = {pair for pair in self._log.unsigned(before=today) if self._is_finished(*pair)}
         # Two scans must agree, since one can miss a file that gzip replaces just then.
         agreed, self._finished = finished & self._finished, finished
         self._finished -= (
@@ -329,7 +330,7 @@ class Watcher:
         )
         if agreed := agreed - waiting:
             self._ask_writers(list(self._files))  # One may have been opened again, and not yet written.
-        for tap, day in sorted(pair for pair in agreed if self._is_finished(*pair, today)):
+        for tap, day in sorted(pair for pair in agreed if self._is_finished(*pair)):
             try:
                 self._sender.sign_off(self._log.sign_off(tap, day))
             except (Unavailable, Untrusted, Denied):
@@ -387,7 +388,7 @@ class Watcher:
                 if written_s < DAY_S or item.holds(tap, day, self._clock()):
                     yield path
 
-    def _is_finished(self, tap: str, day: str, today: str) -> bool:
+    def _is_finished(self, tap: str, day: str) -> bool:
         end_s = start_s(day) + DAY_S
         files = {
             path: file
@@ -417,7 +418,7 @@ class Watcher:
             return False
         # The unsent files hold no packet of the day, so they needn't be acknowledged to show that it is over.
         reached = (item.day_reached(self._clock()) for item in unsent)
-        if any(later and day < later for later in chain([self._log.reached(tap, today)], reached)):
+        if any(later and day < later for later in chain([self._log.reached(tap)], reached)):
             return True
         return self._clock() - max(self._changed_s.get(tap, self._began_s), end_s) >= IDLE_S
 
