@@ -507,3 +507,14 @@ Seed 70162 passes since the fix of J77. Other changes came in between and may ha
 
 `python -m tests.faults local --seed 21 --scenario lopsided --count 4` ran at 4c476b2 on eight cores, with 6 faults, and broke no promise. Its worst recovery took 6.3 s.
 An earlier run, which shared its cores with another cluster, had missed its limit of 40 s for redundancy by 17 s, in a slow probe of the disks.
+
+## Two tries at 1,000 faults on 0.6.0
+
+Both ran the `mixed` scenario on a machine that other work kept at a load average of 40 to 120 on 32 cores. Neither found a wrong answer or a lost capture, and neither counts as the run that [J45](bugs/J45.md) asks for.
+
+| Commit | Seeds | Faults | Outcome |
+| --- | --- | --- | --- |
+| 0b951c5 | 100 to 106, three at a time | 96 in the four that ended | **Failed.** All four were given up, because one probe of the disks outlasted a recovery's limit: [J86](bugs/J86.md). The other three were stopped unjudged |
+| 7d21248 | 100 and 101 | 195 | **Failed.** Seed 100 took all its faults, and missed a publication that nobody had asked for: [J87](bugs/J87.md). Seed 101 was given up when a drain took over 180 s |
+
+During that drain the load average was about 96, and sound nodes were called down five times. The coordinator began to even out the disks 188 s after the drain began, which suggests that the moves were slow and not stuck. That wasn't traced further.

@@ -1,11 +1,12 @@
 """A published day whose files keep coming gets few versions, and its record stays small."""
 
 import asyncio
-from types import SimpleNamespace
 
 from hypersum.control import rounds
+from hypersum.control.histories import History, Past
 from hypersum.control.merging import merge
 from hypersum.protocol import api
+from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store import layout
 from tests.placement.site import capture, day_after, run
 
@@ -107,7 +108,7 @@ def test_a_restore_keeps_the_older_versions_and_no_shelf_brings_back_a_deleted_o
         await site.ask(api.Delete(DAY))
         stale = backup | await site.ask(api.Backup())
         assert not layout.days(stale)[DAY].snapshots
-        history = SimpleNamespace(entries=backup, whole=True, told=True, parted_from=lambda _: None)
+        history = History(backup, Past(Lineage(), Witness("term", 1)))
         assert layout.days(merge([history], 10**6))[DAY].snapshots == layout.days(backup)[DAY].snapshots
 
     run(scenario, tmp_path)

@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 from msgspec.structs import replace
 
@@ -140,7 +140,7 @@ def _all_published(status):
 def _give_up_unchecked():
     return [
         patch.object(Losses, "_require_loss", lambda *_: Loss()),
-        patch.object(Losses, "_require_stuck", lambda *_: None),
+        patch.object(Losses, "_require_stuck", AsyncMock()),
     ]
 
 
