@@ -445,13 +445,18 @@ def test_decimal_copies_of_two_generations_count_once():
     with_days(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P6: no receipt of 0.5.0 tells it from a fork")
-def test_a_part_of_a_capture_that_is_no_longer_kept_counts_once():
+LIKE_A_FORK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="P6: no receipt of 0.5.0 tells it from a fork"
+)
+
+
+@pytest.mark.parametrize("kind", ["untimed early", pytest.param("CAN early", marks=LIKE_A_FORK)])
+def test_a_part_of_a_capture_that_is_no_longer_kept_counts_once(kind):
     async def scenario(days):
-        await days.send(copy_of("CAN early", 0, COUNT), rule=TRUSTING_RULE)
+        await days.send(copy_of(kind, 0, COUNT), rule=TRUSTING_RULE)
         days.files = dict.fromkeys(days.files)
         with suppress(Refused):
-            await days.send(copy_of("CAN early", 1, 150))
+            await days.send(copy_of(kind, 1, 150))
         assert days.total == COUNT
 
     with_days(scenario)
