@@ -6,6 +6,8 @@ A watcher signs a day off at once if its tap has moved on, and otherwise after f
 A file that lies in one day isn't read for its end, and counts if it was written once that day had begun.
 The rule looks only at the file, so it doesn't matter how often or when the file is sent. It settles [T67](bugs/T67.md), [T101](bugs/T101.md) and [T121](bugs/T121.md).
 
+A clock that is further ahead shows itself when a growing file ends in the later day twice in a row, which also counts ([T146](bugs/T146.md)).
+
 A stray still passes if it is a file's last packet, or its only one, and the file's time agrees with it. Nothing tells that from the first packet of the next day.
 A copy that doesn't keep its source's time makes that likelier. An open file that hasn't been written since midnight holds the day in any case ([T110](bugs/T110.md)).
 

@@ -200,3 +200,13 @@ def test_an_open_file_with_a_hole_and_a_file_with_other_damage_keep_their_names(
         result = sending.send(sending.Sender(NotingCluster()), [folder], remove_sent=True)
     assert len(result.failures) == 2
     assert sorted(path.name for path in folder.iterdir()) == ["a.pcap", "b.pcap"]
+
+
+@pytest.mark.parametrize("is_whole", [False, True])
+def test_a_file_with_a_hole_goes_with_a_compressed_whole_copy_that_is_sent_first(tmp_path, is_whole):
+    spool, capture = test_watch.Tap(tmp_path / "east"), Capture(10**9)
+    append_after_removal(spool.folder / "a.pcap", capture.data(300), len(capture.data(200)))
+    write(spool.folder / "a.pcap.gz", forms.COMPRESSORS["gzip"](capture.data(300 if is_whole else 299)))
+    spool.restart(remove_sent=True)
+    spool.wait()
+    assert spool.names() == ([] if is_whole else ["holed-1-a.pcap"])

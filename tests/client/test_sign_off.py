@@ -6,13 +6,15 @@ import errno
 import os
 import sqlite3
 import time
-from contextlib import closing
+from contextlib import closing, nullcontext
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.client import sent_log, tapfiles
 from hypersum.client.sending import Sender, send
 from hypersum.periods import DAY_S, start_s
+from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 from tests.capture import forms
 from tests.client import test_watch
@@ -468,3 +470,28 @@ def test_done_names_a_tap_whose_folder_has_no_captures(tmp_path, remove_sent, li
     [line] = [str(line) for line in said if "--tap" in str(line)]
     assert "--tap east" in line and len(result.failures) == remove_sent
     assert cluster.signed == [("west", MONDAY)]
+
+
+@pytest.mark.parametrize("followed", [False, True])
+def test_a_file_that_keeps_ending_in_a_later_day_shows_it_though_its_clock_is_ahead(tmp_path, followed):
+    spool, capture = test_watch.Tap(tmp_path / "east"), Capture(start_s(TUESDAY) - 100)
+    for at in range(200, 600):
+        capture.packets[at] = (start_s(TUESDAY) + 3600 + at, capture.packets[at][1])
+    spool.add("a.pcap", b"")
+    with (spool.folder / "a.pcap").open("ab") if followed else nullcontext():
+        for count in 300, 400:
+            assert spool.signed == []
+            with (spool.folder / "a.pcap").open("ab") as file:
+                file.write(capture.data(count)[file.tell() :])
+            os.utime(spool.folder / "a.pcap", (spool.now_s,) * 2)
+            spool.wait(20)
+        assert spool.signed == [("east", MONDAY)]
+
+
+def test_a_mark_of_release_050_leaves_no_file_in_the_notes_that_nothing_makes_up_for(tmp_path):
+    log, path = sent_log.SentLog("cluster", None, [tmp_path], print), write(tmp_path / "a.pcap", pcap(MONDAY))
+    old = Ack("a.pcap", "", 10, 10, 1, False, False, {}, (MONDAY,))
+    for ack in old, (new := replace(old, packets=20, head="ab")), replace(new, lives={MONDAY: 9}):
+        log.note_days("east", path, ack, anew=())
+    log.close()
+    assert log.sign_off("east", MONDAY).since == 8

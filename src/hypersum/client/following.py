@@ -25,7 +25,7 @@ from hypersum.client import tapfiles
 from hypersum.client.chain import NO_RECORDS, Append, Chain, Mark
 from hypersum.client.sending import Sender
 from hypersum.client.sent_log import SentLog
-from hypersum.client.tapfiles import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, day_at, day_reached
+from hypersum.client.tapfiles import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
 from hypersum.client.workers import each
 from hypersum.errors import ChainEnded, Corrupt, Denied, HypersumError, Refused, Unavailable
@@ -236,7 +236,7 @@ class Following:
         mark = chain.finished() if track.closed and not chain.is_behind else chain.mark
         if ack := chain.mark.ack if chain.mark else chain.ack:  # An append vouches for its earlier days too.
             self._log.note_days(track.tap, track.path, ack, anew=track.new_days)
-            self._log.note_reached(track.tap, day_reached(chain.latest_s, chain.written_s, self._clock()))
+            self._log.note_end(track.tap, ack.head, chain.latest_s, chain.written_s, self._clock())
         track.new_days = ()
         if mark:
             self._log.put_mark(track.tap, mark)

@@ -16,10 +16,10 @@ from typing import NamedTuple
 import msgspec
 
 from hypersum.client.chain import Mark
-from hypersum.client.tapfiles import Disk, Stamp, first_time_us
+from hypersum.client.tapfiles import Disk, Stamp, day_at, day_reached, first_time_us
 from hypersum.errors import HypersumError
 from hypersum.paths import for_sqlite, real_path
-from hypersum.periods import parse_day
+from hypersum.periods import parse_day, start_s
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 
@@ -76,6 +76,7 @@ class SentLog:
         self._signed: dict[tuple[str, str], bool] = {}  # By tap and day.
         self._lives: dict[tuple[str, str], dict[str, _Held]] = {}  # The same, and then by a file's head.
         self._reached: set[tuple[str, str]] = set()  # See `day_reached`.
+        self._early_s: dict[tuple[str, str], int] = {}  # By tap and head, a file's end that was too early.
         self._disks: dict[tuple[str, Disk], str] = {}  # When files of a tap last came to each.
         self._marks: dict[tuple[str, bytes], Mark] = {}
         self._is_saved = True  # Otherwise the file lacks something, and is written afresh.
@@ -176,7 +177,7 @@ class SentLog:
     def note_days(self, tap: str, path: Path, ack: Ack, *, anew: Container[str]) -> None:
         """Days that were sent something `anew` are signed off again, since they may have been deleted."""
         for day in ack.days:
-            is_news = self._note_file(tap, day, path, ack)
+            is_news = bool(ack.head) and self._note_file(tap, day, path, ack)  # A mark of 0.5.0 has none.
             if (tap, day) not in self._signed or (self._signed[tap, day] and (day in anew or is_news)):
                 self._put_day(tap, day, signed=False)
 
@@ -244,8 +245,16 @@ class SentLog:
         """Return each (tap, day) with acknowledged packets and no sign-off."""
         return [(tap, day) for (tap, day), signed in self._signed.items() if not signed and day < before]
 
-    def note_reached(self, tap: str, day: str | None) -> None:
-        if day and (tap, day) not in self._reached:
+    def note_end(self, tap: str, head: str, last_s: int, written_s: float, now_s: float) -> None:
+        """Note the day that a file's last packet shows its tap to have reached.
+
+        If it ended earlier in that day before, that packet is no stray, but from a clock that is ahead.
+        """
+        day_s = start_s(day_at(last_s))
+        is_steady = day_s <= self._early_s.pop((tap, head), last_s) < last_s
+        if not (day := day_reached(day_s if is_steady else last_s, written_s, now_s)):
+            self._early_s[tap, head] = last_s
+        elif (tap, day) not in self._reached:
             self._reached.add((tap, day))
             self._write("REPLACE INTO reached VALUES (?, ?)", [(tap, day)])
 

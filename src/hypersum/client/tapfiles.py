@@ -245,10 +245,20 @@ def _remove_holed_copies(path: Path, sent: Stamp) -> None:
     """Its source may have been compressed since. The last goes first, so that their numbers have no gap."""
     for name in filter(None, (path, uncompressed_name(path))):
         with suppress(OSError):
-            for holed in reversed(list(takewhile(os.path.lexists, _holed_names(name)))):
+            copies = list(takewhile(os.path.lexists, _holed_names(name)))
+            for holed in [name] * (name != path and _begins_with_a_hole(name)) + copies[::-1]:
                 stamp, is_part = Stamp.of(holed.stat()), _is_part(holed, of=path, unpacked=name != path)
-                if not (is_part and Stamp.of(path.stat()) == sent and remove_sent(holed, stamp)):
+                is_gone = is_part and Stamp.of(path.stat()) == sent and remove_sent(holed, stamp)
+                if not is_gone and holed != name:
                     break
+
+
+def _begins_with_a_hole(path: Path) -> bool:
+    with suppress(OSError):
+        if path.is_file():
+            with path.open("rb") as file:
+                return file.read(HOLE_BYTES) == bytes(HOLE_BYTES)
+    return False
 
 
 def _is_part(holed: Path, of: Path, *, unpacked: bool) -> bool:

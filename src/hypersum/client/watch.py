@@ -25,11 +25,12 @@ from hypersum.client.following import Following, Unsent
 from hypersum.client.sending import Outcome, Sender, Vanished
 from hypersum.client.sent_log import SentLog
 from hypersum.client.series import last_of_each_writer
-from hypersum.client.tapfiles import IDLE_S, RETRY_S, SETTLE_S, Disk, Stamp, day_at, day_reached
+from hypersum.client.tapfiles import IDLE_S, RETRY_S, SETTLE_S, Disk, Stamp, day_at
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import VANISHED, Unfinished, survey
 from hypersum.errors import Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
+from hypersum.plan.receipt import Ack
 
 T = TypeVar("T")
 SCAN_S = 0.5
@@ -264,7 +265,7 @@ class Watcher:
         elif outcome.stamp:
             anew = bool(outcome.result.new_packets) or not self._log.was_sent(outcome.path, outcome.stamp)
             self._log.note_days(outcome.tap, outcome.path, outcome.result, anew=outcome.result.days * anew)
-            self._note_reached(outcome.tap, outcome.path, outcome.stamp, outcome.result.days)
+            self._note_reached(outcome.tap, outcome.path, outcome.stamp, outcome.result)
             if outcome.was_open:
                 file.closed, file.retry_s = False, inf  # Until it changes, or is closed.
             elif outcome.stamp == file.stamp:
@@ -273,13 +274,13 @@ class Watcher:
                 if original:
                     self._acknowledge(original, self._files[original])
 
-    def _note_reached(self, tap: str, path: Path, stamp: Stamp, days: Sequence[str]) -> None:
+    def _note_reached(self, tap: str, path: Path, stamp: Stamp, ack: Ack) -> None:
         """Only a file of several days has to be read for its end, and only if that may be news."""
-        today = day_at(now_s := self._clock())
+        days, today = ack.days, day_at(now_s := self._clock())
         if any(self._log.reached(tap) < day <= today for day in days):
             last_s = start_s(days[0]) if len(days) == 1 else tapfiles.last_time_s(path, stamp)
             if last_s is not None:
-                self._log.note_reached(tap, day_reached(last_s, stamp.modified_ns / 1e9, now_s))
+                self._log.note_end(tap, ack.head, last_s, stamp.modified_ns / 1e9, now_s)
 
     def _original_of(self, path: Path, file: _File) -> Path | None:
         """zstd and lz4 keep their input. It is acknowledged too, if it has the very same bytes."""
