@@ -12,6 +12,7 @@ from hypersum.protocol import api
 from tests.releases.history import MISCOUNTED, UNPUBLISHED
 from tests.releases.simulated import OldCluster
 from tests.simulation.loop import simulate
+from tests.simulation.test_old_catalogs import stop
 
 HISTORY = "0.4.0-history"
 
@@ -129,5 +130,32 @@ def test_a_cluster_of_three_migrates_with_one_node_off():
         with suppress(Busy):  # Any start of so small a cluster waits for all three.
             await cluster.ask_once(api.Restore(without=1))
         assert not await cluster.halt_after(120)
+
+    simulate(scenario(), 0)
+
+
+def test_a_journal_that_began_without_a_node_gets_its_third_copy_before_anything_is_migrated():
+    async def scenario():
+        cluster = OldCluster("0.4.0-edges", "abc")
+        lost, last = cluster.members[:2], cluster.disks[cluster.members[2]]
+        cluster.start_some(range(2))
+        await asyncio.sleep(10)
+        with suppress(Busy):
+            await cluster.ask_once(api.Restore(without=1))
+        await asyncio.sleep(40)
+        old = set(last.blobs)
+        cluster.start_some([2])
+        while len(old - last.blobs.keys()) < 6:  # Until it is well under way.
+            await asyncio.sleep(0.1)
+        await stop(cluster, cluster.members, 5)
+        cluster.stored.sealed = {}
+        for member in lost:
+            cluster.disks[member].empty()
+        cluster.start_some(range(3))
+        await asyncio.sleep(20)
+        await cluster.ask(api.Restore(without=2, no_backup=True))
+        status = await cluster.migrated()
+        assert [day.packets for day in status.days] == [10, 610, 600, 600, 600, 201]
+        assert not any(usage.lost for usage in status.usage)
 
     simulate(scenario(), 0)

@@ -51,6 +51,7 @@ FROM_DISKS = "old/from-disks"  # The old records are a backup's or an old catalo
 JOIN_S = 30.0  # For the last one or two nodes, which can't hold the only copy of anything.
 RETRY_S = 1.0
 CROWDED_S = 10.0
+MEND_S = 30.0  # Between checkpoints that may fail to get all their copies. Nothing deletes them meanwhile.
 GO_EARLY = "the disks are full, so the published captures of %s go early"
 NO_ROOM = "the disks of node {nodes} are full: free space on them, raise `disk_bytes`, or add nodes"
 
@@ -92,6 +93,7 @@ class Migration:
         # One for each day, as for a round. Nothing is aborted while the cluster is halted.
         self._owners = defaultdict[str, str](lambda: new_owner(term.commits.head.commit))
         self._stuck = (-1, -1), inf  # How far it had got when it last found no room, and since when.
+        self._mended_s = -inf
 
     async def is_owed(self) -> bool:
         return any([await self._catalog.read(key) for key in (OLD + MEMBERS, OLD + layout.DAYS, FROM_DISKS)])
@@ -100,7 +102,7 @@ class Migration:
         """Return when it is done, or the catalog has turned out to be an old one."""
         state, from_disks = self._state, bool(await self._catalog.read(FROM_DISKS))
         made = await self._catalog.read(IMPORTED) | await self._catalog.read(ADOPTED)
-        self.disks = disks = OldDisks(self._term, made, self._journal.secure)
+        self.disks = disks = OldDisks(self._term, made, self._secure)
         members = under(await self._catalog.read(OLD + MEMBERS), OLD, api.Member)
         absent = [member for member in members if member.id not in state.members and not member.drained]
         # More than that, a restore has given up.
@@ -149,6 +151,18 @@ class Migration:
         if missed and not (is_tolerated(missed, serving) and state.layout.is_safe(others)):
             raise absence(missed, "has not started, and the others are too few")
 
+    async def _secure(self) -> None:
+        """The journal may have been written while nodes were absent, and no audit makes up its copies now."""
+        await self._journal.secure()
+        layout = self._state.layout
+        if not all(
+            layout.is_safe([*filter(None, map(layout.member, r.holders))]) for r in self._journal.refs()
+        ):
+            if monotonic() > self._mended_s + MEND_S:
+                self._mended_s = monotonic()
+                self._journal.mend()
+            raise Unavailable("the journal has too few copies, and needs nodes that are up and have room")
+
     async def _migrate(self, disks: OldDisks, *, from_disks: bool) -> None:
         await self._await_nodes()
         disks.forget_listings()
@@ -162,6 +176,7 @@ class Migration:
             await self._await_nodes()
             if self._state.halted != MIGRATING:
                 return
+            await self._secure()
             try:
                 await self._migrate_day(disks, name, noted)
             except DiskFull as error:
