@@ -1,13 +1,17 @@
 """A restore of two histories, of a day whose captures one of them has let go, or both before they parted."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
+from hypersum.control.merging import _Version
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_absent_witnesses import override
+from tests.simulation.test_absent_witnesses import override, start
+from tests.simulation.test_old_catalogs import image_of, stop
 from tests.simulation.test_restored_matrices import no_rounds, publish_and_expire
 from tests.simulation.test_restores import FILES, publish
 from tests.simulation.test_side_histories import forked, packets
@@ -98,5 +102,46 @@ def test_a_rebuild_of_captures_that_the_side_history_has_let_go_is_called_off():
         assert "no longer kept" in goal.obstacle(await cluster.ask(api.GetDay(DAY)))
         await cluster.send(FILES[2])
         await is_sound(cluster, 15)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("publisher", ["true", "side"])
+def test_a_day_that_either_history_has_published_is_published_after_the_restore(publisher):
+    async def scenario():
+        cluster, fork = await forked()
+        await stop(cluster, fork.new, 10)
+        await cluster.send(FILES[0])
+        await stop(cluster, fork.old, 5)
+        go_back = image_of(cluster, *fork.old)  # They part between two terms.
+        await start(cluster, cluster.members)
+        await fork.true_history()
+        fork.go_back = go_back
+        await publish(cluster, FILES[1:2], *[DAY] * (publisher == "true"))
+        await fork.side_history()
+        if publisher == "side":
+            await packets(cluster)
+        # The day that stands is the other one, as if the old catalog had replaced what they shared.
+        with patch.object(_Version, "succeeds", return_value=publisher == "true"):
+            await fork.restore()
+        await asyncio.sleep(20)
+        assert [(day.version, day.packets) for day in await cluster.ask(api.ListDays())] == [(2, 10)]
+
+    simulate(scenario(), 0)
+
+
+def test_deleted_captures_stay_so_though_the_old_catalogs_later_version_stands():
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history(FILES[:1])
+        index = cluster.host(fork.old[0]).node.election.coordinator.index
+        index.put(replace(index.day(DAY), expired=1))  # As `delete --captures` does.
+        await cluster.ask(api.SetTap("new", True))
+        await fork.side_history()
+        await publish(cluster, FILES[1:2], DAY)
+        with patch.object(_Version, "succeeds", return_value=True):
+            await fork.restore()
+        await is_sound(cluster, 10)
+        assert [bool(one.stored) for one in await cluster.ask(api.ListReceipts(DAY))] == [False, True]
 
     simulate(scenario(), 0)

@@ -59,7 +59,7 @@ class Fork:
         for call in calls:
             await self.cluster.ask(call)
         await asyncio.sleep(6)
-        self._go_back = image_of(self.cluster, *self.old)
+        self.go_back = image_of(self.cluster, *self.old)
         if shared:
             await start(self.cluster, self.new)
         await stop(self.cluster, self.old[1:], 10)
@@ -69,7 +69,7 @@ class Fork:
     async def side_history(self, *, founded=False):
         await asyncio.sleep(2)  # The labels then know of later commits than the journal does.
         await stop(self.cluster, [self.old[0], *self.new], 5)
-        lose_catalog(self.cluster, self.old) if founded else self._go_back()
+        lose_catalog(self.cluster, self.old) if founded else self.go_back()
         await start(self.cluster, self.old)
         await self.cluster.ask(FoundCatalog())
 

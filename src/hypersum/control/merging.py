@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from hypersum.control.doubts import DOUBT, UNHEARD, Doubt
 from hypersum.control.histories import History, common_entries
 from hypersum.control.migration import OLD
-from hypersum.control.orphans import orphan_key
+from hypersum.control.orphans import PUBLISHED, orphan_key
 from hypersum.control.spared import spared_entries
 from hypersum.control.tables import GROUPS, TAPS, TAPS_SET, TOKENS, under
 from hypersum.plan import records
@@ -127,6 +127,13 @@ class _Version:
             is_known = tap in signer.day.withdrawals and self.history.was_upgraded_within(signer.history)
         return tap in self.day.withdrawals and tap not in self.day.signed_off and not is_known
 
+    def expired_of(self, publication: Snapshot, other: "_Version") -> int:
+        """Return how many of the first captures in the other's matrix it has let go."""
+        if self.day.newest and self.day.newest.manifest.digest == publication.manifest.digest:
+            return self.day.expired
+        shared = min(self.common_receipts, other.common_receipts, publication.cutoff)
+        return 0 if publication.weak else min(self.day.expired, shared)
+
     def has_reached(self, publication: Snapshot) -> bool:
         """Whether it has used that number, and hasn't ended with that matrix."""
         own = self.day.publication
@@ -230,11 +237,12 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
     last_version, others = max(v.day.last_version for v in versions), (v for v in versions if v is not base)
     if day.publication and any(other.has_reached(day.publication) for other in others):
         last_version = max(last_version, day.publication.version + 1)  # See `Day.is_outnumbered`.
-    if day.publication:  # Another may have let this matrix's captures go.
-        digest = day.publication.manifest.digest
-        same = (v.day for v in alive if v.day.newest and v.day.newest.manifest.digest == digest)
-        if (expired := max((other.expired for other in same), default=0)) > day.expired:
+    if day.publication:
+        expired = max((version.expired_of(day.publication, base) for version in alive), default=0)
+        if expired > day.expired:
             day = replace(day, expired=expired, expired_at=commit, archived=max(day.archived, expired))
+    elif any(version.day.publication for version in heard):
+        merged[PUBLISHED + day.day] = b""
     recounted = [version.day for version in heard if version.has_recounted(base)]
     if day.receipts and (
         recounted or any(v.day.rebuild > max(v.day.last_version, day.rebuilt) for v in heard)

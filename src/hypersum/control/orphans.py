@@ -25,6 +25,7 @@ from hypersum.work.pieces import Pieces
 log = logging.getLogger(__name__)
 
 ORPHANS = "orphan/"  # Before the key of a day's record that lost to another history's.
+PUBLISHED = f"{ORPHANS}published/"  # Before the name of a day that some history had published.
 RETRY_S = 1.0
 STUCK_S = 20.0  # Longer than a node's restart, or a pause that it comes back from.
 
@@ -75,6 +76,7 @@ class Orphans:
         # In the order of their keys, an append comes after its parent, and a re-send after what it heals.
         left = dict(sorted((await self._term.commits.catalog.read(ORPHANS)).items()))
         published = {_day_of(key) for key, value in left.items() if _was_published(key, value)}
+        left = {key: value for key, value in left.items() if not key.startswith(PUBLISHED)}
         progressed_s = monotonic()
         while failures := {key: why for key, value in left.items() if (why := await self._offer(key, value))}:
             progressed_s = monotonic() if len(failures) < len(left) else progressed_s
@@ -179,4 +181,5 @@ class Orphans:
 
 
 def _was_published(key: str, value: bytes) -> bool:
-    return key.startswith(ORPHANS + layout.DAYS) and bool(records.decode(value, Day).publication)
+    is_day = key.startswith(ORPHANS + layout.DAYS)
+    return bool(records.decode(value, Day).publication) if is_day else key.startswith(PUBLISHED)
