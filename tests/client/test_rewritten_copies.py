@@ -364,6 +364,19 @@ def test_a_form_that_comes_between_appends_takes_no_packets_from_them(is_copy_wa
     with_days(scenario)
 
 
+def test_a_short_copy_does_not_make_up_for_the_deleted_day_of_an_append():
+    async def scenario(days):
+        original = untimed(range(5, 300, 10))
+        first, both = (edited(joined(original, count), "pcap") for count in (300, 400))
+        await days.send(both[:24] + both[len(first) :], await days.send(first))
+        await days.forget(UNTIMED_DAY)
+        await days.send(edited(joined(original, 120), "pcap"))
+        with pytest.raises(Refused, match="a day has been deleted"):
+            await days.send(joined(original, 400))
+
+    with_days(scenario)
+
+
 def test_a_run_of_appends_is_not_compacted_across_a_copy_with_another_head():
     async def scenario(days):
         original = ORIGINALS["2^-10"]

@@ -47,8 +47,9 @@ def lacks_a_day(receipt: Receipt, ledgers: Mapping[str, Ledger]) -> bool:
     """Whether one of these days had packets of its file, and has been deleted since."""
     segment = receipt.segment
     own = (ledgers[day] for day in receipt.other_days if day in ledgers)
-    earlier = (ledgers[day] for day, _ in (segment.parent.days if segment.parent else ()) if day in ledgers)
-    return not (all(holds(one, segment) for one in own) and all(one.family(segment.head) for one in earlier))
+    ends = segment.parent.days if segment.parent else ()
+    earlier = (ledgers[day].ending_with(segment.head, identity) for day, identity in ends if day in ledgers)
+    return not (all(holds(one, segment) for one in own) and all(earlier))
 
 
 def find_clash(
