@@ -4,4 +4,4 @@
 - **How it showed:** 0.4.0 built a pcapng whose clock ran from 20 s to 49 s in 1970 and was then set. The file was removed. The next day's boot, with other packets at other times from 20.001 s on, was refused as "a conversion of" it. The message gives no way to go on. A boot whose capture begins at 80 s is taken.
 - **Cause:** `_looks_alike` in `work/old_copies.py` refuses any file that the same tap began during an old pcapng that is no longer kept. A clock that starts in 1970 passes the same seconds at every boot.
 - **Fix:** None yet.
-- **Test:** None yet, since it needs a folder that 0.4.0 wrote.
+- **Test:** `test_the_next_boot_of_a_tap_whose_clock_starts_in_1970_is_taken` in `tests/releases/test_old_copies.py` is expected to fail.

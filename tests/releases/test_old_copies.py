@@ -42,7 +42,7 @@ def segment_of(data, tap, name, old=None, skip=0):
     return Segment("", tap, name, 0, pack([Piece(0, len(data), census, ())]), old=old)
 
 
-def shared(data, tap, form):
+def shared(data, tap, form, packets=PACKETS):
     """Compare with the first 600 packets, as tap a sent them in some form."""
 
     async def read(_, reader):
@@ -51,7 +51,7 @@ def shared(data, tap, form):
     async def count(jobs, _):
         return [segment_of(data, tap, "new", skip=job.skip).pieces[0] for job in jobs]
 
-    old = FORMS[form](PACKETS[:600])
+    old = FORMS[form](packets[:600])
     old = segment_of(old, "a", f"00.{form.partition('-')[0]}", OldDigest(*digest_all(io.BytesIO(old))))
     pieces = SimpleNamespace(read=read, count=count)
     [fact] = asyncio.run(compare_with_old(pieces, segment_of(data, tap, "new"), [old], {}))
@@ -81,6 +81,14 @@ def test_the_file_itself_is_known_and_late_files_are_taken(form):
     assert shared(FORMS[form]([(PACKETS[0][0], other[0][1]), *other]), "b", form) == 0
     following = sorted((last_s + second - NOON, frame) for second, frame in [(NOON, other[0][1]), *other])
     assert shared(FORMS[form](following), "a", form) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="P112: every boot passes the same seconds of 1970")
+def test_the_next_boot_of_a_tap_whose_clock_starts_in_1970_is_taken():
+    first, second = (
+        [(20 + boot + n, frame) for n, (_, frame) in enumerate(traffic(30, seed=boot)[0])] for boot in (0, 1)
+    )
+    assert shared(FORMS["pcapng-flags"](second), "a", "pcapng-flags", first) == 0
 
 
 def test_a_folder_takes_a_longer_file_that_began_with_one_that_has_gone(tmp_path, monkeypatch):
