@@ -87,3 +87,24 @@ A third reader checked every change to an existing test from 21cf84e to 970c0b4.
 | The test that a second refusal makes more room is gone | It asserted [C90](bugs/C90.md). Its successor demands that no capture goes |
 | `faults/disks.py` excuses a failed listing | Fair, since it does so only if the day was deleted meanwhile. The other changes in `faults/` add scenarios and checks, and ease no limit, workload or seed |
 | `placement/site.py` counts held files and shared disks as used | Fair, since a real file system does |
+
+## A fourth review
+
+A fourth reader checked every change to an existing test from 970c0b4 to 4f1277d. No limit, workload or seed of a fault test was eased.
+The fixes of some forty recent bugs were undone, one commit or one guard at a time, and their tests failed each time.
+
+| Change | Verdict |
+| --- | --- |
+| [J86](bugs/J86.md): the probes of the disks run in a process of their own | As strict. They list the same blobs and excuse the same one failure, within the same limits |
+| [J87](bugs/J87.md): an outage asks for a publication after 20 s without one | As strict. The answer is due within the same 40 s. The day that it asks for may be one that was left to its taps, as in the episode of full disks |
+| [J88](bugs/J88.md): the short fault run is marked as slow | It is unchanged, and `.ci/run` runs it. It is not shown to pass on two cores beside another test |
+| J88: R20's test has five nodes | Looser, since it doesn't always give both bad disks a job. `kept/test_jobs.py` now demands that two are passed over. It failed four times of four without R20's fix |
+| C19's test lost the case of an early copy from the other tap | Looser. It is back, and passes |
+| P6's expected failure has another input | The old input passes now, so it is back as an ordinary case |
+| Two tests of quotas also lower `keep_captures_s` | It follows [C110](bugs/C110.md), whose test has the quota that isn't meant |
+| An original after a shorter copy that dates packets 1970 is refused, as is a copy of a copy | It follows [P90](bugs/P90.md) and [P6](bugs/P6.md). The totals are still exact. The test of a deleted day's untimed packets went with the shared receipts that it needed |
+| A `grb` of 0.4.0 needs its rest named, `#old,…` needs a space, and names on NFS need a counter | They follow [R24](bugs/R24.md), [R130](bugs/R130.md) and [T190](bugs/T190.md), which record these costs |
+| A reader may call `get-stamp` | The manual says so, and the list is still exact |
+| The simulation's judge reads the shelves of versions, and a planted bug is a coroutine | They follow the product. The same calls are judged, and the plant is still caught |
+| 23 deleted scripts of fixed bugs were run again | All but two pass. [R124](bugs/R124.md)'s expects the manual's old rule. [T81](bugs/T81.md)'s doesn't run rsync again after the renaming, which its fix needs |
+| `kept/test_jobs.py` had a stand-in without `scratch_room` | It failed, and is mended with the same numbers |
