@@ -21,7 +21,7 @@ from hypersum.capture.census import COUNTING_RULE
 from hypersum.capture.files import chunks_of, find_captures
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.matrix.cells import reuse_memory
-from hypersum.paths import real_path
+from hypersum.paths import absolute, real_path
 from hypersum.plan.bands import Shape, Worker
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
@@ -204,7 +204,7 @@ class _Builder:
         async def count_file(path: Path, tap: str, name: str, *, lasts: bool) -> Ack:
             # A file that is much of the input gets as much of the cores.
             threads = max(1, min(self.jobs, self.jobs * _size(path) // max(1, all_bytes)))
-            job = FileCount(path.absolute(), tap, name, self.shape.sample_stride, threads)
+            job = FileCount(absolute(path), tap, name, self.shape.sample_stride, threads)
             try:
                 for day in (segment := await self.crew.take(job)).days:
                     await self._require_receipts(day)

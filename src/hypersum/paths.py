@@ -7,44 +7,40 @@ from contextlib import suppress
 from pathlib import Path
 
 _MOST_LINKS = 40  # As in the kernel.
-_PROCESS_LINK = re.compile(r"(.*/\d+)/(root|cwd|fd/\d+)")  # /proc may be mounted anywhere.
-_WORKING_FOLDER = Path("/proc/self/cwd")
+
+
+def absolute(path: Path) -> Path:
+    """Return a path that needs no working folder, whose name is wrong after `cd /proc/PID/root`."""
+    if not path.is_absolute() and _is_misnamed(link := Path("/proc/self/cwd")):
+        return link.parent.resolve() / link.name / path
+    return path.absolute()
 
 
 def real_path(path: Path) -> Path:
     """Return what `resolve()` does, but keep each link that only the kernel can follow."""
-    if not path.is_absolute() and _is_misnamed(_WORKING_FOLDER):
-        path = _WORKING_FOLDER / path
-    real, left, links = Path("/"), list(path.absolute().parts), 0
+    real, left, links = Path("/"), list(absolute(path).parts), 0
     while left:
         real /= left.pop(0).replace("//", "/")  # Both are the root.
-        if real.name == ".." and real.parent.name != ".." and not _leads_into_container(real.parent):
+        if real.name == ".." and real.parent.name != ".." and not _is_misnamed(real.parent):
             real = real.parent.parent
-        elif links < _MOST_LINKS and os.path.islink(real) and not _leads_into_container(real):  # noqa: PTH114
+        elif links < _MOST_LINKS and os.path.islink(real) and not _is_misnamed(real):  # noqa: PTH114
             real, left, links = real.parent, [*real.readlink().parts, *left], links + 1
     return real
 
 
-def _leads_into_container(link: Path) -> bool:
-    match = _PROCESS_LINK.fullmatch(str(link))
-    if not match or not os.path.exists(f"{match[1]}/mountinfo"):  # noqa: PTH110
-        return False
-    try:
-        is_here = Path(match[1], "ns/mnt").samefile("/proc/self/ns/mnt")
-    except OSError:
-        return True
-    return not is_here or (match[2] == "cwd" and _is_misnamed(link))
-
-
 def _is_misnamed(link: Path) -> bool:
-    """Return whether a working folder's name leads elsewhere, as after `cd /proc/PID/root`."""
+    """Ask the kernel whether this is a link whose text leads to another mount than the link does."""
+    try:
+        text = link.readlink()
+    except OSError:
+        return os.path.islink(link)  # noqa: PTH114 (another user's process has such links)
     with suppress(OSError):
         mount = _mount_of(link)
         try:
-            return mount != _mount_of(link.readlink())
-        except (FileNotFoundError, NotADirectoryError):
+            return mount != _mount_of(link.parent / text)
+        except OSError:
             return True
-    return False
+    return os.path.exists(link.parent / "mountinfo")  # noqa: PTH110 (in doubt, a process's link is kept)
 
 
 def _mount_of(path: Path) -> list[str]:

@@ -2,6 +2,7 @@
 
 import json
 import shlex
+import shutil
 import subprocess
 import sys
 import threading
@@ -18,6 +19,7 @@ from hypersum.analysis.hunt.follow import Follower, Webhook
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
+from hypersum.analysis.view import View
 from hypersum.errors import Denied, HypersumError, NotFound
 from tests.analysis.stores import pcap, publish
 from tests.analysis.test_commands import read
@@ -78,6 +80,31 @@ def test_findings_are_printed_once_and_posted_once_the_webhook_works(tmp_path, h
     assert [f["address"] for f in printed] == ["192.0.2.1", "192.0.2.2"]
     assert hook.accepted == printed
     assert len(notes) == 2 and "secret" not in "".join(notes)
+
+
+@pytest.mark.parametrize("was_hunted", [False, True])
+def test_a_day_whose_folder_is_built_anew_is_hunted(tmp_path, was_hunted):
+    store, printed = publish(tmp_path, {("2026-06-01", 1): scan("192.0.2.9", 5)}), []
+    follower = Follower(
+        open_source(store),
+        Selection(()),
+        lambda view: msgspec.to_builtins(hunt(view)),
+        tmp_path / "state",
+        webhook=None,
+        on_finding=printed.append,
+        on_note=print,
+    )
+    day = "2026-07-01" if was_hunted else "2026-06-01"
+    with closing(follower):
+        follower.turn()
+        publish(tmp_path, {(day, 1): scan("192.0.2.9", 5)})
+        follower.turn()
+        shutil.rmtree(store)
+        publish(tmp_path, {(day, 2): scan("192.0.2.1", 1200)})
+        follower.turn()
+    whole = hunt(View.open(open_source(store), Selection((day,))))
+    assert [found["id"] for found in printed] == [found.id for found in whole]
+    assert "192.0.2.1" in [found["address"] for found in printed]
 
 
 def test_the_command_follows_a_cluster_s_snapshots(start_cluster, tmp_path, hook):

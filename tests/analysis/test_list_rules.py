@@ -121,6 +121,13 @@ SWAPPED = f"{POOL}\n" * 4 + "10.0.1.99,10.0.1.10\n"
         ("Network,Class\n10.0.0.0,C\n", ""),
         *((f"{n}\n10.0.0.10,50\n", "") for n in ("From IP,To", "Guest Start IP,Guest End IP", "ip,bis")),
         ("Guest Start IP,count\n10.0.0.10,41\n", ""),
+        *((f"Name,IP,{n}\nweb,10.0.0.5,5\npool,10.0.0.10,50\n", "") for n in ("End", "Last octet", "bis")),
+        *((f"Address,Name,End\n10.0.0.10,pool,{end}\n", "") for end in ("50", ".50", "1.20")),
+        *(
+            (f"{title}{mark},Name,{names}\n{gap}1,office,{cells}\n", "")
+            for title, mark, gap in [("", "#", ""), ("Our sites\n", "#", "\n"), ("", "# No", "")]
+            for names, cells in [("Network,Hosts", "10.0.0.0,50"), ("Address,End", "10.0.0.10,50")]
+        ),
     ],
 )
 def test_no_heading_or_choice_lets_an_entry_lose_its_extent(tmp_path, data, column):
@@ -151,6 +158,34 @@ def test_a_plain_table_is_read_whole(tmp_path, data, column, meant):
     assert read(tmp_path, data, column) == Addresses.parse(meant.split())
 
 
+ZEEK = "#path,conn\n#fields,ts,id.orig_h,id.orig_p,id.resp_h,id.resp_p\n#types,time,addr,port,addr,port\n"
+ZEEK = f"{ZEEK}1773104400.5,10.0.0.5,123,10.0.0.9,123\n".replace(",", "\t")
+
+
+@pytest.mark.parametrize(
+    ("data", "column", "meant"),
+    [
+        (ZEEK, ":2", "10.0.0.5"),
+        (ZEEK, ":id.resp_h", "10.0.0.9"),
+        ("".join(f"10.0.0.5\t{n}.0.0.53\t443\n" for n in range(10, 20)), ":1", "10.0.0.5"),
+        *(
+            (f"name,ip,{n}\nweb,10.0.0.5,10.0.0.53\n", ":ip", "10.0.0.5")
+            for n in ("DNS Server", "DHCP Server", "Primary DNS", "nameserver2")
+        ),
+        ("Name,IP,Last octet\nweb,10.0.0.5,5\n", "", "10.0.0.5"),
+        ("Name,IP,End\nweb,10.0.0.5,2026-03-10\n", "", "10.0.0.5"),
+        ("#,Name,IP\n8,web,10.0.0.0\n", ":IP", "10.0.0.0"),
+        ("#,Name,Mask,Network\n\n1,office,24,10.0.0.0\n", "", "10.0.0.0/24"),
+        ("#  Name    Mask  Network\n1  office  24    10.0.0.0\n", "", "10.0.0.0/24"),
+        ("# ip,name\nfirst,last\n10.0.0.5,10.0.0.9\n", "", "10.0.0.5-9"),
+        ('{"browser": "120.0.6099.71", "hosts": [{"ip": "10.0.0.1"}]}', "", "10.0.0.1"),
+        ('[{"ip": "10.0.0.1"}, {"subnet": "10.0.1.x"}]', ":ip", "10.0.0.1"),
+    ],
+)
+def test_logs_and_inventories_are_read_as_they_are_written(tmp_path, data, column, meant):
+    assert read(tmp_path, data, column) == Addresses.parse(meant.split())
+
+
 @pytest.mark.parametrize("separator", ", \t")
 @pytest.mark.parametrize("name", ["#1 floor", "//nas/a"])
 def test_a_row_that_may_be_a_remark_is_refused(tmp_path, name, separator):
@@ -166,6 +201,9 @@ def test_a_row_that_may_be_a_remark_is_refused(tmp_path, name, separator):
         '["2001:db8::1", "2001:db8::g"]',
         '{"10.0.0.1": "web", "10.0.1.x": "db"}',
         '{"web": "10.0.0.1", "db": "10.0.1.x"}',
+        '{"servers": [{"ip": "10.0.0.1"}], "printers": [{"address": "10.0.1.x"}]}',
+        '{"servers": ["10.0.0.1"], "printers": ["10.0.1.x"]}',
+        '[{"ip": "10.0.0.1"}, {"address": "10.0.1.1000"}]',
     ],
 )
 def test_a_mistyped_entry_in_json_is_refused(tmp_path, data):

@@ -1,12 +1,14 @@
 """A path through /proc/PID/root names the container's file, and never the host's or another container's."""
 
 import os
+import shutil
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
+from hypersum.analysis.store import open_source
 from hypersum.build import build
 from hypersum.client import sending, watch
 from hypersum.errors import HypersumError
@@ -95,6 +97,33 @@ def test_other_ways_into_a_container_leave_the_hosts_file_alone(tmp_path, contai
     shell = "unshare", "--mount", "--propagation", "private", "sh", "-c", f'{way} && exec "$@"', "sh"
     subprocess.run([*shell, *COMMAND, "packets", MONDAY, "--out", given, "--store", store], check=True)
     assert own.read_bytes() == b"the host's" and out.stat().st_size > 100
+
+
+@pytest.mark.slow
+def test_a_descriptor_of_a_containers_folder_leads_there(tmp_path, container):
+    write(tmp_path / "shared/a", b"the host's")
+    folder = os.open(write(container() / "a", b"inside").parent, os.O_RDONLY)
+    found = real_path(Path(f"/dev/fd/{folder}/a")).read_bytes()
+    os.close(folder)
+    assert found == b"inside"
+
+
+@pytest.mark.slow
+def test_a_build_from_a_containers_folder_counts_the_capture_there(tmp_path, container, monkeypatch):
+    write(tmp_path / "shared/a.pcap", pcap(TUESDAY))
+    monkeypatch.chdir(write(container() / "a.pcap", pcap(MONDAY)).parent)
+    build([Path("a.pcap")], store := tmp_path / "store")
+    assert [info.day for info in open_source(store).days()] == [MONDAY]
+
+
+@pytest.mark.slow
+def test_a_store_in_a_containers_folder_is_not_taken_for_the_hosts(tmp_path, container, monkeypatch):
+    capture, inside = write(tmp_path / "east/a.pcap", pcap(MONDAY)), container()
+    build([capture], own := tmp_path / "shared/store")
+    shutil.copytree(own, inside / "store")
+    monkeypatch.chdir(inside)
+    with pytest.raises(HypersumError, match="in a container"):
+        open_source(Path("store")).days()
 
 
 @pytest.mark.slow

@@ -232,3 +232,16 @@ def test_filling_says_that_its_day_was_deleted(browser, admin, running, signed):
     admin.publish(MONDAY)
     wait_for(browser, ".figures", "Packets included4")
     wait_for(browser, "#version.unfinished", "deleted, now version")
+
+
+def test_filling_with_no_day_in_its_link_stays_with_a_deleted_day(browser, admin, running, signed):
+    sign_in(browser, running, "view=filling")
+    wait_for(browser, ".figures", "Packets included7")
+    admin.call(api.Delete(MONDAY))
+    wait_for(browser, ".caveat", f"{MONDAY} has been deleted")
+    send(admin, MONDAY, 4)
+    admin.publish(MONDAY)
+    wait_for(browser, "#version.unfinished", "deleted, now version")
+    send(admin, TUESDAY, 5)
+    admin.publish(TUESDAY)
+    wait_for(browser, ".figures", "Packets included5")

@@ -22,6 +22,7 @@ from hypersum.analysis.sites import LOCAL_WORKERS
 from hypersum.errors import HypersumError, from_status
 from hypersum.forks import per_process
 from hypersum.matrix.cells import reuse_memory
+from hypersum.paths import absolute
 from hypersum.plan.receipt import Ref
 from hypersum.store.blobs import Blobs
 from hypersum.store.folder import Folder
@@ -56,8 +57,8 @@ class ParallelFolder(Folder):
     """Scans run one at a time in this process, until they begin to queue."""
 
     def __init__(self, path: Path) -> None:
-        super().__init__(path.absolute(), answer)
-        self._root = path.absolute()
+        super().__init__(absolute(path), answer)
+        self._root = absolute(path)
         per_process(self, ParallelFolder._start_pool)
 
     def _start_pool(self) -> None:

@@ -28,6 +28,7 @@ from hypersum.errors import Denied, HypersumError
 from hypersum.paths import for_sqlite
 from hypersum.periods import parse_day
 from hypersum.protocol import api
+from hypersum.store.folder import Folder
 from hypersum.store.source import Source
 
 PAUSE_S = 3.0
@@ -37,6 +38,7 @@ PRAGMA locking_mode = EXCLUSIVE;
 BEGIN EXCLUSIVE;
 CREATE TABLE IF NOT EXISTS findings (id TEXT PRIMARY KEY, unposted BLOB);
 CREATE TABLE IF NOT EXISTS hunted (day TEXT PRIMARY KEY, version INTEGER, created_s REAL);
+CREATE TABLE IF NOT EXISTS lives (day TEXT PRIMARY KEY, began_s REAL);
 COMMIT;
 """
 
@@ -148,6 +150,8 @@ class Follower:
                 past = [(day, version) for day, version in versions.items() if day not in recent]
                 self._db.executemany("REPLACE INTO hunted VALUES (?, ?, NULL)", past)
                 self._db.execute("PRAGMA user_version = 1")
+        if isinstance(self._source, Folder):
+            self._forget_other_lives(self._source.beginnings())
         hunted = dict(self._db.execute("SELECT day, version FROM hunted"))
         recent |= {day for day, version in versions.items() if hunted.get(day) != version}
         if isinstance(self._source, Cluster):
@@ -155,6 +159,15 @@ class Follower:
                 day.day for day in self._source.call(api.GetStatus()).days if day.included > day.published
             }
         return sorted(recent, reverse=True)
+
+    def _forget_other_lives(self, lives: dict[str, float]) -> None:
+        """A folder that is built anew numbers its versions from 1 again."""
+        known = dict(self._db.execute("SELECT * FROM lives"))
+        with self._db:
+            for day, began_s in lives.items() - known.items():
+                self._db.execute("REPLACE INTO lives VALUES (?, ?)", [day, began_s])
+                if day in known:
+                    self._db.execute("DELETE FROM hunted WHERE day = ?", [day])
 
     def _has_snapshot(self, day: str) -> bool:
         if isinstance(self._source, Cluster):

@@ -3,7 +3,7 @@
 import csv
 import json
 import re
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator
 from itertools import chain, islice
 from typing import Any
@@ -19,6 +19,7 @@ from hypersum.analysis.lists.headings import (
 from hypersum.analysis.lists.words import (
     BARE,
     DHCP_HOSTS,
+    NEAR_ADDRESS,
     NOTHING,
     SHORT_MASK,
     first_word,
@@ -32,6 +33,7 @@ from hypersum.analysis.lists.words import (
 from hypersum.analysis.notation import Unreadable, is_like_address
 
 Row = tuple[int, list[str]]  # A line's number, and its cells.
+Title = tuple[int, str, list[str]]  # A line before the first address: its number, text and cells.
 Record = dict[str | int, str]  # A number is a place in an array.
 
 MAX_TITLES = 1000
@@ -82,7 +84,7 @@ class _Text(Grid):
     def __init__(self, text: str, has_labels: bool) -> None:
         self._text, self._separator, self._has_labels = text, _separator_of(text), has_labels
         self.is_spaced, self.header, self._start = self._separator == " ", [], 0
-        titles = list[tuple[int, str, list[str]]]()
+        titles = list[Title]()
         for number, line, cells in self._rows():
             if any(map(starts_with_address, cells)):
                 self._start = number
@@ -103,7 +105,7 @@ class _Text(Grid):
     def __iter__(self) -> Iterator[Row]:
         return ((number, cells) for number, _, cells in self._rows())
 
-    def _take_header(self, titles: list[tuple[int, str, list[str]]], first: list[str]) -> None:
+    def _take_header(self, titles: list[Title], first: list[str]) -> None:
         at = next(at for at, cell in enumerate(first) if starts_with_address(cell))
         for number, _, cells in titles:
             host = _HOST_NAME(cell_at(cells, at))
@@ -111,6 +113,7 @@ class _Text(Grid):
                 raise Unreadable(
                     f"{host[0][:80]!r} is not an address: correct it, or put # before it", number
                 )
+        titles = self._with_marked_headings(titles, first, at)
         # Rows without an address may stand between the headings and the first row that has one.
         wide = [title for title in titles if len(title[2]) >= len(first)] or titles
         if named := [title for title in wide if is_of_addresses(cell_at(title[2], at))] or wide:
@@ -126,7 +129,25 @@ class _Text(Grid):
             if len(names) == len(first) and (has_extent or (has_ends and len(names) > 1)):
                 self.header = [name.strip(' "') for name in names]
 
-    def _require_no_entry(self, rows: list[tuple[int, str, list[str]]], first: list[str]) -> None:
+    def _with_marked_headings(self, titles: list[Title], first: list[str], at: int) -> list[Title]:
+        """Headings may look like a remark: Zeek's follow `#fields`, and a spreadsheet's first may be `#`."""
+        end = next((number for number, _, cells in titles if len(cells) >= len(first)), self._start)
+        for number, line in reversed(deque(islice(_lines(self._text), end - 1), MAX_TITLES)):
+            if not line.startswith("#") or len(first) < 2 or mentions_address(line):
+                continue
+            names = [name.strip(' "') for name in line.split(None if self.is_spaced else self._separator)]
+            if is_sure := names[0] == "#fields":
+                del names[0]
+            elif self.is_spaced:  # Any sentence has cells there.
+                is_sure = names[0] == "#" and first[0].isdigit() and is_of_addresses(cell_at(names, at))
+            elif not (is_sure := names[0] == "#"):
+                names[0] = names[0].lstrip('# "')
+                is_sure = end == self._start and is_of_addresses(cell_at(names, at))
+            if is_sure and len(names) == len(first):
+                return [(number, "  ".join(names), names), *(title for title in titles if title[0] > number)]
+        return titles
+
+    def _require_no_entry(self, rows: list[Title], first: list[str]) -> None:
         """Judge the headings, and the rows between them and the first address, as later rows are."""
         for at in (at for at, cell in enumerate(first) if starts_with_address(cell)):
             for number, _, cells in rows:
@@ -270,7 +291,7 @@ class _Json(Grid):
         self._text, self._arrays = text, set[str]()
         names, self._of_addresses = dict[str | int, None](), set[str | int]()
         for _, record in self._documents():
-            if own := [name for name, value in record.items() if starts_with_address(value)]:
+            if own := [name for name, value in record.items() if _is_meant_as_address(name, value)]:
                 self._of_addresses.update(own)
                 names |= dict.fromkeys(record)
         if not names and "".join(text.split()) != "[]":
@@ -339,6 +360,13 @@ class _Json(Grid):
             if len(self._arrays) < MAX_ARRAY_NAMES:
                 self._arrays.add(name)
             yield {**around, name if name in self._arrays else "address": text}
+
+
+def _is_meant_as_address(key: str | int, text: str) -> bool:
+    """A version may have four numbers too, so a mistyped one needs a key that says so, or an `x`."""
+    if NEAR_ADDRESS(text) and (is_of_addresses(str(key)) or not text.replace(".", "").isdigit()):
+        return True
+    return starts_with_address(text)
 
 
 def _is_entry(text: str) -> bool:

@@ -26,7 +26,10 @@ _MEASURE = (
 _COUNT = "count|total|num|number|no?"
 _ENDS = ("start", "end"), ("start", "stop"), ("begin", "end"), ("first", "last")
 _TO = "to", "until", "till", "thru", "through"
-_ROUTER = "(?:default)?(?:gateway|gw|router|via|dns)[0-9]?"
+_ROUTER = (
+    "(?:default|primary|secondary|preferred|alternate)?"
+    "(?:(?:gateway|gw|router|via|dns|ntp|wins|resolver)(?:server)?|(?:dhcp|name|time|(?:sys)?log)server)s?[0-9]?"
+)
 _CALLER, _CALLED = (
     "src|source|client|local|(?:id)?orig|sa?",
     "dst|dest|destination|server|remote|(?:id)?resp|da?",
@@ -140,9 +143,9 @@ def may_be_size(heading: str) -> bool:
 
 def is_measure(heading: str) -> bool:
     """Whether it names what its numbers are, and that is no network's length or size."""
-    words, filler = _words(heading), f"(?:{_COUNT}|{_SIDE}|in|out|sent|received|tcp|udp)"
+    words, filler = _words(heading), f"(?:{_COUNT}|{_SIDE}|in|out|sent|received|tcp|udp|orig|resp)"
     pattern = f"{filler}{{0,3}}(?:(?:{_MEASURE})s?{filler}{{0,3}}){{1,3}}"
-    is_of_kind = re.search(" (?:id|port|score|packets|bytes|hits)$", words)  # Whatever comes before.
+    is_of_kind = re.search(" (?:id|port|(?:orig|resp) p|score|packets|bytes|hits)$", words)  # After any word.
     return bool(is_of_kind or re.fullmatch(pattern, words.replace(" ", "")))
 
 

@@ -4,6 +4,7 @@ Headings such as `prefix_length` or `packets` decide. Under any other, or none, 
 of their addresses as lengths or as networks' sizes are refused, and so are those that may all end ranges.
 """
 
+import re
 from collections.abc import Collection
 from dataclasses import dataclass
 
@@ -15,6 +16,7 @@ from hypersum.analysis.notation import V4, Unreadable, prefix_range
 
 # The least number that hints at a network's size. Counts of packets are often smaller, and fit by chance.
 LEAST_SIZE, LEAST_SIZE_OF_COUNT = 4, 128
+_ENDING = re.compile(r"\.?([0-9]{1,3}(?:\.[0-9]{1,3}){0,2})").fullmatch
 
 
 @dataclass
@@ -29,11 +31,18 @@ class _Fit:
     lengths: int = 0  # Those that are small enough to be one.
     networks: int = 0  # Those lengths that leave no host bits.
     line: int = 0  # Of the first such.
-    octets: int = 0  # Those that may be the last octet of a range.
+    octets: int = 0  # Those that may be the last octet of a range, even of one address.
+    endings: int = 0  # The same, or its last two or three.
+    rises: bool = False  # One such range has several addresses.
 
     def add(self, cell: str, host: bytes, line: int) -> None:
         number = LIKE_LENGTH(cell)
-        self.octets += bool(number and len(host) == V4 and host[-1] < int(number[1]) <= 255)
+        if len(host) == V4 and (found := _ENDING(number[1] if number else cell)):
+            last = [int(octet) for octet in found[1].split(".")]
+            if max(last) <= 255 and (own := list(host[-len(last) :])) <= last:
+                self.octets += len(last) == 1
+                self.endings += 1
+                self.rises |= own < last
         cell = cell if number else cell.split()[0]  # As in `256 hosts` or `/24 (256)`.
         size, length = _size(cell, host), LIKE_LENGTH(cell)
         self.rows += 1
@@ -51,6 +60,8 @@ def among(table: Tallied, others: Collection[int], read: list[int], *, is_headed
     found, fits = list[int](), dict[int, _Fit]()
     for at in others if read else ():
         tally, heading = table.tallies[at], table.heading(at)
+        if (at, heading) == (0, "#"):  # The rows' numbers.
+            continue
         if tally.slashes == tally.filled or (tally.filled > tally.blanks and headings.is_length(heading)):
             found.append(at)
         elif (tally.numbers or tally.lengths) and (tally.slashes or not headings.is_measure(heading)):
@@ -78,7 +89,8 @@ def _are_lengths(table: Tallied, at: int, fit: _Fit, address_at: int, is_headed:
     rows = fit.rows + (fit.words if is_headed and heading and not is_likely else -fit.words)
     if not (sizes or lengths) or 2 * (sizes + lengths) < rows + is_count:  # A tie goes to a heading.
         may_end = heading and at == address_at + 1 and not (is_count or heading.lower().endswith("count"))
-        if may_end and fit.octets == fit.rows > 0:
+        is_end = headings.may_be_last(heading) and 2 * fit.endings >= fit.rows - fit.words
+        if fit.rises and (is_end or (may_end and fit.octets == fit.rows)):
             raise Unreadable(
                 f"column {table.names(at)} may give the ends of ranges: write FIRST-LAST, "
                 "or head it hits if it counts something else",

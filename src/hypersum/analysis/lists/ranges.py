@@ -31,7 +31,8 @@ class _Pair:
         self.has_block = any(map(is_whole_block, ends))
         self.are_ranges = self.rise and self.has_block  # Links hardly look so.
         # A list that is kept by hand has mistakes, and one must not turn its ranges into links.
-        self.may_span = 4 * len(rising) > 3 * len(ends) and any(a[0] == b[0] and a < b for a, b in rising)
+        inside = [a < b for a, b in rising if a[0] == b[0]]  # From 10/8, nearly every link rises.
+        self.may_span = 4 * len(rising) > 3 * len(ends) and 2 * len(inside) >= len(ends) and any(inside)
 
     def may_be_ranges(self, header: list[str]) -> bool:
         """Rules have ports too, so only a count of traffic shows that rising rows are links."""

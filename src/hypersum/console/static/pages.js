@@ -33,8 +33,11 @@ export async function openPage(link, days, signal) {
   }
   try {
     if (state.view !== "filling") return { ...page, ...(await pinned(state, days, signal)) };
-    // With no day in its link, it stays with the newest.
-    const isBehind = (now) => !link.day && newestDay(state.view, now) !== state.day;
+    // With no day in its link, it stays with the newest. Only a later day ends the notice of a deletion.
+    const isBehind = (now) => {
+      const newest = newestDay(state.view, now);
+      return !link.day && (pin.check(now).deleted ? newest > state.day : newest !== state.day);
+    };
     const pin = { ...pinLife(state.day, days), isWrong: isBehind };
     return { ...page, pins: { version: pin }, element: await fillingView(state, page.badge, pin, signal), isBehind };
   } catch (error) {
