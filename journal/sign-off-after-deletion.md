@@ -7,7 +7,8 @@ The rule is that each file which a deletion took from the tap has been sent agai
   They leave out those that the day didn't have as this tap's, which each acknowledgement tells.
 
 The sign-off carries the notes' count, and is refused if the day's is greater. So notes that are new, old, cut down or damaged need no case of their own: they count too few.
-It also carries the earliest life of the noted files, since a file that another tap sent first isn't among this tap's losses.
+The files' lengths are summed and compared in the same way ([T142](bugs/T142.md)).
+The sign-off also carries the earliest life of the noted files, since a file that another tap sent first isn't among this tap's losses.
 This settles [C53](bugs/C53.md), [T14](bugs/T14.md), [T74](bugs/T74.md) and [T124](bugs/T124.md).
 
 ## Options that failed

@@ -495,3 +495,16 @@ def test_a_mark_of_release_050_leaves_no_file_in_the_notes_that_nothing_makes_up
         log.note_days("east", path, ack, anew=())
     log.close()
     assert log.sign_off("east", MONDAY).since == 8
+
+
+def test_an_early_copy_does_not_make_up_for_a_longer_one_that_the_watcher_never_saw(tap):
+    tap.follow(capture := Capture(tap.noon_s), [300])
+    tap.close()
+    tap.wait(10, steps=10)
+    tap.link.upload("east", "a.pcap", capture.data())
+    delete_day(tap)
+    tap.restart()
+    tap.now_s += DAY_S
+    write(tap.folder / "a.pcap", capture.data(300))
+    write(tap.folder / "next.pcap", Capture(tap.now_s).data())
+    assert not signs_off(tap)

@@ -29,7 +29,7 @@ PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS sent (path BLOB PRIMARY KEY, stamp TEXT);
 CREATE TABLE IF NOT EXISTS days (tap TEXT, day TEXT, signed INTEGER, PRIMARY KEY (tap, day));
 CREATE TABLE IF NOT EXISTS lives (
-    tap TEXT, day TEXT, head TEXT, packets, life, first_us, credited, resent, own_resent,
+    tap TEXT, day TEXT, head TEXT, packets, life, first_us, credited, resent, own_resent, own_packets,
     PRIMARY KEY (tap, day, head)
 );
 CREATE TABLE IF NOT EXISTS reached (tap TEXT, day TEXT, PRIMARY KEY (tap, day));
@@ -42,7 +42,7 @@ CATCH_UP_S = 10.0
 KEPT_MARKS = 1000  # The latest. A file needs its mark only until it is closed and compressed.
 KEPT_FILES = 50_000  # Of signed days. If an older one is deleted, it needs `send --done`.
 NO_TIME = -1
-_LIVES = "lives VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)"
+_LIVES = "lives VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)"
 
 
 class _Held(NamedTuple):
@@ -54,9 +54,11 @@ class _Held(NamedTuple):
     credited: bool = False  # To this tap, in that life. Otherwise a deletion doesn't count it as its loss.
     resent: int = 0  # How many deletions it has made up for.
     own_resent: int = 0  # How many of those were counted as this tap's loss.
+    own_packets: int = 0  # Its lengths before those. What it has gained since must hide no other file's lack.
 
-    def made_up_for(self) -> tuple[int, int]:
-        return self.resent + 1, self.own_resent + self.credited
+    def made_up_for(self) -> tuple[int, int, int]:
+        lost = self.packets * self.credited
+        return self.resent + 1, self.own_resent + self.credited, self.own_packets + lost
 
 
 def state_folder() -> Path:
@@ -193,14 +195,16 @@ class SentLog:
             own = _Held(0, life, NO_TIME if first_us is None else first_us)
         if ack.packets < own.packets or life < own.life:
             return False
-        resent, own_resent = own.made_up_for() if life > own.life else (own.resent, own.own_resent)
+        resent, *own_loss = (
+            own.made_up_for() if life > own.life else (own.resent, own.own_resent, own.own_packets)
+        )
         for head, old in files.items() if life and not resent and own.first_us != NO_TIME else ():
             if old.life < life and old.first_us == own.first_us and old.packets <= ack.packets:
-                resent, own_resent = files.pop(head).made_up_for()
+                resent, *own_loss = files.pop(head).made_up_for()
                 self._write("DELETE FROM lives WHERE tap = ? AND day = ? AND head = ?", [(tap, day, head)])
                 break
         is_news = ack.head not in files or resent > own.resent
-        held = _Held(ack.packets, life, own.first_us, day not in ack.uncredited, resent, own_resent)
+        held = _Held(ack.packets, life, own.first_us, day not in ack.uncredited, resent, *own_loss)
         if held != files.get(ack.head):
             files[ack.head] = held
             self._write(f"REPLACE INTO {_LIVES}", [(tap, day, ack.head, *held)])
@@ -210,7 +214,8 @@ class SentLog:
         """Return the call that says what these notes vouch for. The cluster counts the files they lack."""
         files = self._lives.get((tap, day), {}).values()
         since = min((held.life - 1 for held in files), default=None)
-        return api.SignOff(tap, day, ended=True, since=since, resent=sum(held.own_resent for held in files))
+        resent, packets = sum(held.own_resent for held in files), sum(held.own_packets for held in files)
+        return api.SignOff(tap, day, ended=True, since=since, resent=resent, resent_packets=packets)
 
     def _put_day(self, tap: str, day: str, *, signed: bool) -> None:
         self._signed[tap, day] = signed

@@ -39,7 +39,7 @@ class Days:
         if (
             call.resent is not None
             and call.tap not in day.signed_off
-            and day.lacks_files(call.tap, call.resent)
+            and day.lacks_files(call.tap, call.resent, call.resent_packets)
         ):
             raise NotFound(f"{call.day} has been deleted with files that {call.tap} hasn't sent again")
         day = day.signed(call.tap, now_s := self._term.now_s())

@@ -74,7 +74,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
     credits: tuple[tuple[int, str], ...] = ()
     shares: tuple[tuple[int, Share], ...] = ()  # The same for those that they have added otherwise.
     shelved: tuple[int, int] | None = None  # Only in the catalog: see `store/layout.py`.
-    lost: dict[str, int] | None = None  # By tap, the files that its deletions took, if all were counted.
+    # By tap, the files that its deletions took and the sum of their lengths, if all were counted.
+    lost: dict[str, tuple[int, int]] | None = None
 
     @property
     def newest(self) -> Snapshot | None:
@@ -136,9 +137,12 @@ class Day(Struct, frozen=True, omit_defaults=True):
         """A tombstone is two above the last commit before its deletion."""
         return self.deleted > commit + 1
 
-    def lacks_files(self, tap: str, resent: int) -> bool:
-        """Whether its deletions may have taken more of a tap's files than the tap has sent again."""
-        return bool(self.deleted) and (self.lost is None or resent < self.lost.get(tap, 0))
+    def lacks_files(self, tap: str, resent: int, packets: int | None) -> bool:
+        """Whether its deletions may have taken more of a tap's files, or longer ones, than it sent again."""
+        if not self.deleted or self.lost is None:
+            return bool(self.deleted)
+        files, length = self.lost.get(tap, (0, 0))
+        return resent < files or (packets is not None and packets < length)
 
     def info(self) -> DayInfo | None:
         found = self.publication

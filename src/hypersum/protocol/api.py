@@ -337,6 +337,7 @@ class SignOff(_TapsDay[None], frozen=True):
     ended: bool = False  # It rests on the tap's clock, so it is refused unless the coordinator's agrees.
     since: int | None = None  # It is refused if the day has been deleted since this commit.
     resent: int | None = None  # It is refused if the day's deletions took more of the tap's files than this.
+    resent_packets: int | None = None  # Or if their lengths sum to more than this.
 
 
 class WithdrawSignOff(_TapsDay[None], frozen=True):

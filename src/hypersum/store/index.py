@@ -6,7 +6,7 @@ before it is committed.
 """
 
 import asyncio
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from itertools import accumulate
@@ -251,8 +251,7 @@ class DayIndex:
         """Leave the tombstone, the last version's number and, if its ledger is loaded, each tap's loss."""
         before, lost = self.day(name), None
         if (ledger := self.loaded(name)) and (before.lost is not None or not before.deleted):
-            files = {(one.tap, one.segment.head) for one in ledger.receipts if one is not VOID}
-            lost = dict(sorted((Counter(before.lost) + Counter(tap for tap, _ in files)).items()))
+            lost = _lost_with(before.lost or {}, ledger.receipts)
         epoch = max(self.commits.head.commit + 1, before.deleted) + 1  # Above that of each of its receipts.
         day = self.days[name] = Day(name, last_version=before.last_version, deleted=epoch, lost=lost)
         self.edits[name] += 1
@@ -260,6 +259,16 @@ class DayIndex:
         self._superseded.pop(name, None)
         prefixes = [layout.receipts_prefix(name), layout.resent_prefix(name)]
         self._stage([day], {}, prefixes)
+
+
+def _lost_with(before: dict[str, tuple[int, int]], receipts: Sequence[Receipt]) -> dict[str, tuple[int, int]]:
+    """A file is known by its first packet, and is as long as its longest receipt."""
+    segments = sorted((one.segment for one in receipts if one is not VOID), key=lambda segment: segment.end)
+    lost = dict(before)
+    for (tap, _), length in {(segment.tap, segment.head): segment.end for segment in segments}.items():
+        files, packets = lost.get(tap, (0, 0))
+        lost[tap] = files + 1, packets + length
+    return dict(sorted(lost.items()))
 
 
 def _share(receipt: Receipt) -> Share:
