@@ -500,7 +500,9 @@ def test_a_disk_that_has_lost_its_room_costs_no_capture_until_it_is_drained(tmp_
         await site.start(coordinator)
         await asyncio.sleep(60)
         assert not await expired(site)
-        assert "node 4 has lost" in (await site.health())["full-disk"]
+        assert ("node 4 has been lowered" if cause == "quota" else "node 4 has lost") in (
+            await site.health()
+        )["full-disk"]
         await site.ask(api.Drain(last.id))
         site.stop(last)
         await site.send(capture(day_after(0), 100, 400))
@@ -522,7 +524,7 @@ def test_a_quota_that_is_too_low_on_most_nodes_costs_no_capture(tmp_path, nodes,
             if (lacking := int(0.88 * quota) - machine.used_bytes()) > 0:
                 await hold_leaves(site, machine, lacking)
         await asyncio.sleep(40)
-        assert not await expired(site) and "has lost much" in (await site.health())["full-disk"]
+        assert not await expired(site) and "has been lowered" in (await site.health())["full-disk"]
         if sound == 1:
             await restart_with_quota(site, machines, quota, meant=True)
             await asyncio.sleep(60)

@@ -116,7 +116,7 @@ def test_room_is_made_for_a_whole_file_that_is_in_the_way_of_its_neighbours_shar
 
 def test_control_nodes_are_no_odd_machines_on_a_disk_that_they_share_with_as_many_workers(tmp_path):
     async def scenario(site):
-        machines = await site.found("aaaaaa", volume="one", capacity=20_000_000)
+        machines = await site.found("aaaaaa", volume="one", capacity=20_000_000, foreign_bytes=11_000_000)
         await site.fill([-1], sizes=[20_000])
         await asyncio.sleep(15)
         file = replace(request_for("tap", "file", iter([capture(day_after(0), 0, 24_000)])), held_by="0")

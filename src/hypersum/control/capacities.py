@@ -1,13 +1,15 @@
-"""How much each disk has been able to hold, so that one which has lost its room is known.
+"""The most room that each disk has been known to have. Only a cluster that fills that room is short of it.
 
-Its copies move to the others, and after that it looks like any small disk. So the catalog remembers.
-Nothing tells a lowered quota from a mistyped one, until its operator agrees to keep captures for less time.
+A disk that has lost its room looks like any small one. So the catalog remembers, and the journal too.
+Nothing tells a loss from a mistake, until its operator agrees to keep captures for less time.
 """
 
+from collections import Counter
 from collections.abc import Mapping
-from heapq import nlargest
 from math import inf
-from statistics import median
+
+from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.control.fullness import LIKE_SIZE
 from hypersum.control.state import State
@@ -16,36 +18,59 @@ from hypersum.plan import records
 from hypersum.protocol import volumes
 from hypersum.store.commits import Commits
 
-CAPACITIES, KEEPING = "state/capacity/", "state/keeping"
+ROOM = "room/"
+DISKS, KEEPING = f"{ROOM}of/", f"{ROOM}keeping"
 NOTED_GROWTH = 1.05  # Less isn't worth a commit.
+LASTING_S = 10.0  # Neighbours report at different times, so what one deletes counts twice for a moment.
 MEANT_S = DAY_S  # Time to start every node with its new quota.
+
+
+class Room(Struct, frozen=True):
+    disk: str  # Its label.
+    size: int  # Of its file system.
+    ours: int  # All of that which other programs leave to the cluster's nodes.
+    quota: float
+
+    def share(self, nodes: int) -> float:
+        """Return the room of one of so many nodes on the file system."""
+        return min(self.ours / nodes, self.quota)
 
 
 class Capacities:
     def __init__(self, state: State, commits: Commits, entries: Mapping[str, bytes]) -> None:
         self._state, self._commits = state, commits
-        self._most = {  # By node, its disk's label and the most bytes.
-            key[len(CAPACITIES) : -1]: records.decode(value, tuple[str, int])
+        self._most = {
+            key[len(DISKS) : -1]: records.decode(value, Room)
             for key, value in entries.items()
-            if key.startswith(CAPACITIES)
+            if key.startswith(DISKS)
         }
         # The last `keep_captures_s`, and when that was last lowered.
         self._keeping = records.decode(entries[KEEPING], tuple[float, float]) if KEEPING in entries else None
+        self._grown_s: dict[str, float] = {}  # Since when each has had more room than is noted.
 
-    def _present(self) -> dict[str, int]:
-        state, wholes = self._state, volumes.wholes(self._state.reports)
-        reports = ((m, wholes.get(m.id)) for m in state.layout.ring)
+    def _present(self) -> dict[str, Room]:
+        state = self._state
+        live = {node: report for node, report in state.reports.items() if node not in state.down}
+        ours = volumes.left_to_nodes(live)
         return {
-            m.id: int(min(r.used_bytes + r.free_bytes, r.quota_bytes or inf))
-            for m, r in reports
-            if r and r.disk == m.disk
+            m.id: Room(m.disk, r.volume_bytes, ours[m.id], r.quota_bytes or inf)
+            for m in state.layout.ring
+            if (r := live.get(m.id)) and r.disk == m.disk
         }
 
-    def _before(self, node: str) -> int:
-        disk, most = self._most.get(node, ("", 0))
-        return most if disk == self._state.members[node].disk else 0
+    def _with_most(self, rooms: Mapping[str, Room]) -> dict[str, tuple[Room, Room]]:
+        pairs = ((node, now, self._most.get(node)) for node, now in rooms.items())
+        return {node: (now, most) for node, now, most in pairs if most and most.disk == now.disk}
 
-    def _are_quotas_meant(self, now_s: float) -> bool:
+    def _shares(self, pairs: Mapping[str, tuple[Room, Room]]) -> dict[str, tuple[float, float]]:
+        """Return each node's room now, and at most."""
+        names = {node: self._state.reports[node].volume or node for node in pairs}
+        counts = Counter(names.values())
+        return {
+            n: (now.share(counts[names[n]]), most.share(counts[names[n]])) for n, (now, most) in pairs.items()
+        }
+
+    def _is_loss_meant(self, now_s: float) -> bool:
         if not (self._state.settings_agreed and self._state.clock.agreed):
             return False
         keep_s = self._state.settings.keep_captures_s
@@ -55,54 +80,50 @@ class Capacities:
             self._commits.stage({KEEPING: keeping})
         return not keep_s or now_s < keeping[1] + MEANT_S
 
+    def _are_alike(self, pairs: Mapping[str, tuple[Room, Room]]) -> bool:
+        """Whether none has both much less room than another, and lost much more."""
+        shares = [(now, min(1, (now + 1) / (most + 1))) for now, most in self._shares(pairs).values()]
+        best_size, best_kept = map(max, zip(*shares, strict=True))
+        return all(LIKE_SIZE * size >= best_size or LIKE_SIZE * kept >= best_kept for size, kept in shares)
+
+    def _put(self, node: str, room: Room) -> None:
+        if room != self._most.get(node):
+            self._most[node] = room
+            self._commits.stage({f"{DISKS}{node}/": room})
+
     def note(self, now_s: float) -> None:
         """A node that is drained, or has another disk, starts afresh.
 
-        So do all, if all have shrunk alike, or their quotas are meant to be lower.
+        So do all, if all their file systems have been made smaller, or all have lost alike and it is meant.
         """
-        members = self._state.members
-        for node in [node for node in self._most if members[node].state == "draining"]:
+        state = self._state
+        for node in [n for n in self._most if n not in state.members or state.members[n].state == "draining"]:
             del self._most[node]
-            self._commits.stage({}, [f"{CAPACITIES}{node}/"])
-        sizes = self._present()
-        all_shrank = all(LIKE_SIZE * size < self._before(node) for node, size in sizes.items())
-        is_meant = self._are_quotas_meant(now_s)
-        is_even = (
-            len(sizes) == len(self._state.layout.ring)
-            and (is_meant if self.lowered() else all_shrank)
-            and not self.shrunk()
-        )
-        for node, size in sizes.items():
-            if is_even or size > NOTED_GROWTH * self._before(node):
-                self._most[node] = members[node].disk, size
-                self._commits.stage({f"{CAPACITIES}{node}/": self._most[node]})
+            self._commits.stage({}, [f"{DISKS}{node}/"])
+        pairs = self._with_most(rooms := self._present())
+        for node in (node for node in rooms if node not in pairs):
+            # A quota that is full when it is first seen, as at an upgrade, may have just been lowered.
+            report = state.reports[node]
+            is_doubtful = report.full and report.used_bytes and report.free_bytes == report.quota_left_bytes
+            self._put(node, replace(rooms[node], quota=inf) if is_doubtful else rooms[node])
+        has_all = 0 < len(pairs) == len(state.layout.ring)
+        is_meant = self._is_loss_meant(now_s) and has_all and self.why_short() and self._are_alike(pairs)
+        are_resized = has_all and all(LIKE_SIZE * now.size < most.size for now, most in pairs.values())
+        grown = (node for node, (now, most) in pairs.items() if now.ours > NOTED_GROWTH * most.ours)
+        self._grown_s = {node: self._grown_s.get(node, now_s) for node in grown}
+        for node, (now, most) in pairs.items():
+            is_new = is_meant or are_resized or now_s > self._grown_s.get(node, inf) + LASTING_S
+            quota = now.quota if is_meant else max(now.quota, most.quota)
+            self._put(node, replace(now if is_new else most, quota=quota))
 
-    def lowered(self) -> list[str]:
-        """Return those whose quota is below what they have been able to hold."""
-        reports = ((m.id, self._state.reports.get(m.id)) for m in self._state.layout.ring)
-        return [node for node, report in reports if report and 0 < report.quota_bytes < self._before(node)]
-
-    def shrunk(self) -> list[str]:
-        """Return those that have lost much more and have much less than most, or than a few to take over.
-
-        One that its quota limits is compared with the best, since a quota that is meant is set on all.
-        So is one that shares its file system, since one machine's nodes may be most.
-        """
-        sizes, copies = self._present(), self._state.layout.copies
-        if not sizes:
-            return []
-        kept = {node: min(1, (size + 1) / (self._before(node) + 1)) for node, size in sizes.items()}
-        sharing = volumes.sharing(self._state.reports)
-        best = max(sizes.values()), max(kept.values())
-        usual = [
-            max(median(some.values()), nlargest(copies, some.values())[-1]) if len(sizes) > copies else 0
-            for some in (sizes, kept)
-        ]
-
-        def has_shrunk(node: str) -> bool:
-            report = self._state.reports[node]
-            is_limited = report.free_bytes == report.quota_left_bytes
-            other_size, other_kept = best if is_limited or node in sharing else usual
-            return LIKE_SIZE * sizes[node] < other_size and LIKE_SIZE * kept[node] < other_kept
-
-        return list(filter(has_shrunk, sizes))
+    def why_short(self) -> str:
+        """Return which disk lacks room that it has had, if one does. Other files may take a fifth of it."""
+        pairs = self._with_most(self._present())
+        remedy = "or, if all nodes are meant to have less, lower `keep_captures_s` too"
+        for node, (now, most) in pairs.items():
+            if now.quota < most.share(1):
+                return f"`disk_bytes` of node {node} has been lowered, or may have: raise it again {remedy}"
+        for node, (now_bytes, most_bytes) in self._shares(pairs).items():
+            if LIKE_SIZE * now_bytes < most_bytes:
+                return f"node {node} has lost much of its room to other files: remove them, drain it {remedy}"
+        return ""

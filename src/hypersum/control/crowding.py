@@ -40,16 +40,7 @@ def displaced(term: Term) -> str:
             return f"node {node} is silent or failing, and has not been drained"
         if member.state != "in":
             return f"node {node} is being drained"
-    if shrunk := term.capacities.shrunk():
-        return (
-            f"node {shrunk[0]} has lost much of its room, to `disk_bytes` or other files, and isn't drained"
-        )
-    if lowered := term.capacities.lowered():
-        return (
-            f"`disk_bytes` of node {lowered[0]} has been lowered: "
-            "raise it again or, if that is meant, lower `keep_captures_s` too"
-        )
-    return ""
+    return term.capacities.why_short()
 
 
 def absent(state: State) -> set[str]:
@@ -233,5 +224,7 @@ def days_to_go(
 
     If all would make no room, it is the first on full disks, and none for the sake of a file.
     """
-    count = 1 + bisect_left(sizes, True, key=lambda n: would_make_room(state, freed(state, garbage, n), file))
+    count = bisect_left(
+        [0, *sizes], True, key=lambda n: would_make_room(state, freed(state, garbage, n), file)
+    )
     return count if count <= len(sizes) else int(not file)

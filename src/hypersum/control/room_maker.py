@@ -46,9 +46,13 @@ class RoomMaker:
         return self._state.short_of_room or bool(self.wants.largest())
 
     @property
-    def _garbage(self) -> Counter[str]:
-        """What will go by itself."""
+    def _brief_garbage(self) -> Counter[str]:
         return self.litter + Counter(volumes.passing(self._state.reports))
+
+    @property
+    def _garbage(self) -> Counter[str]:
+        """What will go by itself, and so must cost nothing that would last."""
+        return self._brief_garbage + Counter({n: r.scratch_bytes for n, r in self._state.reports.items()})
 
     def watch(self) -> None:
         """At every tick, since a reason to keep the captures may pass between two audits."""
@@ -116,8 +120,11 @@ class RoomMaker:
         return crowding.freed(self._state, self._garbage, max(self._expirable(lambda _: True)[1], default=0))
 
     def _why_no_room(self, file: api.AskForRoom) -> str:
-        if crowding.would_make_room(self._state, self._garbage, file, crowding.absent(self._state)):
+        away = crowding.absent(self._state)
+        if crowding.would_make_room(self._state, self._brief_garbage, file, away):
             return ""
+        if crowding.would_make_room(self._state, self._garbage, file, away):
+            return "only readers' scratch keeps it out, which goes when they end"
         if machine := crowding.displaced(self._term):
             return machine  # That may last for days, in which a watcher should send its other files.
         if not crowding.would_make_room(self._state, self._all_that_could_go(), file):

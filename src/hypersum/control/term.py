@@ -6,7 +6,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from time import monotonic
 
-from hypersum.control.capacities import Capacities
+from hypersum.control.capacities import ROOM, Capacities
 from hypersum.control.events import Event, Log, Recheck, Stage
 from hypersum.control.leases import Leases
 from hypersum.control.loads import Saturation
@@ -20,7 +20,7 @@ from hypersum.store.commits import Commits
 
 log = logging.getLogger(__name__)
 
-PREFIXES = "state/", MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS, SPARED
+PREFIXES = "state/", MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS, SPARED, ROOM
 
 
 class Term:

@@ -61,6 +61,7 @@ class Limits(NamedTuple):
     on_volume: int
     in_quota: int | None
     reserve: float
+    volume_bytes: int
 
     @property
     def free(self) -> int:
@@ -101,8 +102,8 @@ class Storage:
         if (quota := self.settings.disk_bytes) and not is_journal:
             # In this order, since a draft that is committed is added to one before it leaves the other.
             taken = claimed * claims.held_bytes + self.blobs.used_bytes
-            return Limits(free, quota - taken, reserve_bytes(min(total, quota)))
-        return Limits(free, None, reserve_bytes(total))
+            return Limits(free, quota - taken, reserve_bytes(min(total, quota)), total)
+        return Limits(free, None, reserve_bytes(total), total)
 
     def room(self, *, claimed: bool = False) -> tuple[int, int]:
         """Return the free bytes, and how many of them uploads may take, which is negative if it is full.
@@ -114,7 +115,7 @@ class Storage:
     def scratch_room(self) -> int:
         """Return its spare bytes as a control node would count them, which may share its file system."""
         limits = self.limits()
-        catalog = 0 if self.follower.me.control else int(CATALOG_RESERVE * limits.reserve)
+        catalog = 0 if self.follower.me.control else int(CATALOG_RESERVE * reserve_bytes(limits.volume_bytes))
         return limits._replace(on_volume=limits.on_volume - catalog).room[1]
 
     def _space(self, *, claimed: bool, purpose: Purpose = "upload") -> tuple[int, float]:

@@ -195,6 +195,8 @@ class NodeReport(Struct, frozen=True, gc=False):
     quota_left_bytes: int | None = None
     quota_bytes: int = 0
     passing_bytes: int = 0  # Of files still being written. It calls them free, and its neighbours don't.
+    scratch_bytes: int = 0  # Those of `used_bytes` that are readers' results.
+    volume_bytes: int = 0  # The size of its file system.
 
     @property
     def is_stuck(self) -> bool:

@@ -50,6 +50,21 @@ def passing(reports: Reports) -> dict[str, int]:
     return {node: reports[node].passing_bytes for node in sorted(sharing(reports))}
 
 
+def left_to_nodes(reports: Reports) -> dict[str, int]:
+    """Return all of each one's file system that other programs don't take, whatever the quotas."""
+    taken = {node: report.used_bytes + report.passing_bytes for node, report in reports.items()}
+    sums = _sums(reports, taken)
+    return {
+        n: int(
+            min(
+                r.volume_bytes,
+                r.volume_free_bytes - r.passing_bytes + (sums[r.volume] if r.volume else taken[n]),
+            )
+        )
+        for n, r in reports.items()
+    }
+
+
 def with_other_file(reports: Reports, beside: NodeReport, size: float) -> dict[str, NodeReport]:
     """Return how much room each would have, with a file that is in no quota on some node's file system."""
     result = after({**reports, "": beside}, {"": -size})

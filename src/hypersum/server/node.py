@@ -109,6 +109,7 @@ class Node:
             raise HypersumError(f"{folder} is in use by another node: stop that one first") from None
         self._probes_s = deque([_time_a_probe()], maxlen=5)
         self._failing, self.budget = False, Budget()
+        self._scratch_bytes = 0
         self.run_job: JobRunner | None = None  # Readers' jobs are of a higher layer, which sets this.
         self.handlers: dict[type[api.Call[Any]], Callable[[Any], Awaitable[Any]]] = {}
         self.peers = Peers(me.address, config.secret, self.identity.peer_context, self.handlers)
@@ -226,6 +227,8 @@ class Node:
             volume=self.storage.volume,
             volume_free_bytes=max(0, limits.on_volume),
             passing_bytes=self.blobs.claims.held_bytes - self.blobs.claims.unwritten_bytes,
+            scratch_bytes=self._scratch_bytes,
+            volume_bytes=limits.volume_bytes,
             quota_bytes=self.config.settings.disk_bytes,
             quota_left_bytes=limits.in_quota and max(0, limits.in_quota),
             clock_s=self.clock_s(),
@@ -269,12 +272,15 @@ class Node:
             await self._probe_disk()
             try:
                 self.identity.renew_if_due()
-                await asyncio.to_thread(self.blobs.empty_quarantine, time.time() - KEEP_QUARANTINE_S)
-                # A reader can ask again, and a capture that goes early is gone.
-                if self.storage.scratch_room() < 0:
-                    await asyncio.to_thread(lambda: self.blobs.delete_all(self.blobs.inventory(SCRATCH)))
+                await asyncio.to_thread(self._tidy)
             except (HypersumError, OSError) as error:
                 log.warning("%s", error)
+
+    def _tidy(self) -> None:
+        self._scratch_bytes = sum((scratch := self.blobs.inventory(SCRATCH)).values())
+        self.blobs.empty_quarantine(time.time() - KEEP_QUARANTINE_S)
+        if self.storage.scratch_room() < 0:  # A reader can ask again, and uploads have stopped.
+            self.blobs.delete_all(scratch)
 
     async def _probe_disk(self) -> None:
         """A disk that takes no blob though it has room is failing, whatever the error."""
