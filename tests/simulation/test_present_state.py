@@ -175,6 +175,23 @@ def test_the_leaves_of_a_lost_capture_are_trusted_again_once_they_are_back():
     simulate(scenario(), 0)
 
 
+def test_a_salvage_adds_a_lost_capture_by_its_leaves_though_another_has_lost_those_too():
+    async def scenario():
+        files = [file_of(n, start_s=100 * n, packets=60, cells=5) for n in range(3)]
+        await (cluster := Cluster(files, "abcabc", Settings(audit_every_s=1), piece_bytes=512)).start_all()
+        with failing_rounds():
+            await cluster.send(files[0], form=bytes)
+            for file in files[1:]:
+                await cluster.send(file, form=bytes)
+                await lose(cluster, f"{last_upload(cluster)}.stripe")
+            cluster.lose_everywhere(f"{last_upload(cluster)}.leaves-")
+        await asyncio.sleep(40)
+        salvaged = await asyncio.wait_for(cluster.ask(api.Salvage(DAY)), 90)
+        assert (salvaged.included, len(salvaged.left_out)) == (2, 1)
+
+    simulate(scenario(), 0)
+
+
 @pytest.mark.parametrize("audit_every_s", [1, 30])
 def test_the_captures_of_a_lost_matrix_are_not_deleted(audit_every_s):
     async def scenario():

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -228,6 +228,16 @@ class Runner:
             extra={"fields": fields | {"leaves": len(new.leaves), "seconds": round_.note("ended")}},
         )
 
+    async def _trust_leaves(
+        self, failure: Failure, receipts: Sequence[Receipt], lost: Collection[str]
+    ) -> None:
+        """Nothing else is left of missing captures. A salvage can use those of each `lost` one by itself."""
+        keys = failure.missing.union(lost)
+        missing = [receipt for receipt in receipts if receipt.segment.key in keys] if keys else []
+        for some in ([receipt] for receipt in missing) if lost else [missing]:
+            if some and await have_leaves(self._term, some):
+                failure.counted |= {receipt.segment.upload for receipt in some}
+
     async def _add(self, running: Running, new_id: Callable[[], str]) -> tuple[Round, Gathered, Contents]:
         """Add the day's new receipts to its newest snapshot."""
         state, day, failure = self._state, running.day, self._failures.get(running.day.day) or Failure()
@@ -258,9 +268,7 @@ class Runner:
         if cutoff < day.receipts:
             day, running.is_step, running.awaited = replace(day, receipts=cutoff), True, False
         lost, recounted = failure.lost_leaves, dict[tuple[str, int, int], Piece]()
-        missing = [r for r in ledger.receipts if r.segment.key in failure.missing] if failure.missing else []
-        if missing and await have_leaves(self._term, missing):  # Nothing else is left of them.
-            failure.counted |= {receipt.segment.upload for receipt in missing}
+        await self._trust_leaves(failure, ledger.receipts, (running.salvage and failure.salvage) or ())
 
         def distrusts(leaf: Ref) -> bool:
             # In a close, a piece is sooner counted again than its quiet node is given up on.
