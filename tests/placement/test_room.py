@@ -337,7 +337,10 @@ def test_a_file_does_not_fit_in_room_that_is_scattered_over_many_groups():
 def test_one_small_disk_costs_no_capture_for_a_file_that_would_fit_on_the_others(tmp_path):
     async def scenario(site):
         machines = await stocked(site, "aaa", [-2, -1], [10_000])
-        leave_spare(len(data := capture(day_after(0), 0, 16_000)) // 2, machines[2:])
+        leave_spare(len(data := capture(day_after(0), 0, 16_000)) // 2, machines)
+        await asyncio.sleep(3)
+        for machine in machines[:2]:  # The small one has lost nothing.
+            machine.capacity *= 10
         await asyncio.sleep(3)
         assert not await offer(site, data) and not await offer(site, data)
         assert not await expired(site) and "less room" in (await site.health())["unfit-file"]
