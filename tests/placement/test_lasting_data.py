@@ -64,7 +64,7 @@ def test_other_files_cost_no_capture_whatever_the_other_disks_are_like(tmp_path,
     async def scenario(site):
         shared = await site.found("aaa", volume="one", capacity=6_000_000)
         await site.add("a" * bool(other), capacity=other)
-        await site.fill([-2, -1], sizes=[3000])
+        await site.fill([-2, -1], sizes=[7000])
         await asyncio.sleep(15)
         for _ in range(40):  # It also takes the room of copies that move away.
             for machine in shared:
