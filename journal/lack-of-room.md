@@ -5,6 +5,11 @@ The first rule asked for most disks to be full, with no litter to explain it. Pl
 A cluster lacks room when its uploads have stopped, and no odd machine is the cause (`control/fullness.py`).
 What goes is the shortest run of oldest days that makes room ([C31](bugs/C31.md), `control/crowding.py`).
 
+Only lasting data counts, and only against the most room that each disk has been known to have (`control/capacities.py`).
+Garbage, unfinished files and readers' scratch are taken off first. A disk that has lost room keeps every capture, whatever the other disks are like.
+Other files may take a fifth of that room, since logs and the catalog grow too, and a cluster that had to fill the very last of it would never make room.
+Quarantined copies still count as lasting, since one may be sound and the last.
+
 The parts of an upload never count, since nobody knows before its end whether it is a duplicate, damaged or too large. A sender that runs out of room gives its parts up, reads the file through (`client/trial.py`), and asks for room.
 It gets that only if the file has packets that the cluster lacks, and would then fit (`control/wants.py`). Whether it fits is an estimate, which errs on the safe side. A file that seems to fit and is refused again only pauses ([C90](bugs/C90.md)).
 All this rests on the sender's word, but a tap that lies could as well fill the disks with real packets.
@@ -15,6 +20,9 @@ These failed, or were weighed and not built:
 | --- | --- |
 | Call a disk full within one more reserve | The reserve is at most 4 GiB, and leaves set large disks much further apart |
 | Believe any full disk that stops the uploads | One quota, zone or other program would cost every day's captures ([C1](bugs/C1.md), [C13](bugs/C13.md)) |
+| Know a disk that has lost its room by comparing it with the others | It was built. Each fix left a mix of disks with nothing to compare ([C51](bugs/C51.md), [C114](bugs/C114.md), [C122](bugs/C122.md)) |
+| Rely on a full node to delete its scratch | It was built. Room is also made where that node isn't full ([C98](bugs/C98.md), [C120](bugs/C120.md), [C121](bugs/C121.md)) |
+| Make no room for a `PUT` that would fit on any other node | On like disks, a tap that always sends to the fullest would wait for ever |
 | Count only aborted blobs as garbage | A sender that was killed, or a file larger than the cluster, would cost captures |
 | Count the parts of an upload that waits for room as needed | It was built. A duplicate cost captures ([C52](bugs/C52.md)), and a piece that was refused short of full disks got no room ([C54](bugs/C54.md)) |
 | Count a file that seems to fit, and is refused again, as twice as large | It was built. Whatever else caused the refusal then cost captures ([C80](bugs/C80.md), [C84](bugs/C84.md), [C90](bugs/C90.md)) |
