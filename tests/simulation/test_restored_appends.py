@@ -79,7 +79,9 @@ def test_appends_that_only_the_old_catalog_has_compacted_are_kept(tmp_path, true
             uploads = [one.record.segment.upload for one in await cluster.ask(api.ListReceipts(DAY))]
             await part(cluster, fork, *FILES[:true_files])
         if published:
-            await cluster.send(FILES[1])
+            with no_rounds():  # Only this file's round can list the compaction, so that must be ready first.
+                await cluster.send(FILES[1])
+                await asyncio.sleep(5)
         await asyncio.sleep(90)
         assert not any(up in blob for up in uploads for disk in cluster.disks.values() for blob in disk.blobs)
         await fork.restore()
