@@ -101,16 +101,19 @@ async def restart_with_quota(site, machines, disk_bytes, *, meant=False):
     await site.start(*machines)
 
 
+@pytest.mark.parametrize(("meant", "why"), [(True, "`disk_bytes` is below"), (False, "has been lowered")])
 @pytest.mark.parametrize("share", [0.98, 0.01])
-def test_a_quota_below_what_the_disks_hold_costs_no_capture_and_an_operator_can_make_room(tmp_path, share):
+def test_a_quota_below_what_the_disks_hold_costs_no_capture_and_an_operator_can_make_room(
+    tmp_path, share, meant, why
+):
     async def scenario(site):
         machines = await stocked(site, "aaa", range(-5, 0), [STRIPED])
         before = kept_captures(site)
         await restart_with_quota(
-            site, machines, int(share * min(m.used_bytes() for m in machines)), meant=True
+            site, machines, int(share * min(m.used_bytes() for m in machines)), meant=meant
         )
         await asyncio.sleep(120)
-        assert not await expired(site) and "`disk_bytes` is below" in (await site.health())["full-disk"]
+        assert not await expired(site) and why in (await site.health())["full-disk"]
         await site.ask(api.Delete(DAY, captures_only=True))
         await asyncio.sleep(15)
         assert kept_captures(site) < before
