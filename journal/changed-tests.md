@@ -90,7 +90,7 @@ A third reader checked every change to an existing test from 21cf84e to 970c0b4.
 
 ## A fourth review
 
-A fourth reader checked every change to an existing test from 970c0b4 to 4f1277d. No limit, workload or seed of a fault test was eased.
+A fourth reader checked every change to an existing test from 970c0b4 to 993ae85. No limit, workload or seed of a fault test was eased.
 The fixes of some forty recent bugs were undone, one commit or one guard at a time, and their tests failed each time.
 
 | Change | Verdict |
@@ -101,7 +101,9 @@ The fixes of some forty recent bugs were undone, one commit or one guard at a ti
 | J88: R20's test has five nodes | Looser, since it doesn't always give both bad disks a job. `kept/test_jobs.py` now demands that two are passed over. It failed four times of four without R20's fix |
 | C19's test lost the case of an early copy from the other tap | Looser. It is back, and passes |
 | P6's expected failure has another input | The old input passes now, so it is back as an ordinary case |
-| Two tests of quotas also lower `keep_captures_s` | It follows [C110](bugs/C110.md), whose test has the quota that isn't meant |
+| Two tests of quotas also lower `keep_captures_s` | It follows [C110](bugs/C110.md). But a quota below what the disks hold, which nobody meant, had lost its test. That case is back |
+| The tests of one small disk and of control nodes on a shared disk no longer shrink a disk by much, and two expect another message | They follow [the rule](lack-of-room.md) that compares a disk with its own best. The old test of one small disk loses no capture either, and only its message differs |
+| O99's test holds rounds back while a late file comes | It makes sure of the compaction that it then asserts. Its demands are unchanged |
 | An original after a shorter copy that dates packets 1970 is refused, as is a copy of a copy | It follows [P90](bugs/P90.md) and [P6](bugs/P6.md). The totals are still exact. The test of a deleted day's untimed packets went with the shared receipts that it needed |
 | A `grb` of 0.4.0 needs its rest named, `#old,…` needs a space, and names on NFS need a counter | They follow [R24](bugs/R24.md), [R130](bugs/R130.md) and [T190](bugs/T190.md), which record these costs |
 | A reader may call `get-stamp` | The manual says so, and the list is still exact |
