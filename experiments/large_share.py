@@ -24,7 +24,8 @@ from hypersum.matrix.tile import decode, encode
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.receipt import Ref
 from hypersum.plan.task import Input, Order
-from hypersum.store.blobs import Blobs, new_owner
+from hypersum.store.blob_names import new_owner
+from hypersum.store.blobs import Blobs
 from hypersum.work.adding import perform_together
 from hypersum.work.summaries import HELD_BYTES, Summaries
 

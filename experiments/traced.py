@@ -24,7 +24,7 @@ from hypersum.cli.main import main
 from hypersum.node import sending, storage, transport
 from hypersum.protocol import messages
 from hypersum.server import node
-from hypersum.store import blobs
+from hypersum.store import blob_names, blobs
 from hypersum.work import adding
 
 SAMPLE_S = 0.25
@@ -68,7 +68,7 @@ def trace(owner, name, describe, kind=None):
 def kind_of(order):
     if order.final:
         return "append" if order.kept else "write"
-    return "partials" if blobs.PARTIAL in order.inputs[0].ref.blob else "leaves"
+    return "partials" if blob_names.PARTIAL in order.inputs[0].ref.blob else "leaves"
 
 
 def name_of(order):

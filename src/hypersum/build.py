@@ -28,7 +28,8 @@ from hypersum.plan.manifest import DayInfo
 from hypersum.plan.receipt import CAPTURES, Ack
 from hypersum.plan.schedule import InputLost
 from hypersum.store import durable, layout
-from hypersum.store.blobs import DRAFT_SUFFIX, Blobs, new_owner
+from hypersum.store.blob_names import new_owner
+from hypersum.store.blobs import DRAFT_SUFFIX, Blobs
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits, Deposed
 from hypersum.store.folder import CATALOG_FILE, Folder, is_old

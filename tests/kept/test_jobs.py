@@ -18,7 +18,8 @@ from hypersum.errors import DiskFull, HypersumError
 from hypersum.node import precedence
 from hypersum.plan import records
 from hypersum.server import jobs
-from hypersum.store.blobs import SCRATCH, Blobs
+from hypersum.store.blob_names import SCRATCH
+from hypersum.store.blobs import Blobs
 from tests.kept.conftest import FILES
 from tests.kept.traffic import pcap
 

@@ -10,7 +10,8 @@ from hypersum import periods
 from hypersum.control import reading
 from hypersum.control.rounds import Rounds
 from hypersum.protocol import api
-from hypersum.store.blobs import Blobs, owner_of
+from hypersum.store.blob_names import owner_of
+from hypersum.store.blobs import Blobs
 from tests.faults.captures import record
 from tests.placement.disks import at_risk, kept_captures, promised, spread, until, until_exact, until_safe
 from tests.placement.site import STRIPED, capture, day_after, run

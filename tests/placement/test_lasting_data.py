@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hypersum.client.trial import request_for
 from hypersum.control.capacities import Capacities
 from hypersum.protocol import api
-from hypersum.store.blobs import SCRATCH
+from hypersum.store.blob_names import SCRATCH
 from tests.placement.site import capture, day_after, run
 from tests.placement.test_room import expired, leave_spare, restart_with_quota, stocked
 from tests.placement.test_shared_disks import used

@@ -22,7 +22,7 @@ from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.placement import Layout
-from hypersum.store.blobs import SCRATCH, owner_of
+from hypersum.store.blob_names import SCRATCH, owner_of
 from tests.faults.captures import FILE_HEADER, record
 from tests.placement.disks import kept_captures, until
 from tests.placement.site import STRIPED, capture, day_after, run

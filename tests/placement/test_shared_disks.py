@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from hypersum.client.trial import request_for
 from hypersum.protocol import api, volumes
-from hypersum.store.blobs import SCRATCH
+from hypersum.store.blob_names import SCRATCH
 from tests.placement.disks import until
 from tests.placement.site import capture, day_after, run
 from tests.placement.test_room import REPORT, expired, hold_leaves, offer

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from hypersum.protocol import api
-from hypersum.store.blobs import new_owner
+from hypersum.store.blob_names import new_owner
 from tests.placement.disks import kept_captures
 from tests.placement.site import day_after, run
 

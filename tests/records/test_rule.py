@@ -17,7 +17,7 @@ from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Manifest, Part
 from hypersum.plan.receipt import Ref
 from hypersum.protocol.witness import Lineage, Witness
-from hypersum.store.blobs import new_owner
+from hypersum.store.blob_names import new_owner
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits, decode_head
 from hypersum.store.index import DayIndex

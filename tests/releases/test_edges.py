@@ -12,7 +12,7 @@ from hypersum.node.importing import Importer
 from hypersum.plan.receipt import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import ImportCapture
-from hypersum.store.blobs import owner_of
+from hypersum.store.blob_names import owner_of
 from tests.client.commands import Traffic
 from tests.releases import edges
 from tests.releases.edges import AFTER, AMBIGUOUS, BEFORE, EARLY, FILES, LARGE, LATE, PACKETS

@@ -16,7 +16,7 @@ from hypersum.protocol import api
 from hypersum.protocol.messages import FoundCatalog
 from hypersum.protocol.view import Grant
 from hypersum.store import layout
-from hypersum.store.blobs import JOURNAL
+from hypersum.store.blob_names import JOURNAL
 from hypersum.store.format1 import OldDay, OldReceipt, OldStored
 from tests.releases import grown
 from tests.releases.edges import AFTER, BEFORE

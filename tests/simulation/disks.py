@@ -7,7 +7,8 @@ from types import SimpleNamespace
 import xxhash
 
 from hypersum.errors import NotFound
-from hypersum.store.blobs import PARTIAL, TRAILER_BYTES, Blobs, folder_of, trailer
+from hypersum.store.blob_names import PARTIAL, folder_of
+from hypersum.store.blobs import TRAILER_BYTES, Blobs, trailer
 
 
 class Disk:

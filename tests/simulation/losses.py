@@ -15,7 +15,7 @@ from hypersum.plan import records
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from hypersum.store.blobs import JOURNAL, folder_of
+from hypersum.store.blob_names import JOURNAL, folder_of
 from tests.simulation.captures import DAY, FORMS, draw_files, draw_forks, file_of
 from tests.simulation.copies import Thing
 from tests.simulation.judge import Judge, names

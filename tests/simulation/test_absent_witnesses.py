@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from hypersum.store.blobs import JOURNAL
+from hypersum.store.blob_names import JOURNAL
 from tests.simulation.disks import Disk
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.restores import Restored

@@ -14,7 +14,7 @@ from hypersum.plan.admission import Offer
 from hypersum.plan.receipt import VOID, Recount
 from hypersum.protocol import api
 from hypersum.protocol.messages import Admit, AskAll
-from hypersum.store.blobs import new_owner
+from hypersum.store.blob_names import new_owner
 from hypersum.store.journal import Journal
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_restores import FILES, publish, started

@@ -8,7 +8,7 @@ import pytest
 from hypersum.control.drafts import Drafts
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from hypersum.store.blobs import owner_of
+from hypersum.store.blob_names import owner_of
 from tests.simulation.captures import file_of
 from tests.simulation.drafts import in_steps
 from tests.simulation.loop import DAY, simulate

@@ -7,7 +7,7 @@ import pytest
 
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
-from hypersum.store.blobs import JOURNAL
+from hypersum.store.blob_names import JOURNAL
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_absent_witnesses import lose_catalog, override, start
 from tests.simulation.test_old_catalogs import image_of, stop

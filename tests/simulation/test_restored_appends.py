@@ -10,7 +10,7 @@ import pytest
 from hypersum.control.compactor import Compactor
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from hypersum.store.blobs import JOURNAL
+from hypersum.store.blob_names import JOURNAL
 from tests.simulation.captures import File, file_of
 from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate

@@ -12,7 +12,7 @@ from hypersum.control import expiry
 from hypersum.control.running import Runner
 from hypersum.errors import HypersumError, Stale, Unavailable
 from hypersum.protocol import api
-from hypersum.store.blobs import owner_of
+from hypersum.store.blob_names import owner_of
 from tests.simulation.captures import File
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_absent_witnesses import holding, override

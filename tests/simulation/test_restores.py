@@ -18,7 +18,7 @@ from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Admit, Join, Read
-from hypersum.store.blobs import JOURNAL
+from hypersum.store.blob_names import JOURNAL
 from hypersum.store.index import DayIndex
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate

@@ -20,7 +20,7 @@ from hypersum.protocol import api
 from hypersum.protocol.messages import FoundCatalog
 from hypersum.protocol.view import Grant, Tokens
 from hypersum.protocol.witness import Lineage, Witness
-from hypersum.store.blobs import JOURNAL
+from hypersum.store.blob_names import JOURNAL
 from hypersum.store.journal import Batch
 from tests.simulation.captures import file_of, spliced
 from tests.simulation.loop import DAY, simulate

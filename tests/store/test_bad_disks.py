@@ -13,7 +13,8 @@ import pytest
 
 from hypersum.errors import Corrupt
 from hypersum.store import calls
-from hypersum.store.blobs import DIRECT_BYTES, Blobs, new_owner
+from hypersum.store.blob_names import new_owner
+from hypersum.store.blobs import DIRECT_BYTES, Blobs
 from hypersum.store.direct import aligned
 
 DAY = "2027-01-04"

@@ -5,7 +5,8 @@ import math
 import pytest
 
 from hypersum.errors import Corrupt
-from hypersum.store.blobs import Blobs, new_owner
+from hypersum.store.blob_names import new_owner
+from hypersum.store.blobs import Blobs
 from tests.client.commands import write
 
 DAY = "2027-01-04"

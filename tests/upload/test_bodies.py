@@ -17,7 +17,8 @@ from hypersum.node.storage import receive
 from hypersum.protocol.tls_issue import Authority
 from hypersum.server import bodies
 from hypersum.server.node import start
-from hypersum.store.blobs import TRAILER_BYTES, Blobs, new_owner, trailer
+from hypersum.store.blob_names import new_owner
+from hypersum.store.blobs import TRAILER_BYTES, Blobs, trailer
 
 DATA = random.Random(0).randbytes(5 * WRITE_BYTES)
 

@@ -412,7 +412,7 @@ _encode = msgspec.json.encode
 
 def _is_sum(tile: Ref) -> bool:
     """Whether a reader had this tile added up, and so would rather do that again than wait for its node."""
-    from hypersum.store.blobs import SCRATCH  # It needs NumPy, which a tap has no use for.
+    from hypersum.store.blob_names import SCRATCH  # It needs NumPy, which a tap has no use for.
 
     return tile.blob.startswith(f"{SCRATCH}/")
 

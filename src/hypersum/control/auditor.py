@@ -21,7 +21,7 @@ from hypersum.node.relay import ask_each
 from hypersum.plan.receipt import CAPTURES
 from hypersum.protocol.repairs import Remove, Repair, Stock, Survey
 from hypersum.protocol.watermark import Watermark
-from hypersum.store.blobs import JOURNAL, epoch_of, folder_of, owner_of, section_of
+from hypersum.store.blob_names import JOURNAL, epoch_of, folder_of, owner_of, section_of
 from hypersum.store.journal import Journal
 from hypersum.store.pacing import paced
 

@@ -49,7 +49,7 @@ from hypersum.protocol.messages import (
 from hypersum.protocol.placement import COPIES
 from hypersum.protocol.uploads import Lease
 from hypersum.protocol.witness import journal_blob
-from hypersum.store.blobs import epoch_of
+from hypersum.store.blob_names import epoch_of
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal

@@ -16,7 +16,7 @@ from hypersum.plan.manifest import DayInfo
 from hypersum.plan.receipt import VOID
 from hypersum.protocol import api
 from hypersum.protocol.listing import Listed
-from hypersum.store.blobs import new_owner
+from hypersum.store.blob_names import new_owner
 from hypersum.store.index import DayIndex
 from hypersum.store.pacing import paced
 

@@ -21,7 +21,7 @@ from hypersum.control.term import Term
 from hypersum.errors import Denied, HypersumError, Stale, Unavailable, from_status
 from hypersum.plan import records
 from hypersum.protocol import api
-from hypersum.store.blobs import new_owner
+from hypersum.store.blob_names import new_owner
 
 T = TypeVar("T")
 

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import CAPTURES, Ref, Stripe
 from hypersum.protocol.placement import group_of, index_of, slot_name
-from hypersum.store.blobs import JOURNAL, capture_section, epoch_of, folder_of, owner_of
+from hypersum.store.blob_names import JOURNAL, capture_section, epoch_of, folder_of, owner_of
 
 _decode_rows = msgspec.msgpack.Decoder(list[tuple[str, bytes, int]]).decode
 _decode_upload = msgspec.msgpack.Decoder(tuple[list[Stripe], str, str]).decode

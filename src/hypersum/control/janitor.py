@@ -37,7 +37,7 @@ from hypersum.protocol import api
 from hypersum.protocol.copies import Upkeep
 from hypersum.protocol.repairs import ListSections
 from hypersum.protocol.watermark import Watermark
-from hypersum.store.blobs import SECTION_EPOCHS, capture_section
+from hypersum.store.blob_names import SECTION_EPOCHS, capture_section
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
 

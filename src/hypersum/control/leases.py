@@ -13,7 +13,7 @@ from time import monotonic
 from hypersum.plan import records
 from hypersum.protocol.api import Upload
 from hypersum.protocol.uploads import LEASE_S, RESUMABLE_LEASE_S, OpenUpload
-from hypersum.store.blobs import new_owner
+from hypersum.store.blob_names import new_owner
 from hypersum.store.commits import Commits
 
 LEASES = "state/lease/"

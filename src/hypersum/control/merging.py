@@ -22,7 +22,7 @@ from hypersum.plan.receipt import Segment
 from hypersum.protocol.api import Group, Tap
 from hypersum.protocol.witness import Witness
 from hypersum.store import layout
-from hypersum.store.blobs import epoch_of, owner_of
+from hypersum.store.blob_names import epoch_of, owner_of
 
 OF_DAYS = (layout.DAYS, layout.RECEIPTS, layout.RESENT, layout.SHELVES)
 OUTDATED = (OLD, UNHEARD)  # What another history has of these, a whole first one has done with.

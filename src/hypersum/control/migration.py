@@ -33,7 +33,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.receipt import Segment
 from hypersum.protocol import api
 from hypersum.store import layout
-from hypersum.store.blobs import new_owner
+from hypersum.store.blob_names import new_owner
 from hypersum.store.commits import Commits
 from hypersum.store.format1 import OldDay, OldReceipt, old_receipts
 from hypersum.store.index import DayIndex

@@ -28,7 +28,7 @@ from hypersum.plan.receipt import CAPTURES, Ack, Ref, Segment
 from hypersum.protocol.api import Call, Member
 from hypersum.protocol.messages import CopyOldBlob, DropOldBlobs, ImportCapture, Read
 from hypersum.protocol.placement import COPIES
-from hypersum.store.blobs import folder_of, owner_of
+from hypersum.store.blob_names import folder_of, owner_of
 from hypersum.store.format1 import OldReceipt, OldStored
 
 T = TypeVar("T")

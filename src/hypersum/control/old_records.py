@@ -17,7 +17,7 @@ from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Page, Part
 from hypersum.plan.receipt import Receipt, Ref, Segment
 from hypersum.store import layout
-from hypersum.store.blobs import epoch_of, owner_of
+from hypersum.store.blob_names import epoch_of, owner_of
 from hypersum.store.format1 import OldCensus, OldDay, OldManifest, OldReceipt, OldStored
 from hypersum.work.pieces import Pieces, Recount
 

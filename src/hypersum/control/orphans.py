@@ -17,7 +17,7 @@ from hypersum.plan.admission import Offer, Verdict, judge
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import Receipt, Segment
 from hypersum.store import layout
-from hypersum.store.blobs import epoch_of
+from hypersum.store.blob_names import epoch_of
 from hypersum.store.index import DayIndex, read_lists
 from hypersum.work.intake import admit
 from hypersum.work.pieces import Pieces

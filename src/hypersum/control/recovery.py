@@ -35,7 +35,7 @@ from hypersum.protocol.view import Grant
 from hypersum.protocol.watermark import Watermark
 from hypersum.protocol.witness import Lineage, Witness, witness_of
 from hypersum.store import layout
-from hypersum.store.blobs import JOURNAL
+from hypersum.store.blob_names import JOURNAL
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
 from hypersum.store.journal import PENDING, UNJOURNALLED, Batch

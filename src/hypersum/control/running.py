@@ -32,7 +32,7 @@ from hypersum.plan.receipt import Piece, Receipt, Ref
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
 from hypersum.protocol.messages import Lead
-from hypersum.store.blobs import owner_of
+from hypersum.store.blob_names import owner_of
 from hypersum.store.index import DayIndex
 from hypersum.work.gathering import Gathered, gather
 from hypersum.work.pieces import Pieces

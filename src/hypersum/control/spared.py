@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from hypersum.plan import records
 from hypersum.protocol.copies import Unexplained
-from hypersum.store.blobs import JOURNAL, epoch_of, folder_of, owner_of
+from hypersum.store.blob_names import JOURNAL, epoch_of, folder_of, owner_of
 from hypersum.store.commits import Commits
 
 SPARED = "spared/"

@@ -15,7 +15,7 @@ from hypersum.control.state import SETTINGS, State
 from hypersum.control.tables import GROUPS, MEMBERS, TAPS, TOKENS
 from hypersum.node.storage import Storage
 from hypersum.protocol.witness import Witness
-from hypersum.store.blobs import new_owner
+from hypersum.store.blob_names import new_owner
 from hypersum.store.commits import Commits
 
 log = logging.getLogger(__name__)

@@ -23,7 +23,7 @@ from hypersum.plan import records
 from hypersum.plan.receipt import CAPTURES, Ack, Piece, Ref, shard_name
 from hypersum.protocol.messages import KeepCopies
 from hypersum.protocol.uploads import DropUpload, EndUpload, SendBundle, stripe_blob
-from hypersum.store.blobs import epoch_of, new_owner
+from hypersum.store.blob_names import epoch_of, new_owner
 from hypersum.work.pieces import Packer
 from hypersum.work.site import all_of
 

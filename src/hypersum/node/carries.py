@@ -13,7 +13,8 @@ from hypersum.node.storage import MAX_READ_BYTES, Storage
 from hypersum.plan.receipt import CAPTURES, Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import HasBlobs, PassCarry, Read
-from hypersum.store.blobs import PARTIAL, Blobs, Draft, trailer
+from hypersum.store.blob_names import PARTIAL
+from hypersum.store.blobs import Blobs, Draft, trailer
 
 WAIT_S = 4.0  # Then the sender is asked, in case the carry was lost.
 POLL_S = 0.005  # On a node of several processes, since another may receive it.

@@ -16,7 +16,7 @@ from hypersum.plan.receipt import VOID, Ref, Segment, Stored, Stripe, shard_name
 from hypersum.protocol import stripes
 from hypersum.protocol.messages import CopyOldBlob, DropOldBlobs, ImportCapture, Read
 from hypersum.protocol.uploads import stripe_blob
-from hypersum.store.blobs import new_owner
+from hypersum.store.blob_names import new_owner
 
 UNIT_BYTES = 2**18  # A row of the file was one unit for each data stripe. The last stripe has their XOR.
 ROWS_A_READ = 8

@@ -36,7 +36,7 @@ from hypersum.protocol import api, uploads
 from hypersum.protocol.messages import Admit, Boots, Compact, Place, Release
 from hypersum.protocol.placement import COPIES, SPARE_CONTROL_FROM
 from hypersum.protocol.stripes import Bytes
-from hypersum.store.blobs import epoch_of
+from hypersum.store.blob_names import epoch_of
 from hypersum.store.waiting import wait_at_most
 from hypersum.work.intake import admit
 from hypersum.work.pieces import Pieces, first_carry

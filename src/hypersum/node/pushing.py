@@ -21,7 +21,7 @@ from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import CAPTURES, LeafEntry, Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import PushSlice, Read, ReadPushed
-from hypersum.store.blobs import folder_of
+from hypersum.store.blob_names import folder_of
 from hypersum.work.site import all_of
 
 T = TypeVar("T")

@@ -36,7 +36,7 @@ from hypersum.protocol.messages import (
     Read,
     RemakeCarry,
 )
-from hypersum.store.blobs import PARTIAL, owner_of
+from hypersum.store.blob_names import PARTIAL, owner_of
 from hypersum.store.pacing import paced
 from hypersum.work.pieces import first_carry
 

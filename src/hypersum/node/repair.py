@@ -16,7 +16,7 @@ from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node.storage import Storage
 from hypersum.plan.receipt import Stripe
 from hypersum.protocol.repairs import ListSections, Remove, Repair, Stock, Survey, Want
-from hypersum.store.blobs import section_of
+from hypersum.store.blob_names import section_of
 from hypersum.store.room import Purpose
 
 T = TypeVar("T")

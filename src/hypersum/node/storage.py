@@ -28,7 +28,8 @@ from hypersum.protocol.api import Member
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Read
 from hypersum.protocol.placement import GROUP_SLOTS, Layout
-from hypersum.store.blobs import JOURNAL, TRAILER_BYTES, Blobs, Draft, folder_of, purpose_of, trailer
+from hypersum.store.blob_names import JOURNAL, folder_of, purpose_of
+from hypersum.store.blobs import TRAILER_BYTES, Blobs, Draft, trailer
 from hypersum.store.room import Purpose, volume_of
 
 T = TypeVar("T")

@@ -7,7 +7,7 @@ from hypersum.protocol.api import Call
 
 
 class ListSections(Call[list[str]], frozen=True):
-    """Return the sections in which a node has blobs: see `blobs.section_of`."""
+    """Return the sections in which a node has blobs: see `blob_names.section_of`."""
 
 
 class Stock(Struct, frozen=True, gc=False):

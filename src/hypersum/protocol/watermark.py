@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
-from hypersum.store.blobs import epoch_of
+from hypersum.store.blob_names import epoch_of
 
 
 class Watermark(Struct, frozen=True):

@@ -3,7 +3,7 @@
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.store.blobs import JOURNAL, epoch_of, owner_of
+from hypersum.store.blob_names import JOURNAL, epoch_of, owner_of
 
 KEPT_TERMS = 64
 

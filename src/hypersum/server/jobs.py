@@ -20,7 +20,7 @@ from hypersum.plan.receipt import Ref
 from hypersum.protocol.jobs import JOBS_PER_CORE, JobRunner, Runnable, result_of
 from hypersum.protocol.messages import PieceSource, Read
 from hypersum.server.node import Node
-from hypersum.store.blobs import PARTIAL, SCRATCH
+from hypersum.store.blob_names import PARTIAL, SCRATCH
 
 T = TypeVar("T")
 

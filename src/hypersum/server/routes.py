@@ -39,7 +39,7 @@ from hypersum.server.jobs import Jobs
 from hypersum.server.node import Node
 from hypersum.server.replies import ReadAt, Replies
 from hypersum.server.requests import decode_call, require_whole, unless_stripped
-from hypersum.store.blobs import folder_of
+from hypersum.store.blob_names import folder_of
 from hypersum.store.source import Scanner
 from hypersum.work.gathering import recounts_of, require_same
 

@@ -1,14 +1,11 @@
 """One disk's immutable blobs. A blob is its payload, then a trailer with the payload's checksum.
 
-A name is `<folder>/<owner>.<part>` and is never reused, so a blob that is there is the right one.
-The folder is a day, `captures` or `journal`.
 Every method blocks, and may be called from any thread.
 """
 
 import errno
 import io
 import os
-import re
 import threading
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -21,6 +18,7 @@ from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.matrix.tile import slice_tile
 from hypersum.plan.receipt import CAPTURES, Ref
 from hypersum.store import durable
+from hypersum.store.blob_names import FOLDER, NAME, PARTIAL, SCRATCH, folder_of, purpose_of, section_of
 from hypersum.store.calls import Calls, InUse
 from hypersum.store.direct import ALIGNMENT, aligned, bypassing_cache
 from hypersum.store.room import Claim, Claims, Purpose
@@ -31,46 +29,7 @@ CHUNK_BYTES = 2**18
 SYNC_BYTES = 2**24
 DIRECT_BYTES = 2**19  # Smaller blobs go through the page cache.
 DRAFT_SUFFIX = ".hypersum-draft"  # The root may be a folder of the user's, with drafts of their own.
-PARTIAL = "partial"  # Starts the part of a blob that has one copy, and lasts only for its round.
-SECTION_EPOCHS = 4096  # Half an hour of an idle cluster's commits.
-JOURNAL = "journal"
-SCRATCH = "scratch"  # Readers' passing results. It is no part of `folders`, so nothing audits or moves it.
 PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing of a disk or a blob.
-_PURPOSES: dict[str, Purpose] = {JOURNAL: "journal", CAPTURES: "count", SCRATCH: "spare"}
-_FOLDER = re.compile(rf"[0-9]{{4}}-[0-9]{{2}}-[0-9]{{2}}|{CAPTURES}|{JOURNAL}")
-_NAME = re.compile(f"(?:{_FOLDER.pattern}|{SCRATCH})" r"/[0-9]{1,19}-[0-9a-f]{16}\.[a-z0-9-]{1,40}")
-
-
-def new_owner(epoch: int) -> str:
-    """Return an id for an upload or a round. `epoch` is the newest catalog commit known."""
-    return f"{epoch}-{os.urandom(8).hex()}"
-
-
-def folder_of(blob: str) -> str:
-    return blob[: blob.index("/")]
-
-
-def owner_of(blob: str) -> str:
-    return blob[blob.index("/") + 1 : blob.index(".")]
-
-
-def epoch_of(owner: str) -> int:
-    return int(owner.partition("-")[0])
-
-
-def section_of(blob: str) -> str:
-    """Return the unit in which a blob is audited: its folder, or for captures a stretch of time."""
-    folder = folder_of(blob)
-    return capture_section(epoch_of(owner_of(blob))) if folder == CAPTURES else folder
-
-
-def purpose_of(blob: str) -> Purpose:
-    """Return what a blob is written for, unless its writer says otherwise."""
-    return _PURPOSES.get(blob.partition("/")[0], "round")
-
-
-def capture_section(epoch: int) -> str:
-    return f"{CAPTURES}/{epoch // SECTION_EPOCHS}"
 
 
 def trailer(checksum: bytes) -> bytes:
@@ -277,7 +236,7 @@ class Blobs:
         self.survey(None)
 
     def path(self, name: str) -> Path:
-        if not _NAME.fullmatch(name):
+        if not NAME.fullmatch(name):
             raise HypersumError(f"{name[:80]!r} is not a blob's name")
         return self.root / "blobs" / name
 
@@ -468,7 +427,7 @@ class Blobs:
                 with suppress(OSError), self._open(path) as payload:
                     sound = _is_sound(payload, from_disk=True)
                 with self.calls:
-                    if sound and _NAME.fullmatch(name) and not self.path(name).exists():
+                    if sound and NAME.fullmatch(name) and not self.path(name).exists():
                         self.make_folder(self.path(name).parent)
                         path.replace(self.path(name))
                     else:
@@ -487,7 +446,7 @@ class Blobs:
                 return error.errno != errno.ENOENT
 
         with self.calls:
-            paths = (path for path in self.root.glob("blobs/*") if _FOLDER.fullmatch(path.name))
+            paths = (path for path in self.root.glob("blobs/*") if FOLDER.fullmatch(path.name))
             return sorted(path.name for path in paths if holds_any(path))
 
     def inventory(self, folder: str) -> dict[str, int]:
@@ -496,7 +455,7 @@ class Blobs:
         with self.calls, suppress(FileNotFoundError), os.scandir(self.root / "blobs" / folder) as entries:
             for entry in entries:
                 self.calls.note_progress()
-                if _NAME.fullmatch(name := f"{folder}/{entry.name}"):
+                if NAME.fullmatch(name := f"{folder}/{entry.name}"):
                     try:
                         size = entry.stat().st_size
                     except OSError as error:
@@ -534,7 +493,7 @@ class Blobs:
         else:
             folders = sorted({section.partition("/")[0] for section in sections})
         for folder in folders:
-            found = self._readable_in(folder) if _FOLDER.fullmatch(folder) else {}
+            found = self._readable_in(folder) if FOLDER.fullmatch(folder) else {}
             whole = sections is None or folder != CAPTURES
             sizes.update({b: size for b, size in found.items() if whole or section_of(b) in (sections or ())})
         if sections is None and not self.condemned:

@@ -22,7 +22,7 @@ from hypersum.plan.receipt import Ref
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.sums import add_sums, sums_of
 from hypersum.plan.task import OLD, Input, Order, Result, refuse_overlap
-from hypersum.store.blobs import PARTIAL
+from hypersum.store.blob_names import PARTIAL
 from hypersum.work.site import Site, all_of
 from hypersum.work.summaries import Sum, Summaries
 

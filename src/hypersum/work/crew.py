@@ -33,7 +33,8 @@ from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import CAPTURES, Piece, Ref, Segment, pack
 from hypersum.plan.task import Order, Result
 from hypersum.store import durable
-from hypersum.store.blobs import Blobs, new_owner
+from hypersum.store.blob_names import new_owner
+from hypersum.store.blobs import Blobs
 from hypersum.store.format1 import OldReceipt
 from hypersum.store.originals import count_again, identities_of, open_original, start_of
 from hypersum.work.adding import perform

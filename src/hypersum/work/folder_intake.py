@@ -9,7 +9,7 @@ from hypersum.plan.admission import Offer
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ack, Piece, Recount, Ref, Segment
-from hypersum.store.blobs import new_owner
+from hypersum.store.blob_names import new_owner
 from hypersum.store.index import DayIndex
 from hypersum.work.crew import Crew
 from hypersum.work.intake import admit

@@ -23,7 +23,7 @@ from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Page, Part, ReceiptList
 from hypersum.plan.receipt import CAPTURES, Comparison, OldDigest, Receipt, Ref, Segment, Stored, Stripe, pack
 from hypersum.store import layout
-from hypersum.store.blobs import epoch_of
+from hypersum.store.blob_names import epoch_of
 from hypersum.store.format1 import OldDay, OldManifest, OldReceipt, converted
 from hypersum.store.index import ARCHIVE_RECEIPTS
 from hypersum.work.comparing import compare

@@ -13,7 +13,7 @@ from hypersum.errors import NotFound, Refused
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ref, Segment
 from hypersum.store import durable, layout
-from hypersum.store.blobs import new_owner
+from hypersum.store.blob_names import new_owner
 from hypersum.store.commits import Commits
 from hypersum.store.folder import CATALOG_FILE, read_old_day
 from hypersum.store.format1 import OldReceipt
