@@ -1,5 +1,7 @@
 # P112: after an upgrade from 0.4.0, the pcapng of a tap's next boot is refused as a conversion
 
+Status: open.
+
 - **Found by** an independent tester of the rule for copies. 0.4.0 takes the file, and 0.5.0 refuses it too.
 - **How it showed:** 0.4.0 built a pcapng whose clock ran from 20 s to 49 s in 1970 and was then set. The file was removed. The next day's boot, with other packets at other times from 20.001 s on, was refused as "a conversion of" it. The message gives no way to go on. A boot whose capture begins at 80 s is taken.
 - **Cause:** `_looks_alike` in `work/old_copies.py` refuses any file that the same tap began during an old pcapng that is no longer kept. A clock that starts in 1970 passes the same seconds at every boot.

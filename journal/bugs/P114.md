@@ -1,5 +1,7 @@
 # P114: the refusal of a copy says that a day has been deleted, though none has
 
+Status: open.
+
 - **Found by** an independent tester of the rule for copies.
 - **How it showed:** A capture with untimed packets was built at 200 packets, and at 400, by when its clock had fallen back to 1970 for a while. A copy of 500 was refused, since "a day has been deleted", with the advice to delete the days of both. Cutting off 400 would have been right.
 - **Cause:** The longer original has packets in 1970, so it is no clash, as in [P110](P110.md). `find_clash` in `plan/dated_copies.py` clears `is_all` since it shares more than the clash does, and `Clash.refusal` takes that for a deletion.
