@@ -110,3 +110,13 @@ The fixes of some forty recent bugs were undone, one commit or one guard at a ti
 | The simulation's judge reads the shelves of versions, and a planted bug is a coroutine | They follow the product. The same calls are judged, and the plant is still caught |
 | 23 deleted scripts of fixed bugs were run again | All but two pass. [R124](bugs/R124.md)'s expects the manual's old rule. [T81](bugs/T81.md)'s doesn't run rsync again after the renaming, which its fix needs |
 | `kept/test_jobs.py` had a stand-in without `scratch_room` | It failed, and is mended with the same numbers |
+
+A further independent reviewer checked the changes from 993ae85 to 6aebfea.
+
+| Change | Verdict |
+| --- | --- |
+| O99's test holds rounds off for 5 s | As strict. The old set-up counted on a compaction in a published day, whose last appends may stay as they are. Its seed and demands are unchanged |
+| `test_room.py` expects "has been lowered" for quotas, and tries one that is meant and one that isn't | As strict, or stricter |
+| The small disk of `test_room.py` has lost nothing, and `test_shared_disks.py` has its other files from the start | Fair. A loss of room now has another outcome on purpose, which `test_lasting_data.py` tests |
+| `test_watcher_troubles.py` brings the real folder back with its disk | Stricter. The old one took an empty folder for the disk, which is [T140](bugs/T140.md) |
+| `test_watch.py` names its files on NFS `1.pcap` and `2.pcap` | The same demand, for fewer names. [T190](bugs/T190.md) records that cost |

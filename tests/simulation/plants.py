@@ -10,7 +10,6 @@ from hypersum.control.audit import Audit
 from hypersum.control.auditor import Auditor
 from hypersum.control.days import Days
 from hypersum.control.losses import Losses
-from hypersum.control.redundancy import Loss
 from hypersum.control.running import Runner
 from hypersum.plan import snapshot
 from hypersum.plan.ledger import Ledger
@@ -138,10 +137,7 @@ def _all_published(status):
 
 
 def _give_up_unchecked():
-    return [
-        patch.object(Losses, "_require_loss", lambda *_: Loss()),
-        patch.object(Losses, "_require_stuck", AsyncMock()),
-    ]
+    return [patch.object(Losses, "_require_stuck", AsyncMock())]
 
 
 def _salvage_drops_receipts():

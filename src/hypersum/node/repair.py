@@ -16,7 +16,7 @@ from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node.storage import Storage
 from hypersum.plan.receipt import Stripe
 from hypersum.protocol.repairs import ListSections, Remove, Repair, Stock, Survey, Want
-from hypersum.store.blob_names import section_of
+from hypersum.store.blob_names import purpose_of, section_of
 from hypersum.store.room import Purpose
 
 T = TypeVar("T")
@@ -115,7 +115,8 @@ class Repairer:
         try:
             await self._verify(want.blob)
         except (NotFound, Corrupt):
-            purpose: Purpose = "repair" if want.urgent else "spare"
+            repair: Purpose = "matrix" if purpose_of(want.blob) == "round" else "repair"
+            purpose: Purpose = repair if want.urgent else "spare"
             self._storage.require_room(want.size, purpose)
             if want.stripe:
                 data = await self._rebuild_shard(want.stripe, want.index)

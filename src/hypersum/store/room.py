@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Literal, Self
 
 # What bytes are for, which decides how much of a disk they may take: see `node.storage.RESERVE_LEFT`.
-Purpose = Literal["spare", "upload", "spool", "read", "repair", "count", "round", "journal"]
+Purpose = Literal["spare", "upload", "spool", "read", "repair", "matrix", "count", "round", "journal"]
 SUMS = 3  # For each process: the bytes held, those unwritten, and those held for spools.
 
 
