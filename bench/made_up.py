@@ -6,7 +6,8 @@ import time
 from hypersum.capture.census import HourCount, PieceCensus
 from hypersum.matrix.keys import Section
 from hypersum.plan.bands import Shape
-from hypersum.plan.receipt import CAPTURES, LeafEntry, Piece, Ref, Segment, Stored, Stripe, pack
+from hypersum.plan.receipt import Segment
+from hypersum.plan.stored import CAPTURES, LeafEntry, Piece, Ref, Stored, Stripe, pack
 from hypersum.protocol.cutting import cut
 from hypersum.protocol.uploads import Lease
 

@@ -33,7 +33,7 @@ from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.tile import encode
 from hypersum.node.transport import peer_route
 from hypersum.plan import records
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import Read
 from hypersum.store.blobs import Blobs

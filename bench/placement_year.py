@@ -22,7 +22,7 @@ from hypersum.control.audit import Audit, homes_of
 from hypersum.control.balance import UNEVEN, Space
 from hypersum.control.holdings import Holdings, Packed
 from hypersum.plan import records
-from hypersum.plan.receipt import Ref, Stripe
+from hypersum.plan.stored import Ref, Stripe
 from hypersum.protocol.api import Member
 from hypersum.protocol.config import Settings
 from hypersum.protocol.placement import GROUP_SLOTS, Layout, slot_name

@@ -32,7 +32,7 @@ from hypersum.plan import records, snapshot
 from hypersum.plan.admission import Offer
 from hypersum.plan.bands import Band, pack_leaves
 from hypersum.plan.manifest import Page, TileEntry
-from hypersum.plan.receipt import LeafEntry, Ref
+from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.plan.task import Result
 from hypersum.protocol import api, messages, repairs
 from hypersum.protocol.config import ClusterConfig, Control

@@ -22,7 +22,7 @@ from hypersum.matrix.cells import count_keys, reuse_memory
 from hypersum.matrix.keys import Section
 from hypersum.matrix.tile import decode, encode
 from hypersum.plan.manifest import TileEntry
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.plan.task import Input, Order
 from hypersum.store.blob_names import new_owner
 from hypersum.store.blobs import Blobs

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from experiments.memory_rounds import Counted, Memory, add_files, input_cells
 from hypersum.matrix.tile import block_index
 from hypersum.plan.bands import Band, Shape
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.plan.task import Order, Result
 from hypersum.work.adding import perform_together
 from hypersum.work.band import drive

@@ -21,8 +21,8 @@ from hypersum.matrix.cells import reuse_memory
 from hypersum.matrix.tile import block_index, slice_tile
 from hypersum.plan.bands import Band, Shape, Worker, plan_bands
 from hypersum.plan.manifest import Page, Part
-from hypersum.plan.receipt import LeafEntry, Ref
 from hypersum.plan.snapshot import BandResult, check, join_pages, with_bands
+from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.plan.task import Order, Result
 from hypersum.plan.tree import levels
 from hypersum.work.adding import perform

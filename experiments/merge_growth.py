@@ -18,7 +18,7 @@ from hypersum.errors import InvariantError
 from hypersum.generate.traffic import Traffic, plan_files
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.plan.task import Input, Order
 from hypersum.work.round import Contents
 

@@ -12,7 +12,7 @@ from statistics import mean
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.merging import SOFT, Limits, layers_kept
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 
 DAY_PACKETS = 60e9
 CAPTURE_BYTES = 47  # For each packet.

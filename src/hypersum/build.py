@@ -25,8 +25,9 @@ from hypersum.paths import absolute, real_path
 from hypersum.plan.bands import Shape, Worker
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
-from hypersum.plan.receipt import CAPTURES, Ack
+from hypersum.plan.receipt import Ack
 from hypersum.plan.schedule import InputLost
+from hypersum.plan.stored import CAPTURES
 from hypersum.store import durable, layout
 from hypersum.store.blob_names import new_owner
 from hypersum.store.blobs import DRAFT_SUFFIX, Blobs

@@ -16,7 +16,7 @@ from hypersum.periods import WHOLE_DAY, start_s
 from hypersum.plan import records
 from hypersum.plan.bands import Shape
 from hypersum.plan.manifest import DayInfo, Manifest, Page, Part, Period, TileEntry
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 
 ARP = ("unaddressed", "ethertype-0x0806")
 

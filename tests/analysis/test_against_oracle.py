@@ -25,7 +25,7 @@ from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.errors import Corrupt
 from hypersum.plan import records
-from hypersum.plan.receipt import Stored
+from hypersum.plan.stored import Stored
 from tests.analysis import oracle
 from tests.analysis.oracle import DAYS, SCANNER, SERVER
 from tests.analysis.stores import ARP, publish, publish_with_late_files, write_captures

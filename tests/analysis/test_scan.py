@@ -22,7 +22,7 @@ from hypersum.analysis.view import View
 from hypersum.errors import HypersumError, NotFound
 from hypersum.matrix.cells import Cells, add, concatenate, count_keys
 from hypersum.matrix.keys import Section
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from tests.analysis.stores import Memory, ipv4_cells, publish
 
 DAY = "2027-01-04"

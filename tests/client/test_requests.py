@@ -13,7 +13,8 @@ from hypersum.client.transport import Unreachable, Untrusted
 from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Unavailable
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Part
-from hypersum.plan.receipt import VOID, Receipt, Ref, Segment, Stored, Stripe
+from hypersum.plan.receipt import VOID, Receipt, Segment
+from hypersum.plan.stored import Ref, Stored, Stripe
 from hypersum.protocol import api
 from hypersum.protocol.tls_issue import Authority
 from tests.client.fakes import Request, answer, fail, in_turn

@@ -21,7 +21,8 @@ from hypersum.errors import ChainEnded, NotFound, Refused
 from hypersum.periods import day_of, start_s
 from hypersum.plan.compaction import runs
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import UNTIMED_DAY, Parent, Piece, Segment, Stored, pack
+from hypersum.plan.receipt import UNTIMED_DAY, Parent, Segment
+from hypersum.plan.stored import Piece, Stored, pack
 from hypersum.work.intake import admit
 from hypersum.work.pieces import first_carry
 from tests.build.test_copies import NG, pflog

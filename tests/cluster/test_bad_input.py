@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from hypersum.deploy import local
 from hypersum.errors import HypersumError, NotFound
-from hypersum.plan.receipt import Stored
+from hypersum.plan.stored import Stored
 from hypersum.protocol.config import Settings
 from tests.client.commands import Traffic, run, write
 from tests.ops.days import connect

@@ -21,8 +21,8 @@ from bench.node_memory import with_cores
 from hypersum.client.chain import Chain
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import spawn
-from hypersum.plan import receipt
-from hypersum.plan.receipt import Parent
+from hypersum.plan import stored
+from hypersum.plan.receipt import VOID, Parent
 from hypersum.protocol import api, uploads
 from hypersum.server import door
 from tests.capture import forms, wire
@@ -220,7 +220,7 @@ def test_a_quoted_receipt_that_unpacks_to_countless_pieces_is_refused(node, mib)
     [listed] = msgspec.to_builtins(node.client.call(api.ListReceipts(DAY)))
     assert node.ask("POST /v1/recount", json.dumps({"receipt": listed}).encode()) == (200, None)
     packed = listed["record"]["segment"]["packed"] = list(listed["record"]["segment"]["packed"])
-    one = msgspec.msgpack.encode(receipt.VOID.segment.pieces[0])
+    one = msgspec.msgpack.encode(VOID.segment.pieces[0])
     count = mib * MIB // len(one)
     packed[2] = base64.b64encode(zlib.compress(b"\xdd" + count.to_bytes(4) + one * count, 1)).decode()
     assert node.ask("POST /v1/recount", json.dumps({"receipt": listed}).encode())[0] == 400
@@ -228,9 +228,9 @@ def test_a_quoted_receipt_that_unpacks_to_countless_pieces_is_refused(node, mib)
 
 
 def test_unpacked_pieces_are_kept_up_to_a_size(monkeypatch):
-    monkeypatch.setattr(receipt, "UNPACKED_KEPT_BYTES", 2**16)
+    monkeypatch.setattr(stored, "UNPACKED_KEPT_BYTES", 2**16)
     small, large, larger = (
-        msgspec.structs.replace(receipt.VOID.segment, packed=receipt.pack(receipt.VOID.segment.pieces * n))
+        msgspec.structs.replace(VOID.segment, packed=stored.pack(VOID.segment.pieces * n))
         for n in (2, 5000, 5001)
     )
     assert (first := large.pieces) is large.pieces and len(larger.pieces) == 5001

@@ -18,7 +18,7 @@ from hypersum.errors import Corrupt, Unavailable
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.tile import block_index
 from hypersum.node.precedence import Precedence
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.server import replies
 from hypersum.store.blobs import Blobs
 

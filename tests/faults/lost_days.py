@@ -12,7 +12,7 @@ from datetime import date, timedelta
 
 import msgspec
 
-from hypersum.plan.receipt import Stripe
+from hypersum.plan.stored import Stripe
 from tests.faults import captures
 from tests.faults.episodes import Episodes, Unrecovered
 from tests.faults.history import Failed

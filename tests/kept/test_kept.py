@@ -33,7 +33,7 @@ from hypersum.capture.writers import Past
 from hypersum.client.chain import Chain
 from hypersum.errors import HypersumError, InvariantError, NotFound
 from hypersum.plan import records
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.uploads import unwrap
 from tests.analysis import oracle

@@ -12,7 +12,8 @@ from hypersum.capture.writers import Past
 from hypersum.client.chain import Chain
 from hypersum.errors import NotFound
 from hypersum.periods import start_s
-from hypersum.plan.receipt import VOID, pack
+from hypersum.plan.receipt import VOID
+from hypersum.plan.stored import pack
 from tests.analysis.stores import frame
 from tests.analysis.test_commands import read
 from tests.kept.traffic import DAY, HEADER, NEXT_DAY, Packet, pcap

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hypersum.deploy import local
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
-from hypersum.plan.receipt import pack
+from hypersum.plan.stored import pack
 from hypersum.protocol import api
 from hypersum.store import layout
 from hypersum.store.catalog import seal

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, DiskFull, Unavailable
 from hypersum.node.ingest import Ingest
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import Read
 from hypersum.protocol.repairs import Survey

@@ -11,7 +11,7 @@ from hypersum.control import balance
 from hypersum.control.audit import homes_of
 from hypersum.control.balance import Space
 from hypersum.control.clock import Clock
-from hypersum.plan.receipt import Ref, Stripe
+from hypersum.plan.stored import Ref, Stripe
 from hypersum.protocol.api import Member
 from hypersum.protocol.placement import Layout
 

@@ -18,7 +18,7 @@ from hypersum.errors import HypersumError, Refused, Unavailable
 from hypersum.node.repair import Repairer
 from hypersum.node.storage import RESERVE_SHARE
 from hypersum.periods import start_s
-from hypersum.plan.receipt import CAPTURES
+from hypersum.plan.stored import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.placement import Layout

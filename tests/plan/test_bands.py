@@ -12,7 +12,7 @@ from hypersum.periods import WHOLE_DAY
 from hypersum.plan import bands
 from hypersum.plan.bands import Shape, Worker, plan_bands
 from hypersum.plan.manifest import Page, TileEntry
-from hypersum.plan.receipt import LeafEntry, Ref
+from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.plan.task import Result
 from hypersum.plan.tiling import Tiling
 from hypersum.plan.tree import levels

@@ -15,7 +15,8 @@ from hypersum.matrix.summary import Summary
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records, snapshot
 from hypersum.plan.manifest import Page, TileEntry
-from hypersum.plan.receipt import VOID, Receipt, Ref
+from hypersum.plan.receipt import VOID, Receipt
+from hypersum.plan.stored import Ref
 from hypersum.plan.task import OLD, Input, refuse_overlap
 from tests.matrix.oracle import to_cells, to_chunks, transposed
 

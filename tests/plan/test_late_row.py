@@ -5,7 +5,7 @@ import pytest
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.plan.cuts import marks_within, recut, weight
 from hypersum.plan.manifest import TileEntry
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 
 TARGET = 1000
 

@@ -12,7 +12,8 @@ from xxhash import xxh3_128_digest
 from hypersum.capture.census import HourCount, PieceCensus
 from hypersum.capture.pieces import SHARED_START
 from hypersum.errors import NotFound
-from hypersum.plan.receipt import LeafEntry, Parent, Piece, Ref, Segment, Stored, pack
+from hypersum.plan.receipt import Parent, Segment
+from hypersum.plan.stored import LeafEntry, Piece, Ref, Stored, pack
 from hypersum.store.catalog import HEAD
 
 DAYS = ("1970-01-01", "1970-01-02")

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from hypersum.capture.census import HourCount, PieceCensus
 from hypersum.errors import ChainEnded, Refused
 from hypersum.plan.admission import Offer
-from hypersum.plan.receipt import LeafEntry, Piece, Ref, Segment, Stored, Stripe, pack
+from hypersum.plan.receipt import Segment
+from hypersum.plan.stored import LeafEntry, Piece, Ref, Stored, Stripe, pack
 from hypersum.store.catalog import MAX_COMMIT_BYTES
 from tests.records.model import DAYS
 from tests.records.test_compaction import PACKETS, chain_of

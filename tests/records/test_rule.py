@@ -15,7 +15,7 @@ from hypersum.plan import records
 from hypersum.plan.compaction import compaction, runs
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Manifest, Part
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store.blob_names import new_owner
 from hypersum.store.catalog import HEAD

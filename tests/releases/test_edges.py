@@ -9,7 +9,7 @@ import xxhash
 from hypersum.control.migration import Migration
 from hypersum.errors import DiskFull, HypersumError, Refused
 from hypersum.node.importing import Importer
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import ImportCapture
 from hypersum.store.blob_names import owner_of

@@ -11,7 +11,7 @@ from hypersum.control.tables import TOKENS
 from hypersum.errors import HypersumError
 from hypersum.node.follower import token_digest
 from hypersum.plan import records
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import FoundCatalog
 from hypersum.protocol.view import Grant

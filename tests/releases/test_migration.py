@@ -21,7 +21,7 @@ from hypersum.errors import NotFound
 from hypersum.periods import day_of
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.store import layout
 from hypersum.store.catalog import seal

@@ -13,7 +13,8 @@ import pytest
 from hypersum.capture.old_digest import digest_all
 from hypersum.capture.pieces import count_piece
 from hypersum.errors import Refused
-from hypersum.plan.receipt import OldDigest, Piece, Segment, pack
+from hypersum.plan.receipt import OldDigest, Segment
+from hypersum.plan.stored import Piece, pack
 from hypersum.work.old_copies import compare_with_old
 from tests.capture import wire
 from tests.capture.forms import FORMATS, NOON, Ng, traffic

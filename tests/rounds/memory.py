@@ -14,8 +14,8 @@ from hypersum.matrix.tile import encode, slice_tile
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.bands import Shape, Worker, plan_bands
 from hypersum.plan.merging import HARD
-from hypersum.plan.receipt import LeafEntry, Ref
 from hypersum.plan.snapshot import join_pages, with_bands
+from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.work.adding import perform_together
 from hypersum.work.band import drive
 from hypersum.work.batching import Batching

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 from hypersum.errors import NotFound
 from hypersum.node.slices import Slices
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 
 
 def read_all(refs):

@@ -12,7 +12,8 @@ from hypersum.errors import NotFound, Unavailable
 from hypersum.matrix.tile import slice_tile
 from hypersum.plan import records
 from hypersum.plan.bands import Shape, Worker
-from hypersum.plan.receipt import LeafEntry, Piece, Receipt, Ref, Segment, pack
+from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.stored import LeafEntry, Piece, Ref, pack
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex

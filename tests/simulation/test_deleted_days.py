@@ -7,7 +7,7 @@ import pytest
 
 from hypersum.errors import NotFound
 from hypersum.node.ingest import Ingest
-from hypersum.plan.receipt import CAPTURES
+from hypersum.plan.stored import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.captures import file_of

@@ -9,7 +9,7 @@ from hypersum.control.running import Runner
 from hypersum.control.state import State
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.node.captures import Captures
-from hypersum.plan.receipt import CAPTURES
+from hypersum.plan.stored import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.captures import file_of

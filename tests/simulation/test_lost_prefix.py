@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 
-from hypersum.plan.receipt import CAPTURES
+from hypersum.plan.stored import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.captures import file_of, spliced

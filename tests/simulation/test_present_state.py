@@ -10,7 +10,7 @@ from hypersum.control.running import Runner
 from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.node.captures import Captures
 from hypersum.node.transport import peer_route
-from hypersum.plan.receipt import CAPTURES
+from hypersum.plan.stored import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Inventory

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import ReserveFrom

@@ -14,7 +14,7 @@ from hypersum.control.running import Runner
 from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.node.ingest import Ingest
 from hypersum.node.transport import Peers
-from hypersum.plan.receipt import CAPTURES
+from hypersum.plan.stored import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Admit, Join, Read

@@ -11,7 +11,7 @@ from hypersum.client.spreading import NODE_FAULTS
 from hypersum.control.running import Runner
 from hypersum.errors import Unavailable
 from hypersum.node.ingest import Ingest
-from hypersum.plan.receipt import CAPTURES
+from hypersum.plan.stored import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.uploads import CountPiece

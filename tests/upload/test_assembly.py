@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hypersum.errors import Corrupt
 from hypersum.node.assembly import lost_nodes, stored_as
 from hypersum.node.seals import Kept
-from hypersum.plan.receipt import shard_name
+from hypersum.plan.stored import shard_name
 from hypersum.protocol.api import Group, Member
 from hypersum.protocol.placement import Layout
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hypersum.capture import carry, handover_gzip
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import HypersumError
-from hypersum.plan.receipt import pack
+from hypersum.plan.stored import pack
 from hypersum.protocol import api
 from hypersum.protocol.listing import Listed
 from hypersum.store.blobs import TRAILER_BYTES, Blobs

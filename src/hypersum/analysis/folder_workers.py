@@ -23,7 +23,7 @@ from hypersum.errors import HypersumError, from_status
 from hypersum.forks import per_process
 from hypersum.matrix.cells import reuse_memory
 from hypersum.paths import absolute
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.store.blobs import Blobs
 from hypersum.store.folder import Folder
 

@@ -41,7 +41,7 @@ from hypersum.matrix.summary import Summary
 from hypersum.matrix.tile import block_index, encode
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.merging import HARD
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.store.source import Slicer
 
 R = TypeVar("R")

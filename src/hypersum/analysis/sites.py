@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hypersum.analysis.scan import Scan
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.store.source import Source
 
 NodeOf = Callable[[str], str]

@@ -12,7 +12,7 @@ from hypersum.forks import Lock
 from hypersum.matrix.cells import Cells, add, sample_keys
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.tile import decode, encode, slice_tile
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 
 HELD_BYTES = 8 << 20  # Less than this never reaches the disk.
 RUN_WORDS = 1 << 22  # A sorted run is 4 million IPv4 cells, 64 MB. A full day makes 500 runs.

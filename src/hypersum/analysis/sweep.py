@@ -40,7 +40,7 @@ from hypersum.matrix.cells import concatenate, transpose
 from hypersum.matrix.keys import Section
 from hypersum.matrix.tile import encode
 from hypersum.plan.manifest import TileEntry
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.store.source import Source
 
 R = TypeVar("R")

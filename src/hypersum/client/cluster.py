@@ -41,7 +41,8 @@ from hypersum.forks import per_process
 from hypersum.periods import parse_day
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Manifest, Part
-from hypersum.plan.receipt import VOID, Ack, Parent, Receipt, Ref, Stored
+from hypersum.plan.receipt import VOID, Ack, Parent, Receipt
+from hypersum.plan.stored import Ref, Stored
 from hypersum.protocol import api
 from hypersum.protocol.config import ClientConfig, load
 from hypersum.protocol.uploads import OpenUpload

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 
 from hypersum.capture.census import Leaf
 from hypersum.capture.pieces import count_piece
-from hypersum.plan.receipt import PackedPieces, Parent, Segment
+from hypersum.plan.receipt import Parent, Segment
+from hypersum.plan.stored import PackedPieces
 from hypersum.protocol.api import AskForRoom
 from hypersum.protocol.stripes import Bytes
 from hypersum.work.pieces import first_carry

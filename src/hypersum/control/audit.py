@@ -8,7 +8,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from hypersum.control.holdings import Holding
-from hypersum.plan.receipt import Stripe
+from hypersum.plan.stored import Stripe
 from hypersum.protocol.placement import Homes, Layout
 from hypersum.protocol.repairs import Stock, Want
 from hypersum.protocol.stripes import shard_size

@@ -18,7 +18,7 @@ from hypersum.control.redundancy import Days, Redundancy
 from hypersum.control.term import Term
 from hypersum.errors import Unavailable
 from hypersum.node.relay import ask_each
-from hypersum.plan.receipt import CAPTURES
+from hypersum.plan.stored import CAPTURES
 from hypersum.protocol.repairs import Remove, Repair, Stock, Survey
 from hypersum.protocol.watermark import Watermark
 from hypersum.store.blob_names import JOURNAL, epoch_of, folder_of, owner_of, section_of

@@ -16,7 +16,8 @@ from hypersum.control.term import Term
 from hypersum.errors import HypersumError, Refused, Unavailable
 from hypersum.plan.compaction import Compaction, compaction, runs
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import Segment, Stripe
+from hypersum.plan.receipt import Segment
+from hypersum.plan.stored import Stripe
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Boots, Compact
 from hypersum.store.index import DayIndex

@@ -34,7 +34,7 @@ from hypersum.node.storage import Storage
 from hypersum.node.transport import outcome
 from hypersum.plan import records
 from hypersum.plan.admission import Verdict
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import (
     Admit,

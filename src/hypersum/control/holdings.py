@@ -17,7 +17,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import CAPTURES, Ref, Stripe
+from hypersum.plan.stored import CAPTURES, Ref, Stripe
 from hypersum.protocol.placement import group_of, index_of, slot_name
 from hypersum.store.blob_names import JOURNAL, capture_section, epoch_of, folder_of, owner_of
 

@@ -9,7 +9,7 @@ from typing import Generic, TypeVar
 
 from hypersum.control.term import Term
 from hypersum.node.relay import ask_each
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Inventory, ListFolders
 from hypersum.store.blobs import TRAILER_BYTES

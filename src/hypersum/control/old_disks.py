@@ -24,7 +24,8 @@ from hypersum.node.transport import first_answer
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import CAPTURES, Ack, Ref, Segment
+from hypersum.plan.receipt import Ack, Segment
+from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.protocol.api import Call, Member
 from hypersum.protocol.messages import CopyOldBlob, DropOldBlobs, ImportCapture, Read
 from hypersum.protocol.placement import COPIES

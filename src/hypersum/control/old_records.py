@@ -15,7 +15,8 @@ from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.plan import records
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Page, Part
-from hypersum.plan.receipt import Receipt, Ref, Segment
+from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.stored import Ref
 from hypersum.store import layout
 from hypersum.store.blob_names import epoch_of, owner_of
 from hypersum.store.format1 import OldCensus, OldDay, OldManifest, OldReceipt, OldStored

@@ -8,7 +8,8 @@ from hypersum.control.audit import homes_of
 from hypersum.control.term import Term
 from hypersum.errors import Unavailable
 from hypersum.node.relay import ask_each
-from hypersum.plan.receipt import Receipt, Ref, Stripe
+from hypersum.plan.receipt import Receipt
+from hypersum.plan.stored import Ref, Stripe
 from hypersum.protocol.messages import HasBlobs, Inventory
 from hypersum.store.blobs import TRAILER_BYTES
 from hypersum.store.pacing import paced

@@ -14,7 +14,7 @@ from hypersum.node.transport import as_error
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Manifest, Page, Part
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.store.index import DayIndex
 from hypersum.store.pacing import paced
 from hypersum.work.site import Site, all_of

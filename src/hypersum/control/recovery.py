@@ -28,7 +28,7 @@ from hypersum.control.term import Term
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node.joining import ASKS_A_SECOND
 from hypersum.plan import records
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import Echo, Read
 from hypersum.protocol.view import Grant

@@ -15,7 +15,8 @@ from hypersum.control.holdings import Holding, Holdings
 from hypersum.control.reading import CatalogReader
 from hypersum.control.term import Term
 from hypersum.plan.day import Day
-from hypersum.plan.receipt import Receipt, Stripe
+from hypersum.plan.receipt import Receipt
+from hypersum.plan.stored import Stripe
 from hypersum.protocol.copies import DayUsage
 from hypersum.store.index import DayIndex
 

@@ -28,9 +28,10 @@ from hypersum.plan.bands import Band, Worker
 from hypersum.plan.compaction import Compaction
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Piece, Receipt, Ref
+from hypersum.plan.receipt import Receipt
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
+from hypersum.plan.stored import Piece, Ref
 from hypersum.protocol.messages import Lead
 from hypersum.store.blob_names import owner_of
 from hypersum.store.index import DayIndex

@@ -21,7 +21,7 @@ from hypersum.control.proving import UNPROVEN, newest
 from hypersum.control.tables import Tables, under
 from hypersum.errors import Unavailable
 from hypersum.plan.bands import Shape
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Echo

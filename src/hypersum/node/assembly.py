@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from hypersum.errors import Corrupt
 from hypersum.node.seals import Counted, Kept
-from hypersum.plan.receipt import Piece, Stored, Stripe
+from hypersum.plan.stored import Piece, Stored, Stripe
 from hypersum.protocol.api import Member
 from hypersum.protocol.placement import Layout, group_of
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS, is_true, shard_size

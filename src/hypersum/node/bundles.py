@@ -20,7 +20,8 @@ from hypersum.node.counting import Counting
 from hypersum.node.ingest import Ingest
 from hypersum.node.seals import Counted, Kept
 from hypersum.plan import records
-from hypersum.plan.receipt import CAPTURES, Ack, Piece, Ref, shard_name
+from hypersum.plan.receipt import Ack
+from hypersum.plan.stored import CAPTURES, Piece, Ref, shard_name
 from hypersum.protocol.messages import KeepCopies
 from hypersum.protocol.uploads import DropUpload, EndUpload, SendBundle, stripe_blob
 from hypersum.store.blob_names import epoch_of, new_owner

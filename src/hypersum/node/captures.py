@@ -9,7 +9,7 @@ from typing import Any, BinaryIO, cast
 
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node.storage import Storage, receive
-from hypersum.plan.receipt import Stored, Stripe
+from hypersum.plan.stored import Stored, Stripe
 from hypersum.protocol import stripes
 from hypersum.protocol.api import Member
 from hypersum.protocol.uploads import MAX_SHARD_BYTES

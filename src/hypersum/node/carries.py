@@ -10,7 +10,7 @@ from contextlib import suppress
 from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.node.counting import Counting
 from hypersum.node.storage import MAX_READ_BYTES, Storage
-from hypersum.plan.receipt import CAPTURES, Ref
+from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import HasBlobs, PassCarry, Read
 from hypersum.store.blob_names import PARTIAL

@@ -13,7 +13,7 @@ from typing import Any, BinaryIO, TypeVar
 from hypersum.capture.census import PieceCensus
 from hypersum.capture.pieces import count_piece
 from hypersum.node.storage import Storage
-from hypersum.plan.receipt import LeafEntry, Ref
+from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.work.pieces import Packer
 
 T = TypeVar("T")

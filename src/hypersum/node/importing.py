@@ -12,7 +12,8 @@ from hypersum.errors import Corrupt, NotFound, Refused
 from hypersum.node.ingest import Ingest
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
-from hypersum.plan.receipt import VOID, Ref, Segment, Stored, Stripe, shard_name
+from hypersum.plan.receipt import VOID, Segment
+from hypersum.plan.stored import Ref, Stored, Stripe, shard_name
 from hypersum.protocol import stripes
 from hypersum.protocol.messages import CopyOldBlob, DropOldBlobs, ImportCapture, Read
 from hypersum.protocol.uploads import stripe_blob

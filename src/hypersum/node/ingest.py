@@ -31,7 +31,8 @@ from hypersum.node.shards import Shards
 from hypersum.node.spooling import NodeSpool, ReadBody
 from hypersum.node.storage import Storage
 from hypersum.plan.admission import Offer, Verdict, require_modest
-from hypersum.plan.receipt import CAPTURES, Ack, Parent, Piece, Segment, Stored, pack
+from hypersum.plan.receipt import Ack, Parent, Segment
+from hypersum.plan.stored import CAPTURES, Piece, Stored, pack
 from hypersum.protocol import api, uploads
 from hypersum.protocol.messages import Admit, Boots, Compact, Place, Release
 from hypersum.protocol.placement import COPIES, SPARE_CONTROL_FROM

@@ -10,7 +10,7 @@ from hypersum.node.follower import Follower
 from hypersum.node.relay import ask_each
 from hypersum.plan.bands import Shape
 from hypersum.plan.own_sums import Group, groups_to_sum, order_of, sum_of
-from hypersum.plan.receipt import LeafEntry
+from hypersum.plan.stored import LeafEntry
 from hypersum.plan.task import Order, Result
 from hypersum.protocol.messages import Add, AddOwn
 from hypersum.store.pacing import paced

@@ -18,7 +18,7 @@ from hypersum.node.storage import Storage
 from hypersum.periods import day_of
 from hypersum.plan.bands import Shape, origin_of, seat_of, shares_of
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import CAPTURES, LeafEntry, Ref
+from hypersum.plan.stored import CAPTURES, LeafEntry, Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import PushSlice, Read, ReadPushed
 from hypersum.store.blob_names import folder_of

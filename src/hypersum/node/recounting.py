@@ -23,7 +23,8 @@ from hypersum.node.storage import MAX_READ_BYTES, Storage
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import CAPTURES, Piece, Recount, Ref, Segment, Stored
+from hypersum.plan.receipt import Recount, Segment
+from hypersum.plan.stored import CAPTURES, Piece, Ref, Stored
 from hypersum.protocol.api import Call, Member
 from hypersum.protocol.jobs import source_of
 from hypersum.protocol.messages import (

@@ -14,7 +14,7 @@ from typing import TypeVar
 
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node.storage import Storage
-from hypersum.plan.receipt import Stripe
+from hypersum.plan.stored import Stripe
 from hypersum.protocol.repairs import ListSections, Remove, Repair, Stock, Survey, Want
 from hypersum.store.blob_names import purpose_of, section_of
 from hypersum.store.room import Purpose

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from hypersum.errors import HypersumError
 from hypersum.plan import records
-from hypersum.plan.receipt import Piece
+from hypersum.plan.stored import Piece
 
 if TYPE_CHECKING:
     from cryptography.hazmat.primitives.ciphers.aead import AESGCM

@@ -25,7 +25,7 @@ from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.storage import Storage
 from hypersum.periods import day_of
 from hypersum.plan import records
-from hypersum.plan.receipt import CAPTURES, LeafEntry, Piece, shard_name
+from hypersum.plan.stored import CAPTURES, LeafEntry, Piece, shard_name
 from hypersum.protocol import api
 from hypersum.protocol.stripes import DATA_SHARDS, ROWS, Bytes, Sketch
 from hypersum.protocol.uploads import COMPACTION, CountPiece, PieceCount, Protect, PutShard

@@ -8,7 +8,7 @@ from functools import partial
 from hypersum.errors import Corrupt, NotFound
 from hypersum.node.storage import SLOW_READ_S, Storage
 from hypersum.node.transport import first_answer
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol.messages import Read, ReadSlices
 
 READS_EACH = 2  # At once from one node. Each more needs a handshake, which costs more than a slice.

@@ -23,7 +23,7 @@ from hypersum.node.sending import Copier
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Read

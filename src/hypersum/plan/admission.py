@@ -16,7 +16,8 @@ from hypersum.plan.dated_copies import find_clash, holds, is_dated, lacks_a_day
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import UNTIMED_DAY, Ack, Parent, Piece, Receipt, Segment
+from hypersum.plan.receipt import UNTIMED_DAY, Ack, Parent, Receipt, Segment
+from hypersum.plan.stored import Piece
 
 _AFRESH = "send the file again from its beginning"
 MAX_DIGEST_BYTES = 32

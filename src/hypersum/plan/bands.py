@@ -22,7 +22,7 @@ from hypersum.plan import records
 from hypersum.plan.cuts import overlapping, tile_weight
 from hypersum.plan.edges import choose_helpers, choose_starts
 from hypersum.plan.manifest import Page, TileEntry
-from hypersum.plan.receipt import LeafEntry, Ref
+from hypersum.plan.stored import LeafEntry, Ref
 
 T = TypeVar("T")
 MAX_SAMPLES = 50_000  # Hundreds for each band. Sorting all of a full day's would take seconds.

@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import MAX_OVERLAPS, Ledger
-from hypersum.plan.receipt import VOID, Comparison, Receipt, Segment, join_hours
+from hypersum.plan.receipt import VOID, Comparison, Receipt, Segment
+from hypersum.plan.stored import join_hours
 
 RUN_APPENDS, RUN_BYTES = 128, 2**28  # A run that reaches either is full.
 SMALL_BYTES = 2**24  # A compacted segment below this may begin another run, so a quiet tap's file has one.

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Summary
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 
 FORMAT_VERSION = 2
 Sums = tuple[tuple[Section, int, int, int], ...]  # For each section: cells, packets and fingerprint.

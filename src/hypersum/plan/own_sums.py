@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.plan.bands import Shape
-from hypersum.plan.receipt import LeafEntry
+from hypersum.plan.stored import LeafEntry
 from hypersum.plan.task import Input, Order, Result
 
 MIN_LEAVES_A_NODE = 16  # A close has about five, whose slices have been pushed already.

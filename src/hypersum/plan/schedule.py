@@ -12,7 +12,7 @@ from math import inf
 
 from hypersum.errors import Unavailable
 from hypersum.plan.bands import Worker
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.plan.task import Result
 from hypersum.plan.tree import Task
 

@@ -11,7 +11,8 @@ from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.summary import merge
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.manifest import Page, TapHours
-from hypersum.plan.receipt import VOID, Receipt, Ref
+from hypersum.plan.receipt import VOID, Receipt
+from hypersum.plan.stored import Ref
 from hypersum.plan.sums import add_sums, bare_summary
 
 

@@ -11,7 +11,7 @@ from hypersum.errors import InvariantError
 from hypersum.matrix.summary import Summary
 from hypersum.plan.cuts import Mark
 from hypersum.plan.manifest import TileEntry
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 
 # A half-open run of the round's contributions: number 0 is the old snapshot, and the leaves follow.
 Coverage = tuple[int, int]

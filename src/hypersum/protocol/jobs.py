@@ -14,7 +14,8 @@ from typing import BinaryIO, Protocol, TypeVar
 from hypersum.errors import HypersumError, NotFound
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Ref, Segment, Stored
+from hypersum.plan.receipt import Segment
+from hypersum.plan.stored import Ref, Stored
 from hypersum.protocol.messages import PieceSource
 from hypersum.protocol.uploads import unwrap
 

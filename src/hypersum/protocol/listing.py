@@ -3,7 +3,8 @@
 from msgspec import Struct
 
 from hypersum.capture.census import HourCount
-from hypersum.plan.receipt import Receipt, Stored
+from hypersum.plan.receipt import Receipt
+from hypersum.plan.stored import Stored
 
 
 class Census(Struct, frozen=True):

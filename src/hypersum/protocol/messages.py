@@ -4,7 +4,8 @@ from msgspec import Struct
 
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.plan.admission import Offer, Verdict
-from hypersum.plan.receipt import Parent, Piece, Ref, Segment, Stored, Stripe
+from hypersum.plan.receipt import Parent, Segment
+from hypersum.plan.stored import Piece, Ref, Stored, Stripe
 from hypersum.plan.task import Order, Result
 from hypersum.protocol.api import Call, Member, NodeReport
 from hypersum.protocol.uploads import Lease, OpenUpload

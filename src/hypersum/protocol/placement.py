@@ -11,7 +11,7 @@ from itertools import groupby
 
 from hypersum.forks import cached
 from hypersum.plan.bands import teams_of
-from hypersum.plan.receipt import Ref, Stripe
+from hypersum.plan.stored import Ref, Stripe
 from hypersum.protocol.api import Group, Member
 
 COPIES = 3

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from hypersum.plan.receipt import Stripe
+from hypersum.plan.stored import Stripe
 from hypersum.protocol.api import Call
 
 

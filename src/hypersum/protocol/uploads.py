@@ -10,7 +10,8 @@ import msgspec
 from msgspec import Meta, Struct
 
 from hypersum.errors import HypersumError, from_status
-from hypersum.plan.receipt import CAPTURES, Ack, Parent, Stripe
+from hypersum.plan.receipt import Ack, Parent
+from hypersum.plan.stored import CAPTURES, Stripe
 from hypersum.protocol.api import Call, Day, Name
 from hypersum.protocol.stripes import DATA_SHARDS
 

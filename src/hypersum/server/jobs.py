@@ -16,7 +16,7 @@ from hypersum.node.precedence import MAX_REST_S, POLL_S
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol.jobs import JOBS_PER_CORE, JobRunner, Runnable, result_of
 from hypersum.protocol.messages import PieceSource, Read
 from hypersum.server.node import Node

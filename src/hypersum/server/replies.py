@@ -30,7 +30,7 @@ from hypersum.errors import Corrupt, Unavailable
 from hypersum.matrix.keys import is_narrow
 from hypersum.matrix.tile import slice_stretches
 from hypersum.node.storage import MAX_READ_BYTES, Storage
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol.messages import Read
 from hypersum.store.blobs import Payload
 from hypersum.store.source import Slicer

@@ -30,7 +30,7 @@ from hypersum.node.transport import (
 )
 from hypersum.periods import parse_day
 from hypersum.plan import records
-from hypersum.plan.receipt import CAPTURES, Ref, Stored, quoted_bytes
+from hypersum.plan.stored import CAPTURES, Ref, Stored, quoted_bytes
 from hypersum.protocol import api, uploads
 from hypersum.protocol.messages import PROTOCOL, PassCarry, Read, ReserveFrom
 from hypersum.server import budget, door, metrics
@@ -320,7 +320,7 @@ class Routes:
 
     async def _recount(self, request: web.Request) -> web.StreamResponse:
         receipt = (await self._decode(request, api.Recount)).receipt.record
-        request[_SHARE].cover(request[_SHARE].size + budget.UNPACKED * quoted_bytes(receipt.segment))
+        request[_SHARE].cover(request[_SHARE].size + budget.UNPACKED * quoted_bytes(receipt.segment.packed))
 
         async def outcome() -> bytes:
             try:

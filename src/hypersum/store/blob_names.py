@@ -7,7 +7,7 @@ The folder is a day, `captures` or `journal`.
 import os
 import re
 
-from hypersum.plan.receipt import CAPTURES
+from hypersum.plan.stored import CAPTURES
 from hypersum.store.room import Purpose
 
 PARTIAL = "partial"  # Starts the part of a blob that has one copy, and lasts only for its round.

@@ -16,7 +16,7 @@ import xxhash
 
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.matrix.tile import slice_tile
-from hypersum.plan.receipt import CAPTURES, Ref
+from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.store import durable
 from hypersum.store.blob_names import FOLDER, NAME, PARTIAL, SCRATCH, folder_of, purpose_of, section_of
 from hypersum.store.calls import Calls, InUse

@@ -7,7 +7,8 @@ from hypersum.errors import NotFound
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo, Manifest, Part, ReceiptList
-from hypersum.plan.receipt import Receipt, Ref
+from hypersum.plan.receipt import Receipt
+from hypersum.plan.stored import Ref
 from hypersum.store import format1, layout
 from hypersum.store.blobs import Blobs
 from hypersum.store.catalog import HEAD

@@ -14,7 +14,8 @@ from hypersum.errors import InvariantError
 from hypersum.plan import records
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Manifest, Part, Period, ReceiptList, TapHours
-from hypersum.plan.receipt import Comparison, LeafEntry, OldDigest, Piece, Receipt, Ref, Segment, pack
+from hypersum.plan.receipt import Comparison, OldDigest, Receipt, Segment
+from hypersum.plan.stored import LeafEntry, Piece, Ref, pack
 from hypersum.store import layout
 
 RULE = 1

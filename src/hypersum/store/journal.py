@@ -17,7 +17,7 @@ from msgspec import Struct
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
 from hypersum.plan.changes import Changes
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits, decode_head
 from hypersum.store.waiting import wait_at_most

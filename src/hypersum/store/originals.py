@@ -16,7 +16,8 @@ from hypersum.capture.cursor import Cursor
 from hypersum.capture.old_digest import read_prefix
 from hypersum.capture.pieces import beginning, count_piece, identities
 from hypersum.errors import InvariantError, NotFound, Refused
-from hypersum.plan.receipt import Piece, Recount, Segment
+from hypersum.plan.receipt import Recount, Segment
+from hypersum.plan.stored import Piece
 
 NO_SAMPLES = 1 << 40
 

@@ -4,7 +4,8 @@ from collections.abc import Callable
 from typing import BinaryIO, Protocol
 
 from hypersum.plan.manifest import DayInfo, Manifest, Part
-from hypersum.plan.receipt import Receipt, Ref
+from hypersum.plan.receipt import Receipt
+from hypersum.plan.stored import Ref
 
 # Returns a tile of just the blocks of `ref` that may hold keys in [lo, hi), checksums verified.
 Slicer = Callable[[Ref, bytes, bytes], bytes]

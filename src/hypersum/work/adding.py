@@ -18,8 +18,8 @@ from hypersum.matrix.tile import assemble, block_index, interleave
 from hypersum.plan.cuts import Mark, block_mark, thin
 from hypersum.plan.manifest import Sums, TileEntry
 from hypersum.plan.merging import HARD, layers_kept
-from hypersum.plan.receipt import Ref
 from hypersum.plan.schedule import InputLost
+from hypersum.plan.stored import Ref
 from hypersum.plan.sums import add_sums, sums_of
 from hypersum.plan.task import OLD, Input, Order, Result, refuse_overlap
 from hypersum.store.blob_names import PARTIAL

@@ -30,7 +30,8 @@ from hypersum.capture.writers import Overwritten, State
 from hypersum.errors import HypersumError, NotFound, Refused
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import CAPTURES, Piece, Ref, Segment, pack
+from hypersum.plan.receipt import Segment
+from hypersum.plan.stored import CAPTURES, Piece, Ref, pack
 from hypersum.plan.task import Order, Result
 from hypersum.store import durable
 from hypersum.store.blob_names import new_owner

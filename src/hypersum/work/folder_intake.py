@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from hypersum.plan.admission import Offer
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Ack, Piece, Recount, Ref, Segment
+from hypersum.plan.receipt import Ack, Recount, Segment
+from hypersum.plan.stored import Piece, Ref
 from hypersum.store.blob_names import new_owner
 from hypersum.store.index import DayIndex
 from hypersum.work.crew import Crew

@@ -10,7 +10,8 @@ from dataclasses import dataclass
 from hypersum.errors import Corrupt, InvariantError, Unavailable
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import VOID, LeafEntry, Piece, Receipt, Ref
+from hypersum.plan.receipt import VOID, Receipt
+from hypersum.plan.stored import LeafEntry, Piece, Ref
 from hypersum.store.pacing import paced
 from hypersum.work.pieces import Pieces, Recount
 

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from hypersum.capture.old_digest import read_start
 from hypersum.errors import Refused, Unavailable
 from hypersum.plan.admission import Offer, Verdict
-from hypersum.plan.receipt import CAPTURES, Ack, Segment
+from hypersum.plan.receipt import Ack, Segment
+from hypersum.plan.stored import CAPTURES
 from hypersum.work.comparing import compare
 from hypersum.work.pieces import Pieces, Recount
 from hypersum.work.rewritten_copies import require_distinct

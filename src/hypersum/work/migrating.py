@@ -21,7 +21,8 @@ from hypersum.plan import records, snapshot
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Page, Part, ReceiptList
-from hypersum.plan.receipt import CAPTURES, Comparison, OldDigest, Receipt, Ref, Segment, Stored, Stripe, pack
+from hypersum.plan.receipt import Comparison, OldDigest, Receipt, Segment
+from hypersum.plan.stored import CAPTURES, Ref, Stored, Stripe, pack
 from hypersum.store import layout
 from hypersum.store.blob_names import epoch_of
 from hypersum.store.format1 import OldDay, OldManifest, OldReceipt, converted

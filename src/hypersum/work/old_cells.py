@@ -14,7 +14,8 @@ from hypersum.periods import day_of
 from hypersum.plan import records
 from hypersum.plan.ledger import ROTATION_S
 from hypersum.plan.manifest import Page, Part
-from hypersum.plan.receipt import LeafEntry, Recount, Segment
+from hypersum.plan.receipt import Recount, Segment
+from hypersum.plan.stored import LeafEntry
 from hypersum.work.pieces import Pieces
 
 SAMPLED_CELLS = 1000  # Each is a read, but the first that isn't published ends them.

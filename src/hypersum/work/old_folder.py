@@ -11,7 +11,8 @@ from pathlib import Path
 
 from hypersum.errors import NotFound, Refused
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Ref, Segment
+from hypersum.plan.receipt import Segment
+from hypersum.plan.stored import Ref
 from hypersum.store import durable, layout
 from hypersum.store.blob_names import new_owner
 from hypersum.store.commits import Commits

@@ -8,7 +8,8 @@ from typing import BinaryIO, Protocol, TypeVar
 from hypersum.capture.census import COUNTING_RULE, Leaf
 from hypersum.capture.pieces import beginning, resumed
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import LeafEntry, Parent, Piece, Recount, Ref, Segment
+from hypersum.plan.receipt import Parent, Recount, Segment
+from hypersum.plan.stored import LeafEntry, Piece, Ref
 
 __all__ = ["Packer", "Pieces", "Recount", "first_carry"]
 

@@ -16,9 +16,10 @@ from hypersum.plan.compaction import Compaction
 from hypersum.plan.credit import credited, repeating_heads
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Manifest, Overlap, Page, Part, Period, ReceiptList, TapHours
-from hypersum.plan.receipt import VOID, Receipt, Ref
+from hypersum.plan.receipt import VOID, Receipt
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
+from hypersum.plan.stored import Ref
 from hypersum.work.gathering import Gathered
 from hypersum.work.site import Site, all_of
 

@@ -18,7 +18,7 @@ from hypersum.matrix.summarize import summarize
 from hypersum.matrix.summary import Summary
 from hypersum.plan.cuts import tile_weight
 from hypersum.plan.manifest import TileEntry
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.work.site import Site
 
 KNOWN_TILES = 256  # A summary takes up to 40 kB.

@@ -25,7 +25,7 @@ from hypersum.capture.streams import CHUNK_BYTES
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.tile import decode
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol.jobs import JobSite
 from hypersum.protocol.messages import PieceSource
 

@@ -18,7 +18,7 @@ from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Summary, merge
 from hypersum.matrix.tile import block_index, encode
 from hypersum.plan.manifest import Page, TileEntry
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol.jobs import JobSite
 
 LEAF_PACKETS = LEAF_WINDOWS * WINDOW_PACKETS // 8

@@ -33,7 +33,8 @@ from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.plan import records
 from hypersum.plan.manifest import ReceiptList
-from hypersum.plan.receipt import VOID, LeafEntry, Receipt, Segment
+from hypersum.plan.receipt import VOID, Receipt, Segment
+from hypersum.plan.stored import LeafEntry
 from hypersum.protocol.jobs import JOBS_PER_CORE, JobSite, source_of
 from hypersum.protocol.messages import PieceSource
 

@@ -39,7 +39,7 @@ from hypersum.matrix.cells import Cells, Words, add, concatenate, count_packets,
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.tile import encode
 from hypersum.plan import records
-from hypersum.plan.receipt import Ref
+from hypersum.plan.stored import Ref
 from hypersum.protocol.jobs import JobSite
 
 BLOCK_PACKETS = 1 << 21  # Their IPv6 cells take 80 MB.

@@ -20,7 +20,8 @@ from hypersum.forks import per_process
 from hypersum.plan import records
 from hypersum.plan.bands import teams_of
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Ref, Segment
+from hypersum.plan.receipt import Segment
+from hypersum.plan.stored import Ref
 from hypersum.protocol.jobs import Runnable, result_of
 from hypersum.protocol.messages import PieceSource
 from hypersum.store.originals import open_original

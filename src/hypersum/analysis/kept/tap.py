@@ -31,7 +31,8 @@ from hypersum.matrix.tile import encode
 from hypersum.periods import WHOLE_DAY, start_s
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Manifest, Page, Part, Period, TileEntry
-from hypersum.plan.receipt import Receipt, Ref
+from hypersum.plan.receipt import Receipt
+from hypersum.plan.stored import Ref
 from hypersum.store.source import Source
 
 T = TypeVar("T")

@@ -1,0 +1,193 @@
+"""Where an upload's bytes and leaves lie, the pieces in which it was counted, and how those are packed.
+
+All are immutable, and hidden from the garbage collector, as the receipts that hold them are.
+"""
+
+import zlib
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Annotated
+
+from msgspec import DecodeError, Meta, Raw, Struct, msgpack
+from msgspec.structs import replace
+
+from hypersum.capture.census import HourCount, PieceCensus
+from hypersum.errors import Corrupt, HypersumError
+from hypersum.periods import DAY_S, start_s
+
+CAPTURES = "captures"  # The folder of every blob of an upload, since those belong to no one day.
+MAX_UNPACKED_BYTES = 2**27
+MAX_QUOTED_BYTES = 2**26  # As much as the call that ends an upload can bring.
+MAX_QUOTED_PIECES = 2**16  # Eight times those of the largest file.
+UNPACKED_KEPT, UNPACKED_KEPT_BYTES = 16, 2**26
+
+
+class Ref(Struct, frozen=True, array_like=True, gc=False):
+    """A stretch of an immutable blob, and where its copies are."""
+
+    blob: str  # `<folder>/<owner>.<part>`. The owner is the id of an upload or a round.
+    holders: tuple[str, ...]  # Slots of one placement group, or the one node of a blob that can be remade.
+    offset: int
+    size: int
+
+
+class LeafEntry(Struct, frozen=True, array_like=True, gc=False):
+    epoch_hour: int
+    ref: Ref
+    cells: int
+    samples: tuple[bytes, ...]
+
+
+def shard_name(stem: str, checksum: bytes) -> str:
+    """A sender chooses the stem, and audits go by names. So other bytes must get another name."""
+    return f"{stem}-{checksum[:8].hex()}"
+
+
+class Stripe(Struct, frozen=True, array_like=True, gc=False):
+    """A run of a file's bytes, as data shards and their parity. With one data shard, the rest are copies."""
+
+    blob: str
+    holders: tuple[str, ...]  # The slot of each shard, data first. Any `len(sizes)` of them give the bytes.
+    sizes: tuple[int, ...]  # Of the data shards.
+    checksums: tuple[bytes, ...]  # Of every shard.
+
+    def shard(self, index: int) -> str:
+        stem, at = (f"{self.blob}-{index}", index) if len(self.sizes) > 1 else (self.blob, 0)
+        return shard_name(stem, self.checksums[at]) if self.checksums else stem
+
+    def ref(self, index: int) -> Ref:
+        """Return one shard, with the slots that it was written to."""
+        holders = self.holders[index : index + 1] if len(self.sizes) > 1 else self.holders
+        return Ref(
+            self.shard(index), holders, 0, self.sizes[index] if index < len(self.sizes) else max(self.sizes)
+        )
+
+
+class Stored(Struct, frozen=True, gc=False):
+    """A capture as it was sent."""
+
+    stripes: tuple[Stripe, ...]
+
+    @property
+    def size(self) -> int:
+        return sum(sum(stripe.sizes) for stripe in self.stripes)
+
+    def spans(self, offset: int, size: int) -> Iterator[tuple[Stripe, int, int, int]]:
+        """Yield each data shard that a run of the file lies in, with an offset and a size within it."""
+        for stripe in self.stripes:
+            for index, shard_size in enumerate(stripe.sizes):
+                if (start := max(offset, 0)) < (end := min(offset + size, shard_size)):
+                    yield stripe, index, start, end - start
+                offset -= shard_size
+
+
+class Piece(Struct, frozen=True, array_like=True, gc=False):
+    """A run of a file's bytes that is counted by itself: a data shard, or a file that can't be cut."""
+
+    offset: int
+    size: int
+    census: PieceCensus
+    leaves: tuple[LeafEntry, ...]
+    carry: Ref | None = None  # What it starts from. If that is lost, the pieces before it give it again.
+    skip: int = 0  # Its hours and leaves leave out the capture's packets before this one.
+
+    def within(self, day: str) -> "Piece":
+        number = start_s(day) // DAY_S
+        hours = tuple(hour for hour in self.census.hours if hour.epoch_hour // 24 == number)
+        if len(hours) == len(self.census.hours):  # Only those have leaves.
+            return self
+        leaves = tuple(leaf for leaf in self.leaves if leaf.epoch_hour // 24 == number)
+        return replace(self, census=replace(self.census, hours=hours), leaves=leaves)
+
+
+class PackedPieces(Struct, frozen=True, array_like=True, gc=False):
+    """A segment's pieces, compressed, beside their sum.
+
+    The node that ends an upload packs them. The coordinator judges by the sum, and copies the rest as bytes,
+    so that its time and memory for a file hardly depend on the number of pieces.
+    """
+
+    census: PieceCensus  # As if they were one piece.
+    rules: tuple[int, ...]  # The counting rules of those that have hours.
+    data: bytes
+
+
+def pack(pieces: Sequence[Piece]) -> PackedPieces:
+    each = [piece.census for piece in pieces]
+    census = PieceCensus(
+        first=each[0].first,
+        end=each[-1].end,
+        identity=each[-1].identity,
+        head=b"".join(one.head for one in each),
+        start=b"".join(one.start for one in each),
+        hours=join_hours(hour for one in each for hour in one.hours),
+        unaddressed=dict(sum((Counter(one.unaddressed) for one in each), Counter())),
+        cut_short=each[-1].cut_short,
+        tunnelled=dict(sum((Counter(one.tunnelled) for one in each), Counter())),
+        rule=each[-1].rule,
+        left_over=each[-1].left_over,
+        sure=each[-1].sure,
+        rewritten=each[-1].rewritten,
+        rewritten_head=b"".join(one.rewritten_head for one in each),
+        rewritten_start=b"".join(one.rewritten_start for one in each),
+        near_heads=tuple(head for one in each for head in one.near_heads),
+        before_last=each[-1].before_last,
+        changeable=each[-1].changeable,
+    )
+    rules = tuple(sorted({one.rule for one in each if one.hours}))
+    return PackedPieces(census, rules, zlib.compress(msgpack.encode(pieces), 1))
+
+
+def _inflate(data: bytes, most: int) -> bytes:
+    try:
+        return zlib.decompressobj().decompress(data, most)
+    except zlib.error as error:
+        raise Corrupt(f"a receipt's pieces can't be read: {error}") from None
+
+
+# The lists that were unpacked last, oldest first, with their sizes. Each step on it is safe between threads.
+_unpacked: dict[bytes, tuple[tuple[Piece, ...], int]] = {}
+
+
+def unpack(data: bytes) -> tuple[Piece, ...]:
+    if found := _unpacked.pop(data, None):
+        _unpacked[data] = found
+        return found[0]
+    total = len(plain := _inflate(data, MAX_UNPACKED_BYTES))
+    for count, (other, (_, size)) in enumerate(reversed(_unpacked.copy().items()), 1):
+        if (total := total + size) > UNPACKED_KEPT_BYTES or count >= UNPACKED_KEPT:
+            _unpacked.pop(other, None)
+    try:
+        _unpacked[data] = (pieces := msgpack.decode(plain, type=tuple[Piece, ...])), len(plain)
+    except DecodeError as error:
+        raise Corrupt(f"a receipt's pieces can't be read: {error}") from None
+    return pieces
+
+
+def quoted_bytes(packed: PackedPieces) -> int:
+    """Return the unpacked size of the pieces of a segment that a client quotes, which can be anything."""
+    plain = _inflate(packed.data, MAX_QUOTED_BYTES + 1)
+    if len(plain) > MAX_QUOTED_BYTES:
+        raise HypersumError(f"the receipt is malformed: its pieces have over {MAX_QUOTED_BYTES} bytes")
+    msgpack.decode(plain, type=Annotated[list[Raw], Meta(max_length=MAX_QUOTED_PIECES)])
+    return len(plain)
+
+
+def join_hours(hours: Iterable[HourCount]) -> tuple[HourCount, ...]:
+    """Add up the counts of neighbouring pieces, which come in the capture's order."""
+    joined: dict[int, HourCount] = {}
+    for hour in hours:
+        if before := joined.get(hour.epoch_hour):
+            *earlier, (lo, hi) = before.windows
+            (next_lo, next_hi), *later = hour.windows
+            middle = [(lo, next_hi)] if next_lo <= hi else [(lo, hi), (next_lo, next_hi)]
+            hour = HourCount(
+                hour.epoch_hour,
+                before.packets + hour.packets,
+                (before.fingerprint + hour.fingerprint) % 2**64,
+                (*earlier, *middle, *later),
+                min(before.first_s, hour.first_s),
+                max(before.last_s, hour.last_s),
+            )
+        joined[hour.epoch_hour] = hour
+    return tuple(hour for _, hour in sorted(joined.items()))
