@@ -39,7 +39,8 @@ from hypersum.protocol.config import ClusterConfig, Control
 from hypersum.protocol.placement import COPIES
 from hypersum.protocol.uploads import OpenUpload
 from hypersum.store.blob_names import folder_of, section_of
-from hypersum.store.blobs import TRAILER_BYTES, Blobs
+from hypersum.store.blobs import Blobs
+from hypersum.store.payload import TRAILER_BYTES
 from hypersum.work.band import drive
 from tests.simulation.loop import DAY, Process
 from tests.simulation.network import Host, MemoryCatalog, MemoryPeers, Records

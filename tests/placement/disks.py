@@ -9,7 +9,7 @@ from itertools import combinations
 import xxhash
 
 from hypersum.errors import Unavailable
-from hypersum.store.blobs import TRAILER_BYTES, trailer
+from hypersum.store.payload import TRAILER_BYTES, trailer
 from hypersum.work.round import read_contents
 
 

@@ -19,7 +19,8 @@ from hypersum.protocol.messages import Read
 from hypersum.protocol.repairs import Survey
 from hypersum.protocol.uploads import EndUpload
 from hypersum.store.blob_names import JOURNAL
-from hypersum.store.blobs import Blobs, Payload
+from hypersum.store.blobs import Blobs
+from hypersum.store.payload import Payload
 from tests.placement.disks import at_risk, promised, until, until_safe
 from tests.placement.site import STRIPED, capture, day_after, run
 

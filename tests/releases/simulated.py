@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from hypersum.plan import records
 from hypersum.protocol import api
-from hypersum.store.blobs import TRAILER_BYTES
 from hypersum.store.catalog import seal
+from hypersum.store.payload import TRAILER_BYTES
 from hypersum.store.sqlite import read_file
 from tests.releases.archives import unpack
 from tests.releases.stores import SETTINGS

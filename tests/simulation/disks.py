@@ -8,7 +8,8 @@ import xxhash
 
 from hypersum.errors import NotFound
 from hypersum.store.blob_names import PARTIAL, folder_of
-from hypersum.store.blobs import TRAILER_BYTES, Blobs, trailer
+from hypersum.store.blobs import Blobs
+from hypersum.store.payload import TRAILER_BYTES, trailer
 
 
 class Disk:

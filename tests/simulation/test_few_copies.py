@@ -16,6 +16,21 @@ from tests.simulation.test_present_state import is_readable
 from tests.simulation.whole_nodes import Cluster
 
 
+async def stop_the_third(cluster):
+    cluster.host(cluster.members[2]).kill(silent=False)
+    await asyncio.sleep(10)
+
+
+def restart_all(cluster, loses_both):
+    """The two nodes that have been up may lose the day meanwhile."""
+    for member in cluster.members[:2]:
+        cluster.host(member).kill(silent=False)
+        if loses_both:
+            cluster.disks[member].lose(DAY, "captures")
+    for member in cluster.members:
+        cluster.start(member)
+
+
 async def published_without_a_node():
     cluster = Cluster(FILES, "abc", Settings(audit_every_s=1, keep_snapshots_s=0, keep_versions_s=0))
     await cluster.start_all()
@@ -23,8 +38,7 @@ async def published_without_a_node():
         await cluster.send(file)
     while cluster.judge.day(DAY).archived < len(FILES):
         await asyncio.sleep(1)
-    cluster.host(cluster.members[2]).kill(silent=False)
-    await asyncio.sleep(10)
+    await stop_the_third(cluster)
     for kind in api.Publish, api.Rebuild:
         await asyncio.wait_for(cluster.publish(kind, DAY), 30)
     await asyncio.sleep(30)
@@ -34,11 +48,7 @@ async def published_without_a_node():
 def test_a_version_with_two_copies_is_made_again_after_both_are_lost(monkeypatch):
     async def scenario():
         cluster = await published_without_a_node()
-        for member in cluster.members[:2]:
-            cluster.host(member).kill(silent=False)
-            cluster.disks[member].lose(DAY, "captures")
-        for member in cluster.members:
-            cluster.start(member)
+        restart_all(cluster, loses_both=True)
         await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
         assert is_readable(cluster) and cluster.judge.covered(DAY) == FILES and not cluster.judge.broken
 
@@ -68,8 +78,7 @@ def test_a_day_whose_captures_have_expired_publishes_a_late_file_with_a_node_off
         await cluster.ask(api.Delete(DAY, captures_only=True))
         with failing_rounds():
             await cluster.send(FILES[1])
-            cluster.host(cluster.members[2]).kill(silent=False)
-            await asyncio.sleep(10)
+            await stop_the_third(cluster)
         await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
         await asyncio.sleep(30)
         assert [snapshot.version for snapshot in cluster.judge.day(DAY).snapshots] == [1, 2]
@@ -118,16 +127,10 @@ def test_a_day_whose_taps_files_begin_alike_publishes_with_a_node_off(monkeypatc
             await cluster.ask(api.Delete(DAY, captures_only=True))
         with failing_rounds():
             await cluster.send(whole)
-            cluster.host(cluster.members[2]).kill(silent=False)
-            await asyncio.sleep(10)
+            await stop_the_third(cluster)
         await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
         assert_each_tap_has_its_own(cluster)
-        for member in cluster.members[:2]:
-            cluster.host(member).kill(silent=False)
-            if loses_both:
-                cluster.disks[member].lose(DAY, "captures")
-        for member in cluster.members:
-            cluster.start(member)
+        restart_all(cluster, loses_both)
         for file in late:
             await cluster.send(file)
             await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
@@ -166,8 +169,7 @@ async def without_an_early_copy_and_a_node(late):
             await cluster.send(file)
         cluster.lose_everywhere(cluster.judge.receipts(DAY)[0].segment.upload)
         await asyncio.sleep(10)
-        cluster.host(cluster.members[2]).kill(silent=False)
-        await asyncio.sleep(10)
+        await stop_the_third(cluster)
     with suppress(TimeoutError):
         await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
     return cluster
@@ -179,12 +181,7 @@ def test_a_day_whose_early_copy_is_lost_publishes_with_a_node_off(loses_both):
         late = File("late", file_of(5, start_s=0, packets=5).packets)
         judge = (cluster := await without_an_early_copy_and_a_node(late)).judge
         assert judge.day(DAY).publication and [r.packets for r in judge.receipts(DAY)] == [0, 60]
-        for member in cluster.members[:2]:
-            cluster.host(member).kill(silent=False)
-            if loses_both:
-                cluster.disks[member].lose(DAY, "captures")
-        for member in cluster.members:
-            cluster.start(member)
+        restart_all(cluster, loses_both)
         await cluster.send(late)
         await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
         assert [r.packets for r in judge.receipts(DAY)] == [0, 60, 5] and is_readable(cluster)

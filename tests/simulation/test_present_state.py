@@ -41,6 +41,17 @@ def last_upload(cluster):
     return cluster.judge.receipts(DAY)[-1].segment.upload
 
 
+async def striping(files):
+    await (cluster := Cluster(files, "abcabc", Settings(audit_every_s=1), piece_bytes=512)).start_all()
+    return cluster
+
+
+async def send_and_lose(cluster, file):
+    """Only its leaves stay."""
+    await cluster.send(file, form=bytes)
+    await lose(cluster, f"{last_upload(cluster)}.stripe")
+
+
 def is_readable(cluster):
     held = {name for disk in cluster.disks.values() for name in disk.blobs}
     return cluster.judge.blobs_of(cluster.judge.day(DAY).newest) <= held
@@ -132,11 +143,9 @@ def test_a_day_with_lost_tiles_is_not_given_up_for_captures_that_are_only_out_of
 @pytest.mark.parametrize("returns", [True, False])
 def test_a_day_is_not_given_up_while_a_silent_node_has_the_leaves_of_its_lost_capture(returns):
     async def scenario():
-        file = file_of(0, start_s=0, packets=60, cells=5)
-        await (cluster := Cluster([file], "abcabc", Settings(audit_every_s=1), piece_bytes=512)).start_all()
+        cluster = await striping(files := [file_of(0, start_s=0, packets=60, cells=5)])
         with failing_rounds():
-            await cluster.send(file, form=bytes)
-            await lose(cluster, f"{last_upload(cluster)}.stripe")
+            await send_and_lose(cluster, files[0])
             *_, holder = (m for m in cluster.members if any(".leaves-" in b for b in cluster.disks[m].blobs))
             cluster.host(holder).kill(silent=False)
             await asyncio.sleep(20)
@@ -156,11 +165,9 @@ def test_a_day_is_not_given_up_while_a_silent_node_has_the_leaves_of_its_lost_ca
 
 def test_the_leaves_of_a_lost_capture_are_trusted_again_once_they_are_back():
     async def scenario():
-        file = file_of(0, start_s=0, packets=60, cells=5)
-        await (cluster := Cluster([file], "abcabc", Settings(audit_every_s=1), piece_bytes=512)).start_all()
+        cluster = await striping(files := [file_of(0, start_s=0, packets=60, cells=5)])
         with failing_rounds():
-            await cluster.send(file, form=bytes)
-            await lose(cluster, f"{last_upload(cluster)}.stripe")
+            await send_and_lose(cluster, files[0])
             *_, disk = (d for d in cluster.disks.values() if any(".leaves-" in blob for blob in d.blobs))
             away = {blob: disk.blobs.pop(blob) for blob in list(disk.blobs) if ".leaves-" in blob}
         await cluster.ask(api.Publish(DAY))
@@ -178,12 +185,11 @@ def test_the_leaves_of_a_lost_capture_are_trusted_again_once_they_are_back():
 def test_a_salvage_adds_a_lost_capture_by_its_leaves_though_another_has_lost_those_too():
     async def scenario():
         files = [file_of(n, start_s=100 * n, packets=60, cells=5) for n in range(3)]
-        await (cluster := Cluster(files, "abcabc", Settings(audit_every_s=1), piece_bytes=512)).start_all()
+        cluster = await striping(files)
         with failing_rounds():
             await cluster.send(files[0], form=bytes)
             for file in files[1:]:
-                await cluster.send(file, form=bytes)
-                await lose(cluster, f"{last_upload(cluster)}.stripe")
+                await send_and_lose(cluster, file)
             cluster.lose_everywhere(f"{last_upload(cluster)}.leaves-")
         await asyncio.sleep(40)
         salvaged = await asyncio.wait_for(cluster.ask(api.Salvage(DAY)), 90)

@@ -14,8 +14,9 @@ import pytest
 from hypersum.errors import Corrupt
 from hypersum.store import calls
 from hypersum.store.blob_names import new_owner
-from hypersum.store.blobs import DIRECT_BYTES, Blobs
+from hypersum.store.blobs import Blobs
 from hypersum.store.direct import aligned
+from hypersum.store.payload import DIRECT_BYTES
 
 DAY = "2027-01-04"
 NAME = f"{DAY}/{new_owner(0)}.tile"

@@ -18,7 +18,8 @@ from hypersum.protocol.tls_issue import Authority
 from hypersum.server import bodies
 from hypersum.server.node import start
 from hypersum.store.blob_names import new_owner
-from hypersum.store.blobs import TRAILER_BYTES, Blobs, trailer
+from hypersum.store.blobs import Blobs
+from hypersum.store.payload import TRAILER_BYTES, trailer
 
 DATA = random.Random(0).randbytes(5 * WRITE_BYTES)
 

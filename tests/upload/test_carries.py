@@ -13,7 +13,8 @@ from hypersum.errors import HypersumError
 from hypersum.plan.stored import pack
 from hypersum.protocol import api
 from hypersum.protocol.listing import Listed
-from hypersum.store.blobs import TRAILER_BYTES, Blobs
+from hypersum.store.blobs import Blobs
+from hypersum.store.payload import TRAILER_BYTES
 from tests.capture.counting import count_pieces
 from tests.client.commands import cells_of
 from tests.upload.test_cluster import capture, files

@@ -21,6 +21,7 @@ from hypersum.protocol import volumes
 from hypersum.protocol.api import AskForRoom, NodeReport
 from hypersum.protocol.cutting import MAX_FILE_BYTES, cut, is_counted_whole, is_small
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
+from hypersum.store.room import Purpose
 
 UNEVEN_SHARDS = (
     1.25  # Where there is a choice of nodes, shards go to the idle ones and not to the empty ones.
@@ -142,8 +143,8 @@ def _shard_bytes(state: State, file: AskForRoom, pieces: int, shards: int) -> fl
     uneven = UNEVEN_SHARDS if len(state.layout.ring) > shards else 1
     fetched = 0.0
     if pieces > 1 and is_counted_whole(file.size):  # One of them fetches the others' pieces, one at a time.
-        reserve = max((r.free_bytes - r.spare_bytes for r in ring_reports(state).values()), default=0)
-        fetched = max(0, file.size / pieces - reserve * (1 - RESERVE_LEFT["count"]))
+        leeway = max((_leeway(report, "count") for report in ring_reports(state).values()), default=0)
+        fetched = max(0, file.size / pieces - leeway)
     return fetched + uneven * file.size / pieces + UNEVEN_LEAVES * file.leaf_bytes / shards
 
 
@@ -158,9 +159,9 @@ def _while_held(state: State, reports: dict[str, NodeReport], file: AskForRoom) 
     return volumes.with_other_file(reports, own, in_reserve) if is_shared else reports
 
 
-def _leeway(report: NodeReport) -> float:
-    """How much of the reserve a shard that has been begun may take, or a whole file that is held."""
-    return (report.free_bytes - report.spare_bytes) * (1 - RESERVE_LEFT["upload"])
+def _leeway(report: NodeReport, purpose: Purpose = "upload") -> float:
+    """How much of the reserve may be taken: by default, by a shard that is begun or a file that is held."""
+    return (report.free_bytes - report.spare_bytes) * (1 - RESERVE_LEFT[purpose])
 
 
 def odd_machine(state: State, file: AskForRoom) -> str:
@@ -181,8 +182,7 @@ def odd_machine(state: State, file: AskForRoom) -> str:
 
 def small_holder(state: State, garbage: Mapping[str, float], sizes: Sequence[int], file: AskForRoom) -> str:
     """Return why a file should go elsewhere, if its node's small disk would cost more days than others."""
-    reports = volumes.wholes(ring_reports(state))
-    rooms = {node: report.used_bytes + report.spare_bytes for node, report in reports.items()}
+    rooms = volumes.rooms(ring_reports(state))
     if file.held_by not in rooms:
         return ""
     usual = sorted(rooms, key=rooms.__getitem__)[len(rooms) // 2]

@@ -45,8 +45,7 @@ def why_roomy(layout: Layout, known: Mapping[str, NodeReport], full: Collection[
     count = len(layout.ring)
     if 2 * len(full) > count:
         return ""
-    reports = volumes.wholes(known)
-    rooms = {node: report.used_bytes + report.spare_bytes for node, report in reports.items()}
+    reports, rooms = volumes.wholes(known), volumes.rooms(known)
     # The cluster never takes a disk's last byte, so one without any doesn't show how much it could hold.
     largest = max((rooms[node] for node in full if reports[node].free_bytes), default=0)
     if 2 * sum(room <= LIKE_SIZE * largest for room in rooms.values()) <= count:

@@ -12,7 +12,7 @@ from hypersum.node.relay import ask_each
 from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Inventory, ListFolders
-from hypersum.store.blobs import TRAILER_BYTES
+from hypersum.store.payload import TRAILER_BYTES
 
 T = TypeVar("T")
 

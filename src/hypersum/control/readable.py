@@ -11,8 +11,8 @@ from hypersum.node.relay import ask_each
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.stored import Ref, Stripe
 from hypersum.protocol.messages import HasBlobs, Inventory
-from hypersum.store.blobs import TRAILER_BYTES
 from hypersum.store.pacing import paced
+from hypersum.store.payload import TRAILER_BYTES
 
 
 class Unreadable(Unavailable):

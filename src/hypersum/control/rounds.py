@@ -11,7 +11,6 @@ from time import monotonic
 from msgspec.structs import replace
 
 from hypersum.capture.census import TRUSTING_RULE
-from hypersum.control.readable import have_leaves
 from hypersum.control.round_order import STEP_TILES, Need, choose, spans, standing
 from hypersum.control.running import Failure, Runner, Running
 from hypersum.control.term import Term
@@ -107,9 +106,7 @@ class Rounds:
             raise Busy(f"{day.day} is not whole: {error}") from error
 
     async def may_count(self, day: str, missing: Sequence[Receipt]) -> bool:
-        """Whether these receipts have leaves again, with which no round has failed yet."""
-        is_untried = not self.failure(day).tried.issuperset(r.segment.upload for r in missing)
-        return is_untried and await have_leaves(self._term, missing)
+        return await self.failure(day).leaves.has_hope(self._term, missing)
 
     def on_sign_off(self, day: str) -> None:
         recent = {name: at_s for name, at_s in self._signed_s.items() if at_s > monotonic() - CLOSING_S}
@@ -264,7 +261,8 @@ class Rounds:
             failure = self._failures[name]
             failure.alarm, failure.full = isinstance(error, InvariantError), isinstance(error, DiskFull)
             if isinstance(error, CapturesMissing):
-                failure.missing, failure.tried = error.keys, failure.counted
+                failure.missing = error.keys
+                failure.leaves.on_missed_capture()
             failure.reason, self._failed_s = str(as_error(error)), monotonic()
             failure.tries, failure.absent = failure.tries + 1, absent.union(self._state.down)
             failure.salvage_tries += running.salvage

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from hypersum.control import events
 from hypersum.control.compactor import Compactor
 from hypersum.control.drafts import Drafts
-from hypersum.control.readable import Unreadable, are_in_place, have_leaves, require_copies
+from hypersum.control.leaf_trust import LeafTrust
+from hypersum.control.readable import Unreadable, are_in_place, require_copies
 from hypersum.control.round_order import Need, step_of
 from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.state import shape_of
@@ -45,7 +46,6 @@ AWAITED_STEPS = 4  # In one round, when someone waits, since each writes much of
 QUICK_TILES = 3  # With more tiles' worth of cells for each core to read, appends get quick rounds.
 TRIES_AT_ONCE = 4  # After a leaf is lost or a lead fails. Each keeps what the ones before it finished.
 LEAD_TRIES = 4
-LOST_HOLDERS = 4  # With leaves lost on more nodes than this, all are made again.
 CACHED_DAYS = 4
 
 
@@ -62,10 +62,7 @@ class Failure:
     damaged: bool = False  # An audit found the newest snapshot incomplete, so a round is owed.
     salvage: frozenset[str] | None = None  # Leave out the receipts with these keys, if they can't be read.
     salvage_tries: int = 0  # Since somebody last asked for that.
-    lost_leaves: set[tuple[str, ...]] = field(default_factory=set)  # By holder.
-    # The uploads of missing captures whose leaves were there when a round last looked, and so are trusted.
-    counted: frozenset[str] = frozenset()
-    tried: frozenset[str] = frozenset()  # The same, as of the last round that ended in missing a capture.
+    leaves: LeafTrust = field(default_factory=LeafTrust)
     tries: int = 0  # In a row, since somebody last asked.
     retry_s: float = 0
 
@@ -229,16 +226,6 @@ class Runner:
             extra={"fields": fields | {"leaves": len(new.leaves), "seconds": round_.note("ended")}},
         )
 
-    async def _trust_leaves(
-        self, failure: Failure, receipts: Sequence[Receipt], lost: Collection[str]
-    ) -> None:
-        """Nothing else is left of missing captures. A salvage can use those of each `lost` one by itself."""
-        keys = failure.missing.union(lost)
-        missing = [receipt for receipt in receipts if receipt.segment.key in keys] if keys else []
-        for some in ([receipt] for receipt in missing) if lost else [missing]:
-            if some and await have_leaves(self._term, some):
-                failure.counted |= {receipt.segment.upload for receipt in some}
-
     async def _add(self, running: Running, new_id: Callable[[], str]) -> tuple[Round, Gathered, Contents]:
         """Add the day's new receipts to its newest snapshot."""
         state, day, failure = self._state, running.day, self._failures.get(running.day.day) or Failure()
@@ -268,16 +255,19 @@ class Runner:
             )
         if cutoff < day.receipts:
             day, running.is_step, running.awaited = replace(day, receipts=cutoff), True, False
-        lost, recounted = failure.lost_leaves, dict[tuple[str, int, int], Piece]()
-        await self._trust_leaves(failure, ledger.receipts, (running.salvage and failure.salvage) or ())
+        recounted, lost = dict[tuple[str, int, int], Piece](), (running.salvage and failure.salvage) or ()
+        keys = failure.missing.union(lost)  # Nothing is left of these captures but their leaves.
+        missing = [receipt for receipt in ledger.receipts if receipt.segment.key in keys] if keys else []
+        # A salvage can use each by itself, and any other round needs them all.
+        for together in [[receipt] for receipt in missing] if lost else [missing]:
+            await failure.leaves.check(self._term, together)
 
         def distrusts(leaf: Ref) -> bool:
             # In a close, a piece is sooner counted again than its quiet node is given up on.
             missed = state.quiet if running.awaited else ()
             holders = map(state.layout.member, leaf.holders)
             absent = all(not m or m.id in state.down or m.id in missed for m in holders)
-            was_lost = leaf.holders in lost or len(lost) > LOST_HOLDERS
-            return rebuild or ((absent or was_lost) and owner_of(leaf.blob) not in failure.counted)
+            return rebuild or not failure.leaves.allows(leaf, is_absent=absent)
 
         sums = OwnSums(self._term.follower, day.day, shape)
         round_: Round | None = None
@@ -328,13 +318,12 @@ class Runner:
                     if not any(leaf.ref.blob == error.ref.blob for leaf in new.leaves):
                         self._failures[day.day].afresh = not afresh
                         raise
-                    lost.add(holders := error.ref.holders)
-                    failure.counted -= {owner_of(error.ref.blob)}
-                    self._failures[day.day].lost_leaves = lost
+                    failure.leaves.on_lost(error.ref)
+                    self._failures[day.day].leaves = failure.leaves
                     recounted = {
                         key: piece
                         for key, piece in recounted.items()
-                        if all(leaf.ref.holders != holders for leaf in piece.leaves)
+                        if all(leaf.ref.holders != error.ref.holders for leaf in piece.leaves)
                     }
                 if len(round_.resumes) + 1 == TRIES_AT_ONCE or isinstance(error, DiskFull):
                     raise

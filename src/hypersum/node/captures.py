@@ -13,7 +13,8 @@ from hypersum.plan.stored import Stored, Stripe
 from hypersum.protocol import stripes
 from hypersum.protocol.api import Member
 from hypersum.protocol.uploads import MAX_SHARD_BYTES
-from hypersum.store.blobs import CHUNK_BYTES, DIRECT_BYTES, Draft, Payload, trailer, whole_of
+from hypersum.store.blobs import Draft
+from hypersum.store.payload import CHUNK_BYTES, DIRECT_BYTES, Payload, trailer, whole_of
 from hypersum.store.room import Purpose
 from hypersum.work.site import all_of
 

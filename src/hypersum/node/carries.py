@@ -14,7 +14,8 @@ from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import HasBlobs, PassCarry, Read
 from hypersum.store.blob_names import PARTIAL
-from hypersum.store.blobs import Blobs, Draft, trailer
+from hypersum.store.blobs import Blobs, Draft
+from hypersum.store.payload import trailer
 
 WAIT_S = 4.0  # Then the sender is asked, in case the carry was lost.
 POLL_S = 0.005  # On a node of several processes, since another may receive it.

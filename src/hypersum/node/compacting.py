@@ -9,7 +9,7 @@ from itertools import accumulate
 from hypersum.node.captures import Captures
 from hypersum.node.storage import Storage
 from hypersum.protocol.messages import Compact
-from hypersum.store.blobs import Payload
+from hypersum.store.payload import Payload
 
 SENT_SHARE = 1.5  # Of a file's bytes, with parity.
 OPENING_PACE = 6  # Checking the appends, and fetching those that lie elsewhere, costs that much less a byte.

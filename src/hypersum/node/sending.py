@@ -11,7 +11,7 @@ import xxhash
 from hypersum.errors import Unavailable
 from hypersum.node.transport import Line, Peers
 from hypersum.protocol.api import Member
-from hypersum.store.blobs import CHUNK_BYTES, trailer
+from hypersum.store.payload import CHUNK_BYTES, trailer
 
 STALL_S = 1.0
 MAX_STALL_S = 6.0

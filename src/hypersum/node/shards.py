@@ -29,7 +29,7 @@ from hypersum.plan.stored import CAPTURES, LeafEntry, Piece, shard_name
 from hypersum.protocol import api
 from hypersum.protocol.stripes import DATA_SHARDS, ROWS, Bytes, Sketch
 from hypersum.protocol.uploads import COMPACTION, CountPiece, PieceCount, Protect, PutShard
-from hypersum.store.blobs import CHUNK_BYTES
+from hypersum.store.payload import CHUNK_BYTES
 from hypersum.work.pieces import first_carry
 from hypersum.work.site import all_of
 

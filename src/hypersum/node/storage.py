@@ -29,7 +29,8 @@ from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Read
 from hypersum.protocol.placement import GROUP_SLOTS, Layout
 from hypersum.store.blob_names import JOURNAL, folder_of, purpose_of
-from hypersum.store.blobs import TRAILER_BYTES, Blobs, Draft, trailer
+from hypersum.store.blobs import Blobs, Draft
+from hypersum.store.payload import TRAILER_BYTES, trailer
 from hypersum.store.room import Purpose, volume_of
 
 T = TypeVar("T")

@@ -78,6 +78,11 @@ def wholes(reports: Reports) -> dict[str, NodeReport]:
     return {n: replace(r, used_bytes=emptied[n].free_bytes - r.free_bytes) for n, r in reports.items()}
 
 
+def rooms(reports: Reports) -> dict[str, int]:
+    """Return how much each could hold before it is full."""
+    return {node: report.used_bytes + report.spare_bytes for node, report in wholes(reports).items()}
+
+
 def free_shares(reports: Reports) -> dict[str, float]:
     """Return the free bytes of each, cut down to what they could all take at once."""
     return _shares(reports, {node: report.free_bytes for node, report in reports.items()})

@@ -53,7 +53,8 @@ from hypersum.protocol.tls import Identity
 from hypersum.server.budget import Budget
 from hypersum.server.door import Acceptor, Door
 from hypersum.store.blob_names import JOURNAL, SCRATCH
-from hypersum.store.blobs import PROCESS_ERRORS, Blobs
+from hypersum.store.blobs import Blobs
+from hypersum.store.payload import PROCESS_ERRORS
 from hypersum.work.adding import perform_together
 from hypersum.work.band import Finished, drive
 from hypersum.work.batching import Batching

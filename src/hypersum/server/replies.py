@@ -32,7 +32,7 @@ from hypersum.matrix.tile import slice_stretches
 from hypersum.node.storage import MAX_READ_BYTES, Storage
 from hypersum.plan.stored import Ref
 from hypersum.protocol.messages import Read
-from hypersum.store.blobs import Payload
+from hypersum.store.payload import Payload
 from hypersum.store.source import Slicer
 
 T = TypeVar("T")

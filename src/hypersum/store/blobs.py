@@ -1,10 +1,9 @@
-"""One disk's immutable blobs. A blob is its payload, then a trailer with the payload's checksum.
+"""One disk's immutable blobs, and the drafts that become them.
 
 Every method blocks, and may be called from any thread.
 """
 
 import errno
-import io
 import os
 import threading
 from collections.abc import Collection, Iterable, Iterator, Mapping
@@ -20,20 +19,20 @@ from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.store import durable
 from hypersum.store.blob_names import FOLDER, NAME, PARTIAL, SCRATCH, folder_of, purpose_of, section_of
 from hypersum.store.calls import Calls, InUse
-from hypersum.store.direct import ALIGNMENT, aligned, bypassing_cache
+from hypersum.store.direct import bypassing_cache
+from hypersum.store.payload import (
+    MAGIC,
+    PROCESS_ERRORS,
+    TRAILER_BYTES,
+    Payload,
+    matches_trailer,
+    trailer,
+    whole_of,
+)
 from hypersum.store.room import Claim, Claims, Purpose
 
-MAGIC = b"hsblob01"
-TRAILER_BYTES = 16 + len(MAGIC)
-CHUNK_BYTES = 2**18
 SYNC_BYTES = 2**24
-DIRECT_BYTES = 2**19  # Smaller blobs go through the page cache.
 DRAFT_SUFFIX = ".hypersum-draft"  # The root may be a folder of the user's, with drafts of their own.
-PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing of a disk or a blob.
-
-
-def trailer(checksum: bytes) -> bytes:
-    return checksum + MAGIC
 
 
 class Draft:
@@ -101,7 +100,7 @@ class Draft:
     def checksum(self) -> bytes:
         return self._hash.digest()
 
-    def open(self) -> "Payload":
+    def open(self) -> Payload:
         with self._in_use:
             self._file.flush()
             return Payload(self.path.open("rb", buffering=0), self._blobs.calls, trailer_bytes=0)
@@ -136,73 +135,6 @@ class Draft:
             with suppress(OSError):
                 self._opened.close()
         self._claim.release()
-
-
-class Payload(io.RawIOBase):
-    """A blob without its trailer, as a file."""
-
-    def __init__(self, file: BinaryIO, calls: Calls, trailer_bytes: int = TRAILER_BYTES) -> None:
-        self._file, self._in_use = file, InUse(calls, file.close)
-        self.size = os.fstat(file.fileno()).st_size - trailer_bytes
-        self.is_temporary = not trailer_bytes
-        self._position = 0
-
-    def at(self, offset: int, size: int) -> bytes:
-        with self._in_use:
-            return os.pread(self._file.fileno(), max(0, min(size, self.size - offset)), offset)
-
-    def direct(self, offset: int, size: int) -> memoryview:
-        """The same as `at`, but past the page cache if the blob is large."""
-        if self.size < DIRECT_BYTES:
-            return memoryview(self.at(offset, size))
-        return self.from_disk(offset, max(0, min(size, self.size - offset)))
-
-    def from_disk(self, offset: int, size: int) -> memoryview:
-        """Read the file, trailer and all, past the page cache."""
-        room = aligned((skipped := offset % ALIGNMENT) + size)
-        with self._in_use, bypassing_cache(descriptor := self._file.fileno()):
-            done = os.preadv(descriptor, [room], offset - skipped)
-        return room[skipped : min(skipped + size, done)]
-
-    def recorded_trailer(self) -> bytes:
-        with self._in_use:
-            return os.pread(self._file.fileno(), TRAILER_BYTES, max(0, self.size))
-
-    def readable(self) -> bool:
-        return True
-
-    def readinto(self, buffer: memoryview) -> int:  # type: ignore[override]
-        self._position += (count := self.read_at(self._position, buffer))
-        return count
-
-    def read_at(self, offset: int, buffer: memoryview) -> int:
-        with self._in_use:
-            return os.preadv(self._file.fileno(), [memoryview(buffer)[: max(0, self.size - offset)]], offset)
-
-    def close(self) -> None:
-        self._in_use.close()
-        super().close()
-
-
-def whole_of(payload: Payload, checksum: bytes, size: int) -> memoryview | None:
-    """Read a payload once, past the page cache. Returns None unless it is the one described."""
-    try:
-        data = payload.direct(0, size)
-    except OSError as error:
-        if error.errno in PROCESS_ERRORS:
-            raise
-        return None
-    return data if payload.size == size and xxhash.xxh3_128_digest(data) == checksum else None
-
-
-def _is_sound(payload: Payload, from_disk: bool) -> bool:
-    if (size := payload.size) < 0:
-        return False
-    read, digest = payload.from_disk if from_disk else payload.at, xxhash.xxh3_128()
-    for offset in range(0, size, step := 4 * CHUNK_BYTES):
-        digest.update(read(offset, min(step, size - offset)))
-    recorded = payload.from_disk(size, TRAILER_BYTES) if from_disk else payload.recorded_trailer()
-    return recorded == trailer(digest.digest())
 
 
 class Blobs:
@@ -345,7 +277,7 @@ class Blobs:
     def is_sound(self, name: str, *, from_disk: bool = False) -> bool:
         """Only `from_disk` does it check what would be left after a restart, and not the page cache."""
         with self.open(name) as payload:
-            return _is_sound(payload, from_disk)
+            return matches_trailer(payload, from_disk)
 
     def verify(self, name: str, *, from_disk: bool = False) -> None:
         """Raise Corrupt for a blob that is no sound copy, and hide it so that the next audit restores it.
@@ -425,7 +357,7 @@ class Blobs:
             if status.st_ctime < before_s:
                 name, sound = path.name.replace("_", "/", 1), False
                 with suppress(OSError), self._open(path) as payload:
-                    sound = _is_sound(payload, from_disk=True)
+                    sound = matches_trailer(payload, from_disk=True)
                 with self.calls:
                     if sound and NAME.fullmatch(name) and not self.path(name).exists():
                         self.make_folder(self.path(name).parent)
