@@ -1,7 +1,4 @@
-"""Which columns of a list are read, each with its lengths or its ranges' ends.
-
-An address outside the columns that are read needs a heading over it, or the user's choice of a column.
-"""
+"""Which columns of a list are read, each with its lengths or its ranges' ends."""
 
 import re
 from collections import defaultdict
@@ -11,7 +8,7 @@ from itertools import pairwise
 from hypersum.analysis.lists import headings, lengths, ranges
 from hypersum.analysis.lists.grid import Grid, cell_at
 from hypersum.analysis.lists.tally import Tallied
-from hypersum.analysis.lists.words import host_of, is_mask, mentions_address
+from hypersum.analysis.lists.words import host_of, is_mask
 from hypersum.analysis.notation import Unreadable
 
 
@@ -19,7 +16,8 @@ class Columns(Tallied):
     def __init__(self, grid: Grid, column: str | None, of_text: Collection[str] = ()) -> None:
         """Columns whose headings are in `of_text` hold no addresses, if any other does."""
         super().__init__(grid)
-        self._of_text, chosen = of_text, None if column is None else self._named(column)
+        self.has_labels = bool(of_text)
+        self.chosen = chosen = None if column is None else self._named(column)
         found = [at for at in sorted(self.tallies) if self._holds_addresses(at)]
         found = [at for at in found if self.heading(at).lower() not in of_text] or found
         self._is_headed = any(headings.is_of_addresses(self.heading(at)) for at in found)
@@ -42,12 +40,15 @@ class Columns(Tallied):
             for owner in self._owners(at):
                 self.lengths[owner].append(at)
         self.others = sorted(set(others).difference(*self.lengths.values()))
+        filled = {at for at, tally in self.tallies.items() if tally.filled > tally.blanks}
+        self._has_empty_lengths = bool(filled) and any(
+            headings.is_length(name) for at, name in enumerate(grid.header) if at not in filled
+        )
 
         bare = [at for at in single if at not in self.lengths]
         self._require_no_extent_left(bare)
         if chosen is None:
             self._require_no_choice()
-            self._require_no_stray()
         self._require_no_range(bare, chosen)
         self._require_no_bare_network(bare)
 
@@ -60,6 +61,13 @@ class Columns(Tallied):
         if headings.is_of_networks(heading):
             return None if has_hosts and not headings.is_of_networks(heading, alone=True) else False
         return has_hosts or None
+
+    def has_extents(self, at: int) -> bool:
+        """Whether another column is there to say how far this one's entries reach, even if it is empty."""
+        after = self.tallies.get(at + 1)
+        return bool(
+            at in self.lengths or at in self.lasts or self._has_empty_lengths or (after and after.sure_masks)
+        )
 
     def _named(self, column: str) -> int:
         if (count := self.grid.header.count(column)) > 1:
@@ -151,27 +159,3 @@ class Columns(Tallied):
                 f"the columns {self.names(*self._all)} all hold addresses: choose one, as in @FILE:COLUMN",
                 (mixed and mixed[0].line) or self._shared_line,
             )
-
-    def _require_no_stray(self) -> None:
-        unexplained = [
-            at
-            for at in self.others
-            if (self.tallies[at].has_mention or self.tallies[at].addresses) and not self._is_text(at)
-        ]
-        for number, cells in self.grid if unexplained and self.read else ():
-            for at in unexplained if len(cells) > 1 else ():
-                if mentions_address(cell := cell_at(cells, at)):
-                    raise Unreadable(
-                        f"{cell[:80]!r} has an address amid text, which may be an entry or a note: "
-                        "drop the text, or leave the cell out by choosing a column, as in @FILE:COLUMN",
-                        number,
-                    )
-
-    def _is_text(self, at: int) -> bool:
-        """Whether it is known that the addresses in a column's text are no entries."""
-        heading = self.heading(at)
-        if self._of_text and (heading or at > min(self.read, default=0)):  # A label.
-            return True
-        # Between spaces, the words of a title look like headings.
-        is_sure = self.grid.has_arrays or (self._is_headed and not self.grid.is_spaced)
-        return is_sure and bool(heading) and not headings.is_of_addresses(heading)

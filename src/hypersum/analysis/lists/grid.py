@@ -1,12 +1,10 @@
 """A list's text as headings and rows of cells. The rows can be read any number of times."""
 
 import csv
-import json
 import re
 from collections import Counter, deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import chain, islice
-from typing import Any
 
 from hypersum.analysis.lists.headings import (
     is_first,
@@ -18,14 +16,8 @@ from hypersum.analysis.lists.headings import (
 )
 from hypersum.analysis.lists.words import (
     BARE,
-    DHCP_HOSTS,
-    NEAR_ADDRESS,
     NOTHING,
-    SHORT_MASK,
     first_word,
-    host_of,
-    is_block,
-    is_mask,
     mentions_address,
     starts_with_address,
     words_in,
@@ -34,26 +26,18 @@ from hypersum.analysis.notation import Unreadable, is_like_address
 
 Row = tuple[int, list[str]]  # A line's number, and its cells.
 Title = tuple[int, str, list[str]]  # A line before the first address: its number, text and cells.
-Record = dict[str | int, str]  # A number is a place in an array.
+Document = tuple[int, Iterable[tuple[str, str]], Iterable[list[str]]]
 
 MAX_TITLES = 1000
 VOTING_LINES = 1000  # They choose the separator. A later line that has another is read whole, or refused.
-MAX_ARRAY_NAMES = 256  # Each makes every row longer.
 
 _BATCH = re.compile(r"(?s).{1,65536}[^\n]*\n?")
 # A semicolon glued to a word separates cells, as in a spreadsheet. After a space it starts a remark.
 _REMARK = re.compile(r"#|(?<!:)//|(?<=\s);")
 _FAILED_FORMULA = re.compile(r"#(?:N/?[AV]|[A-Z/0]+[!?])\s*").fullmatch
 _RULE = re.compile(r"[\s|+:,;]*[-=]{3}[-=\s|+:,;]*").fullmatch
-_JSON = re.compile(r'((?:\s*+(?:#|//)[^\r\n]*+)*+)\s*(?:\{|\[\s*[\]\["{])')
-_INVISIBLE = re.compile("[\u200b-\u200f\u202a-\u202e\u2060\ufeff]")
 _DATE = re.compile(r"[0-9]{1,2}\.[0-9]{1,2}\.[0-9]{4}").fullmatch
 _MISTYPED = re.compile(r"[0-9]{1,3}(?:\.[0-9a-zA-Z.*/]+|/[0-9]{1,2})|\w*(?:\.[0-9]+){3}").fullmatch
-# It starts as an address does, and doesn't end as a host's name does.
-_NEARLY = re.compile(
-    r"(?![\w.-]*\.(?!x+$)[a-z]{2,}\.?$)(?:[0-9]{1,3}[.,][0-9]|\w*(?:\.[0-9]+){3}|[0-9a-f]{4}:\w*:)",
-    re.IGNORECASE,
-).match
 _HOST_NAME = re.compile(r"(?:[\w-]+\.)+([a-zA-Z]{2,})").fullmatch
 
 
@@ -65,22 +49,19 @@ class Grid:
     def __iter__(self) -> Iterator[Row]:
         raise NotImplementedError
 
+    def documents(self) -> Iterator[Document]:
+        """Where rows are picked out of a larger whole: its line, all its named texts, and its rows."""
+        return iter(())
+
     def heading(self, at: int) -> str:
         return cell_at(self.header, at)
-
-
-def grid_of(text: str, *, has_labels: bool = False) -> Grid:
-    text = text if text.isascii() else _INVISIBLE.sub("", text)
-    if not (before := _JSON.match(text)):
-        return _Text(text, has_labels)
-    return _Json("\n" * before[1].count("\n") + text[before.end(1) :] if before[1] else text)
 
 
 def cell_at(cells: list[str], at: int) -> str:
     return cells[at] if at < len(cells) else ""
 
 
-class _Text(Grid):
+class Text(Grid):
     def __init__(self, text: str, has_labels: bool) -> None:
         self._text, self._separator, self._has_labels = text, _separator_of(text), has_labels
         self.is_spaced, self.header, self._start = self._separator == " ", [], 0
@@ -170,7 +151,7 @@ class _Text(Grid):
                 cells = self._words(line) if self.is_spaced else self._cells(line, lines)
             except Unreadable as error:
                 raise Unreadable(error.args[0], number) from None
-            is_exported = cells[:1] == ["unaddressed"] and not any(map(starts_with_address, cells))
+            is_exported = cells[:1] == ["unaddressed"] and not mentions_address(line)
             if any(cells) and not is_exported:
                 yield number, line, cells
 
@@ -200,6 +181,7 @@ class _Text(Grid):
             if kept != cell and has_address and (is_address or begins) and not _FAILED_FORMULA(cell):
                 cells[at] = _before_remark(cell).strip()
                 if not is_whole:
+                    _require_real_remark(self._separator.join([cell, *cells[at + 1 :]]))
                     return cells[: at + 1]
             elif is_address and self._separator == ";" and not is_whole and f"{cell} ;" in line:
                 _before_remark(line[line.index(f"{cell} ;") :])
@@ -234,9 +216,16 @@ def _is_remark(line: str, separator: str) -> bool:
         if separator != " " and _FAILED_FORMULA(first):
             return False
         # Between spaces, a row can't be told from a sentence, so only a number or a path counts.
-        is_cell = re.match(r"#[0-9]|//\S+/" if separator == " " else r"(?:#|//)[^\s#/]", first)
-        has_entry = any(starts_with_address(cell.strip(' "')) for cell in rest)
-        if is_cell and has_entry and not mentions_address(first):
+        is_word = re.match(r"//\S+/" if separator == " " else r"(?:#|//)[^\s#/]", first)
+        is_number = _FAILED_FORMULA(first) or re.match(
+            rf"#[0-9]|#+[,;|{re.escape(separator.strip(' '))}]", bare
+        )
+        has_entry = any(
+            starts_with_address(cell.strip(' "')) or mentions_address(first_word(cell)) for cell in rest
+        )
+        if ((is_word and has_entry) or (is_number and mentions_address(bare))) and not mentions_address(
+            first
+        ):
             raise Unreadable(
                 f"{first[:80]} may be a cell or start a remark: quote it, or write # and a space before it"
             )
@@ -254,7 +243,17 @@ def _before_remark(text: str) -> str:
     kept, *remark = _REMARK.split(text, 1)
     if kept.strip() and remark and text[len(kept)] == ";" and starts_with_address(remark[0].strip()):
         raise Unreadable("the semicolon may start a remark or a cell: write # or a comma")
+    _require_real_remark(text)
     return kept
+
+
+def _require_real_remark(text: str) -> None:
+    """A `#` may also give a number, as in `192.0.2.1#53`, or be a spreadsheet's `#N/A`."""
+    if not (mark := _REMARK.search(text)) or not mentions_address(rest := text[mark.start() :]):
+        return
+    word, is_glued = first_word(rest), text[: mark.start()][-1:].strip()
+    if _FAILED_FORMULA(word) or re.match("#+[,;|]|#[0-9]" if is_glued else "#+[,;|]", rest):
+        raise Unreadable(f"{word[:80]} may be a cell or start a remark: drop it, or write # between spaces")
 
 
 def _in_one_line(cell: str) -> str:
@@ -280,142 +279,3 @@ def _split(line: str, separator: str, later: Iterator[tuple[int, str]]) -> list[
 def _lines(text: str) -> Iterator[tuple[int, str]]:
     batches = (batch[0].replace("\r\n", "\n").replace("\r", "\n") for batch in _BATCH.finditer(text))
     return enumerate(chain.from_iterable(batch.removesuffix("\n").split("\n") for batch in batches), 1)
-
-
-class _Json(Grid):
-    """A table of the objects and arrays that hold an address, from one document or from one a line."""
-
-    has_arrays = True
-
-    def __init__(self, text: str) -> None:
-        self._text, self._arrays = text, set[str]()
-        names, self._of_addresses = dict[str | int, None](), set[str | int]()
-        for _, record in self._documents():
-            if own := [name for name, value in record.items() if _is_meant_as_address(name, value)]:
-                self._of_addresses.update(own)
-                names |= dict.fromkeys(record)
-        if not names and "".join(text.split()) != "[]":
-            raise Unreadable("this JSON holds no address")
-        self._names = list(names)
-        self.header = [name if isinstance(name, str) else "" for name in names]
-
-    def __iter__(self) -> Iterator[Row]:
-        for number, record in self._documents():
-            keys = self._of_addresses.intersection(record)
-            others = [key for key in keys if not _is_entry(record[key])]
-            if len(others) < len(keys):
-                record |= {key: "" for key in others if not record[key].isdigit()}
-                yield number, [record.get(name, "") for name in self._names]
-
-    def _documents(self) -> Iterator[tuple[int, Record]]:
-        decoder, word, at, number = json.JSONDecoder(object_pairs_hook=_object), re.compile(r"\S"), 0, 1
-        while start := word.search(self._text, at):
-            number += self._text.count("\n", at, start.start())
-            try:
-                value, at = decoder.raw_decode(self._text, start.start())
-                yield from ((number, record) for record in self._records(value, "address", {}))
-            except json.JSONDecodeError as error:
-                raise Unreadable(f"the JSON is damaged: {error.msg}", error.lineno) from None
-            except Unreadable as error:
-                raise Unreadable(error.args[0], number) from None
-            except RecursionError:
-                raise Unreadable("the JSON is nested too deeply", number) from None
-            number += self._text.count("\n", start.start(), at)
-
-    def _records(self, value: Any, name: str, around: Record) -> Iterator[Record]:
-        """A string in an array goes by the array's name, and has the other values of the object around it."""
-        if isinstance(value, dict):
-            value = _with_ends(value)
-            record = {key: text for key, text in around.items() if is_length(str(key))} | _scalars(
-                value.items()
-            )
-            for key, item in value.items():
-                if starts_with_address(key):
-                    record.pop(key, None)
-                    own = item if isinstance(item, dict) else {1: item}
-                    entry: Record = {"key": key.strip()}
-                    yield entry | _scalars(own.items()) | entry  # It comes first, as in a table.
-                elif _NEARLY(key):
-                    yield {"key": key}
-            yield record
-            nested = {key: item for key, item in value.items() if isinstance(item, list | dict)}
-            others = {k: text for k, text in record.items() if nested and not starts_with_address(text)}
-            for key, item in nested.items():
-                if isinstance(item, dict) and starts_with_address(key):  # Its plain values came with its key.
-                    item = {
-                        k: v for k, v in item.items() if isinstance(v, list | dict) or starts_with_address(k)
-                    }
-                yield from self._records(item, key, others)
-        elif isinstance(value, list):
-            if len(value) == 2 and isinstance(value[0], str) and starts_with_address(value[0]):
-                value = _pair(name, *value)
-            for item in value:
-                if isinstance(item, list):
-                    if len(item) == 2:
-                        _require_no_range(name, *item)
-                    yield _scalars(enumerate(item))
-                    item = [inner for inner in item if isinstance(inner, list | dict)]
-                yield from self._records(item, name, around)
-        elif type(value) in (str, int) and _is_entry(text := str(value).strip()):
-            if len(self._arrays) < MAX_ARRAY_NAMES:
-                self._arrays.add(name)
-            yield {**around, name if name in self._arrays else "address": text}
-
-
-def _is_meant_as_address(key: str | int, text: str) -> bool:
-    """A version may have four numbers too, so a mistyped one needs a key that says so, or an `x`."""
-    if NEAR_ADDRESS(text) and (is_of_addresses(str(key)) or not text.replace(".", "").isdigit()):
-        return True
-    return starts_with_address(text)
-
-
-def _is_entry(text: str) -> bool:
-    """Feeds put host names and hashes under the same key as addresses, but these are meant as addresses."""
-    is_number = text.isdigit() and 8 <= len(text) <= 10
-    return is_number or bool(_NEARLY(text)) or starts_with_address(text) or mentions_address(text)
-
-
-def _with_ends(value: dict[str, Any]) -> dict[str, Any]:
-    """Bring a length or the ends of a range, where each is an object, into their row."""
-    nested = [key for key, item in value.items() if isinstance(item, dict)]
-    firsts, lasts = list(filter(may_be_first, nested)), list(filter(may_be_last, nested))
-    lengths = [key for key in nested if is_length(key) and all(type(n) is int for n in value[key].values())]
-    if not (raised := lengths + (firsts + lasts if firsts and lasts else [])):
-        return value
-    ends = {f"{key}_{name}": item for key in raised for name, item in value[key].items()}
-    return ends | {key: item for key, item in value.items() if key not in raised}
-
-
-def _pair(name: str, address: str, other: Any) -> list[Any]:
-    """An array of two may be one entry, so it gets the checks of a line."""
-    if type(other) in (int, str) and str(other).removeprefix("/").isdigit():
-        return [[address, other]]
-    if not isinstance(other, str) or not starts_with_address(other) or other in DHCP_HOSTS or "/" in address:
-        return [address, other]
-    if is_mask(other) or SHORT_MASK(other) or is_block(host_of(address), host_of(other)):
-        return [f"{address} {other}"]
-    _require_no_range(name, address, other)
-    return [address, other]
-
-
-def _require_no_range(name: str, *ends: Any) -> None:
-    are_hosts = all(
-        isinstance(end, str) and is_like_address(end) and not set(end) & set("/-") for end in ends
-    )
-    if are_hosts and re.search("range|pool|scope", name, re.IGNORECASE):
-        raise Unreadable(
-            f"the two addresses of {name[:40]!r} may be a range: write FIRST-LAST, or each with /32 or /128"
-        )
-
-
-def _scalars(items: Any) -> Record:
-    return {key: str(item).strip() for key, item in items if type(item) in (str, int, float)}
-
-
-def _object(pairs: list[tuple[str, Any]]) -> dict[str, Any] | list[dict[str, Any]]:
-    """A parser keeps only the last value of a repeated key."""
-    if len(whole := dict(pairs)) == len(pairs):
-        return whole
-    counts = Counter(key for key, _ in pairs)
-    once = {key: value for key, value in pairs if counts[key] == 1}
-    return [{**once, key: value} for key, value in pairs if counts[key] > 1]

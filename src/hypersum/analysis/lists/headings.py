@@ -23,6 +23,10 @@ _MEASURE = (
     "packet|pkt|byte|[sd]?port|vlan|hit|score|peer|link|flow|fan|asn|proto|protocol|ttl|hour|day|id"
     "|confidence|severity|priority|risk|rank|seen|attempt|event|alert|request|connection|session"
 )
+_NOTE = (
+    "note|comment|remark|desc|descr|description|reason|message|title|summary|detail|info|reference"
+    "|agent|version|date|port|interface"
+)
 _COUNT = "count|total|num|number|no?"
 _ENDS = ("start", "end"), ("start", "stop"), ("begin", "end"), ("first", "last")
 _TO = "to", "until", "till", "thru", "through"
@@ -89,11 +93,17 @@ def is_of_any_address(heading: str) -> bool:
 
 
 def is_of_traffic(heading: str) -> bool:
-    return is_volume(heading) or bool(re.search(r"\b[sd]?port|proto|flow", _words(heading)))
+    return bool(re.search(r"packet|pkt|byte|\b[sd]?port|proto|flow", _words(heading)))
 
 
 def is_volume(heading: str) -> bool:
-    return bool(re.search("packet|pkt|byte", _words(heading)))
+    """Whether it counts traffic. A range may have a `byte limit`."""
+    return bool(re.search("packet|pkt|byte", _words(heading))) and _is_known_measure(heading)
+
+
+def is_note(heading: str) -> bool:
+    """Whether its last word says that the addresses in its text are no entries."""
+    return bool(re.search(rf"\b(?:{_NOTE})s?$", _words(heading)))
 
 
 def mentions_networks(heading: str) -> bool:
@@ -143,10 +153,15 @@ def may_be_size(heading: str) -> bool:
 
 def is_measure(heading: str) -> bool:
     """Whether it names what its numbers are, and that is no network's length or size."""
-    words, filler = _words(heading), f"(?:{_COUNT}|{_SIDE}|in|out|sent|received|tcp|udp|orig|resp)"
-    pattern = f"{filler}{{0,3}}(?:(?:{_MEASURE})s?{filler}{{0,3}}){{1,3}}"
+    words = _words(heading)
     is_of_kind = re.search(" (?:id|port|(?:orig|resp) p|score|packets|bytes|hits)$", words)  # After any word.
-    return bool(is_of_kind or re.fullmatch(pattern, words.replace(" ", "")))
+    return _is_known_measure(heading) or bool(is_of_kind and not re.search("prefix|pfx|cidr|mask", words))
+
+
+def _is_known_measure(heading: str) -> bool:
+    filler = f"(?:{_COUNT}|{_SIDE}|in|out|sent|received|tcp|udp|orig|resp)"
+    pattern = f"{filler}{{0,3}}(?:(?:{_MEASURE})s?{filler}{{0,3}}){{1,3}}"
+    return bool(re.fullmatch(pattern, _words(heading).replace(" ", "")))
 
 
 def is_count(heading: str) -> bool:

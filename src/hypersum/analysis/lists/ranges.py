@@ -31,13 +31,29 @@ class _Pair:
         self.has_block = any(map(is_whole_block, ends))
         self.are_ranges = self.rise and self.has_block  # Links hardly look so.
         # A list that is kept by hand has mistakes, and one must not turn its ranges into links.
-        inside = [a < b for a, b in rising if a[0] == b[0]]  # From 10/8, nearly every link rises.
+        inside = [
+            a < b for a, b in rising if _is_within_a_slash_8(a, b)
+        ]  # From 10/8, nearly every link rises.
         self.may_span = 4 * len(rising) > 3 * len(ends) and 2 * len(inside) >= len(ends) and any(inside)
 
     def may_be_ranges(self, header: list[str]) -> bool:
-        """Rules have ports too, so only a count of traffic shows that rising rows are links."""
-        is_likely = self.has_block or self.may_span
-        return self.are_ranges or (is_likely and not any(map(headings.is_volume, header)))
+        """Rules have ports too, so only a count of traffic shows that rising rows are links.
+
+        A report of each range's traffic has one as well, but its rows never overlap.
+        """
+        if any(map(headings.is_volume, header)):
+            is_report = self.are_apart or any(is_block(*own) for own in self.ends)
+            return self.are_ranges or (self.rise and self.may_span and is_report)
+        return self.has_block or self.may_span
+
+    @property
+    def are_apart(self) -> bool:
+        return len(self.ends) > 1 and all(a[1] < b[0] for a, b in pairwise(sorted(self.ends)))
+
+
+def _is_within_a_slash_8(first: bytes, last: bytes) -> bool:
+    """Whether a range between them would be no larger."""
+    return int.from_bytes(last) - int.from_bytes(first) < 1 << 8 * (len(first) - 1)
 
 
 def _pairs(table: Tallied, columns: Iterable[tuple[int, int]]) -> dict[tuple[int, int], _Pair]:
@@ -109,7 +125,7 @@ def unexplained(table: Tallied, first: int, last: int, *, has_others: bool) -> b
         return False
     ends = pair.ends
     is_all = 1 < len(ends) == max(table.tallies[at].filled for at in (first, last))
-    are_apart = is_all and all(a[1] < b[0] for a, b in pairwise(sorted(ends)))
+    are_apart = is_all and pair.are_apart
     # As ranges they would name more addresses, and no more than a site has.
     are_spans = pair.are_near and any(int.from_bytes(b) - int.from_bytes(a) > 1 for a, b in ends)
     are_pairs = (is_all or table.grid.has_arrays) and not is_headed

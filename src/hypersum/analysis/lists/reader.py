@@ -9,8 +9,10 @@ from pathlib import Path
 from socket import AF_INET, inet_pton
 
 from hypersum.analysis.lists import headings
+from hypersum.analysis.lists.accounts import Accounts
 from hypersum.analysis.lists.columns import Columns
-from hypersum.analysis.lists.grid import cell_at, grid_of
+from hypersum.analysis.lists.documents import Json
+from hypersum.analysis.lists.grid import Grid, Text, cell_at
 from hypersum.analysis.lists.ranges import MAY_BE_RANGE
 from hypersum.analysis.lists.words import (
     BARE,
@@ -23,7 +25,6 @@ from hypersum.analysis.lists.words import (
     is_block,
     is_mask,
     is_near,
-    mentions_address,
     starts_network,
     with_masks,
     words_in,
@@ -33,6 +34,8 @@ from hypersum.errors import HypersumError
 
 MAX_LIST_BYTES = 128 << 20  # A feed of a million rows.
 
+_JSON = re.compile(r'((?:\s*+(?:#|//)[^\r\n]*+)*+)\s*(?:\{|\[\s*[\]\["{])')
+_INVISIBLE = re.compile("[\u200b-\u200f\u202a-\u202e\u2060\ufeff]")
 _SURE_MASK = re.compile(r"255\.[0-9]+\.[0-9]+\.[0-9]+|0\.[0-9]+\.[0-9]+\.(?:3|7|15|31|63|127|255)").fullmatch
 
 
@@ -72,8 +75,9 @@ class Table:
     ) -> None:
         self._name, self._line, self._is_chosen = name, 1, column is not None
         with self._naming_the_line():
-            self.grid = grid_of(text, has_labels=bool(of_text))
+            self.grid = _grid_of(text, has_labels=bool(of_text))
             self.columns = Columns(self.grid, column, of_text)
+        self._accounts = Accounts(self.columns)
         self._means_hosts = {at: self.columns.means_hosts(at) for at in self.columns.lengths}
 
     @classmethod
@@ -89,6 +93,7 @@ class Table:
         columns = self.columns
         is_plain = len(columns.read) < 2 and not (columns.lengths or columns.lasts or self._is_chosen)
         place = max(columns.read, default=0)
+        is_plain &= set(self._accounts.open) <= {place}
         with self._naming_the_line():
             for number, cells in self.grid:
                 if is_plain:
@@ -97,21 +102,25 @@ class Table:
                     except (OSError, ValueError, IndexError):
                         pass
                     else:
-                        yield (address, address), cells
-                        continue
+                        if address[-1]:  # Or else it may lack its mask.
+                            yield (address, address), cells
+                            continue
                 self._line = number
                 for entry in self._entries(cells):
                     yield entry, cells
+            self._accounts.settle_rest()
 
     def _entries(self, cells: list[str]) -> Iterable[Range]:
         read = self.columns.read
         if len(cells) == 1 and not self._is_chosen:  # As when addresses are appended to a table.
-            return _of_words(_address_words(cells[0]))
+            self._accounts.settle_row(cells, words := _address_words(cells[0]))
+            if read and len(self.grid.header) > 1:
+                self._require_extent(words, read[0])
+            return _of_words(words)
         if not read or len(cells) <= read[0]:
             raise Unreadable(f"{' '.join(cells)[:80]!r} has no cell in the column of addresses")
         groups = [words for at in read if (words := self._words(cells, at))]
-        if not groups and not self._is_chosen and (stray := next(filter(mentions_address, cells), None)):
-            raise Unreadable(f"{stray[:80]!r} is not an address, and its row has no other")
+        self._accounts.settle_row(cells, [*chain(*groups)])
         if self.columns.is_named(read[-1]):
             return [entry for words in groups for entry in _of_words(words)]
         return _of_words([word for words in groups for word in words])
@@ -129,9 +138,10 @@ class Table:
                 if self.grid.is_spaced and len(cells) < len(self.grid.header):
                     raise Unreadable("a cell is missing, so the length can't be told: write ADDRESS/LENGTH")
                 words = [_with_length(word, length, self._means_hosts[at], heading) for word in words]
-        is_bare = words and at in columns.lengths and host_of(words[0]).endswith(b"\0")
-        if is_bare and headings.mentions_networks(heading):
-            raise Unreadable(f"{words[0]} has no length, though it is headed as a network: give it one")
+        if all(NOTHING(cell_at(cells, own)) for own in columns.lengths.get(at, ())) and not is_mask(
+            cell_at(cells, at + 1)
+        ):
+            self._require_extent(words, at)
         if self._is_chosen and words and at not in columns.lengths:
             masks = (cell for own, cell in enumerate(cells) if own != at and not columns.is_named(own))
             mask = next((cell for cell in masks if is_mask(cell) and cell not in DHCP_HOSTS), None)
@@ -140,6 +150,15 @@ class Table:
             elif mask and not is_mask(cell_at(cells, cells.index(mask) - 1)) and cells.index(mask) > at:
                 raise Unreadable(f"the mask {mask} may belong to {words[0]}: give the columns headings")
         return words
+
+    def _require_extent(self, words: list[str], at: int) -> None:
+        """Where other rows have an extent, an address without one must not be able to start a network."""
+        if len(words) == 1 and self.columns.has_extents(at) and (host := host_of(words[0])):
+            is_of_networks = headings.mentions_networks(self.grid.heading(at))
+            if not host[-1] % (4 if is_of_networks else 256):
+                raise Unreadable(
+                    f"{words[0]} has no length, though it may start a network: write {words[0]}/LENGTH"
+                )
 
     @contextmanager
     def _naming_the_line(self) -> Iterator[None]:
@@ -150,13 +169,20 @@ class Table:
             raise HypersumError(f"{self._name}, line {line[0] if line else self._line}: {message}") from None
 
 
+def _grid_of(text: str, *, has_labels: bool) -> Grid:
+    text = text if text.isascii() else _INVISIBLE.sub("", text)
+    if not (before := _JSON.match(text)):
+        return Text(text, has_labels)
+    return Json("\n" * before[1].count("\n") + text[before.end(1) :] if before[1] else text)
+
+
 def _address_words(cell: str) -> list[str]:
     """Leave out text after the addresses, as in `10.0.0.1 (spare)`, unless it may change their meaning."""
     if len(words := words_in(cell)) < 2:
         return words
     count = len(list(takewhile(is_like_address, words)))
     rest = words[count:]
-    if not count or not rest or LENGTH(rest[0]) or mentions_address(" ".join(rest)):
+    if not count or not rest or LENGTH(rest[0]):
         return words
     return [*words[:count], *(word for word in rest if _may_be_length(word, words[count - 1]))]
 

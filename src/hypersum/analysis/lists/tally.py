@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from hypersum.analysis.lists.grid import Grid
 from hypersum.analysis.lists.words import (
     DHCP_HOSTS,
+    ENDINGS,
     LIKE_LENGTH,
     NEAR_ADDRESS,
     NOTHING,
@@ -35,7 +36,7 @@ class Tally:
     slashes: int = 0
     odd_lengths: int = 0
     blanks: int = 0  # Those that say that they are empty.
-    has_mention: bool = False  # Of an address, amid text.
+    has_mention: bool = False  # Of an address amid text, or of part of one.
     line: int = 0  # Of the first that holds addresses and nothing else.
 
     def add(self, cell: str, line: int) -> None:
@@ -55,7 +56,7 @@ class Tally:
             self.odd_lengths += 1
         else:
             self.numbers += cell.lstrip("/+-. ")[:1].isdigit()
-            self.has_mention = self.has_mention or mentions_address(cell)
+            self.has_mention = self.has_mention or mentions_address(cell) or bool(ENDINGS(cell))
             if LIKE_LENGTH(cell):
                 self.lengths += 1
                 self.slashes += cell.startswith("/")

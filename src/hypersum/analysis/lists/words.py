@@ -33,21 +33,35 @@ LIKE_LENGTH = re.compile(
 ).fullmatch
 NOTHING = re.compile(r"|[-\N{EN DASH}\N{EM DASH}]+|none|null|n/?a", re.IGNORECASE).fullmatch
 NEAR_ADDRESS = re.compile(r"(?:[0-9]{1,3}\.){2}[0-9xXO?]{1,4}\.[0-9xXO?]{1,4}").fullmatch  # As in `10.0.1.x`.
+ENDINGS = re.compile(r"(?<![^\s,;&])\.[0-9]{1,3}(?=\s*(?:[,;&]|$))").findall  # As in `192.0.2.1, .7`.
 DHCP_HOSTS = ("0.0.0.0", "255.255.255.255")  # Or masks.
 
 _SEPARATORS = re.compile(r"""(?:[\[({]["']|["'][\])}]|[\s,;|"'])+""")  # As Python prints a list.
 _WORD = r"""[^-\s,;|"'\N{EN DASH}\N{EM DASH}]+"""
 _DASH = re.compile(rf"(?<![\w.:])({_WORD})(\s*[-\N{{EN DASH}}\N{{EM DASH}}]\s*)(?=({_WORD}))")
 _UP_TO = re.compile(
-    r"((?:[0-9]{1,3}\.){3}[0-9]{1,3})\s+(?:to|through|thru|~|\.{2,3})\s+(\.?[0-9]{1,3})(?![\w.:])",
+    r"((?:[0-9]{1,3}\.){3}[0-9]{1,3})\s+(?:to|until|till|through|thru|~|\.{2,3})\s+(\.?[0-9]{1,3})(?![\w.:])",
     re.IGNORECASE,
 )
 _SLASH = re.compile(r"([0-9]|:[0-9a-fA-F]{0,4})\s*/\s*(?=[0-9])")
-_QUAD = re.compile(r"[0-9]\.[0-9]{1,3}\.[0-9]{1,3}\.[0-9]")
+# What looks like an address, however mistyped: four parts, a star, a prefix such as `10/8`, or IPv6.
+# Times, whole dates, scores such as `9.8/10` and reverse names don't.
+_SIGHTING = re.compile(
+    r"""(?=[\da-f:])(?:
+        (?<!\d)\d{1,3}(?:\.[\dxo?*]{1,3}){2}\.(?:\d++|[xo?*]++)(?!(?:\.[\w-]+){1,9}\.[a-z]{2})
+      | (?<![\w.])\d{1,3}(?:\.\d{1,3}){0,2}\.\*
+      | (?<![\w./:-])(?:\d{1,3}/8|2[24][04]/[34]|100\.64/10|\d{1,3}(?:\.\d{1,3}){1,2}/(?:8|1[1-9]|2\d))
+        (?![\w/]|\.\d)
+      | (?<![^\W_])(?=[\da-f:]{0,39}?(?:::|[\da-f]{3}:[\da-f]{3,4}:)|(?:[\da-f]{0,4}:){6})
+        (?:[\da-f]{4}:[\w:]*|[\da-f:]++(?!\w))
+    )""",
+    re.IGNORECASE | re.VERBOSE,
+).findall
 # A reverse name, as in `5.0.0.10.example.com`. What tcpdump prints has only a port's name after the address.
 _NAME = re.compile(r"[\w.-]{0,200}?(?:[0-9]{1,3}\.){4}(?:[\w-]{1,63}\.){1,9}[a-zA-Z]{2,}\.?").fullmatch
 # Far quicker than the whole test, and it rules out times too.
 _MAYBE = re.compile(r"[0-9]\.[0-9*]|::|:\w*:\w*:|\w{3}:\w{3}|[\[({]").search
+_MAY_MENTION = re.compile(r"\d[./]|::|:\w*:\w*:|\w{3}:\w{3}|[\[({]").search
 
 
 def words_in(text: str) -> list[str]:
@@ -94,13 +108,13 @@ def starts_with_address(cell: str) -> bool:
     return is_like_address(cell) or is_like_address(first_word(_SLASH.sub(r"\1/", cell)))
 
 
+def sightings(text: str) -> list[str]:
+    """Return whatever looks like an address, wherever it stands, as in a URL or a sentence."""
+    return _SIGHTING(armed(text)) if _MAY_MENTION(text) else []
+
+
 def mentions_address(text: str) -> bool:
-    """Whether there is one anywhere, as in a URL or a sentence."""
-    if not _MAYBE(text) or _is_name(text):
-        return False
-    words = re.split(r"[^\w.:*]+", text := armed(text))
-    words += [word.partition(":")[2] for word in words]  # A name may be glued to it.
-    return bool(_QUAD.search(text)) or any(is_like_address(w) and (":" in w or "*" in w) for w in words)
+    return bool(sightings(text))
 
 
 def _is_name(text: str) -> bool:

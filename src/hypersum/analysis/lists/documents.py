@@ -1,0 +1,208 @@
+"""JSON as a grid."""
+
+import json
+import re
+from collections import Counter
+from collections.abc import Iterator
+from itertools import chain, starmap
+from typing import Any
+
+from hypersum.analysis.lists.grid import Document, Grid, Row
+from hypersum.analysis.lists.headings import (
+    is_length,
+    is_of_addresses,
+    is_of_any_address,
+    may_be_first,
+    may_be_last,
+)
+from hypersum.analysis.lists.words import (
+    DHCP_HOSTS,
+    LIKE_LENGTH,
+    NEAR_ADDRESS,
+    SHORT_MASK,
+    host_of,
+    is_block,
+    is_mask,
+    mentions_address,
+    starts_with_address,
+)
+from hypersum.analysis.notation import Unreadable, is_like_address
+
+Record = dict[str | int, str]  # A number is a place in an array.
+
+MAX_ARRAY_NAMES = 256  # Each makes every row longer.
+_TOO_DEEP = "the JSON is nested too deeply"
+# It starts as an address does, and doesn't end as a host's name does.
+_NEARLY = re.compile(
+    r"(?![\w.-]*\.(?!x+$)[a-z]{2,}\.?$)(?:[0-9]{1,3}[.,][0-9]|\w*(?:\.[0-9]+){3}|[0-9a-f]{4}:\w*:)",
+    re.IGNORECASE,
+).match
+
+
+class Json(Grid):
+    """A table of the objects and arrays that hold an address, from one document or from one a line."""
+
+    has_arrays = True
+
+    def __init__(self, text: str) -> None:
+        self._text, self._arrays = text, set[str]()
+        names, self._of_addresses = dict[str | int, None](), set[str | int]()
+        for record in chain.from_iterable(starmap(self._all_records, self._documents())):
+            if own := [name for name, value in record.items() if _is_meant_as_address(name, value)]:
+                self._of_addresses.update(own)
+                names |= dict.fromkeys(record)
+        if not names and "".join(text.split()) != "[]":
+            raise Unreadable("this JSON holds no address")
+        self._names = list(names)
+        self.header = [name if isinstance(name, str) else "" for name in names]
+
+    def __iter__(self) -> Iterator[Row]:
+        return ((number, cells) for number, value in self._documents() for cells in self._rows(number, value))
+
+    def documents(self) -> Iterator[Document]:
+        for number, value in self._documents():
+            yield number, _texts(value), self._rows(number, value)
+
+    def _rows(self, number: int, document: Any) -> Iterator[list[str]]:
+        for record in self._all_records(number, document):
+            keys = self._of_addresses.intersection(record)
+            others = [key for key in keys if not _is_entry(record[key])]
+            if len(others) < len(keys):
+                record |= {key: "" for key in others if not _may_be_extent(key, record[key])}
+                yield [record.get(name, "") for name in self._names]
+
+    def _documents(self) -> Iterator[tuple[int, Any]]:
+        decoder, word, at, number = json.JSONDecoder(object_pairs_hook=_object), re.compile(r"\S"), 0, 1
+        while start := word.search(self._text, at):
+            number += self._text.count("\n", at, start.start())
+            try:
+                value, at = decoder.raw_decode(self._text, start.start())
+            except json.JSONDecodeError as error:
+                raise Unreadable(f"the JSON is damaged: {error.msg}", error.lineno) from None
+            except RecursionError:
+                raise Unreadable(_TOO_DEEP, number) from None
+            yield number, value
+            number += self._text.count("\n", start.start(), at)
+
+    def _all_records(self, number: int, document: Any) -> Iterator[Record]:
+        try:
+            yield from self._records(document, "address", {})
+        except Unreadable as error:
+            raise Unreadable(error.args[0], number) from None
+        except RecursionError:
+            raise Unreadable(_TOO_DEEP, number) from None
+
+    def _records(self, value: Any, name: str, around: Record) -> Iterator[Record]:
+        """A string in an array goes by the array's name, and has the other values of the object around it."""
+        if isinstance(value, dict):
+            value = _with_ends(value)
+            record = {key: text for key, text in around.items() if is_length(str(key))} | _scalars(
+                value.items()
+            )
+            for key, item in value.items():
+                if starts_with_address(key):
+                    record.pop(key, None)
+                    own = item if isinstance(item, dict) else {1: item}
+                    entry: Record = {"key": key.strip()}
+                    yield entry | _scalars(own.items()) | entry  # It comes first, as in a table.
+            yield record
+            nested = {key: item for key, item in value.items() if isinstance(item, list | dict)}
+            others = {k: text for k, text in record.items() if nested and not starts_with_address(text)}
+            for key, item in nested.items():
+                if isinstance(item, dict) and starts_with_address(key):  # Its plain values came with its key.
+                    item = {
+                        k: v for k, v in item.items() if isinstance(v, list | dict) or starts_with_address(k)
+                    }
+                yield from self._records(item, key, others)
+        elif isinstance(value, list):
+            if len(value) == 2 and isinstance(value[0], str) and starts_with_address(value[0]):
+                value = _pair(name, *value)
+            for item in value:
+                if isinstance(item, list):
+                    if len(item) == 2:
+                        _require_no_range(name, *item)
+                    yield _scalars(enumerate(item))
+                    item = [inner for inner in item if isinstance(inner, list | dict)]
+                yield from self._records(item, name, around)
+        elif type(value) in (str, int) and _is_entry(text := str(value).strip()):
+            if len(self._arrays) < MAX_ARRAY_NAMES:
+                self._arrays.add(name)
+            yield {**around, name if name in self._arrays else "address": text}
+
+
+def _texts(document: Any) -> Iterator[tuple[str, str]]:
+    """Every key and string, under the name that its column would have."""
+    left = [("address", document)]
+    while left:
+        name, value = left.pop()
+        if isinstance(value, dict):
+            yield from (("key", key) for key in value)
+            left += value.items()
+        elif isinstance(value, list):
+            left += ((name, item) for item in value)
+        elif isinstance(value, str):
+            yield name, value
+
+
+def _is_meant_as_address(key: str | int, text: str) -> bool:
+    """A version may have four numbers too, so a mistyped one needs a key that says so."""
+    if starts_with_address(text) or (NEAR_ADDRESS(text) and is_of_addresses(str(key))):
+        return True
+    return is_of_any_address(str(key)) and _is_entry(text)
+
+
+def _is_entry(text: str) -> bool:
+    """Feeds put host names and hashes under the same key as addresses, but these are meant as addresses."""
+    is_number = text.isdigit() and 8 <= len(text) <= 10
+    return is_number or bool(_NEARLY(text)) or starts_with_address(text) or mentions_address(text)
+
+
+def _may_be_extent(key: str | int, text: str) -> bool:
+    """A key may have a mask in one object, and a length in the next."""
+    return text.isdigit() or bool(LIKE_LENGTH(text)) or is_length(str(key))
+
+
+def _with_ends(value: dict[str, Any]) -> dict[str, Any]:
+    """Bring a length or the ends of a range, where each is an object, into their row."""
+    nested = [key for key, item in value.items() if isinstance(item, dict)]
+    firsts, lasts = list(filter(may_be_first, nested)), list(filter(may_be_last, nested))
+    lengths = [key for key in nested if is_length(key) and all(type(n) is int for n in value[key].values())]
+    if not (raised := lengths + (firsts + lasts if firsts and lasts else [])):
+        return value
+    ends = {f"{key}_{name}": item for key in raised for name, item in value[key].items()}
+    return ends | {key: item for key, item in value.items() if key not in raised}
+
+
+def _pair(name: str, address: str, other: Any) -> list[Any]:
+    """An array of two may be one entry, so it gets the checks of a line."""
+    if type(other) in (int, str) and str(other).removeprefix("/").isdigit():
+        return [[address, other]]
+    if not isinstance(other, str) or not starts_with_address(other) or other in DHCP_HOSTS or "/" in address:
+        return [address, other]
+    if is_mask(other) or SHORT_MASK(other) or is_block(host_of(address), host_of(other)):
+        return [f"{address} {other}"]
+    _require_no_range(name, address, other)
+    return [address, other]
+
+
+def _require_no_range(name: str, *ends: Any) -> None:
+    are_hosts = all(
+        isinstance(end, str) and is_like_address(end) and not set(end) & set("/-") for end in ends
+    )
+    if are_hosts and re.search("range|pool|scope", name, re.IGNORECASE):
+        raise Unreadable(
+            f"the two addresses of {name[:40]!r} may be a range: write FIRST-LAST, or each with /32 or /128"
+        )
+
+
+def _scalars(items: Any) -> Record:
+    return {key: str(item).strip() for key, item in items if type(item) in (str, int, float)}
+
+
+def _object(pairs: list[tuple[str, Any]]) -> dict[str, Any] | list[dict[str, Any]]:
+    """A parser keeps only the last value of a repeated key."""
+    if len(whole := dict(pairs)) == len(pairs):
+        return whole
+    counts = Counter(key for key, _ in pairs)
+    once = {key: value for key, value in pairs if counts[key] == 1}
+    return [{**once, key: value} for key, value in pairs if counts[key] > 1]
