@@ -22,5 +22,20 @@ a million plain addresses took 3 s for 1.8, and a CSV feed of a million rows 14 
 The reader once refused only under headings that it knew to be dangerous, such as `end` or `mask`. Each word that it lacked lost addresses, and three rounds of adding words didn't end that (R80, R110, R111, R120, R121).
 Now a column beside the addresses is weighed by its values unless its whole heading is known to be harmless, and the choice of a column excuses nothing. A missing word can then cause a needless refusal, which names the way on.
 
-Refusing every unknown column was the other option, but it would stop nearly every inventory. So values that look harmless still pass: a range under unknown headings that leaves its /8 and is no whole block,
+Refusing every unknown column was the other option, but it would stop nearly every inventory. So values that look harmless still pass: a range under unknown headings that is larger than a /8 and no whole block,
 or a count of addresses that is no network's size.
+
+## One last rule
+
+Each way to pass text over had a check of its own, and each had its own idea of an address ([R170](bugs/R170.md)). Now `words.sightings` alone says what looks like one.
+`accounts` counts those in each row, and in each whole JSON document, and subtracts the ones that were read. What is left stops the command, unless a heading or the choice of a column rules it out.
+That replaced the checks for a stray column, for a row without an entry, for text after an address, and two for mistyped JSON.
+
+| Option | Why not |
+| --- | --- |
+| Ask only whether the address is in the set | `10.0.0.0/8` is lost unseen beside `10.0.0.0` |
+| Let only headings such as `note` rule an address out | Feeds mention addresses under any heading, and 0.5.0 read them |
+| Take any `N/M` for a prefix | `24/7` and `9.8/10` stop ordinary tables. `10/8` can be a date too, so it is refused unless a heading says so |
+| Drop the rules for ranges and lengths | A lost length leaves no address behind, so the count can't see it |
+
+Of 80,000 generated tables and documents, 23,000 were read, and none of those lost an address. In one run of 100,000 rows on a busy machine, JSON took twice as long as before, and a plain list as long.
