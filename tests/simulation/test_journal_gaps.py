@@ -7,8 +7,10 @@ import pytest
 
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
+from hypersum.protocol.config import Settings
 from hypersum.store.blob_names import JOURNAL
 from tests.simulation.loop import DAY, simulate
+from tests.simulation.restores import Restored
 from tests.simulation.test_absent_witnesses import lose_catalog, override, start
 from tests.simulation.test_old_catalogs import image_of, stop
 from tests.simulation.test_restores import FILES, publish, started
@@ -150,5 +152,34 @@ def test_an_old_catalogs_checkpoint_leaves_the_journal_that_the_lost_history_res
             len({blob for disk in cluster.disks.values() for blob in disk.blobs if ".checkpoint" in blob})
             == 1
         )
+
+    simulate(scenario(), 0)
+
+
+def test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_nodes_know():
+    async def scenario():
+        cluster = Restored(FILES, "abc" * 3, Settings(audit_every_s=1, give_up_node_s=60), piece_bytes=1024)
+        cluster.judge.require = lambda *_: None
+        old, new = cluster.members[:5], cluster.members[5:]
+        cluster.members = old
+        await cluster.start_all()
+        await publish(cluster, FILES[:1], DAY)
+        await asyncio.sleep(6)
+        go_back = image_of(cluster, *old)
+        await stop(cluster, old[1:], 10)  # So that each later blob of the journal has a copy on a new node.
+        cluster.members = old + new
+        await start(cluster, new, 20)
+        await cluster.send(FILES[1])
+        await stop(cluster, [old[0], *new], 5)
+        go_back()
+        await start(cluster, old)
+        with patch("hypersum.store.journal.MAX_BATCHES", 3):
+            for file in FILES[2:6]:
+                await cluster.send(file)
+            await asyncio.sleep(120)
+        await start(cluster, new)
+        await cluster.ask(api.Restore())
+        assert await packets(cluster) == 30
+        assert not (await cluster.ask(api.GetDay(DAY))).doubtful
 
     simulate(scenario(), 0)

@@ -4,11 +4,13 @@ import asyncio
 
 import pytest
 
-from hypersum.errors import HypersumError
+from hypersum.errors import HypersumError, NotFound
 from hypersum.protocol import api
+from tests.simulation.captures import File
 from tests.simulation.loop import DAY, simulate
+from tests.simulation.test_restored_matrices import no_rounds
 from tests.simulation.test_restores import FILES, publish, restored, started
-from tests.simulation.test_side_histories import create, forked, names
+from tests.simulation.test_side_histories import create, forked, names, packets
 
 TAP = FILES[0].tap
 
@@ -76,5 +78,81 @@ def test_an_old_catalog_does_not_carry_out_a_call_that_the_lost_one_has_stamped(
         await cluster.ask(api.CreateToken("guest", "another".ljust(32, "-"), "read"))
         await is_refused(cluster, call)
         assert "guest" in await names(cluster)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("asker", ["true", "side"])
+def test_a_publish_does_not_take_the_other_historys_receipts_for_its_own(asker):
+    async def ask(cluster):
+        await cluster.send(FILES[0])
+        return await cluster.ask(api.Publish(DAY))
+
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history()
+        if asker == "true":
+            with no_rounds():
+                goal = await ask(cluster)
+                await fork.side_history()
+            await publish(cluster, FILES[1:2], DAY)
+        else:
+            await publish(cluster, FILES[1:2], DAY)
+            await fork.side_history()
+        with no_rounds():
+            if asker == "side":
+                goal = await ask(cluster)
+                await fork.restore()
+            with pytest.raises(HypersumError, match="restored since"):
+                await cluster.ask(api.GetDay(DAY, goal))
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("asker", ["true", "side"])
+def test_a_publication_that_either_history_owed_is_made_after_the_restore(asker):
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history()
+        with no_rounds():
+            for history, file in zip(("true", "side"), FILES, strict=False):
+                await cluster.send(file)
+                if history == asker:
+                    await cluster.ask(api.Publish(DAY))
+                await (fork.side_history() if history == "true" else fork.halt())
+        await cluster.ask(api.Restore(without=5))
+        await asyncio.sleep(30)
+        assert [day.packets for day in await cluster.ask(api.ListDays())] == [10]
+
+    simulate(scenario(), 0)
+
+
+async def deleted_in_both():
+    """The side history deletes it twice, each time with a file of `TAP`. Returns the second one's life."""
+    cluster, fork = await forked()
+    await fork.true_history()
+    await publish(cluster, [File("other", FILES[0].packets)], DAY)
+    await cluster.ask(api.Delete(DAY))
+    await fork.side_history()
+    await asyncio.sleep(100)  # So that its commits are above any of the true history's.
+    for file in FILES[1:3]:
+        ack = await cluster.send(File(TAP, file.packets))
+        await packets(cluster)
+        await cluster.ask(api.Delete(DAY))
+    await fork.restore()
+    return cluster, ack.lives.get(DAY, 0)
+
+
+def test_a_watcher_signs_no_day_off_whose_file_the_old_catalog_has_deleted_if_both_deleted_the_day():
+    async def scenario():
+        cluster, life = await deleted_in_both()
+        with pytest.raises(NotFound, match="deleted"):
+            await cluster.ask(api.SignOff(TAP, DAY, since=life - 1, resent=1, resent_packets=5))
+        with pytest.raises(NotFound, match="deleted"):  # It has lost its notes.
+            await cluster.ask(api.SignOff(TAP, DAY, resent=0, resent_packets=0))
+        for file in FILES[1:3]:
+            again = (await cluster.send(File(TAP, file.packets))).lives[DAY]
+        assert again > life
+        await cluster.ask(api.SignOff(TAP, DAY, since=again - 1, resent=2, resent_packets=10))
 
     simulate(scenario(), 0)

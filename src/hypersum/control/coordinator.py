@@ -43,6 +43,7 @@ from hypersum.protocol.messages import (
     FoundCatalog,
     Join,
     Place,
+    Refusal,
     Release,
     ReserveFrom,
 )
@@ -109,7 +110,7 @@ class Coordinator:
         self._offers = asyncio.Semaphore(OFFERS_AT_ONCE)
         self.restored = self._restoring.restored
         self._handlers: dict[type[api.Call[Any]], Handler] = {
-            Join: self.heartbeats.join,
+            Join: self._join,
             FoundCatalog: self._opening.found,
             Admit: self._admit,
             ReserveFrom: self._reserve,
@@ -241,6 +242,13 @@ class Coordinator:
             if waits_for
             else self.state.halted
         )
+
+    async def _join(self, call: Join) -> Refusal | None:
+        """An old catalog keeps no journal for a node that it has never known, so that needs a checkpoint."""
+        is_new, refusal = call.member.id not in self.state.members, await self.heartbeats.join(call)
+        if is_new and not refusal and self.journal.written:
+            self.journal.mend()
+        return refusal
 
     async def _drain(self, call: api.Drain) -> bool:
         return await (self._migration.give_up if self.state.halted else self.janitor.drain)(call)

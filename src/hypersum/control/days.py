@@ -61,14 +61,15 @@ class Days:
         if (day := self._index.day(call.day)).published == day.receipts:  # No round would look at it.
             await self._rounds.require_copies(day)
         self._rounds.ask(day := self._index.day(call.day).request(self._term.now_s()))
-        return api.Goal(day.requested, version=day.last_version * day.is_outnumbered + 1, life=day.deleted)
+        version = day.last_version * day.is_outnumbered + 1
+        return api.Goal(day.requested, version, day.deleted, since=self._term.witness)
 
     async def rebuild(self, call: api.Rebuild) -> api.Goal:
         day = (before := self._index.day(call.day)).request_rebuild(self._term.now_s())
         if before.rebuild < day.rebuild:
             self._rounds.forget(call.day)  # A round that is under way would take that number.
         self._rounds.ask(day)
-        return api.Goal(day.requested, day.rebuild, day.deleted, rebuilt=day.rebuild)
+        return api.Goal(day.requested, day.rebuild, day.deleted, day.rebuild, self._term.witness)
 
     async def list_days(self, _: api.ListDays) -> list[DayInfo]:
         return [info for _, day in sorted(self._index.days.items()) if (info := day.info())]
@@ -99,6 +100,12 @@ class Days:
         ]
 
     async def get_day(self, call: api.GetDay) -> api.DayStatus:
+        since = call.goal.since if call.goal else None
+        if since and not self._state.lineage.follows(since, self._term.witness.term_id):
+            raise HypersumError(
+                f"the catalog has gone back or been restored since a version of {call.day} was asked for: "
+                "ask for it again"
+            )
         with suppress(TimeoutError):
             async with asyncio.timeout(GOAL_WAIT_S):
                 while call.goal and not call.goal.is_reached(self.status(self._index.day(call.day))):

@@ -4,7 +4,7 @@ The first history stands. Another adds the deletions, sign-offs, withdrawals, re
 made since they parted, and its receipts are offered again by the ordinary rules (`orphans.py`).
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -241,7 +241,7 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         expired = max((version.expired_of(day.publication, base) for version in alive), default=0)
         if expired > day.expired:
             day = replace(day, expired=expired, expired_at=commit, archived=max(day.archived, expired))
-    elif any(version.day.publication for version in heard):
+    elif any(v.day.publication or (v.day.requested and not v.day.unasked) for v in heard):
         merged[PUBLISHED + day.day] = b""
     recounted = [version.day for version in heard if version.has_recounted(base)]
     if day.receipts and (
@@ -260,10 +260,24 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         withdrawal_ids=tuple(dict.fromkeys(pair for version in alive for pair in version.day.withdrawal_ids)),
         doubtful=any(version.day.doubtful for version in alive),
     )
+    for version in versions:
+        if version.has_deleted(base) and base.has_deleted(version):
+            day = _with_deletions(day, version.day, under(base.history.entries, DOUBT, Doubt))
     record, old = layout.split(day)
     written = {layout.day_key(day.day): record, **layout.shelves(day.day, old)}
     merged = {key: value for key, value in merged.items() if not key.startswith(layout.SHELVES)}
     return merged | {key: records.encode(value) for key, value in written.items()}
+
+
+def _with_deletions(day: Day, other: Day, doubts: Iterable[Doubt]) -> Day:
+    """Both have deleted it since they parted. No tap may sign it off without the files that either took."""
+    lost = None
+    if day.lost is not None and other.lost is not None:
+        pairs = {tap: (day.lost.get(tap, own), own) for tap, own in (day.lost | other.lost).items()}
+        lost = {tap: (max(a[0], b[0]), max(a[1], b[1])) for tap, (a, b) in sorted(pairs.items())}
+    later = replace(day, deleted=max(day.deleted, other.deleted), lost=lost)
+    is_lifted = any(doubt.covers(day) and not doubt.covers(later) for doubt in doubts)
+    return replace(later, doubtful=day.doubtful or is_lifted)
 
 
 def _orphans(loser: _Version, base: _Version) -> Iterator[tuple[str, bytes]]:

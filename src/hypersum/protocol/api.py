@@ -281,6 +281,7 @@ class Goal(Struct, frozen=True):
     version: int
     life: int | None = None  # No later life of the day reaches it.
     rebuilt: int = 0  # A rebuild must have made this version, or a later one.
+    since: Witness | None = None  # When it was set. Its numbers mean nothing in another history.
 
     def is_reached(self, status: DayStatus) -> bool:
         covered = status.published >= self.cutoff and status.version >= self.version
