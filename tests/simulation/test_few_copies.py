@@ -2,13 +2,18 @@
 
 import asyncio
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.plan import records
+from hypersum.plan.changes import Changes
+from hypersum.plan.day import Day
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from hypersum.store import index
+from hypersum.store import index, layout
+from hypersum.store.catalog import MAX_COMMIT_BYTES
 from tests.simulation.captures import File, file_of, spliced
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_lost_data import FILES, failing_rounds, lose_the_last_file
@@ -176,7 +181,7 @@ async def without_an_early_copy_and_a_node(late):
 
 
 @pytest.mark.parametrize("loses_both", [False, True])
-def test_a_day_whose_early_copy_is_lost_publishes_with_a_node_off(loses_both):
+def test_a_day_whose_early_copy_is_lost_publishes_with_a_node_off(monkeypatch, loses_both):
     async def scenario():
         late = File("late", file_of(5, start_s=0, packets=5).packets)
         judge = (cluster := await without_an_early_copy_and_a_node(late)).judge
@@ -186,15 +191,52 @@ def test_a_day_whose_early_copy_is_lost_publishes_with_a_node_off(loses_both):
         await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
         assert [r.packets for r in judge.receipts(DAY)] == [0, 60, 5] and is_readable(cluster)
         assert judge.day(DAY).packets == judge.day(DAY).publication.packets == 65 and not judge.broken
+        await asyncio.sleep(30)
+        assert not list(cluster.stored.under(layout.shares_prefix(DAY)))
 
+    monkeypatch.setattr(layout, "SHARES_A_KEY", 1)
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C19: a day's record holds only so many shares")
-def test_a_day_whose_receipts_all_change_their_shares_publishes_with_a_node_off(monkeypatch):
+def test_shares_that_have_had_all_their_copies_hold_up_no_later_round():
     async def scenario():
-        cluster = await without_an_early_copy_and_a_node(FILES[0])
-        assert cluster.judge.day(DAY).publication
+        late = File("late", file_of(5, start_s=0, packets=5).packets)
+        judge = (cluster := await without_an_early_copy_and_a_node(late)).judge
+        cluster.start(cluster.members[2])
+        await asyncio.sleep(30)
+        await cluster.ask(api.Delete(DAY, captures_only=True))
+        with failing_rounds():
+            await cluster.send(late)
+            await stop_the_third(cluster)
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+        assert [r.packets for r in judge.receipts(DAY)] == [0, 60, 5] and is_readable(cluster)
 
-    monkeypatch.setattr(index, "MAX_SHARES_BYTES", 10)
     simulate(scenario(), 0)
+
+
+def test_a_snapshot_with_two_copies_can_change_the_shares_of_any_number_of_receipts(monkeypatch):
+    async def scenario():
+        judge = (await published_without_a_node()).judge
+        found.append((judge.day(DAY).newest, judge.receipts(DAY)[0]))
+
+    monkeypatch.setattr(index, "ARCHIVE_RECEIPTS", 1)
+    found, staged, count = [], [], 20_000
+    simulate(scenario(), 0)
+    [(snapshot, old)] = found
+    snapshot, new = replace(snapshot, version=1, cutoff=count), replace(old, rules=(99,))
+    commits = SimpleNamespace(stage=lambda puts, deletes=(): staged.append((puts, deletes)))
+    days = index.DayIndex(commits, {DAY: Day(DAY, receipts=count)}, None)
+    days._ledgers[DAY] = SimpleNamespace(receipts=[old] * count)
+    assert snapshot.weak and not days.archives(DAY, snapshot, [new] * count)
+    days.point(DAY, snapshot, [new] * count)
+
+    catalog = Changes(
+        dict.fromkeys((layout.receipt_key(DAY, n + 1) for n in range(count)), records.encode(old))
+    )
+    for at, (puts, deletes) in enumerate(staged, 1):
+        puts = {key: records.encode(value) for key, value in puts.items()}
+        assert sum(map(len, puts.values())) < MAX_COMMIT_BYTES // 100
+        assert (layout.day_key(DAY) in puts) == (at == len(staged))  # So a crash before it changes nothing.
+        catalog = catalog.then(Changes(puts, tuple(deletes)))
+    receipts = layout.each_receipt(layout.days(catalog.puts)[DAY], [], catalog.puts)
+    assert [receipt.rules for receipt in receipts] == [new.rules] * count

@@ -11,12 +11,15 @@ from msgspec.structs import replace
 from hypersum.control import expiry
 from hypersum.control.running import Runner
 from hypersum.errors import HypersumError, Stale, Unavailable
+from hypersum.plan.day import Share
 from hypersum.protocol import api
+from hypersum.store import layout
 from hypersum.store.blob_names import owner_of
 from tests.simulation.captures import File
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.test_absent_witnesses import holding, override
 from tests.simulation.test_lost_data import lose
+from tests.simulation.test_membership import coordinators
 from tests.simulation.test_restores import FILES, publish, restored, started
 from tests.simulation.test_side_histories import LONG, forked, packets
 
@@ -261,5 +264,29 @@ def test_a_rebuild_from_before_they_parted_is_not_made_again():
         await fork.restore()
         assert await packets(cluster) == 10
         assert (await cluster.ask(api.GetDay(DAY))).rebuilt == 2
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("changer", ["true", "side"])
+def test_shares_that_a_snapshot_with_too_few_copies_has_changed_outlast_a_restore(changer):
+    def change(cluster):
+        """As a weak round would, though to the same values."""
+        [index] = (c.index for c in coordinators(cluster).values())
+        day, [*_, last] = index.day(DAY), index.loaded(DAY).receipts
+        runs = layout.share_runs(DAY, day.newest, [(day.receipts, Share(last.first, last.hours, last.rules))])
+        index.commits.stage(runs)
+        index.put(replace(day, shares=tuple(runs)))
+
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history()
+        for history, file in zip(("true", "side"), FILES, strict=False):
+            await publish(cluster, [file], DAY)
+            if history == changer:
+                change(cluster)
+                await cluster.ask(api.SetTap("new", True))
+            await (fork.side_history() if history == "true" else fork.restore())
+        assert await packets(cluster) == 10
 
     simulate(scenario(), 0)

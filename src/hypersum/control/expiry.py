@@ -10,7 +10,7 @@ from collections.abc import Callable, Collection
 from msgspec.structs import replace
 
 from hypersum.periods import start_s
-from hypersum.plan.day import Day
+from hypersum.plan.day import Day, Snapshot
 from hypersum.protocol.config import Settings
 
 MILESTONES = 8  # Captures outstay their time by at most an eighth.
@@ -68,10 +68,14 @@ def secured(
 def strengthened(days: Collection[Day], is_redundant: Callable[[Day], bool]) -> list[Day]:
     """Return the days whose newest snapshot has gained the copies that it was made without."""
     return [
-        replace(day, snapshots=(*day.snapshots[:-1], replace(day.newest, weak=False)))
-        for day in days
-        if day.newest and day.newest.weak and is_redundant(day)
+        _strengthened(day, day.newest) for day in days if day.newest and day.newest.weak and is_redundant(day)
     ]
+
+
+def _strengthened(day: Day, newest: Snapshot) -> Day:
+    if day.shares and not newest.left_out:  # Its lists have them.
+        day = replace(day, archived=newest.cutoff, shares=())
+    return replace(day, snapshots=(*day.snapshots[:-1], replace(newest, weak=False)))
 
 
 def expired(

@@ -62,7 +62,7 @@ class _Version:
         """A history with a gap may have a day without some of its receipts, which then can't be numbered."""
         numbers = range(self.day.archived + 1, self.day.receipts + 1)
         keys = layout.day_key(self.name), *(layout.receipt_key(self.name, number) for number in numbers)
-        return all(key in self.entries for key in keys)
+        return all(key in self.entries for key in (*keys, *self.day.shares))
 
     def parted_from(self, other: "_Version") -> int | None:
         return self.history.parted_from(other.history)
@@ -288,7 +288,7 @@ def _orphans(loser: _Version, base: _Version) -> Iterator[tuple[str, bytes]]:
     had = loser.common_receipts if base.sound else 0
     for key, value in loser.entries.items():
         is_settled = base.sound and value in (base.entries.get(key), loser.common.get(key))
-        if is_settled or key.startswith(layout.SHELVES):
+        if is_settled or key.startswith((layout.SHELVES, layout.shares_prefix(loser.name))):
             continue
         if key.startswith(layout.RESENT):  # An upload may have begun before they parted, and ended after.
             wanted = not deleted or epoch_of(records.decode(value, Segment).upload) >= since
@@ -306,5 +306,6 @@ def _start_of(day: Day) -> Day:
     """Return as much of a day as needs none of the catalog's receipts."""
     if (day.archived or day.publication) and day.newest:  # A snapshot lists its receipts.
         cutoff = day.newest.cutoff
-        return replace(day, receipts=cutoff, archived=cutoff, packets=day.newest.packets, requested=0)
+        packets = day.newest.packets
+        return replace(day, receipts=cutoff, archived=cutoff, packets=packets, requested=0, shares=())
     return Day(day.day, signed_off=day.signed_off, deleted=day.deleted, lost=day.lost)

@@ -25,7 +25,7 @@ from hypersum.work.pieces import Pieces
 log = logging.getLogger(__name__)
 
 ORPHANS = "orphan/"  # Before the key of a day's record that lost to another history's.
-PUBLISHED = f"{ORPHANS}published/"  # Before the name of a day that some history had published.
+PUBLISHED = f"{ORPHANS}published/"  # Before a day that some history had published, or was asked to.
 RETRY_S = 1.0
 STUCK_S = 20.0  # Longer than a node's restart, or a pause that it comes back from.
 

@@ -72,7 +72,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     expired_at: int = 0  # The commit in which `expired` last grew, unless an earlier release made that.
     # The number and tap of each receipt that weak snapshots have credited to another (`plan/credit.py`).
     credits: tuple[tuple[int, str], ...] = ()
-    shares: tuple[tuple[int, Share], ...] = ()  # The same for those that they have added otherwise.
+    shares: tuple[str, ...] = ()  # The catalog's keys of those that they have added otherwise, oldest first.
     shelved: tuple[int, int] | None = None  # Only in the catalog: see `store/layout.py`.
     # By tap, the files that its deletions took and the sum of their lengths, if all were counted.
     lost: dict[str, tuple[int, int]] | None = None

@@ -10,7 +10,6 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from itertools import accumulate
-from math import inf
 
 from msgspec.structs import replace
 
@@ -32,7 +31,6 @@ PartReader = Callable[[Part], Awaitable[bytes]]
 MAX_OFFER_BYTES = MAX_COMMIT_BYTES - 2**19  # The rest is for the keys, and the journal's own record.
 DAYS_A_TURN = 4  # Of one file, each of which has all its pieces packed again.
 ARCHIVE_RECEIPTS = 2000  # Fewer stay in the catalog as well as in a snapshot, until their captures expire.
-MAX_SHARES_BYTES = 2**18  # In a day's record: those of some thousands of receipts.
 
 
 async def read_lists(day: Day, read_part: PartReader, needless: int = 0) -> list[bytes]:
@@ -105,6 +103,8 @@ class DayIndex:
         if (day := replace(day, archived=max(day.archived, day.expired))) != before:
             self.days[name] = day
             deletes = layout.prefixes_up_to(name, day.archived) if day.archived > before.archived else []
+            # Also those of a round that was cut short before its record.
+            deletes += [layout.shares_prefix(name)] * bool((deletes or before.shares) and not day.shares)
             deletes += [layout.resent_prefix(name)] * (before.expired < day.expired == day.receipts)
             self._stage([day], {}, [*deletes, *stale_keys])
 
@@ -126,8 +126,8 @@ class DayIndex:
         return self._ledgers[name]
 
     async def _load(self, name: str) -> None:
-        def stamp() -> tuple[int, int]:
-            return self.edits[name], self.day(name).archived
+        def stamp() -> tuple[object, ...]:
+            return self.edits[name], self.day(name).archived, self.day(name).shares
 
         ledger, before, day = Ledger(), stamp(), self.day(name)
         if day.receipts:
@@ -205,11 +205,9 @@ class DayIndex:
             return False
         day, receipts = self.day(name), self._ledgers[name].receipts
         changed = _changed(receipts, snapshot, added)
-        if snapshot.weak:  # Unless the day's own record can hold what has changed.
-            shares = _shares_after(day, receipts, changed)
-            # If this one is lost, the day goes on from its footing, with the shares that that has.
-            is_below = day.footing and min(shares, default=inf) <= day.footing.cutoff
-            return bool(is_below) or len(records.encode(shares)) > MAX_SHARES_BYTES
+        if snapshot.weak:  # If it is lost, the day goes on from its footing, with the shares that that has.
+            below = day.footing.cutoff if day.footing else 0
+            return any(number <= below for number, _ in _new_shares(receipts, changed))
         many = self.archives_many and snapshot.cutoff - day.archived >= ARCHIVE_RECEIPTS
         return bool(many or changed or day.credits or day.shares)
 
@@ -234,10 +232,11 @@ class DayIndex:
             day = replace(day, archived=snapshot.cutoff, packets=day.packets + more, credits=(), shares=())
         elif changed:
             taps = {index + 1: new.tap for index, new in changed.items() if new.tap != receipts[index].tap}
-            credits, shares = dict(day.credits) | taps, _shares_after(day, receipts, changed)
-            day = replace(
-                day, packets=day.packets + more, credits=(*credits.items(),), shares=(*shares.items(),)
-            )
+            credits = (*(dict(day.credits) | taps).items(),)
+            runs = layout.share_runs(name, snapshot, _new_shares(receipts, changed))
+            for key, run in runs.items():  # One commit may be too small for them all.
+                self.commits.stage({key: run})
+            day = replace(day, packets=day.packets + more, credits=credits, shares=(*day.shares, *runs))
         for index, receipt in changed.items():
             receipts[index] = receipt
         for one in compactions:
@@ -275,11 +274,8 @@ def _share(receipt: Receipt) -> Share:
     return Share(receipt.first, receipt.hours, receipt.rules)
 
 
-def _shares_after(day: Day, receipts: Sequence[Receipt], changed: dict[int, Receipt]) -> dict[int, Share]:
-    news = {
-        index + 1: _share(new) for index, new in changed.items() if _share(new) != _share(receipts[index])
-    }
-    return dict(day.shares) | news
+def _new_shares(receipts: Sequence[Receipt], changed: dict[int, Receipt]) -> list[tuple[int, Share]]:
+    return [(at + 1, _share(new)) for at, new in changed.items() if _share(new) != _share(receipts[at])]
 
 
 def _changed(receipts: Sequence[Receipt], snapshot: Snapshot, added: Sequence[Receipt]) -> dict[int, Receipt]:

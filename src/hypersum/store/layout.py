@@ -12,13 +12,14 @@ from msgspec.structs import asdict, replace
 
 from hypersum.errors import InvariantError
 from hypersum.plan import records
-from hypersum.plan.day import Day, Snapshot
+from hypersum.plan.day import Day, Share, Snapshot
 from hypersum.plan.receipt import VOID, Receipt, Segment
 
 DAYS, RECEIPTS = "day/", "receipt/"
 RESENT = "resent/"  # The bytes of a re-send that stand in for a receipt's own, until the day has let them go.
 SHELVES = "versions/"
 SHELF_VERSIONS, RECORD_SNAPSHOTS = 32, 3
+SHARES_A_KEY = 1000
 
 
 def day_key(day: str) -> str:
@@ -31,6 +32,16 @@ def receipts_prefix(day: str) -> str:
 
 def receipt_key(day: str, number: int) -> str:
     return f"{receipts_prefix(day)}{number:09}"
+
+
+def shares_prefix(day: str) -> str:
+    return f"{receipts_prefix(day)}shares/"
+
+
+def share_runs(day: str, snapshot: Snapshot, shares: Sequence[tuple[int, Share]]) -> dict[str, object]:
+    """Return by key what a weak snapshot has changed. No key counts until the day's record names it."""
+    prefix, starts = shares_prefix(day) + snapshot.manifest.digest.hex(), range(0, len(shares), SHARES_A_KEY)
+    return {f"{prefix}-{at:09}": shares[at : at + SHARES_A_KEY] for at in starts}
 
 
 def resent_prefix(day: str) -> str:
@@ -94,7 +105,11 @@ def _joined(record: Day, versions: Sequence[Snapshot]) -> Day:
 def each_receipt(day: Day, lists: Sequence[bytes], entries: Mapping[str, bytes]) -> Iterator[Receipt]:
     """Decode a day's receipts one by one: the archived from its snapshot's `lists`, then the catalog's."""
     listed = islice(chain.from_iterable(map(records.each_listed, lists)), day.archived)
-    credits, shares = dict(day.credits), dict(day.shares)
+    credits, shares = dict(day.credits), dict[int, Share]()
+    for key in day.shares:
+        if key not in entries:
+            raise InvariantError(f"{day.day}: the catalog has lost {key}")
+        shares.update(records.decode(entries[key], list[tuple[int, Share]]))
     for number in range(1, day.receipts + 1):
         if (receipt := next(listed, None)) is VOID:
             yield VOID
