@@ -4,5 +4,6 @@
 - **How it showed:** Five nodes of nine go back to old disks, and serve until their journal gets a checkpoint. The other four return. The restore finds a gap though every node is up, and needs `--without`, which marks every day for good. No capture was lost in the runs, since the old catalog filled the gap.
 - **Cause:** A checkpoint lets all earlier blobs of the journal go. But a history that only absent nodes know has no copy of what came before the parting. The old catalog's checkpoint can't stand in, since it has later changes too.
 - **Fix:** Histories part only where a catalog has been started and proven. The journal's blobs from before the last such start are deleted only once the coordinator has heard every node that isn't drained, and none has objected.
-- **Cost:** One key in the catalog. While a node stays absent, each start of the whole cluster leaves up to a checkpoint and 500 batches on the disks, and those aren't repaired. If only nodes that the old catalog has never known hold the lost history, the gap can still arise, and the restore refuses as before.
-- **Test:** `test_an_old_catalogs_checkpoint_leaves_the_journal_that_the_lost_history_rests_on`, in `tests/simulation/test_journal_gaps.py`.
+  An old catalog can't wait for nodes that it has never known. So a new node's first join is followed by a checkpoint, and a history that only such nodes hold needs nothing earlier.
+- **Cost:** One key in the catalog. While a node stays absent, each start of the whole cluster leaves up to a checkpoint and 500 batches on the disks, and those aren't repaired. While nodes are being added, a checkpoint is written every 5 s. A history that is lost within those 5 s of its first new node has none yet, so the restore may still refuse.
+- **Test:** `test_an_old_catalogs_checkpoint_leaves_the_journal_that_the_lost_history_rests_on` and the one after it, in `tests/simulation/test_journal_gaps.py`.
