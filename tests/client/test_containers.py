@@ -133,3 +133,36 @@ def test_a_build_into_a_container_leaves_the_hosts_catalog_alone(tmp_path, conta
     with pytest.raises(HypersumError, match="in a container"):
         build([write(tmp_path / "east/b.pcap", pcap(TUESDAY))], container() / "store")
     assert (own / CATALOG_FILE).read_bytes() == before
+
+
+def watch_for(cluster, spool, *times_s):
+    now_s = times_s[0]
+    watcher = watch.Watcher(sending.Sender(cluster), [spool], remove_sent=True, clock=lambda: now_s)
+    for now_s in times_s:  # noqa: B007
+        watcher.step()
+    watcher.close()
+
+
+@pytest.mark.slow
+def test_a_day_is_signed_off_once_the_same_spool_is_reached_through_another_process(container):
+    cluster, midnight_s, spool = NotingCluster(), start_s(TUESDAY), container()
+    enter = ["nsenter", "--mount", "--target", spool.parts[2], "sh", "-c", "echo && exec cat"]
+    for times_s in range(midnight_s - 9, midnight_s), range(midnight_s, midnight_s + 1000, 100):
+        with subprocess.Popen(enter, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+            process.stdout.readline()
+            if not cluster.sent:
+                write(spool / "east/a.pcap", pcap(MONDAY))
+            watch_for(cluster, Path(f"/proc/{process.pid}", *spool.parts[3:]), *times_s)
+        assert not any((spool / "east").iterdir())
+    assert cluster.signed == [("east", MONDAY)]
+
+
+@pytest.mark.slow
+def test_a_disk_that_a_container_has_lost_holds_its_day_after_the_watchers_restart(tmp_path, container):
+    cluster, midnight_s, spool = NotingCluster(), start_s(TUESDAY), container()
+    write(spool / "east/a.pcap.part", pcap(MONDAY))
+    watch_for(cluster, spool, midnight_s - 9)
+    subprocess.run(["nsenter", "-m", "-t", spool.parts[2], "umount", tmp_path / "shared"], check=True)
+    write(spool / "east/b.pcap", pcap(MONDAY, 5))
+    watch_for(cluster, spool, *range(midnight_s, midnight_s + 1000, 100))
+    assert (cluster.sent, cluster.signed) == ([("b.pcap", 5)], [])

@@ -210,3 +210,12 @@ def test_a_file_with_a_hole_goes_with_a_compressed_whole_copy_that_is_sent_first
     spool.restart(remove_sent=True)
     spool.wait()
     assert spool.names() == ([] if is_whole else ["holed-1-a.pcap"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T81: nothing shows what the zeros stand for")
+def test_what_rsync_appends_to_a_removed_file_is_sent_without_another_run(tap):
+    write(tap.folder / "a.pcap", (capture := Capture(tap.noon_s)).data(200))
+    tap.wait(10, steps=10)
+    append_after_removal(tap.folder / "a.pcap", capture.data(), len(capture.data(200)))
+    tap.wait(10, steps=10)
+    assert tap.link.call(api.GetDay(tap.day)).packets == 600

@@ -10,7 +10,7 @@ from tests.client.commands import Traffic
 from tests.client.spools import pretend_nfs
 from tests.client.test_watch import MONDAY, TUESDAY, WEDNESDAY, Tap, pcap
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T190: they look like one writer's")
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T190: a number looks like an hour")
 
 
 @pytest.fixture
@@ -39,7 +39,13 @@ def test_a_quiet_writers_open_file_holds_its_day_beside_a_newer_one(tmp_path, mo
         ("log.pcap.1.1799106900", "log.pcap.2.1799107200", "log.pcap.1.1799107207"),
         ("vlan10-20270104.pcap", "vlan20-20270105.pcap", "vlan10-20270105.pcap"),
         ("lan.pcap", "wan.pcap7", "lan.pcap1"),
-        pytest.param("port-1.pcap", "port-2.pcap", "port-1.pcap1", marks=UNSEEN),
+        ("port-1.pcap", "port-2.pcap", "port-1.pcap1"),
+        ("1.pcap", "2.pcap", "1.pcap1"),
+        ("10.0.0.1.pcap", "10.0.0.2.pcap", "10.0.0.1.pcap1"),
+        ("vlan-1001-20270104.pcap", "vlan-1002-20270105.pcap", "vlan-1001-20270105.pcap"),
+        ("20270104-1.pcap", "20270105-2.pcap", "20270105-1.pcap"),
+        ("20270104-235500-01.pcap", "20270105-000000-02.pcap", "20270105-000007-01.pcap"),
+        pytest.param("20270104-01.pcap", "20270105-02.pcap", "20270105-01.pcap", marks=UNSEEN),
     ],
 )
 def test_on_nfs_a_day_waits_until_each_writer_has_rotated(tap, quiet, busy, rotated):
@@ -61,11 +67,11 @@ def test_on_nfs_a_day_waits_until_each_writer_has_rotated(tap, quiet, busy, rota
         ["Thu-31Dec2026-11PM.pcap", "Fri-01Jan2027-12AM.pcap"],
         ["east-04-01-2027_23-55-00.pcap", "east-05-01-2027_00-00-00.pcap"],
         ["dump23:55.pcap", "dump00:00.pcap"],
-        ["20270104-288.pcap", "20270105-1.pcap"],
+        ["235500.pcap", "000000.pcap"],
+        ["20270104-2355.pcap", "20270105-0000.pcap"],
+        ["20270104T235500Z.pcap", "20270105T000000Z.pcap"],
+        ["snort.log.1799106900", "snort.log.1799107200"],
         ["east.pcap", "east.pcap1"],
-        ["east", "east1"],
-        ["23.pcap", "00.pcap"],
-        [f"trace{number}.pcap" for number in range(12)],
     ],
     ids=lambda names: names[0],
 )
@@ -77,19 +83,30 @@ def test_on_nfs_one_writers_day_is_signed_off_once_it_has_rotated(tap, names):
     assert tap.signed == [("east", MONDAY)]
 
 
-def test_on_nfs_a_writer_that_has_stopped_is_named_and_holds_only_its_last_day(tap):
+def test_on_nfs_many_writers_with_a_file_each_are_not_taken_for_one(tap):
+    for number in range(12):
+        tap.add(f"eth{number}.pcap", Traffic(MONDAY, 20, seed=number).pcap())
+    tap.add("eth12.pcap", pcap(TUESDAY))
+    tap.wait(2 * IDLE_S)
+    assert tap.signed == []
+
+
+def test_on_nfs_a_writer_that_may_have_stopped_is_named_and_holds_each_day_until_its_file_is_gone(tap):
     notes = []
     tap.watcher._sender = replace(tap.watcher._sender, on_note=notes.append)
     tap.now_s -= 60
     tap.add("trial.pcap", pcap(MONDAY))
     tap.now_s += 60
-    tap.add("1.pcap", pcap(TUESDAY))
+    tap.add("a.pcap", pcap(TUESDAY))
     tap.wait(DAY_S)
-    tap.add("2.pcap", pcap(WEDNESDAY))
+    tap.add("a.pcap1", pcap(WEDNESDAY))
     tap.wait()
-    assert tap.signed == [("east", TUESDAY)]
+    assert tap.signed == []
     (note,) = (note for note in notes if "trial.pcap, which may be open" in note)
-    assert f"--tap east --done {MONDAY}" in note
+    assert "move it out" in note
+    (tap.folder / "trial.pcap").unlink()
+    tap.wait()
+    assert tap.signed == [("east", MONDAY), ("east", TUESDAY)]
 
 
 def test_on_nfs_a_file_that_is_taken_for_closed_is_not_removed(tap):

@@ -132,7 +132,7 @@ def test_a_day_is_signed_off_again_once_it_has_been_deleted_and_spooled_again(ta
 
 
 def signs_off(tap):
-    tap.wait(200, steps=12)
+    tap.wait(tapfiles.IDLE_S + 200, steps=16)
     return "east" in tap.link.call(api.GetDay(tap.day)).signed_off
 
 
@@ -508,3 +508,63 @@ def test_an_early_copy_does_not_make_up_for_a_longer_one_that_the_watcher_never_
     write(tap.folder / "a.pcap", capture.data(300))
     write(tap.folder / "next.pcap", Capture(tap.now_s).data())
     assert not signs_off(tap)
+
+
+def test_the_next_days_packets_of_a_followed_file_hide_no_lack_in_another(tap):
+    early, last = Capture(tap.noon_s), Capture(start_s(tap.day) + DAY_S - 20, seed=1)
+    write(tap.folder / "a.pcap", early.data(500))
+    tap.follow(last, [300, 600], "b.pcap")
+    tap.close()
+    tap.wait(10, steps=10)
+    tap.link.upload("east", "a.pcap", early.data())
+    delete_day(tap)
+    tap.now_s += DAY_S
+    write(tap.folder / "a.pcap", early.data(500))
+    write(tap.folder / "b.pcap", last.data())
+    assert not signs_off(tap) and tap.link.signed
+
+
+@pytest.mark.parametrize("sent_whole_too", [False, True])
+def test_a_followed_file_that_crosses_midnight_may_come_back_whole_after_a_deletion(tap, sent_whole_too):
+    tap.follow(capture := Capture(start_s(tap.day) + DAY_S - 20), [150, 300, 600])
+    tap.close()
+    tap.wait(10, steps=10)
+    if sent_whole_too:
+        write(tap.folder / "a.pcap", capture.data())
+        tap.wait(10, steps=10)
+    delete_day(tap)
+    tap.now_s += DAY_S
+    write(tap.folder / "a.pcap", capture.data())
+    assert signs_off(tap)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T142: the day keeps no length of each file")
+def test_a_whole_file_makes_up_for_itself_though_the_watcher_knew_only_its_early_copy(tap):
+    write(tap.folder / "a.pcap", (capture := Capture(tap.noon_s)).data(300))
+    tap.wait(10, steps=10)
+    tap.link.upload("east", "a.pcap", capture.data())
+    delete_day(tap)
+    tap.now_s += DAY_S
+    write(tap.folder / "a.pcap", capture.data())
+    write(tap.folder / "next.pcap", Capture(tap.now_s).data())
+    assert signs_off(tap)
+
+
+@pytest.mark.parametrize("remove_sent", [False, True])
+def test_a_quiet_taps_day_is_signed_off_though_its_files_are_copied_again_each_minute(tmp_path, remove_sent):
+    spool = test_watch.Tap(tmp_path / "east")
+    spool.restart(remove_sent=remove_sent)
+    for minute in range(8):
+        assert minute > 5 or not spool.signed
+        spool.add("a.pcap", pcap(MONDAY))
+        spool.wait(60)
+    assert set(spool.signed) == {("east", MONDAY)}
+
+
+def test_a_day_waits_for_the_end_of_a_slow_copy_that_began_after_it(tmp_path):
+    spool = test_watch.Tap(tmp_path / "east")
+    for _ in range(2):  # The first run may have listed its files before midnight.
+        for number in range(1, 9):
+            spool.add(f"{number}.pcap", pcap(MONDAY, number))
+            spool.wait(60)
+    assert spool.signed == []

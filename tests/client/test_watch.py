@@ -259,7 +259,7 @@ def test_a_file_is_sent_if_its_compressed_namesake_differs(tap, other):
 
 def test_a_day_is_signed_off_on_nfs_where_every_lease_is_refused(tap, monkeypatch):
     pretend_nfs(monkeypatch, tap.folder)
-    tap.add("1.pcap", pcap(MONDAY))
-    tap.add("2.pcap", pcap(TUESDAY))
+    tap.add("a.pcap", pcap(MONDAY))
+    tap.add("a.pcap1", pcap(TUESDAY))
     tap.wait()
-    assert (tap.sent, tap.signed) == ([("1.pcap", 20)], [("east", MONDAY)])
+    assert (tap.sent, tap.signed) == ([("a.pcap", 20)], [("east", MONDAY)])

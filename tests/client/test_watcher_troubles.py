@@ -8,7 +8,9 @@ import os
 import pty
 import sqlite3
 import subprocess
+import time
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
@@ -261,3 +263,64 @@ def test_a_volume_that_shows_the_hosts_empty_folder_holds_the_days_of_its_disk(t
     tap.wait()
     tap.wait(1000)
     assert tap.signed == [("east", MONDAY)]
+
+
+def test_a_day_that_a_wrong_clock_reached_does_not_count_for_a_watcher_that_starts_in_it(tap):
+    tap.restart(remove_sent=True)
+    tap.add("a.pcap", pcap(MONDAY))
+    tap.add("wrong.pcap", pcap(TUESDAY))
+    tap.add("b.pcap.part", pcap(MONDAY, 5))
+    tap.wait()
+    (tap.folder / "b.pcap.part").rename(tap.folder / "b.pcap")
+    tap.restart(remove_sent=True)  # Meanwhile the clock was set right, and came to the same time again.
+    tap.wait(120)
+    assert (tap.names(), tap.signed) == ([], [])
+    tap.wait(2 * watch.IDLE_S)
+    assert tap.signed == [("east", MONDAY)]
+
+
+def test_a_day_that_a_wrong_clock_reached_does_not_count_for_a_watcher_that_was_paused(tap, monkeypatch):
+    tap.add("wrong.pcap", pcap(TUESDAY))
+    tap.wait()
+    monotonic = time.monotonic
+    monkeypatch.setattr(time, "monotonic", lambda: monotonic() + 3600)  # The clock was set back by as much.
+    tap.add("a.pcap", pcap(MONDAY))
+    tap.wait(120)
+    assert tap.signed == []
+    tap.wait(2 * watch.IDLE_S)
+    assert tap.signed == [("east", MONDAY)]
+
+
+def test_another_disk_with_the_same_inode_at_its_top_holds_the_days_of_the_first(tap, monkeypatch):
+    monkeypatch.setattr(tapfiles, "is_mounted", tap.folder.__eq__)
+    tap.restart(remove_sent=True)
+    tap.add("a.pcap", pcap(MONDAY))
+    tap.wait()
+    with monkeypatch.context() as patch:
+        other = SimpleNamespace(f_fsid=os.statvfs(tap.folder).f_fsid + 1)
+        patch.setattr(os, "statvfs", lambda _: other)
+        tap.restart()
+        tap.wait(1000)
+        assert tap.signed == []
+    tap.wait()
+    assert tap.signed == [("east", MONDAY)]
+
+
+@pytest.mark.parametrize("name", [".rsync-partial/b.pcap", ".incoming/1/b.pcap"])
+def test_a_disk_that_had_only_a_copy_in_a_hidden_folder_holds_its_day(tmp_path, monkeypatch, name):
+    spool, disk = Tap(tmp_path / "spool"), tmp_path / "spool/second/east"
+    monkeypatch.setattr(tapfiles, "is_mounted", (mounted := {disk}).__contains__)
+    spool.add("first/east/a.pcap", pcap(MONDAY))
+    write(disk / name, pcap(MONDAY, 5))
+    spool.wait()
+    disk.rename(away := tmp_path / "away")
+    disk.mkdir()
+    mounted.clear()
+    spool.wait(1000)
+    assert spool.signed == []
+    (away / name).rename(away / "b.pcap")
+    away.replace(disk)
+    mounted.add(disk)
+    spool.wait()
+    spool.wait(1000)
+    assert (spool.sent[-1], spool.signed) == (("b.pcap", 5), [("east", MONDAY)])

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from hypersum.client.trial import request_for
 from hypersum.control.drafts import Drafts
+from hypersum.control.term import Term
 from hypersum.errors import Unavailable
 from hypersum.periods import start_s
 from hypersum.protocol import api
@@ -183,5 +184,20 @@ def test_a_file_that_seems_to_fit_and_is_refused_again_rests_and_costs_no_captur
             assert not await expired(site) and "seems to fit" in answer
         await site.ask(file)
         assert "seems to fit" in (await site.health())["unfit-file"]
+
+    run(scenario, tmp_path)
+
+
+def test_a_sender_is_not_told_for_long_that_room_is_being_made_while_the_clocks_disagree(tmp_path):
+    async def scenario(site):
+        _, file = await with_room_for(site, "aaa", 150_000)
+        with patch.object(Term, "may_expire", False):
+            for _ in range(20):
+                answer = await site.ask(file)
+                await asyncio.sleep(api.ASK_FOR_ROOM_S)
+            assert answer.startswith("no room is made") and "disagree on the time" in answer
+            assert answer in (await site.health())["unfit-file"] and not await expired(site)
+        await until(lambda: site.ask(file), 45)
+        assert await expired(site) == [day_after(-2)]
 
     run(scenario, tmp_path)

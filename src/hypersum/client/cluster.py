@@ -46,6 +46,7 @@ from hypersum.plan.stored import Ref, Stored
 from hypersum.protocol import api
 from hypersum.protocol.config import ClientConfig, load
 from hypersum.protocol.uploads import OpenUpload
+from hypersum.store.blob_names import SCRATCH
 
 if TYPE_CHECKING:
     from hypersum.protocol.placement import Layout
@@ -413,8 +414,6 @@ _encode = msgspec.json.encode
 
 def _is_sum(tile: Ref) -> bool:
     """Whether a reader had this tile added up, and so would rather do that again than wait for its node."""
-    from hypersum.store.blob_names import SCRATCH  # It needs NumPy, which a tap has no use for.
-
     return tile.blob.startswith(f"{SCRATCH}/")
 
 

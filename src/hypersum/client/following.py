@@ -23,6 +23,7 @@ from hypersum.capture.compression import Content
 from hypersum.capture.writers import Overwritten, Past, is_local
 from hypersum.client import tapfiles
 from hypersum.client.chain import NO_RECORDS, Append, Chain, Mark
+from hypersum.client.moving_on import MovingOn
 from hypersum.client.sending import Sender
 from hypersum.client.sent_log import SentLog
 from hypersum.client.tapfiles import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, day_at
@@ -67,8 +68,8 @@ class _Check:
 
 
 class Following:
-    def __init__(self, sender: Sender, log: SentLog, clock: Callable[[], float]) -> None:
-        self._sender, self._log, self._clock = sender, log, clock
+    def __init__(self, sender: Sender, log: SentLog, moving: MovingOn, clock: Callable[[], float]) -> None:
+        self._sender, self._log, self._moving, self._clock = sender, log, moving, clock
         self._tracks: list[_Track] = []
         self._checks: dict[Path, _Check] = {}
         self._awaited: set[Path] = set()  # Copies of files whose last appends are still to be sent.
@@ -236,7 +237,7 @@ class Following:
         mark = chain.finished() if track.closed and not chain.is_behind else chain.mark
         if ack := chain.mark.ack if chain.mark else chain.ack:  # An append vouches for its earlier days too.
             self._log.note_days(track.tap, track.path, ack, anew=track.new_days)
-            self._log.note_end(track.tap, ack.head, chain.latest_s, chain.written_s, self._clock())
+            self._moving.note_end(track.tap, ack.head, chain.latest_s, chain.written_s, self._clock())
         track.new_days = ()
         if mark:
             self._log.put_mark(track.tap, mark)

@@ -16,10 +16,10 @@ from typing import NamedTuple
 import msgspec
 
 from hypersum.client.chain import Mark
-from hypersum.client.tapfiles import Disk, Stamp, day_at, day_reached, first_time_us
+from hypersum.client.tapfiles import Disk, Stamp, first_time_us, identity_of, split_at_process
 from hypersum.errors import HypersumError
 from hypersum.paths import for_sqlite, real_path
-from hypersum.periods import parse_day, start_s
+from hypersum.periods import parse_day
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 
@@ -29,12 +29,11 @@ PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS sent (path BLOB PRIMARY KEY, stamp TEXT);
 CREATE TABLE IF NOT EXISTS days (tap TEXT, day TEXT, signed INTEGER, PRIMARY KEY (tap, day));
 CREATE TABLE IF NOT EXISTS lives (
-    tap TEXT, day TEXT, head TEXT, packets, life, first_us, credited, resent, own_resent, own_packets,
+    tap TEXT, day TEXT, head TEXT, packets, life, first_us, credited, resent, own_resent, own_packets, length,
     PRIMARY KEY (tap, day, head)
 );
-CREATE TABLE IF NOT EXISTS reached (tap TEXT, day TEXT, PRIMARY KEY (tap, day));
 CREATE TABLE IF NOT EXISTS disks (
-    tap TEXT, point BLOB, inode TEXT, day TEXT, PRIMARY KEY (tap, point, inode)
+    tap TEXT, point BLOB, shown TEXT, day TEXT, PRIMARY KEY (tap, point, shown)
 );
 CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (tap, start));
 """
@@ -42,7 +41,10 @@ CATCH_UP_S = 10.0
 KEPT_MARKS = 1000  # The latest. A file needs its mark only until it is closed and compressed.
 KEPT_FILES = 50_000  # Of signed days. If an older one is deleted, it needs `send --done`.
 NO_TIME = -1
-_LIVES = "lives VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)"
+_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+_STARTED_FIELD = 19  # In /proc/PID/stat, after the program's name.
+_LIVES = "lives VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)"
+ANY_TAP = ""
 
 
 class _Held(NamedTuple):
@@ -55,14 +57,52 @@ class _Held(NamedTuple):
     resent: int = 0  # How many deletions it has made up for.
     own_resent: int = 0  # How many of those were counted as this tap's loss.
     own_packets: int = 0  # Its lengths before those. What it has gained since must hide no other file's lack.
+    length: int = 0  # As a deletion would count it. Appends that have only later days don't add to it.
 
-    def made_up_for(self) -> tuple[int, int, int]:
-        lost = self.packets * self.credited
-        return self.resent + 1, self.own_resent + self.credited, self.own_packets + lost
+    def made_up_for(self) -> "_Held":
+        return self._replace(
+            resent=self.resent + 1,
+            own_resent=self.own_resent + self.credited,
+            own_packets=self.own_packets + self.length * self.credited,
+            length=0,
+        )
 
 
 def state_folder() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "hypersum"
+
+
+def _notes_of(cluster_id: str, tap: str | None, folders: Sequence[Path]) -> Path:
+    """A folder under /proc/PID is known by what it is, since the PID changes with each restart.
+
+    While the process lasts, a link leads to the same notes even if the folder has lost its disk.
+    """
+
+    def named(names: Iterable[str]) -> Path:
+        identity = repr((cluster_id, tap, sorted(names)))
+        return state_folder() / f"watch-{hashlib.sha256(identity.encode()).hexdigest()[:16]}.sqlite"
+
+    def lasting(real: Path) -> str:
+        process, inner = split_at_process(real)
+        device = real.stat().st_dev if process and not os.statvfs(real).f_fsid else ""
+        return f"{device}:{identity_of(real)}:{inner}" if process else inner
+
+    def passing(real: Path) -> str:
+        """A PID is used again, but not by a process that starts at the same time after the same boot."""
+        if not (process := split_at_process(real)[0]):
+            return str(real)
+        started = Path(process).with_name("stat").read_bytes().rpartition(b")")[2].split()[_STARTED_FIELD]
+        return f"{_BOOT_ID.read_text()}{int(started)}{real}"
+
+    notes = named(map(str, reals := [real_path(folder) for folder in folders]))
+    with suppress(OSError):
+        notes = named(map(lasting, reals))
+        if (link := named(map(passing, reals))) != notes:
+            link.parent.mkdir(parents=True, exist_ok=True)
+            if not link.is_symlink():
+                link.symlink_to(notes.name)
+            return link.parent / link.readlink()
+    return notes
 
 
 class SentLog:
@@ -70,15 +110,12 @@ class SentLog:
         self, cluster_id: str, tap: str | None, folders: Sequence[Path], on_note: Callable[[str], None]
     ) -> None:
         """Open the one for this cluster, tap and folders, so that another cluster gets every file."""
-        identity = repr((cluster_id, tap, sorted(str(real_path(folder)) for folder in folders)))
-        self._path = state_folder() / f"watch-{hashlib.sha256(identity.encode()).hexdigest()[:16]}.sqlite"
+        self._path = _notes_of(cluster_id, tap, folders)
         self._on_note, self._has_failed = on_note, False
         self._db: sqlite3.Connection | None = None
         self._sent: dict[bytes, str] = {}
         self._signed: dict[tuple[str, str], bool] = {}  # By tap and day.
         self._lives: dict[tuple[str, str], dict[str, _Held]] = {}  # The same, and then by a file's head.
-        self._reached: set[tuple[str, str]] = set()  # See `day_reached`.
-        self._early_s: dict[tuple[str, str], int] = {}  # By tap and head, a file's end that was too early.
         self._disks: dict[tuple[str, Disk], str] = {}  # When files of a tap last came to each.
         self._marks: dict[tuple[str, bytes], Mark] = {}
         self._is_saved = True  # Otherwise the file lacks something, and is written afresh.
@@ -103,10 +140,9 @@ class SentLog:
         for tap, day, head, *held in db.execute("SELECT * FROM lives"):
             if all(isinstance(number, int) for number in held):
                 self._lives.setdefault((tap, day), {})[head] = _Held(*held)
-        self._reached.update((str(tap), str(day)) for tap, day in db.execute("SELECT * FROM reached"))
-        for tap, point, inode, day in db.execute("SELECT * FROM disks"):
-            with suppress(TypeError, ValueError):
-                self._disks[tap, Disk(Path(os.fsdecode(point)), int(inode))] = str(day)
+        for tap, point, shown, day in db.execute("SELECT * FROM disks"):
+            with suppress(TypeError):
+                self._disks[tap, Disk(Path(os.fsdecode(point)), shown)] = str(day)
         self._sent.update(db.execute("SELECT * FROM sent"))
         for tap, start, mark in db.execute("SELECT * FROM marks ORDER BY rowid"):
             with suppress(msgspec.DecodeError, TypeError, UnicodeError):
@@ -142,7 +178,6 @@ class SentLog:
             _LIVES: (
                 (*key, head, *held) for key, files in self._lives.items() for head, held in files.items()
             ),
-            "reached VALUES (?, ?)": self._reached,
             "disks VALUES (?, ?, ?, ?)": (_disk_row(*key, day) for key, day in self._disks.items()),
             "days VALUES (?, ?, ?)": ((*key, signed) for key, signed in self._signed.items()),
             "marks VALUES (?, ?, ?)": ((*key, msgspec.msgpack.encode(m)) for key, m in self._marks.items()),
@@ -150,7 +185,6 @@ class SentLog:
         try:
             with self._connect() as db:
                 db.execute("DELETE FROM lives")  # A replaced file's row would be counted twice.
-                db.execute("DELETE FROM reached")
                 for table, rows in tables.items():
                     db.executemany(f"REPLACE INTO {table}", rows)
             self._is_saved = True
@@ -176,14 +210,18 @@ class SentLog:
         self._sent.pop(_key(path), None)
         self._write("DELETE FROM sent WHERE path = ?", [(_key(path),)])
 
-    def note_days(self, tap: str, path: Path, ack: Ack, *, anew: Container[str]) -> None:
+    def note_days(
+        self, tap: str, path: Path, ack: Ack, *, anew: Container[str], is_whole: bool = False
+    ) -> None:
         """Days that were sent something `anew` are signed off again, since they may have been deleted."""
         for day in ack.days:
-            is_news = bool(ack.head) and self._note_file(tap, day, path, ack)  # A mark of 0.5.0 has none.
+            length = ack.packets if is_whole or day in anew else 0
+            # A mark of 0.5.0 has no head.
+            is_news = bool(ack.head) and self._note_file(tap, day, path, ack, length)
             if (tap, day) not in self._signed or (self._signed[tap, day] and (day in anew or is_news)):
                 self._put_day(tap, day, signed=False)
 
-    def _note_file(self, tap: str, day: str, path: Path, ack: Ack) -> bool:
+    def _note_file(self, tap: str, day: str, path: Path, ack: Ack, length: int) -> bool:
         """Return whether it is news to the day's present life.
 
         A file makes up for one that a deletion took if it has at least as many packets, and is that file
@@ -195,16 +233,16 @@ class SentLog:
             own = _Held(0, life, NO_TIME if first_us is None else first_us)
         if ack.packets < own.packets or life < own.life:
             return False
-        resent, *own_loss = (
-            own.made_up_for() if life > own.life else (own.resent, own.own_resent, own.own_packets)
-        )
-        for head, old in files.items() if life and not resent and own.first_us != NO_TIME else ():
+        held = own.made_up_for() if life > own.life else own
+        for head, old in files.items() if life and not held.resent and own.first_us != NO_TIME else ():
             if old.life < life and old.first_us == own.first_us and old.packets <= ack.packets:
-                resent, *own_loss = files.pop(head).made_up_for()
+                held = files.pop(head).made_up_for()
                 self._write("DELETE FROM lives WHERE tap = ? AND day = ? AND head = ?", [(tap, day, head)])
                 break
-        is_news = ack.head not in files or resent > own.resent
-        held = _Held(ack.packets, life, own.first_us, day not in ack.uncredited, resent, *own_loss)
+        is_news = ack.head not in files or held.resent > own.resent
+        held = held._replace(
+            packets=ack.packets, life=life, credited=day not in ack.uncredited, length=length or held.length
+        )
         if held != files.get(ack.head):
             files[ack.head] = held
             self._write(f"REPLACE INTO {_LIVES}", [(tap, day, ack.head, *held)])
@@ -250,29 +288,6 @@ class SentLog:
         """Return each (tap, day) with acknowledged packets and no sign-off."""
         return [(tap, day) for (tap, day), signed in self._signed.items() if not signed and day < before]
 
-    def note_end(self, tap: str, head: str, last_s: int, written_s: float, now_s: float) -> None:
-        """Note the day that a file's last packet shows its tap to have reached.
-
-        If it ended earlier in that day before, that packet is no stray, but from a clock that is ahead.
-        """
-        day_s = start_s(day_at(last_s))
-        is_steady = day_s <= self._early_s.pop((tap, head), last_s) < last_s
-        if not (day := day_reached(day_s if is_steady else last_s, written_s, now_s)):
-            self._early_s[tap, head] = last_s
-        elif (tap, day) not in self._reached:
-            self._reached.add((tap, day))
-            self._write("REPLACE INTO reached VALUES (?, ?)", [(tap, day)])
-
-    def forget_reached(self, *, after: str) -> None:
-        """A day that hasn't come yet was a wrong clock's, and must show nothing when it does come."""
-        if wrong := {(tap, day) for tap, day in self._reached if day > after}:
-            self._reached -= wrong
-            self._write("DELETE FROM reached WHERE tap = ? AND day = ?", wrong)
-
-    def reached(self, tap: str) -> str:
-        """Return the tap's latest day, or ""."""
-        return max((day for other, day in self._reached if other == tap), default="")
-
     def note_disk(self, tap: str, disk: Disk, today: str) -> None:
         if self._disks.get(key := (tap, disk)) != today:
             self._disks[key] = today
@@ -280,7 +295,7 @@ class SentLog:
 
     def disks(self, tap: str, since: str) -> list[Disk]:
         """Return those to which files of the tap came on that day or later."""
-        return [disk for (other, disk), day in self._disks.items() if other == tap and day >= since]
+        return [disk for (one, disk), day in self._disks.items() if one in (tap, ANY_TAP) and day >= since]
 
     def sign(self, tap: str, day: str) -> None:
         """Note that no sign-off is owed, until more of the day is sent."""
@@ -293,7 +308,7 @@ class SentLog:
 
 
 def _disk_row(tap: str, disk: Disk, day: str) -> tuple[str, bytes, str, str]:
-    return tap, _key(disk.point), str(disk.inode), day  # An inode may be too large for SQLite's integers.
+    return tap, _key(disk.point), disk.shown, day
 
 
 def _key(path: Path) -> bytes:

@@ -63,13 +63,32 @@ class Disk(NamedTuple):
     """Without it, its mount point is an empty folder like any other, or a volume that shows such a one."""
 
     point: Path
-    inode: int  # Of the folder that it shows there. Unlike a device's number, this outlasts a restart.
+    shown: str  # The folder that it shows there: see `identity_of`.
 
     @classmethod
     def at(cls, point: Path) -> "Disk | None":
         with suppress(OSError):
-            return cls(point, point.stat().st_ino) if is_mounted(point) else None
+            return cls(point, identity_of(point)) if is_mounted(point) else None
         return None
+
+    def is_there(self, folders: Iterable[Path]) -> bool:
+        """If it was reached through a process, it is now reached through one that these folders are."""
+        inner = split_at_process(self.point)[1]
+        points = self.point, *(Path(split_at_process(real_path(folder))[0] + inner) for folder in folders)
+        return any(disk and disk.shown == self.shown for disk in map(Disk.at, points))
+
+
+def identity_of(folder: Path) -> str:
+    """Unlike a device's number, this outlasts a restart. Some file systems have no id, and give 0."""
+    return f"{os.statvfs(folder).f_fsid}:{folder.stat().st_ino}"
+
+
+def split_at_process(real: Path) -> tuple[str, str]:
+    """Return a path's /proc/PID/root or /proc/PID/cwd, if it has one, and the rest."""
+    found = re.match(r".*?/\d+/(root|cwd)(?=/|$)", text := str(real))
+    if found and os.path.lexists(Path(found[0]).parents[1] / "self"):
+        return found[0], text[found.end() :]
+    return "", text
 
 
 def disks_of(folder: Path) -> Iterator[Disk]:

@@ -22,10 +22,11 @@ from hypersum.capture.writers import Past, is_written_from
 from hypersum.client import tapfiles
 from hypersum.client.chain import Mark
 from hypersum.client.following import Following, Unsent
+from hypersum.client.moving_on import MovingOn
 from hypersum.client.sending import Outcome, Sender, Vanished
-from hypersum.client.sent_log import SentLog
+from hypersum.client.sent_log import ANY_TAP, SentLog
 from hypersum.client.series import last_of_each_writer
-from hypersum.client.tapfiles import IDLE_S, RETRY_S, SETTLE_S, Disk, Stamp, day_at
+from hypersum.client.tapfiles import AHEAD_S, IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import VANISHED, Unfinished, survey
 from hypersum.errors import Denied, HypersumError, NotFound, Refused, Unavailable
@@ -75,17 +76,17 @@ class Watcher:
         sender = replace(sender, on_file=on_file, on_note=on_note)
         self._sender, self._folders, self._remove_sent, self._clock = sender, folders, remove_sent, clock
         self._log = SentLog(sender.cluster.config.ca_certificate, sender.tap, folders, sender.on_note)
-        self._following = Following(sender, self._log, clock)
+        self._moving = MovingOn(clock())
+        self._following = Following(sender, self._log, self._moving, clock)
         self._files: dict[Path, _File] = {}
         self._unfinished: list[Unfinished] = []
         self._changes: dict[Path, int] = {}
         self._notes: set[str] = set()
         self._note_once = cache(sender.on_note)
-        self._began_s, self._scan_cost_s = clock(), 0.0
-        self._changed_s: dict[str, float] = {}  # When each tap's files last changed.
+        self._scan_cost_s = 0.0
         self._finished: set[tuple[str, str]] = set()
         self._refused_s: dict[tuple[str, str], float] = {}  # When each sign-off was last refused.
-        self._has_scanned, self._stepped_s = False, clock()
+        self._has_scanned, self._stepped_s, self._ticked_s = False, clock(), time.monotonic()
         self._denied_s: float | None = None
 
     def close(self) -> None:
@@ -138,13 +139,15 @@ class Watcher:
 
     def _mind_clock(self) -> None:
         """What waits for a time must not wait for a clock that was set back to reach it again."""
-        if (now_s := self._clock()) < self._stepped_s:
+        now_s, ticked_s = self._clock(), time.monotonic()
+        # It may have been set back and have caught up again, while this process was held up.
+        due_s = self._stepped_s + max(0, ticked_s - self._ticked_s - AHEAD_S)
+        if now_s < max(due_s, self._moving.noted_s):
             self._following.hurry()
-            self._began_s, self._changed_s = now_s, {}
+            self._moving.restart(now_s)
             for file in self._files.values():
                 file.seen_s, file.retry_s, file.confirmed_s = now_s, 0, -inf
-        self._stepped_s = now_s
-        self._log.forget_reached(after=day_at(now_s))
+        self._stepped_s, self._ticked_s = now_s, ticked_s
 
     def _scan(self) -> None:
         self._changes = tapfiles.changes_of(self._following.folders)
@@ -165,11 +168,11 @@ class Watcher:
         self._notes = notes
         before, self._files = self._files, {}
         inodes = {file.stamp.inode: file for file in before.values()}
-        arriving = [item.path for item in self._unfinished if item.stamp]
+        arriving = {(item.tap or ANY_TAP, item.path.parent) for item in self._unfinished if item.stamp}
         for path, stamp in stamps.items():
             if not (file := before.get(path)) or file.stamp != stamp:
                 file = self._meet(path, stamp, inodes.get(stamp.inode))
-                arriving.append(path)
+                arriving.add((self._sender.tap_of(path), path.parent))
             self._files[path] = file
         self._has_scanned = True
         self._note_disks(arriving)
@@ -177,13 +180,13 @@ class Watcher:
             self._log.keep_only(self._files)
         self._ask_writers([path for path, file in self._files.items() if not file.closed])
 
-    def _note_disks(self, paths: Iterable[Path]) -> None:
-        for folder, path in {path.parent: path for path in paths}.items():
+    def _note_disks(self, arriving: Iterable[tuple[str, Path]]) -> None:
+        for tap, folder in arriving:
             for disk in tapfiles.disks_of(folder):
-                self._log.note_disk(self._sender.tap_of(path), disk, day_at(self._clock()))
+                self._log.note_disk(tap, disk, day_at(self._clock()))
 
     def _is_a_disk_missing(self, tap: str, day: str) -> bool:
-        missing = [disk.point for disk in self._log.disks(tap, since=day) if Disk.at(disk.point) != disk]
+        missing = [disk.point for disk in self._log.disks(tap, since=day) if not disk.is_there(self._folders)]
         for point in missing:
             self._note_once(
                 f"the sign-off of {day} waits for {point} to be mounted again: "
@@ -213,7 +216,6 @@ class Watcher:
 
     def _meet(self, path: Path, stamp: Stamp, earlier: _File | None) -> _File:
         """`earlier` is what the last scan found in the same inode."""
-        self._changed_s[self._sender.tap_of(path)] = self._clock()
         # Nothing is removed on the log's word alone: the cluster acknowledges it again first.
         sent = not self._remove_sent and self._log.was_sent(path, stamp)
         past = Past.EMPTIED if self._has_scanned else Past.UNKNOWN
@@ -229,10 +231,11 @@ class Watcher:
         }
         for path, mark in self._following.step(unsent):
             self._files[path].mark = mark
-            self._acknowledge(path, self._files[path])
+            self._acknowledge(path, self._files[path], mark.ack)
 
-    def _acknowledge(self, path: Path, file: _File) -> None:
+    def _acknowledge(self, path: Path, file: _File, ack: Ack) -> None:
         file.state, file.confirmed_s = "acknowledged", self._clock()
+        self._moving.note_arrival(self._sender.tap_of(path), path, ack.receipt, file.seen_s)
         self._log.record(path, file.stamp)
         self._remove(path, file)
 
@@ -264,23 +267,24 @@ class Watcher:
             file.retry_s = self._clock() + RETRY_S
         elif outcome.stamp:
             anew = bool(outcome.result.new_packets) or not self._log.was_sent(outcome.path, outcome.stamp)
-            self._log.note_days(outcome.tap, outcome.path, outcome.result, anew=outcome.result.days * anew)
+            days = outcome.result.days * anew
+            self._log.note_days(outcome.tap, outcome.path, outcome.result, anew=days, is_whole=True)
             self._note_reached(outcome.tap, outcome.path, outcome.stamp, outcome.result)
             if outcome.was_open:
                 file.closed, file.retry_s = False, inf  # Until it changes, or is closed.
             elif outcome.stamp == file.stamp:
                 original = self._original_of(outcome.path, file)
-                self._acknowledge(outcome.path, file)
+                self._acknowledge(outcome.path, file, outcome.result)
                 if original:
-                    self._acknowledge(original, self._files[original])
+                    self._acknowledge(original, self._files[original], outcome.result)
 
     def _note_reached(self, tap: str, path: Path, stamp: Stamp, ack: Ack) -> None:
         """Only a file of several days has to be read for its end, and only if that may be news."""
         days, today = ack.days, day_at(now_s := self._clock())
-        if any(self._log.reached(tap) < day <= today for day in days):
+        if any(self._moving.reached(tap) < day <= today for day in days):
             last_s = start_s(days[0]) if len(days) == 1 else tapfiles.last_time_s(path, stamp)
             if last_s is not None:
-                self._log.note_end(tap, ack.head, last_s, stamp.modified_ns / 1e9, now_s)
+                self._moving.note_end(tap, ack.head, last_s, stamp.modified_ns / 1e9, now_s)
 
     def _original_of(self, path: Path, file: _File) -> Path | None:
         """zstd and lz4 keep their input. It is acknowledged too, if it has the very same bytes."""
@@ -367,8 +371,8 @@ class Watcher:
             return
         if file.is_guessed and (file.state == "acknowledged" or not file.closed):
             reason = (
-                "may be open, since no newer file is named like it: if its writer has stopped, "
-                f"run `hypersum send --tap {self._sender.tap_of(path)} --done {day}`"
+                "may be open, since no newer file has its name with another timestamp: "
+                "if its writer has stopped, move it out of the folder once it has been sent"
             )
         elif not file.closed:
             reason = "is open but idle: let it be closed"
@@ -378,15 +382,14 @@ class Watcher:
         self._sender.on_note(f"the sign-off of {day} waits for {path}, which {reason}")
 
     def _may_be_open(self, tap: str, day: str) -> Iterator[Path]:
-        """Yield what may be another writer's open file. One that wrote nothing all day has stopped."""
+        """Yield what may be another writer's open file, whose buffer may hold packets of any later day."""
         if not any(file.is_guessed for file in self._files.values()):
             return
         for path in last_of_each_writer({path: file.stamp.modified_ns for path, file in self._files.items()}):
             file = self._files[path]
-            written_s = file.stamp.modified_ns / 1e9 - start_s(day)
-            if file.is_guessed and file.closed and written_s >= 0 and self._sender.tap_of(path) == tap:
-                item = Unfinished(path, file.state, tap, file.stamp)
-                if written_s < DAY_S or item.holds(tap, day, self._clock()):
+            if file.is_guessed and file.closed and self._sender.tap_of(path) == tap:
+                is_earlier = file.stamp.modified_ns < (start_s(day) + DAY_S) * 10**9
+                if is_earlier or Unfinished(path, file.state, tap, file.stamp).holds(tap, day, self._clock()):
                     yield path
 
     def _is_finished(self, tap: str, day: str) -> bool:
@@ -419,9 +422,9 @@ class Watcher:
             return False
         # The unsent files hold no packet of the day, so they needn't be acknowledged to show that it is over.
         reached = (item.day_reached(self._clock()) for item in unsent)
-        if any(later and day < later for later in chain([self._log.reached(tap)], reached)):
+        if any(later and day < later for later in chain([self._moving.reached(tap)], reached)):
             return True
-        return self._clock() - max(self._changed_s.get(tap, self._began_s), end_s) >= IDLE_S
+        return self._moving.is_quiet(tap, day, (file.seen_s for file in files.values()), self._clock())
 
 
 def _heedless(report: Callable[[T], None], on_failure: Callable[[OSError], None]) -> Callable[[T], None]:

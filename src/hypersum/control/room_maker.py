@@ -21,6 +21,7 @@ from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
 
 CROWDED_S = 10.0  # Captures go early only if the disks stay full this long after all else has gone.
+BLOCKED_S = 30.0  # An obstacle that has lasted so long may last for hours.
 SHORT_PASSES = 3  # One audit may not have seen the latest parts of uploads.
 
 
@@ -36,10 +37,11 @@ class RoomMaker:
     ) -> None:
         self._term, self._state, self._index, self._journal = term, term.state, index, journal
         self._rounds, self._reader, self._redundancy = rounds, reader, redundancy
-        self.wants = Wants(term.state, index, self._why_no_room)
+        self.wants = Wants(term.state, index, self._why_no_room, lambda: self._lasting_obstacle)
         self.litter = Counter[str]()  # By node, as the audits last saw it.
         self._short_passes = 0  # In a row, after which more than garbage had left too little room.
-        self._roomy_s = monotonic()
+        self._roomy_s = self._clear_s = monotonic()
+        self._lasting_obstacle = ""
 
     @property
     def is_short(self) -> bool:
@@ -56,7 +58,10 @@ class RoomMaker:
 
     def watch(self) -> None:
         """At every tick, since a reason to keep the captures may pass between two audits."""
-        self._term.makes_room = bool(self.wants.largest()) and not self._obstacle()
+        if not (obstacle := self._obstacle()):
+            self._clear_s = monotonic()
+        self._lasting_obstacle = obstacle if monotonic() > self._clear_s + BLOCKED_S else ""
+        self._term.makes_room = bool(self.wants.largest()) and not obstacle
         if not self._term.is_crowded or self.why_captures_stay():
             self.wait_afresh()
 

@@ -34,12 +34,25 @@ def _refusal(why: str) -> str:
 
 
 class Wants:
-    def __init__(self, state: State, index: DayIndex, why_no_room: Callable[[AskForRoom], str]) -> None:
-        self._state, self._index, self._why_no_room = state, index, why_no_room
+    def __init__(
+        self,
+        state: State,
+        index: DayIndex,
+        why_no_room: Callable[[AskForRoom], str],
+        obstacle: Callable[[], str],
+    ) -> None:
+        self._state, self._index, self._why_no_room, self._obstacle = state, index, why_no_room, obstacle
         self._wants: OrderedDict[str, _Want] = OrderedDict()  # By the file's key, the latest last.
         self._rested_s = -inf
 
     async def ask(self, file: AskForRoom) -> str:
+        return self._told(await self._judge(file))
+
+    def _told(self, answer: str) -> str:
+        """A watcher sends nothing else while room is being made. The file stays wanted all the same."""
+        return _refusal(why) if answer == MAKING_ROOM and (why := self._obstacle()) else answer
+
+    async def _judge(self, file: AskForRoom) -> str:
         ledgers = [await self._index.ledger(day) for day in file.days if day in self._index.days]
         if monotonic() < self._rested_s:
             if (known := self._wants.get(file.keys[0])) and known.answer and self._is_current(known):
@@ -81,4 +94,4 @@ class Wants:
 
     def refusals(self) -> dict[str, str]:
         """Return by tap and name why each file isn't taken."""
-        return {f"{want.file.tap}/{want.file.name}": want.answer for want in self._current() if want.answer}
+        return {f"{w.file.tap}/{w.file.name}": self._told(w.answer) for w in self._current() if w.answer}

@@ -195,10 +195,17 @@ class Follower:
         if not ahead or (heartbeat.halted and not heartbeat.trusted):
             self._follow(heartbeat, view)
         if ahead:
-            remembered = disk.journalled, disk.down, disk.in_service, disk.tokens, disk.witness.term_id
-            stayed = bool(self._noted and self._noted.term_id == disk.witness.term_id)
             return Echo(
-                self._report(), disk.witness.commit, *remembered, running_s(), stayed, disk.journalled_in
+                self._report(),
+                ahead=disk.witness.commit,
+                journalled=disk.journalled,
+                down=disk.down,
+                in_service=disk.in_service,
+                tokens=disk.tokens,
+                term_id=disk.witness.term_id,
+                sent_s=running_s(),
+                stayed=bool(self._noted and self._noted.term_id == disk.witness.term_id),
+                journalled_in=disk.journalled_in,
             )
         if not heartbeat.trusted:  # It tells nobody anything, and mustn't make an old disk a witness.
             return Echo(
