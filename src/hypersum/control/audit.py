@@ -37,7 +37,11 @@ def homes_of(stripe: Stripe, layout: Layout) -> Homes:
 class Audit:
     """Give it each kept blob, read before the `stocks` were. Copies on `failing` disks are only sources."""
 
-    def __init__(self, layout: Layout, stocks: Mapping[str, Stock], failing: Collection[str]) -> None:
+    def __init__(
+        self, layout: Layout, stocks: Mapping[str, Stock], failing: Collection[str], next_matrix: str = ""
+    ) -> None:
+        """`next_matrix` is as in `Redundancy`."""
+        self._next_matrix = next_matrix
         self.troubles: dict[str, Trouble] = defaultdict(Trouble)  # By group.
         self.wants: dict[str, list[Want]] = defaultdict(list)  # By node, as are the removals.
         self.removals: dict[str, list[str]] = defaultdict(list)
@@ -120,7 +124,10 @@ class Audit:
 
         def order(index: int, node: str, *, urgent: bool) -> None:
             size, parent = shard_size(stripe.sizes, index), None if have[index] or len(blobs) == 1 else stripe
-            self.wants[node].append(Want(blobs[index], size, tuple(have[index]), urgent, parent, index))
+            makes_room = kept.kind == "matrix" and self._next_matrix in kept.days
+            self.wants[node].append(
+                Want(blobs[index], size, tuple(have[index]), urgent, parent, index, makes_room)
+            )
             trouble.orders += 1
             trouble.busy.add(node)
 

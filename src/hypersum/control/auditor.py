@@ -139,7 +139,8 @@ class Auditor:
         nodes = {node for group in groups for node in (*group.nodes, *group.leaving) if node}
         kept = [one async for one in paced(self._holdings.kept(None, set(names)), self._rest_s)]
         stocks = await self._survey(nodes if kept or self._reader.unread else (), None)
-        audit, blobs = Audit(layout, stocks, failing), {blob for one in kept for blob in one.blobs}
+        audit = Audit(layout, stocks, failing, self._redundancy.next_matrix())
+        blobs = {blob for one in kept for blob in one.blobs}
         async for node in paced(stocks, self._rest_s, 1):
             audit.take_stock(node, blobs)
         async for one in paced(kept, self._rest_s):

@@ -99,12 +99,18 @@ class Janitor:
             found,
             unexplained=self._term.spared.report(),
             unchecked=unchecked,
-            kept_though_full=self._room.why_captures_stay()
-            if self._room.is_short or self._state.fullness.stopped
-            else "",
+            kept_though_full=self._why_kept() if self._room.is_short or self._state.fullness.stopped else "",
             uploads_stopped=self._state.fullness.stopped,
             unfit_files=self.wants.refusals(),
         )
+
+    def _why_kept(self) -> str:
+        if why := self._room.why_captures_stay():
+            return why
+        days, next_matrix = self._index.days.values(), self.redundancy.next_matrix()
+        if next_matrix and not any(d.expired < d.published and self.redundancy.is_redundant(d) for d in days):
+            return f"the matrix of {next_matrix} lacks copies"
+        return ""
 
     async def discard(self, call: api.Discard) -> None:
         self.redundancy.owed_sections.update(self._term.spared.sections())

@@ -169,6 +169,15 @@ class Redundancy:
         sound = day.day not in self._reader.unread_matrices and day.day not in self._totals.weak
         return sound and self.is_audited(day)
 
+    def next_matrix(self) -> str:
+        """Return the oldest day whose published captures can't go until its matrix is repaired, if any."""
+        totals = self._totals
+        days = (day for day in map(self._index.day, totals.weak) if day.expired < day.published)
+        return min(
+            (day.day for day in days if all(kept.kind != "matrix" for kept in totals.lost.get(day.day, ()))),
+            default="",
+        )
+
     def damaged_days(self) -> Collection[str]:
         return self._totals.lost.keys()
 

@@ -16,7 +16,7 @@ from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node.storage import Storage
 from hypersum.plan.stored import Stripe
 from hypersum.protocol.repairs import ListSections, Remove, Repair, Stock, Survey, Want
-from hypersum.store.blob_names import purpose_of, section_of
+from hypersum.store.blob_names import section_of
 from hypersum.store.room import Purpose
 
 T = TypeVar("T")
@@ -38,11 +38,16 @@ class Repairer:
         self._moving: dict[str, Want] = {}
         self._verified_s: dict[str, float] = {}
         self._ticket = ""
+        self._scrubbed_s: float | None = None  # When the last whole pass over the disk began.
         self._wake, self._surveying = asyncio.Event(), asyncio.Lock()
 
     @property
     def queued(self) -> int:
         return len(self._urgent) + len(self._moving)
+
+    @property
+    def unread_s(self) -> float | None:
+        return None if self._scrubbed_s is None else monotonic() - self._scrubbed_s
 
     def _require_term(self, term_id: str) -> None:
         # A catalog that has gone backwards takes live blobs for garbage, and this node won't follow it.
@@ -115,7 +120,7 @@ class Repairer:
         try:
             await self._verify(want.blob)
         except (NotFound, Corrupt):
-            repair: Purpose = "matrix" if purpose_of(want.blob) == "round" else "repair"
+            repair: Purpose = "matrix" if want.makes_room else "repair"
             purpose: Purpose = repair if want.urgent else "spare"
             self._storage.require_room(want.size, purpose)
             if want.stripe:
@@ -144,6 +149,7 @@ class Repairer:
             await asyncio.sleep(SCRUB_REST_S)
             is_quick, known = damaged() > known, damaged()
             rate = max(settings.scrub_bytes_per_s, is_quick * SLOW_SHARE * settings.repair_bytes_per_s)
+            began_s = monotonic()
             async for blob, size in self._shuffled():
                 await asyncio.sleep((SEEK_BYTES + size) / rate)
                 if not is_quick and damaged() != known:
@@ -155,6 +161,8 @@ class Repairer:
                     log.warning("%s", error)
                 except NotFound:
                     pass
+            else:
+                self._scrubbed_s = began_s
 
     async def _shuffled(self) -> AsyncIterator[tuple[str, int]]:
         """Yield each blob with its size, starting anywhere so that restarts don't starve the last ones."""

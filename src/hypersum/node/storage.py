@@ -48,7 +48,7 @@ RESERVE_LEFT: dict[Purpose, float] = {
     "spool": 0.5,
     "read": 0.5,
     "repair": 0.5,
-    "matrix": 0.25,  # Its repair. No capture may go until that is done, so captures' repairs must leave room.
+    "matrix": 0.25,  # The repair of the one that lets the next captures go. All others must leave it room.
     "count": 0.25,
     "round": 0.05,
     "journal": 0,

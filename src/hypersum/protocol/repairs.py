@@ -38,6 +38,7 @@ class Want(Struct, frozen=True, array_like=True, gc=False):
     urgent: bool  # Redundancy is lacking. Otherwise the blob is only moving.
     stripe: Stripe | None = None  # Of which it is shard `index`, if it has to be worked out from the others.
     index: int = 0
+    makes_room: bool = False  # Captures can't go without it, so it may take more of a full disk.
 
 
 class Repair(Call[None], frozen=True):

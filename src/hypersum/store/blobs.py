@@ -352,19 +352,26 @@ class Blobs:
         return found
 
     def empty_quarantine(self, before_s: float) -> None:
-        """One that is sound after all goes back, since only its read was damaged and it may be the last."""
+        """Delete those from before a time, and those that a new copy has replaced, which would count twice.
+
+        One that is sound after all goes back, since only its read was damaged and it may be the last.
+        """
         for path, status in self._quarantined().items():
-            if status.st_ctime < before_s:
-                name, sound = path.name.replace("_", "/", 1), False
+            name, sound = path.name.replace("_", "/", 1), False
+            with self.calls:
+                is_back = os.path.isfile(self.root / "blobs" / name) and name not in self.condemned  # noqa: PTH113
+            if not is_back:
+                if status.st_ctime >= before_s:
+                    continue
                 with suppress(OSError), self._open(path) as payload:
                     sound = matches_trailer(payload, from_disk=True)
-                with self.calls:
-                    if sound and NAME.fullmatch(name) and not self.path(name).exists():
-                        self.make_folder(self.path(name).parent)
-                        path.replace(self.path(name))
-                    else:
-                        path.unlink()
-                        self._account(-status.st_size)
+            with self.calls:
+                if sound and NAME.fullmatch(name) and not self.path(name).exists():
+                    self.make_folder(self.path(name).parent)
+                    path.replace(self.path(name))
+                else:
+                    path.unlink()
+                    self._account(-status.st_size)
 
     def folders(self) -> list[str]:
         """Return those that hold anything, or can't be listed and so may."""

@@ -1,0 +1,69 @@
+"""Repairs on full disks cost no capture that could stay, and leave a way to make room."""
+
+import asyncio
+
+import pytest
+
+from hypersum.errors import Corrupt
+from hypersum.protocol import api
+from tests.placement.disks import until_safe
+from tests.placement.site import capture, day_after, run
+from tests.placement.test_room import expired, fill_evenly, fill_to, stocked
+
+
+def test_the_damaged_copies_of_one_disk_cost_no_capture(tmp_path):
+    async def scenario(site):
+        *_, bad = machines = await stocked(site, "aaa", range(-2, 0), [600] * 4)
+        await asyncio.sleep(60)
+        fill_to(0.7, machines)
+        for name, path in bad.blobs().items():
+            if ".piece-" in name:
+                path.write_bytes(path.read_bytes()[::-1])
+                with pytest.raises(Corrupt):
+                    bad.host.node.blobs.verify(name)
+        await asyncio.sleep(90)
+        assert not await expired(site)
+        await until_safe(site)
+        await site.send(capture(day_after(0), 0))
+
+    run(scenario, tmp_path)
+
+
+async def crowded_without_a_node(site, old_days, new_days, packets):
+    """Fill the disks, and drain one that is off. The old days have only their matrices."""
+    machines = await stocked(site, "aaaa", old := range(-new_days - old_days, -new_days), [20])
+    for day in map(day_after, old):
+        await site.ask(api.Delete(day, captures_only=True))
+    await site.fill(range(-new_days, 0), [packets] * 4)
+    await asyncio.sleep(30)
+    await fill_evenly(site, machines)
+    fill_to(0.84, machines)
+    await asyncio.sleep(5)
+    site.stop(machines[-1])
+    await site.ask(api.Drain(machines[-1].id))
+    await asyncio.sleep(120)
+
+
+def test_the_repairs_of_old_matrices_leave_room_for_the_one_whose_captures_go_next(tmp_path):
+    async def scenario(site):
+        await crowded_without_a_node(site, 12, 1, 2000)
+        assert not await site.health()
+        await site.send(capture(day_after(0), 0))
+        await until_safe(site)
+
+    run(scenario, tmp_path, keep_snapshots_s=1)
+
+
+class StillFull(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=StillFull, reason="C162: one matrix's repair can exceed the reserve")
+def test_room_is_made_though_the_only_published_matrix_has_no_room_for_its_copies(tmp_path):
+    async def scenario(site):
+        await crowded_without_a_node(site, 0, 1, 30)
+        if message := (await site.health()).get("full-disk"):
+            assert f"the matrix of {day_after(-1)} lacks copies" in message
+            raise StillFull
+
+    run(scenario, tmp_path, keep_snapshots_s=1)
