@@ -70,3 +70,4 @@ What is left uncompacted:
 
 - Each tap's last run of a day, once that is published. A snapshot would then be a new version with nothing new.
 - Appends that add nothing, and those of two watchers that follow one file at once, since neither's are consecutive.
+- A run that was stored again just after a published day's late file, if no further file comes within a minute. No round lists it, so it is deleted like any upload that was given up, and counts as garbage meanwhile.

@@ -21,6 +21,8 @@ It then counts as down, like one whose disk hangs. Pinging all the time would fi
 A process whose call to the coordinator has no answer after 3 s pings it. If that fails, and another node's ping arrives, it sends its calls through that node, and checks both ways every few seconds.
 To count it as mute was rejected. A coordinator that is deaf or overloaded would then take every node out of service, and a mute node cuts its slow replies, which a standby's canvass needs.
 
+A bad link between any other two nodes is only named ([H130](bugs/H130.md)).
+
 ## How old a view is
 
 An echo carries its node's own time, and the next heartbeat to that node returns it. So the heartbeat was made after that time, however long it took to arrive, and no two clocks are compared.

@@ -6,4 +6,4 @@
 - **Cause:** A compacted receipt keeps the epoch of its last append (`compaction` in `plan/compaction.py`). So `Orphans._segments_in` in `control/orphans.py` takes it for one from before the parting, which the first history has, and doesn't offer it. `_orphans` in `control/merging.py` allows for bytes that have moved since only under `RESENT` keys, and nothing spares them.
 - **Fix:** The old catalog's day stands in most such cases, by the rules of [O95](O95.md). Otherwise a compacted receipt is offered again if the day has its appends, and one of them lacks a copy. It adds no packet, and stands in for them as a file that is sent again does.
 - **Cost:** In that second case the day gets one more receipt, and `verify --deep` still names the appends whose own bytes are gone.
-- **Test:** `test_appends_that_only_the_old_catalog_has_compacted_are_kept`, in `tests/simulation/test_restored_appends.py`. The tester's script passes in both forms. With `--live`, two other runs ended before the restore, since the script saw no compaction.
+- **Test:** `test_appends_that_only_the_old_catalog_has_compacted_are_kept`, in `tests/simulation/test_restored_appends.py`. The tester's script passes in both forms. With `--live`, two other runs ended before the restore, since the script saw no compaction. Three more runs showed why: the control node that wasn't rolled back had receipts with no copy on any running node, so every round rightly waited, and only a round lists a compaction.

@@ -108,7 +108,7 @@ def test_usage_gives_no_size_before_a_day_is_audited(day):
 def test_health_follows_a_cluster_down(start_cluster, monkeypatch):
     cluster = start_cluster(4)
     monkeypatch.setenv("HYPERSUM_STORE", str(cluster.client_file))
-    assert run("health").out == "ok\n"
+    assert (done := run("health")).out == "ok\n" and "counted by name and size" in done.err
     os.kill(cluster.nodes[3].pid, signal.SIGKILL)
     wait_for(lambda: Cluster(cluster.client_file).call(api.GetStatus()).roster.down, "the loss")
     assert [r["kind"] for r in json_lines(run("health", "--json", code=1))[0]["reasons"]] == ["lost-node"]

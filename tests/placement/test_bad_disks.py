@@ -11,6 +11,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from hypersum.client import health
 from hypersum.errors import Corrupt, DiskFull, Unavailable
 from hypersum.node.ingest import Ingest
 from hypersum.plan.stored import Ref
@@ -314,6 +315,25 @@ def test_a_copy_that_has_rotted_unread_is_not_called_sound(tmp_path):
         assert await site.health()
 
     run(scenario, tmp_path, scrub_bytes_per_s=1)
+
+
+@pytest.mark.parametrize("scrub_bytes_per_s", [1, 10**5])
+def test_health_says_no_copy_was_read_later_than_it_was(tmp_path, scrub_bytes_per_s):
+    async def scenario(site):
+        *_, bad = await site.found("aaa")
+        await asyncio.sleep(30)
+        await site.fill([0], sizes=[20])
+        await asyncio.sleep(120)
+        [path] = (path for name, path in bad.blobs().items() if ".piece-" in name)
+        path.write_bytes(b"\0" + path.read_bytes()[1:])
+        for rotten_s in range(1, 200):
+            await asyncio.sleep(1)
+            if health.judge(status := await site.ask(api.GetStatus()), [], 0):
+                break
+            assert health.unread_s(status) >= rotten_s
+        assert ("damage" in await site.health()) == (scrub_bytes_per_s > 1)
+
+    run(scenario, tmp_path, scrub_bytes_per_s=scrub_bytes_per_s)
 
 
 def test_a_copy_that_has_been_cut_short_is_made_again_without_a_scrub(tmp_path):

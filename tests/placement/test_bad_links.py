@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from hypersum.errors import Unavailable
+from hypersum.protocol.messages import ListFolders
 from tests.placement.site import capture, day_after, run
 
 
@@ -23,5 +24,38 @@ def test_a_whole_file_gets_an_answer_though_its_node_cannot_reach_one_of_three(t
         upload = entry.host.process.spawn(entry.host.node.ingest.upload("tap", "file", read, len(data)))
         await asyncio.wait([upload], timeout=45)
         assert upload.done() and isinstance(upload.exception(), Unavailable | None)
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("zones", ["aaa", "abcabc"])
+def test_health_names_a_bad_link_between_two_nodes_until_it_works(tmp_path, zones):
+    async def scenario(site):
+        machines, coordinator = await site.found(zones), await site.coordinator()
+        *_, one, other = (machine for machine in machines if machine is not coordinator)
+        site.network.cut.add((one.address, other.address))
+        with pytest.raises(Unavailable):
+            await site.on(one, one.host.node.peers.call(other.address, ListFolders()))
+        await asyncio.sleep(30)
+        assert (found := await site.health()).keys() == {"bad-link"}
+        assert f"from {one.id} to {other.id}" in found["bad-link"]
+        site.network.cut.clear()
+        await asyncio.sleep(10)
+        assert not await site.health()
+
+    run(scenario, tmp_path)
+
+
+def test_a_node_that_was_off_is_not_taken_for_a_bad_link(tmp_path):
+    async def scenario(site):
+        one, *_, other = await site.found("aaaa")
+        site.stop(other)
+        with pytest.raises(Unavailable):
+            await site.on(one, one.host.node.peers.call(other.address, ListFolders()))
+        await asyncio.sleep(30)
+        site.boot(other)
+        for _ in range(40):
+            await asyncio.sleep(0.5)
+            assert "bad-link" not in await site.health()
 
     run(scenario, tmp_path)

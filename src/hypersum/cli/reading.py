@@ -105,7 +105,7 @@ def verify(
             recounted = f", {report.recounted:,} captures counted again" if deep else ""
             print(
                 f"{day} version {report.version} is sound: {report.packets:,} packets in {report.tiles:,} "
-                f"tiles match {count_text(report.receipts, 'receipt')}{recounted}"
+                f"tiles match {count_text(report.receipts, 'receipt')}{recounted} (one copy of each was read)"
             )
     for problem in problems[1:]:
         note(problem)

@@ -155,15 +155,19 @@ def _print_progress(report: "Progress", windows: bool) -> None:
 
 def health(store: Store, as_json: Json = False) -> None:
     """Check a cluster. Exits 0 if all is well, 1 on a warning, and 2 if anything is critical."""
-    from hypersum.client.health import Severity, examine
+    from hypersum.client.health import Severity, duration_text, examine
 
-    reasons, taps = examine(lambda: connect(store, HEALTH_PATIENCE_S))
+    reasons, taps, unread_s = examine(lambda: connect(store, HEALTH_PATIENCE_S))
     lags = {tap.name: round(lag_s, 1) for tap in taps if (lag_s := tap.lag_s(time.time())) is not None}
     level = max((reason.level for reason in reasons), default=Severity.OK)
     if as_json:
-        print_json({"status": level.name.lower(), "code": level, "reasons": reasons, "lag_s": lags})
+        verdict = {"status": level.name.lower(), "code": level, "reasons": reasons}
+        print_json(verdict | {"lag_s": lags, "unread_s": unread_s and round(unread_s, 1)})
     else:
         print("\n".join(printable(f"{r.level.name.lower()}: {r.message}") for r in reasons) or "ok")
+        if level == Severity.OK:
+            read = f"each was read within {duration_text(unread_s)}" if unread_s else "some are not yet read"
+            note(f"copies are counted by name and size, and {read}")
         if live := [f"{tap.name} {lags[tap.name]:.0f} s" for tap in taps if tap.live]:
             note(f"lag: {', '.join(live)}")
     raise typer.Exit(level.value)

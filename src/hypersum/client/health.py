@@ -40,18 +40,24 @@ def check(connect: Callable[[], Cluster]) -> list[Reason]:
     return examine(connect)[0]
 
 
-def examine(connect: Callable[[], Cluster]) -> tuple[list[Reason], list[api.Tap]]:
-    """Return what is wrong, worst first, and the taps. A cluster that can't be asked is critical."""
+def examine(connect: Callable[[], Cluster]) -> tuple[list[Reason], list[api.Tap], float | None]:
+    """Return what is wrong, worst first, the taps and `unread_s`. One that can't be asked is critical."""
     try:
         cluster = connect()
         status = _checked_status(cluster)
         # A halted cluster answers nothing else.
         taps = [] if status.halted else cluster.call(api.ListTaps())
-        return judge(status, taps, time.time()), taps
+        return judge(status, taps, time.time()), taps, unread_s(status)
     except HypersumError as error:
         advice = "; most control nodes must be up: start them, or read their logs"
         message = f"{error}{advice}" if isinstance(error, Unavailable) else str(error)
-        return [Reason(Severity.CRITICAL, "unreachable", message)], []
+        return [Reason(Severity.CRITICAL, "unreachable", message)], [], None
+
+
+def unread_s(status: api.ClusterStatus) -> float | None:
+    """Return the time within which every copy has been read, if each has. Later damage isn't known yet."""
+    times_s = [report.unread_s for report in _live_reports(status).values()]
+    return None if None in times_s else max(filter(None, times_s), default=None)
 
 
 def _checked_status(cluster: Cluster) -> api.ClusterStatus:
@@ -214,6 +220,11 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
     if detoured := [node for node, report in _live_reports(status).items() if report.detoured]:
         message = f"{_some(detoured)} can call the coordinator only through another node: check its network"
         yield Reason(Severity.WARNING, "mute-node", message)
+    up = {m.address: m.id for m in status.roster.members if m.id not in status.roster.down}
+    callers = ((node, report) for node, report in _live_reports(status).items() if not report.detoured)
+    if links := [f"from {node} to {up[at]}" for node, r in callers for at in r.unreached if at in up]:
+        message = f"calls fail {_some(links)}, which slows or refuses some uploads: check the network"
+        yield Reason(Severity.WARNING, "bad-link", message)
     if stalled := [node for node, report in _live_reports(status).items() if report.stalled]:
         message = f"a process of {_some(stalled)} has stopped answering: restart the node if that lasts"
         yield Reason(Severity.WARNING, "stalled-process", message)

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from hypersum.errors import Busy, Denied, HypersumError, Stale, Unavailable
 from hypersum.node.joining import ASKS_A_SECOND, ask_in_turn, pause_s
 from hypersum.node.label import copy_refusal, incarnation_of, read_label, write_label
-from hypersum.node.reach import Voice, Way
+from hypersum.node.reach import Links, Voice, Way
 from hypersum.node.transport import Peers, first_answer
 from hypersum.protocol import api
 from hypersum.protocol.config import DIGEST, ClusterConfig, host_of
@@ -74,6 +74,7 @@ class Follower:
         self.control_count, self.quorum = len(config.control), config.quorum
         self.control_addresses = [control.address for control in config.control]
         self.voice, self.way = Voice(peers, self._audience), Way(peers, self._listeners)
+        self.links = Links(peers)
         self.layout = Layout([self.me])
         self.down: frozenset[str] = frozenset()
         self.quiet: frozenset[str] = frozenset()  # Worth asking only when no other node will do.
@@ -179,6 +180,10 @@ class Follower:
     async def on_heartbeat(self, heartbeat: Heartbeat) -> Echo:
         self.voice.on_heartbeat()
         self.way.on_heartbeat(heartbeat.coordinator)
+        # A backlog delays calls on sound links too.
+        self.links.on_heartbeat(
+            lambda at: not (self.voice.is_mute or heartbeat.pause_s or at in self.peers.down)
+        )
         view, witness = await self._fetch_view(heartbeat), heartbeat.witness
         last = self.heartbeat.witness if self.heartbeat else witness
         if last.term_id == witness.term_id and last.commit > witness.commit:

@@ -21,6 +21,8 @@ T = TypeVar("T")
 PING_S = 3.0
 PING_EVERY_S = 1.0
 DETOURS_TRIED = 3
+LINK_REST_S = 5.0  # Between one process's pings of doubted links. By then a node that has died is down.
+BAD_LINK_S = 15.0
 BEAT_GAP_S = 3.0  # A node that is cut off altogether, or paused, is down anyway, and is back at once.
 
 
@@ -80,6 +82,35 @@ class Voice:
         except HypersumError as error:
             await asyncio.sleep(2 * PING_EVERY_S)
             raise Unavailable(str(error)) from error
+
+
+class Links:
+    """Which nodes this process can't call, though they are up. It asks only after a call has failed."""
+
+    def __init__(self, peers: Peers) -> None:
+        self.unreached: set[str] = set()  # Addresses.
+        self._peers, self._pinged_s = peers, -inf
+        self._pinging: asyncio.Task[None] | None = None
+
+    def on_heartbeat(self, is_up: Callable[[str], bool]) -> None:
+        """`is_up` takes an address."""
+        failing, now_s = self._peers.failing_since_s, monotonic()
+        for address in [address for address in failing if not is_up(address)]:
+            del failing[address]
+        self.unreached &= failing.keys()
+        due = next((a for a, since_s in failing.items() if now_s - since_s > LINK_REST_S), None)
+        if due and now_s - self._pinged_s > LINK_REST_S:
+            self._pinging, self._pinged_s = asyncio.create_task(self._ping(due)), now_s
+
+    async def _ping(self, address: str) -> None:
+        failing, began_s = self._peers.failing_since_s, monotonic()
+        works = await reaches(self._peers, address)
+        since_s = failing.pop(address, None)
+        if works:
+            self._pinged_s = -inf
+        elif since_s is not None:
+            failing[address] = since_s  # It now comes last.
+            self.unreached.update([address] * (began_s - since_s > BAD_LINK_S))
 
 
 class Way:

@@ -89,6 +89,7 @@ class Peers:
         self.quiet: frozenset[str] = frozenset()
         self.disk = ""  # This node's label.
         self.has_failed = False  # A call has been long silent, or had no connection: see `reach.Voice`.
+        self.failing_since_s: dict[str, float] = {}  # The same by address, until `reach.Links` clears it.
         self._address, self._secret, self._context, self._handlers = address, secret, context, handlers
         self._lines: set[Line] = set()
 
@@ -114,6 +115,10 @@ class Peers:
             ssl=self._context, limit=0, keepalive_timeout=300, ttl_dns_cache=KEEP_ADDRESS_S
         )
 
+    def _note_failure(self, address: str) -> None:
+        self.has_failed = True
+        self.failing_since_s.setdefault(address, monotonic())
+
     async def watch(self) -> None:
         """End the requests that have been silent too long."""
         try:
@@ -125,7 +130,8 @@ class Peers:
                 for line in self._lines:
                     doubted = line.address in self.down or (line.hasty and line.address in self.quiet)
                     limit_s = SILENCE_IF_DOWN_S if doubted else SILENCE_S
-                    self.has_failed |= not doubted and now_s - line.heard_s > SUSPECT_S
+                    if not doubted and now_s - line.heard_s > SUSPECT_S:
+                        self._note_failure(line.address)
                     if now_s - line.heard_s > limit_s and not line.deadline.expired():
                         line.deadline.reschedule(0)
         finally:
@@ -144,7 +150,8 @@ class Peers:
         except TimeoutError:
             raise Unavailable(f"{address} doesn't answer") from None
         except aiohttp.ClientError as error:
-            self.has_failed |= address not in self.down and address not in self.quiet
+            if address not in self.down and address not in self.quiet:
+                self._note_failure(address)
             raise Unavailable(f"{address} can't be reached: {error}") from error
 
     async def exchange(

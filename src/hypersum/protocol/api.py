@@ -197,6 +197,8 @@ class NodeReport(Struct, frozen=True, gc=False):
     passing_bytes: int = 0  # Of files still being written. It calls them free, and its neighbours don't.
     scratch_bytes: int = 0  # Those of `used_bytes` that are readers' results.
     volume_bytes: int = 0  # The size of its file system.
+    unreached: tuple[str, ...] = ()  # The addresses of some nodes that are up, and that it can't call.
+    unread_s: float | None = None  # It has read all its copies within this time, if it has since it started.
 
     @property
     def is_stuck(self) -> bool:

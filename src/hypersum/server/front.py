@@ -87,6 +87,7 @@ class Front(Node):
             damaged=sum(report.damaged for report in reports),
             mute=any(report.mute for report in reports),
             detoured=any(report.detoured for report in reports),
+            unreached=max((report.unreached for report in reports), key=len),
             stalled=sum(child.stalled for child in self._children),
             memory_bytes=sum(report.memory_bytes for report in reports),
             cpu_s=sum(report.cpu_s for report in reports),

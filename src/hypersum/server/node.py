@@ -67,6 +67,7 @@ BACKLOG = 2048
 ROUTINE_S = 2.0
 KEEPALIVE_S = 20  # Also keeps an idle path open through firewalls and tunnels, for the next round.
 KEEP_QUARANTINE_S = 86400
+NAMED_LINKS = 3
 
 
 def _time_a_probe() -> float:
@@ -238,6 +239,8 @@ class Node:
             hung=self.is_hung(),
             mute=self.follower.voice.is_mute,
             detoured=bool(self.follower.way.via),
+            unreached=tuple(sorted(self.follower.links.unreached)[:NAMED_LINKS]),
+            unread_s=self.repairer.unread_s,
             repairs=self.repairer.queued,
             settings=self.config.settings.shared() if self.me.control else None,
         )
