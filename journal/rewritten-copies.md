@@ -5,10 +5,18 @@ such copy, which therefore counts once. Four kinds still counted twice: a copy o
 was sent as appends, and a copy of a file that 0.5.0 took ([P6](bugs/P6.md), [P52](bugs/P52.md)). Two taps on one link have the same packets
 at nearly the same times, and must still count twice.
 
+## The two promises
+
+1. Receipts that have a packet in common know it, and have it in the same day. A file for which that can't be arranged gets no receipt.
+2. A refusal advises a cut only if the days are shown to hold just the packets that it drops, by an identity or by their cells' fingerprint.
+
+The first rules guessed at these from a file's days and length, and each patch left a variant. Now a census notes the two facts that were guessed: its first untimed packet, and a hash of its first 100 frames.
+`tests/client/test_copy_histories.py` holds random histories to both promises, with boots in 1970, untimed packets, forks, appends, deletions and expiries. It found [P131](bugs/P131.md) and [P132](bugs/P132.md), and passed 6,000 histories after their fixes.
+
 ## The rule
 
 Where two captures seem to part, their next 100 packets are read. If those differ only as copies do, the upload is refused, with the other file's
-name and the command that cuts off what has been counted (`work/rewritten_copies.py`). This uses the captures themselves, so it also works with
+name (`work/rewritten_copies.py`). This uses the captures themselves, so it also works with
 receipts that have no second identity.
 
 Times tell a copy from another tap. One copy maps each tick to one other tick, so all 100 times must be the same number of copies apart, and at
@@ -27,8 +35,6 @@ Letting each file go on from the other was tried, and every repair left a varian
 [P80](bugs/P80.md), [P90](bugs/P90.md), [P91](bugs/P91.md)). Now the later file gets no receipt (`plan/dated_copies.py`). It is a duplicate if the earlier one has all its
 packets and has lost none of the days in question. Otherwise it is refused. So an original that follows a copy of its beginning has to be cut, even a watched one.
 
-A refusal advises a cut only if the days hold exactly that many packets of the file. After a deletion they may hold its end and not its beginning.
-
 ## What was rejected
 
 | Option | Why |
@@ -43,6 +49,6 @@ A refusal advises a cut only if the days hold exactly that many packets of the f
 A pair of files that begin alike, of which one has something to rewrite, is read from its beginning to where they part. In a `build` folder the
 whole file is read once more, to see that it hasn't changed. A receipt in binary times has up to 17 more heads, of 16 bytes each.
 
-If the other capture is no longer kept, its receipt is all the evidence. The upload is then refused if its first packet is another form of that
-capture's, or if it has the same first packet and either the same cells, or packets in 1970 where the other has none, or the reverse. That can refuse a second tap in binary times whose clock is within eight
-ticks of the first's. So can a delay that is the same whole number of ticks, up to eight, for all 100 packets. The message says how to go on.
+If the other capture is no longer kept, its receipt is all the evidence. The upload is then refused if one of the two has something to rewrite, and their first 100 frames are the same.
+A receipt of 0.5.0 has no hash of those, so it also keeps out a file that merely starts alike. A second tap in binary times is refused if its clock is within eight
+ticks of one whose capture has gone, or if its delay is the same whole number of ticks, up to eight, for all 100 packets. The message says how to go on.

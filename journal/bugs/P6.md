@@ -1,16 +1,16 @@
 # P6: a capture and its `editcap` copy counted twice
 
-Status: open in part. `test_decimal_copies_of_two_generations_count_once` and `test_a_part_of_a_capture_that_is_no_longer_kept_counts_once`, in `tests/client/test_rewritten_copies.py`, are expected to fail.
+Status: open in part. `test_decimal_copies_of_two_generations_count_once`, in `tests/client/test_rewritten_copies.py`, is expected to fail.
 
 - **Found by** an independent tester of captures and their compression.
 - **How it showed:** 38,815 and 40,000 packets for 20,000.
 - **Cause:** The identity hashes what `editcap` rewrites: binary times, missing times, and big-endian NFLOG and pflog headers.
 - **Fix:** The walk also finds the identity that the copy would have, and a day takes either for the other. Changing the identity itself would have made stored captures count again.
   A copy of another length is found by the first packet that it would have, and is then compared with the identities of the original's copy.
-  A copy of a copy, or one of a file that was sent as appends or to 0.5.0, is [known by its packets](../rewritten-copies.md) and refused.
+  A copy of a copy, or one of a file that was sent as appends or to 0.5.0, is [known by its packets](../rewritten-copies.md) and refused. If the other capture has gone, [a hash of its first frames](P111.md) stands in for them.
 - **Not covered:**
   - Two generations of a file in binary times that have both been saved in decimal times. Neither shows that it was ever binary, and they are byte for byte what two taps a microsecond apart would write. A ninth generation likewise passes for a tap with a steady delay.
   - The same if one is still binary, but 0.5.0 took it. Its receipt doesn't say so, and finding out would mean reading every tap's file of that second for each late upload.
-  - A later generation of a part of a capture that is no longer kept, if it has the same first packet and then differs within 100. The same goes for a first copy if 0.5.0 took the capture. The receipt has only hashes of 1, 100 and all packets, so it looks the same for a sound file that merely starts alike, which [must be taken](P51.md).
+  - A copy as pcap that shows nothing of what was rewritten, if its original has gone and 0.5.0 took it. Neither file then has a sign, as in the first case.
 - **Cost:** Such packets are hashed three times, and pcapng in binary times leaves the quick loop. A census has the new fields `rewritten`, `rewritten_head` and `near_heads`.
 - **Test:** `tests/build/test_copies.py`, and `tests/client/test_rewritten_copies.py`, which sends twelve kinds of original in random forms, lengths and orders.

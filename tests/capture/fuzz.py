@@ -122,7 +122,7 @@ def walk_exactly(rng, files):
     exact = [np.frombuffer(each, np.uint8).copy() for each in (data, interfaces * rng.choice([1, 2]))]
     results, trust = [], rng.randrange(3)
     for details in np.empty(0, DETAIL), np.empty(limit, DETAIL):  # Asking for them rules out every short cut.
-        filled = np.zeros(14, np.int64)
+        filled = np.zeros(15, np.int64)
         outputs = [np.zeros(limit * words, np.uint64) for words in (4, 1, 1, 4)]
         stop, at, size, _ = _loops.walk(format, big, 0, limit, *exact, details, filled, *outputs, trust)
         results.append((stop, at, stop and size, [array.tobytes() for array in (filled, *outputs)]))

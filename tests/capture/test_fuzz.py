@@ -31,4 +31,4 @@ def test_the_walk_refuses_an_output_that_is_too_small(short):
     outputs = [np.empty((5 - (n == short), words), np.uint64) for n, words in enumerate((4, 1, 1, 4))]
     details = np.empty(5 - (short == 4), DETAIL)
     with pytest.raises(ValueError, match="don't fit"):
-        _loops.walk(3, False, 0, 5, b"", b"", details, np.zeros(14, np.int64), *outputs)
+        _loops.walk(3, False, 0, 5, b"", b"", details, np.zeros(15, np.int64), *outputs)

@@ -1,41 +1,29 @@
 """However `editcap` has copied a capture, and however each was sent, no packet of it counts twice."""
 
-import asyncio
-import io
 import random
 import re
 import shutil
 import subprocess
-from collections import Counter
 from contextlib import suppress
 from functools import cache
 
 import pytest
-from msgspec.structs import replace
 
 from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
-from hypersum.capture.cursor import read_packets
-from hypersum.capture.pieces import count_piece, identities
-from hypersum.capture.rewriting import read_samples
-from hypersum.errors import ChainEnded, NotFound, Refused
-from hypersum.periods import day_of, start_s
+from hypersum.errors import ChainEnded, Refused
+from hypersum.periods import start_s
 from hypersum.plan.compaction import runs
-from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import UNTIMED_DAY, Parent, Segment
-from hypersum.plan.stored import Piece, Stored, pack
-from hypersum.work.intake import admit
-from hypersum.work.pieces import first_carry
+from hypersum.plan.receipt import UNTIMED_DAY
 from tests.build.test_copies import NG, pflog
 from tests.capture import forms, wire
 from tests.client.commands import write
+from tests.client.copies import DAYS, edited, numbers, with_days
 from tests.client.test_identity import way  # noqa: F401
-from tests.records.test_rule import World
 
 pytestmark = pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
 
 COUNT = 3000  # Enough for a loss of nanoseconds to change some microseconds.
 PACKETS = [p for p in wire.traffic(2 * COUNT) if p.pair[0] != "unaddressed"][:COUNT]
-DAYS = "2027-01-04", "2027-01-05"
 LENGTHS = 40, 150, 1700, COUNT
 
 
@@ -96,96 +84,16 @@ def joined(original, end=COUNT, first=0):
     return header + b"".join(records[first:end])
 
 
-def edited(data, form="pcapng"):
-    return subprocess.run(
-        ["editcap", "-F", form, "-", "-"], input=data, capture_output=True, check=True
-    ).stdout
-
-
 @cache
 def copy_of(name, generations, end):
     return edited(copy_of(name, generations - 1, end)) if generations else joined(ORIGINALS[name], end)
 
 
-@cache
-def numbers(data, first=0, day=None):
-    """Count a capture's frames from `first` on, in one day or in all."""
-    found = read_samples(io.BytesIO(data), None, first, 2**32)
-    return Counter(one.frame for one in found if day in (None, day_of(one.second // 3600)))
-
-
-class Days(World):
-    """The real bookkeeping, with each capture as one piece in memory."""
-
-    def __init__(self):
-        super().__init__(0)
-        self.files, self.total = {}, 0
-
-    def _open(self, segment):
-        if (data := self.files[segment.upload]) is None:
-            raise NotFound("gone")
-        return io.BytesIO(data), first_carry(segment.parent, segment.census.rule)
-
-    def _piece(self, stream, carry, skip=0):
-        census = count_piece(stream, carry, last=True, on_leaf=id, skip=skip, sample_stride=1000)
-        return Piece(0, 0, census, (), skip=skip)
-
-    async def send(self, data, parent=None, rule=COUNTING_RULE):
-        """Under the trusting rule, it is taken as release 0.5.0 took it. Returns the next append's parent."""
-        self.files[upload := f"{len(self.files) + 1}-0"] = data
-        piece = self._piece(io.BytesIO(data), carry := first_carry(parent, rule))
-        piece = replace(piece, census=replace(piece.census, rule=rule))
-        segment = Segment(upload, "a", upload, 1.0, pack([piece]), Stored(()), parent=parent)
-        self.total += (await admit(segment, Pieces(self), self.index.offer)).new_packets
-        *_, last = read_packets(io.BytesIO(data), carry, last=True, skip=0, end=segment.end)
-        days = dict(parent.days if parent else ()) | dict.fromkeys(segment.days, segment.identity)
-        latest_s = int(last.details["second"][-1])
-        return Parent(segment.head, segment.start, segment.end, segment.identity, latest_s, (*days.items(),))
-
-    async def forget(self, day):
-        self.total -= sum(receipt.packets for receipt in (await self.index.ledger(day)).receipts)
-        self.index.delete(day)
-
-    async def packets(self, backwards=False):
-        """Count the frames that a rebuild would add. It may take the receipts in any order."""
-        frames = Counter()
-        for name in self.index.days:
-            ledger = await self.index.ledger(name)
-            ledger = Ledger(ledger.receipts[:: -1 if backwards else 1])
-            for index, first in ledger.share_out(0, len(ledger.receipts), (), adds_last=True).items():
-                frames += numbers(self.files[ledger.receipts[index].segment.upload], first, name)
-        return frames
-
-    async def follow(self, original, end, parent, rule=COUNTING_RULE):
-        """Do as a watcher does when its file has grown."""
-        with suppress(ChainEnded):
-            return await self.send(joined(original, end, parent.packets if parent else 0), parent, rule)
-        return await self.send(joined(original, end))
-
-
-class Pieces:
-    def __init__(self, days):
-        self._days = days
-
-    async def count(self, jobs, prefix):
-        return [self._days._piece(*self._days._open(job.segment), job.skip) for job in jobs]
-
-    async def identities(self, segment, index, after, rewritten=False):
-        return identities(*self._days._open(segment), last=True, after=after, rewritten=rewritten)
-
-    async def read(self, segment, reader):
-        return reader(self._days._open(segment)[0])
-
-    async def is_whole(self, segment):
-        return True
-
-
-def with_days(scenario):
-    async def main():
-        await (days := Days()).take_over()
-        await scenario(days)
-
-    asyncio.run(main())
+async def follow(days, original, end, parent, rule=COUNTING_RULE):
+    """Do as a watcher does when its file has grown."""
+    with suppress(ChainEnded):
+        return await days.send(joined(original, end, parent.packets if parent else 0), parent, rule)
+    return await days.send(joined(original, end))
 
 
 @pytest.mark.parametrize("name", ORIGINALS)
@@ -201,7 +109,7 @@ def test_a_day_has_each_packet_of_the_longest_form_that_it_took_once(name):
             story.append((kind, end, rule))
             try:
                 if kind == "append":
-                    parent = await days.follow(ORIGINALS[name], end, parent, rule)
+                    parent = await follow(days, ORIGINALS[name], end, parent, rule)
                 elif kind == "pcap" and not is_unmarked:
                     await days.send(edited(copy_of(name, 0, end), "pcap"), rule=rule)
                 else:
@@ -229,7 +137,9 @@ def test_two_taps_on_one_link_count_twice(bits, delays_s, as_appends):
     async def scenario(days):
         taps, parents = (binary(bits), binary(bits, delays_s)), [None, None]
         for end in (*[300, 301, 302, 500] * as_appends, COUNT):
-            parents = [await days.follow(tap, end, parent) for tap, parent in zip(taps, parents, strict=True)]
+            parents = [
+                await follow(days, tap, end, parent) for tap, parent in zip(taps, parents, strict=True)
+            ]
         for tap in taps:
             await days.send(joined(tap))
         assert days.total == 2 * COUNT
@@ -241,7 +151,7 @@ def test_two_taps_on_one_link_count_twice(bits, delays_s, as_appends):
 def test_a_copy_of_a_capture_that_is_no_longer_kept_is_refused(name):
     async def scenario(days):
         await days.send(copy_of(name, 0, COUNT), rule=TRUSTING_RULE)
-        days.files = dict.fromkeys(days.files)
+        days.gone |= set(days.files)
         with pytest.raises(Refused, match="it may be another form of 1-0"):
             await days.send(copy_of(name, 1, COUNT))
 
@@ -381,9 +291,9 @@ def test_a_short_copy_does_not_make_up_for_the_deleted_day_of_an_append():
 def test_a_run_of_appends_is_not_compacted_across_a_copy_with_another_head():
     async def scenario(days):
         original = ORIGINALS["2^-10"]
-        parent = await days.follow(original, 200, None)
+        parent = await follow(days, original, 200, None)
         await days.send(edited(joined(original, 150)))
-        await days.follow(original, 400, await days.follow(original, 300, parent))
+        await follow(days, original, 400, await follow(days, original, 300, parent))
         ledger = await days.index.ledger(DAYS[0])
         assert ledger.receipts[1].segment.head != parent.head
         assert [run for run, _ in runs(ledger, parent.head, days.index.day(DAYS[0]), ())] == [[2, 3]]
@@ -395,7 +305,7 @@ def test_a_run_of_appends_is_not_compacted_across_a_copy_with_another_head():
 def test_an_original_is_refused_after_its_copy_as_pcap_has_gone(deleted):
     async def scenario(days):
         await days.send(edited(over_midnight(400, 20), "pcap"))
-        days.files = dict.fromkeys(days.files)
+        days.gone |= set(days.files)
         if deleted:
             await days.forget(deleted)
         with pytest.raises(Refused, match="it may be another form of 1-0"):
@@ -416,7 +326,7 @@ def test_a_refusal_says_to_cut_off_the_longest_form(earlier):
 
 
 @pytest.mark.parametrize("order", [1, -1])
-@pytest.mark.parametrize("name", ["CAN", "picoseconds"])
+@pytest.mark.parametrize("name", ["CAN", "picoseconds", "picoseconds in an earlier section"])
 def test_a_copy_counts_once_if_only_a_second_interface_is_rewritten(name, order):
     async def scenario(days):
         if name == "CAN":
@@ -426,6 +336,8 @@ def test_a_copy_counts_once_if_only_a_second_interface_is_rewritten(name, order)
             second = {"resolution": 12, "offset_s": forms.NOON}
             original = on_a_second_interface(NG, second, lambda p: (10**12 // 3, p.frame))
         data = joined(original, 300)
+        if "section" in name:
+            data = joined(original, 200) + joined(untimed(()), 300, 200)
         for one in [data, edited(data, "pcapng" if name == "CAN" else "pcap")][::order]:
             with suppress(Refused):
                 await days.send(one)
@@ -459,18 +371,16 @@ def test_decimal_copies_of_two_generations_count_once():
     with_days(scenario)
 
 
-LIKE_A_FORK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="P6: no receipt of 0.5.0 tells it from a fork"
+@pytest.mark.parametrize("rule", [TRUSTING_RULE, COUNTING_RULE])
+@pytest.mark.parametrize(
+    ("kind", "generations"), [("untimed early", 1), ("CAN early", 1), ("2^-10", 3), ("2^-32", 8)]
 )
-
-
-@pytest.mark.parametrize("kind", ["untimed early", pytest.param("CAN early", marks=LIKE_A_FORK)])
-def test_a_part_of_a_capture_that_is_no_longer_kept_counts_once(kind):
+def test_a_part_of_a_capture_that_is_no_longer_kept_counts_once(kind, generations, rule):
     async def scenario(days):
-        await days.send(copy_of(kind, 0, COUNT), rule=TRUSTING_RULE)
-        days.files = dict.fromkeys(days.files)
+        await days.send(copy_of(kind, 0, COUNT), rule=rule)
+        days.gone |= set(days.files)
         with suppress(Refused):
-            await days.send(copy_of(kind, 1, 150))
+            await days.send(copy_of(kind, generations, 150))
         assert days.total == COUNT
 
     with_days(scenario)

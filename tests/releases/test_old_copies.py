@@ -13,7 +13,8 @@ import pytest
 from hypersum.capture.old_digest import digest_all
 from hypersum.capture.pieces import count_piece
 from hypersum.errors import Refused
-from hypersum.plan.receipt import OldDigest, Segment
+from hypersum.plan.ledger import Ledger
+from hypersum.plan.receipt import UNTIMED_DAY, OldDigest, Receipt, Segment
 from hypersum.plan.stored import Piece, pack
 from hypersum.work.old_copies import compare_with_old
 from tests.capture import wire
@@ -84,12 +85,25 @@ def test_the_file_itself_is_known_and_late_files_are_taken(form):
     assert shared(FORMS[form](following), "a", form) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="P112: every boot passes the same seconds of 1970")
 def test_the_next_boot_of_a_tap_whose_clock_starts_in_1970_is_taken():
     first, second = (
         [(20 + boot + n, frame) for n, (_, frame) in enumerate(traffic(30, seed=boot)[0])] for boot in (0, 1)
     )
     assert shared(FORMS["pcapng-flags"](second), "a", "pcapng-flags", first) == 0
+    for copy in first, first[:20], first + [(50 + time_s, frame) for time_s, frame in second]:
+        with pytest.raises(Refused, match="which an earlier release knew only by its bytes"):
+            shared(FORMS["pcap"](copy), "a", "pcapng-comments", first)
+
+
+@pytest.mark.parametrize(("days_later", "unset", "relatives"), [(1, 5, []), (0, 5, [0]), (1, 100, [0])])
+def test_boots_that_share_only_1970_are_not_compared(days_later, unset, relatives):
+    def boot(days):
+        packets = [(n if n < unset else NOON + 86400 * days, frame) for n, (_, frame) in enumerate(PACKETS)]
+        return FORMS["pcap"](packets)
+
+    old = segment_of(boot(0), "a", "old", OldDigest(*digest_all(io.BytesIO(boot(0)))))
+    ledger = Ledger([Receipt(old.within(UNTIMED_DAY), 0, 0, (), (), other_days=old.days[1:])])
+    assert ledger.old_relatives(segment_of(boot(days_later), "a", "new"), old.head, 0) == relatives
 
 
 def test_a_folder_takes_a_longer_file_that_began_with_one_that_has_gone(tmp_path, monkeypatch):

@@ -50,6 +50,9 @@ class PieceCensus(Struct, frozen=True, gc=False):
     rewritten_start: bytes = b""  # As `rewritten`, for `start`.
     near_heads: tuple[bytes, ...] = ()  # Beside `head`, those that copies and originals may have.
     changeable: bool = False  # Whether it has an interface whose packets a copy may change unforeseen.
+    first_untimed: int = 0  # The number, from 1, of its first packet that has no time, if any.
+    # A sum over those of the first SHARED_START packets that it has, which no copy changes. 0 if unknown.
+    start_frames: int = 0
 
 
 class Leaf(Struct, frozen=True):

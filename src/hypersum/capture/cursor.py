@@ -14,6 +14,7 @@ from hypersum.capture.carry import open_carry
 from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.capture.compression import Buffers, Chunk, Content, Stream
 from hypersum.capture.records import DETAIL, NO_DETAILS, Records
+from hypersum.capture.rewriting import Sample, samples
 from hypersum.capture.streams import CHUNK_BYTES
 from hypersum.capture.window import UNTIMED, Window
 from hypersum.matrix.cells import Words
@@ -112,3 +113,9 @@ def describe(data: Chunk, details: npt.NDArray[np.void], columns: Words | None =
     columns = np.empty((len(Column), len(details)), np.uint64) if columns is None else columns
     _loops.describe(at, data, details, columns)
     return columns
+
+
+def read_samples(stream: Stream, carry: bytes | None, first: int, end: int) -> list[Sample]:
+    """Return a whole file's packets with these indexes."""
+    runs = read_packets(stream, carry, last=True, skip=first, end=end)
+    return [sample for run in runs for sample in samples(run.data, run.details)]

@@ -10,7 +10,7 @@ from hypersum.capture.carry import Carry
 from hypersum.capture.census import COUNTING_RULE, SHARED_START, WINDOW_PACKETS
 from hypersum.capture.compression import Chunk, NoHandOver
 from hypersum.capture.records import DETAIL, Records
-from hypersum.capture.rewriting import near_heads, samples
+from hypersum.capture.rewriting import frames_sum, near_heads, samples
 from hypersum.capture.window import UNTIMED, HourKeys, Position, Window
 
 MAX_HOURS = 2_000
@@ -27,7 +27,7 @@ class Cutter:
         self.records = Records(start.bookmark, start.rule)
         self._rule = start.rule
         self._skip = skip
-        self._window = Window(start.position)
+        self.window = Window(start.position)
         self._waiting: list[HourKeys] = []
         self._hours = set(start.hours)
         self._days = {hour // 24 for hour in start.hours}
@@ -37,26 +37,27 @@ class Cutter:
         self.identities: dict[int, bytes] = {}  # After 1 and SHARED_START packets, once they are passed.
         self.rewritten: dict[int, bytes] = {}  # The same for a copy by `editcap`.
         self.near_heads: tuple[bytes, ...] = ()
+        self.start_frames = 0
         self.tunnelled: Counter[str] = Counter()
 
     @property
     def position(self) -> Position:
-        return self._window.position
+        return self.window.position
 
     def cut(self, chunk: Chunk) -> Iterator[HourKeys]:
         """The packets, not skipped, of the windows that end in this chunk. An empty chunk ends the last."""
-        records, window, marks = self.records, self._window, self._marks
+        records, window, marks = self.records, self.window, self._marks
         records.feed(chunk)
         while records.ready:
             first = window.packets - len(window)
             end = first - first % WINDOW_PACKETS + WINDOW_PACKETS
             if first < self._skip:
                 end = min(end, self._skip)
-            if window.packets or self._rule != COUNTING_RULE:
-                records.fill(window, min([end, *marks]) - first)
+            room = min([end, *marks]) - first
+            if marks and self._rule == COUNTING_RULE:
+                self._walk_start(room - len(window))
             else:
-                records.walk(window, 1, details := np.empty(1, DETAIL))
-                self.near_heads = near_heads(*samples(records.data, details)) if window.packets else ()
+                records.fill(window, room)
             if marks and window.packets == marks[0]:
                 self.identities[marks.pop(0)] = window.position.identity
                 if self._rule == COUNTING_RULE:
@@ -64,9 +65,18 @@ class Cutter:
             if window.packets == end or records.ended:
                 yield from self.end_window()
 
+    def _walk_start(self, limit: int) -> None:
+        """A capture's first packets are noted in ways by which its copies can be known."""
+        before, details = self.window.packets, np.empty(limit, DETAIL)
+        self.records.walk(self.window, limit, details)
+        found = list(samples(self.records.data, details[: self.window.packets - before]))
+        self.start_frames = (self.start_frames + frames_sum(found, before)) % 2**64
+        if found and not before:
+            self.near_heads = near_heads(found[0])
+
     def end_window(self) -> Iterator[HourKeys]:
         """The packets that have been read since the last were given. A piece's end calls for this."""
-        window, waiting = self._window, self._waiting
+        window, waiting = self.window, self._waiting
         first = window.packets - len(window)
         self._find_start()
         for part in window.by_hour(first // WINDOW_PACKETS) if len(window) else ():
@@ -83,19 +93,19 @@ class Cutter:
 
     def hand_over(self, decoder: bytes) -> Carry:
         """The carry at a piece's end, once its last window has been ended."""
-        if self.first_s is None and self._window.packets:
+        if self.first_s is None and self.window.packets:
             raise NoHandOver("no packet so far has a timestamp, so their hour depends on a later piece")
         return Carry(self.position, decoder, self.records.bookmark(), tuple(sorted(self._hours)), self._rule)
 
     def _find_start(self) -> None:
-        if self.first_s is not None or not self._window.packets:
+        if self.first_s is not None or not self.window.packets:
             return
-        seconds = self._window.seconds
+        seconds = self.window.seconds
         if len(timed := seconds[seconds != UNTIMED]):
             self.first_s = int(timed[0])
         elif self.records.ended:
             raise self.records.refusal("no packet has a timestamp from 1970 to 9999, so none has an hour")
-        elif self._window.packets >= MAX_UNTIMED:
+        elif self.window.packets >= MAX_UNTIMED:
             raise self.records.refusal(f"none of the first {MAX_UNTIMED:,} packets has a timestamp")
 
     def _admit(self, epoch_hour: int) -> None:

@@ -35,7 +35,6 @@ from hypersum.capture.cutting import Cutter
 from hypersum.capture.formats import NotACapture
 from hypersum.capture.parallel import ParallelContent
 from hypersum.capture.records import Bookmark
-from hypersum.capture.rewriting import is_changeable
 from hypersum.capture.tally import Tally
 from hypersum.capture.threads import in_order
 from hypersum.capture.window import HourKeys, Position
@@ -126,7 +125,9 @@ def count_piece(
         rewritten_head=cutter.rewritten.get(1, b""),
         rewritten_start=b"" if is_start_unsure else cutter.rewritten.get(SHARED_START, b""),
         near_heads=cutter.near_heads,
-        changeable=last and start.rule == COUNTING_RULE and is_changeable(records.bookmark().interfaces),
+        changeable=start.rule == COUNTING_RULE and records.changeable,
+        first_untimed=cutter.window.first_untimed if start.rule == COUNTING_RULE else 0,
+        start_frames=cutter.start_frames,
         before_last=before.identity if 0 < before.packets == position.packets - 1 else b"",
     )
 

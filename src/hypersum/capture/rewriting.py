@@ -5,17 +5,17 @@ while those of two taps on one link differ by chance. See journal/rewritten-copi
 """
 
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import dropwhile
 from typing import NamedTuple
 
 import numpy as np
 import numpy.typing as npt
+from xxhash import xxh3_64_intdigest
 
-from hypersum.capture.compression import Chunk, Stream
-from hypersum.capture.cursor import read_packets
+from hypersum.capture.compression import Chunk
 from hypersum.capture.formats import Format
 from hypersum.capture.framing import INTERFACE, Trust
-from hypersum.capture.records import NO_DETAILS
 from hypersum.capture.window import Position, Window
 from hypersum.native import _loops
 
@@ -70,14 +70,10 @@ def samples(data: Chunk, details: npt.NDArray[np.void]) -> Iterator[Sample]:
         yield Sample(link, wire, second, ticks, per_s, bytes(data[at : at + size]))
 
 
-def read_samples(stream: Stream, carry: bytes | None, first: int, end: int) -> list[Sample]:
-    """Return a whole file's packets with these indexes."""
-    runs = read_packets(stream, carry, last=True, skip=first, end=end)
-    return [sample for run in runs for sample in samples(run.data, run.details)]
-
-
 def in_other_order(link: int, frame: bytes) -> bytes:
     """Return a frame with its log header or CAN id as a machine of the other byte order has it."""
+    if link not in SWAPPED_LINKS:
+        return frame
     other = bytearray(frame)
     for at in _PFLOG_NUMBERS if link == PFLOG and frame else ():
         if at + 4 <= min(len(frame), frame[0]):
@@ -95,10 +91,23 @@ def in_other_order(link: int, frame: bytes) -> bytes:
     return bytes(other)
 
 
-def is_changeable(interfaces: bytes) -> bool:
-    """Whether a copy may change the packets of one of these, though no identity foresees it."""
-    each = INTERFACE.iter_unpack(interfaces)
-    return any(link in SWAPPED_LINKS or per_s >= _OVERFLOWING_PER_S for link, _, per_s, _ in each)
+def frames_sum(packets: Iterable[Sample], first: int = 0) -> int:
+    """Return a hash of the packets from an index on, without their times and their writer's byte order."""
+    frames = (min(one.frame, in_other_order(one.link, one.frame)) for one in packets)
+    return sum(xxh3_64_intdigest(frame, index) for index, frame in enumerate(frames, first)) % 2**64
+
+
+def shows_rewriting(packets: Sequence[Sample]) -> bool:
+    """Whether `editcap` may change one of these, or may have. A clock can start at 0, but doesn't return."""
+    return any(
+        one.is_rounded or one.overflows or one.frame != in_other_order(one.link, one.frame) for one in packets
+    ) or any(one.is_dated_1970 for one in dropwhile(lambda one: one.is_dated_1970, packets))
+
+
+def is_changeable(interfaces: bytes | bytearray) -> bool:
+    """Whether a copy may change the packets of one of these in ways that no identity foresees."""
+    each = (Sample(link, 0, 0, 0, per_s, b"") for link, _, per_s, _ in INTERFACE.iter_unpack(interfaces))
+    return any(one.link in SWAPPED_LINKS or one.is_rounded or one.overflows for one in each)
 
 
 def near_heads(first: Sample) -> tuple[bytes, ...]:
@@ -132,7 +141,7 @@ def _head(packet: Sample, time_us: int, frame: bytes) -> bytes:
         1,
         memoryview(block),
         bytearray(interface),
-        NO_DETAILS,
+        bytearray(),
         *window.views,
         Trust.ALL,
     )

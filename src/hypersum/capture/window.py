@@ -55,10 +55,11 @@ class Position(Struct, frozen=True, array_like=True):
 
 class Window:
     def __init__(self, after: Position, room: int = WINDOW_PACKETS) -> None:
-        # The walk's `Filled`: the keys in each of SECTIONS, the runs, a Position, and each tunnel's packets.
+        # The walk's `Filled`: the keys in each of SECTIONS, the runs, a Position, `first_untimed`, and each
+        # tunnel's packets.
         position = [after.latest_s, after.packets, *np.frombuffer(after.identity, "<i8"), after.summed]
         position += after.rewritten_low, after.rewritten_high
-        self.filled = np.array([0, 0, 0, 0, *position, *[0] * len(tunnels.KINDS)], np.int64)
+        self.filled = np.array([0, 0, 0, 0, *position, 0, *[0] * len(tunnels.KINDS)], np.int64)
         # A run is consecutive packets of one second: that second, and where it starts in each section.
         self.runs = np.empty((room, 4), np.int64)
         self._fill_next([np.empty((room, section.words), np.uint64) for section in SECTIONS])
@@ -68,7 +69,7 @@ class Window:
         if keep_keys:
             used = zip(self.buffers, self.filled.tolist(), strict=False)
             self._fill_next([np.empty_like(keys) if size else keys for keys, size in used])
-        self.filled[:4] = self.filled[11:] = 0
+        self.filled[:4] = self.filled[12:] = 0
 
     def _fill_next(self, buffers: list[Words]) -> None:
         self.buffers = buffers
@@ -96,8 +97,13 @@ class Window:
         )
 
     @property
+    def first_untimed(self) -> int:
+        """The number, from 1, of the first packet with no time since the position that it began at, or 0."""
+        return int(self.filled[11])
+
+    @property
     def tunnelled(self) -> dict[str, int]:
-        return {kind: n for kind, n in zip(tunnels.KINDS, self.filled[11:].tolist(), strict=True) if n}
+        return {kind: n for kind, n in zip(tunnels.KINDS, self.filled[12:].tolist(), strict=True) if n}
 
     @property
     def seconds(self) -> npt.NDArray[np.int64]:

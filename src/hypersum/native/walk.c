@@ -25,8 +25,9 @@ typedef struct { int64_t link, snap_length; uint64_t ticks_per_s; int64_t offset
 /* Consecutive packets with the same second, and where they start in each section's keys. */
 typedef struct { int64_t second, starts[3]; } Run;
 typedef struct { uint64_t start, frame, captured, wire, link, second, ticks, ticks_per_s, section, ip; } Detail;
-/* capture.window.Window.filled. From `second` on, it describes the capture so far, and not only this window. */
-typedef struct { int64_t keys[3], runs, second, packets; uint64_t identity[2], summed, rewritten[2], tunnelled[TUNNELS]; } Filled;
+/* capture.window.Window.filled. From `second` on, it describes the capture so far, and not only this window.
+ * `untimed` is the number, from 1, of the first packet that it has met with no time. */
+typedef struct { int64_t keys[3], runs, second, packets; uint64_t identity[2], summed, rewritten[2], untimed, tunnelled[TUNNELS]; } Filled;
 
 typedef struct {
     int64_t size; /* Of the record; after SHORT, the least that would get further. */
@@ -251,6 +252,7 @@ INLINE int walk_records(int format, int usual, int big, int trust, const Interfa
         uint64_t place = usual_link(r.link) << 48 | seen.packets++;
         seen.waiting = identify(&batch, seen.waiting, place, time_us, r.wire << 32 | (r.end - r.frame), r.frame);
         int ng = format == PCAPNG, is_rewritten = may_be_rewritten(&r, ng, big);
+        if (!OFTEN(r.timed) && !filled.untimed) filled.untimed = seen.packets;
         if (!OFTEN(!is_rewritten)) note_rewritten(&r, ng, big, place, time_us, filled.rewritten);
         if (found.outcome == SRC4 && ip_size <= r.end - ip) seen.ipv4 = ip;
         limit--;

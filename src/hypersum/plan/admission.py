@@ -10,9 +10,10 @@ from collections.abc import Mapping, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
+from hypersum.capture.census import HourCount
 from hypersum.capture.cutting import MAX_DAYS
 from hypersum.errors import ChainEnded, Refused
-from hypersum.plan.dated_copies import find_clash, holds, is_dated, lacks_a_day
+from hypersum.plan.dated_copies import find_clash, holds
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part
@@ -39,7 +40,7 @@ class Offer(Struct, frozen=True):
     @property
     def copy_days(self) -> list[str]:
         """The further day in which a copy by `editcap` may have some of its packets."""
-        is_original = self.segment.has_rewritten_copy and UNTIMED_DAY not in self.segment.days
+        is_original = self.segment.census.first_untimed and UNTIMED_DAY not in self.segment.days
         return [UNTIMED_DAY] if is_original and not self.restored else []
 
 
@@ -52,8 +53,8 @@ class Verdict(Struct, frozen=True):
     recounts: tuple[tuple[int, int], ...] = ()  # Count these pieces with these skips.
     wants_old_start: bool = False
     matrices: dict[str, Part] = {}  # The manifests of the days' publications, if a relative has format 1.
-    dated: tuple[str, ...] = ()  # The keys of the relatives whose files have packets in 1970.
-    partial: tuple[str, ...] = ()  # And of those where only some days have that file, or this one.
+    # By key, what the days have added of each relative. Nothing if some of them have this very capture.
+    added: dict[str, tuple[HourCount, ...]] = {}
 
 
 class Decision(Struct, frozen=True):
@@ -104,6 +105,11 @@ def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
         for other in (ledger.receipts[index].segment for index in ledger.going_on(parent)):
             if other.key in unlike:
                 raise ChainEnded(f"{other.name} has this append's packets in another form: {_AFRESH}")
+    # The capture's beginning has been judged only against the days that it is in.
+    new_days = () if offer.restored else {*offer.segment.days, *offer.copy_days} - ends.keys()
+    for name in new_days:
+        if name in ledgers and (others := ledgers[name].unlike_forms(offer.segment)):
+            raise ChainEnded(f"{others[0].name} may have this append's packets in another form: {_AFRESH}")
 
 
 def _equal(offer: Offer, day: Day, ledger: Ledger, shared: Mapping[str, int]) -> int | None:
@@ -127,7 +133,7 @@ def _is_counted(segment: Segment, ledgers: Sequence[Ledger], equals: Sequence[in
 def _uncompared(offer: Offer, ledger: Ledger) -> list[int]:
     """Return the indexes of the relatives that it has yet to be compared with."""
     compared = {fact.other for fact in offer.segment.comparisons}
-    olds = ledger.old_relatives(*offer.old_start) if offer.old_start else []
+    olds = ledger.old_relatives(offer.segment, *offer.old_start) if offer.old_start else []
     related = sorted(ledger.relatives(offer.segment) + olds)
     return [index for index in related if ledger.receipts[index].segment.key not in compared]
 
@@ -138,16 +144,13 @@ def _comparing(segment: Segment, unseen: Sequence[tuple[Day, int]], ledgers: Map
     relatives = {one.segment.key: one.segment.expired() for one, is_kept in found if not is_kept}
     relatives |= {one.segment.key: one.segment for one, is_kept in found if is_kept}
     is_in_some = any(holds(ledger, segment) for ledger in ledgers.values())
+    added = dict[str, tuple[HourCount, ...]]()
+    for one, _ in found:
+        added[one.segment.key] = added.get(one.segment.key, ()) + one.hours
     return Verdict(
         relatives=tuple(relatives.values()),
-        dated=tuple(one.segment.key for one, _ in found if is_dated(one.segment, *one.other_days)),
-        partial=tuple(one.segment.key for one, _ in found if is_in_some or lacks_a_day(one, ledgers)),
+        added={} if is_in_some else added,
     )
-
-
-def _packets_from(own: Segment, first: int, recounts: set[tuple[int, int]]) -> int:
-    """Return a day's packets from `first` on. That holds only if it adds nothing to `recounts`."""
-    return sum(hour.packets for piece in _counted(own, first, recounts) for hour in piece.census.hours)
 
 
 def _counted(own: Segment, first: int, recounts: set[tuple[int, int]]) -> list[Piece]:
@@ -172,13 +175,8 @@ def judge(
     indexes = [_equal(offer, day, ledger, shared) for day, ledger, _ in days.values()]
     ledgers = {name: ledger for name, (_, ledger, _) in days.items()}
     is_counted = _is_counted(segment, list(ledgers.values()), indexes)
-
-    def dates_any_before(end: int) -> bool:
-        *_, own = days[UNTIMED_DAY]
-        return _packets_from(own, own.first, recounts) > _packets_from(own, end, recounts)
-
     all_ledgers = ledgers | {day.day: ledger for day, ledger in copy_days}
-    clash = None if is_counted else find_clash(segment, all_ledgers, dates_any_before)
+    clash = None if is_counted else find_clash(segment, all_ledgers)
     is_counted |= bool(clash and clash.is_all and clash.packets == segment.end)
     for day, ledger in copy_days:
         if not is_counted and ledger.in_other_form(segment) is None:

@@ -5,14 +5,15 @@ later file gets no receipt: it is a duplicate if the earlier one has all of it, 
 See journal/rewritten-copies.md.
 """
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
+from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import ChainEnded, Refused
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import UNTIMED_DAY, Receipt, Segment
 
-REFILL = "send that file again, or delete the days of both and fill them again"
+REFILL = "send that file again, or delete the days of both if you have all the files to fill them again"
 
 
 class Clash(NamedTuple):
@@ -34,11 +35,6 @@ class Clash(NamedTuple):
         return Refused(f"{what}, and a day has been deleted since: {REFILL}")
 
 
-def is_dated(segment: Segment, *other_days: str) -> bool:
-    """Whether its file has packets in 1970."""
-    return UNTIMED_DAY in (*segment.days, *other_days, *dict(segment.parent.days if segment.parent else ()))
-
-
 def holds(ledger: Ledger, segment: Segment) -> bool:
     return ledger.index_of(segment.key) is not None or ledger.in_other_form(segment) is not None
 
@@ -52,34 +48,30 @@ def lacks_a_day(receipt: Receipt, ledgers: Mapping[str, Ledger]) -> bool:
     return not (all(holds(one, segment) for one in own) and all(earlier))
 
 
-def find_clash(
-    segment: Segment, ledgers: Mapping[str, Ledger], dates_any_before: Callable[[int], bool]
-) -> Clash | None:
+def find_clash(segment: Segment, ledgers: Mapping[str, Ledger]) -> Clash | None:
     """Return the longest, as far as the segment has been compared. `ledgers` must include that of 1970."""
     if UNTIMED_DAY not in ledgers:
         return None
-    sharing, dated = list(_sharing(segment, ledgers)), is_dated(segment)
-    found = [
-        Clash(one.segment, packets, not lacks_a_day(one, ledgers))
-        for one, packets in sharing
-        if is_dated(one.segment, *one.other_days) != dated
-        if (len(one.segment.keys) > 1 if dated else _may_be_copy(one.segment, segment))
-    ]
-    clash = max(found, key=lambda one: (one.packets, one.is_all), default=None)
-    if not clash or (dated and not dates_any_before(clash.packets)):
-        return None
-    return clash._replace(is_all=clash.is_all and all(packets <= clash.packets for _, packets in sharing))
+    sharing = list(_sharing(segment, ledgers))
+    found = (
+        Clash(
+            one.segment, packets, not lacks_a_day(one, ledgers) and all(n <= packets for _, n, _ in sharing)
+        )
+        for one, packets, is_rewritten in sharing
+        if is_rewritten and (segment.has_untimed(packets) or _may_have_untimed(one.segment, packets))
+    )
+    return max(found, key=lambda one: (one.packets, one.is_all), default=None)
 
 
-def _may_be_copy(other: Segment, segment: Segment) -> bool:
-    return not other.old and ((True, False) in segment.forms_like(other) or segment.copy_key in other.keys)
+def _may_have_untimed(segment: Segment, packets: int) -> bool:
+    """An earlier release didn't note it. A receipt of that release learns of copies from a re-send."""
+    return segment.has_untimed(packets) or (segment.census.rule < COUNTING_RULE and bool(segment.other_forms))
 
 
-def _sharing(segment: Segment, ledgers: Mapping[str, Ledger]) -> Iterator[tuple[Receipt, int]]:
-    """Yield each receipt that has some of a segment's packets, in any form, and how many."""
-    compared = {fact.other: fact.shared for fact in segment.comparisons if fact.shared}
+def _sharing(segment: Segment, ledgers: Mapping[str, Ledger]) -> Iterator[tuple[Receipt, int, bool]]:
+    """Yield each receipt that has some of a segment's packets, how many, and whether in another form."""
     for ledger in ledgers.values():
-        yield from ledger.receipts_of(compared)
-        for index in ledger.index_of(segment.key), ledger.in_other_form(segment):
-            if index is not None:
-                yield ledger.receipts[index], segment.end
+        found = [(ledger.index_of(fact.other), fact.shared, fact.rewritten) for fact in segment.comparisons]
+        found.append((ledger.index_of(segment.key), segment.end, False))
+        found.append((ledger.in_other_form(segment), segment.end, True))
+        yield from ((ledger.receipts[at], n, form) for at, n, form in found if n and at is not None)

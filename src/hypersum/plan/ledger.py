@@ -14,7 +14,7 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from hypersum.capture.pieces import SHARED_START
-from hypersum.plan.receipt import VOID, Parent, Receipt, Segment
+from hypersum.plan.receipt import UNTIMED_DAY, VOID, Parent, Receipt, Segment
 
 ROTATION_S = 2  # A tap's consecutive files may share this much time.
 MAX_OVERLAPS = 3  # Named in one receipt.
@@ -27,6 +27,14 @@ class _Span(NamedTuple):
     last_s: int
     head: bytes
     name: str
+
+
+def _is_other_boot(segment: Segment, receipt: Receipt) -> bool:
+    """Whether two files have no day in common but 1970, and too few packets there to share a beginning."""
+    if not receipt.other_days or receipt.segment.days != (UNTIMED_DAY,):
+        return False
+    days, unset = set(segment.days) - {UNTIMED_DAY}, (h for h in segment.census.hours if h.epoch_hour < 24)
+    return bool(days) and days.isdisjoint(receipt.other_days) and sum(h.packets for h in unset) < SHARED_START
 
 
 class Ledger:
@@ -101,10 +109,6 @@ class Ledger:
         """Return the key of each receipt that has packets in common with one, and how many."""
         return [fact for fact in self._shared.get(key, {}).items() if fact[0] in self._indexes]
 
-    def receipts_of(self, shared: Mapping[str, int]) -> list[tuple[Receipt, int]]:
-        """Put receipts in the place of keys, as far as the day has them."""
-        return [(self.receipts[self._indexes[key]], n) for key, n in shared.items() if key in self._indexes]
-
     def index_of(self, key: str) -> int | None:
         return self._indexes.get(key)
 
@@ -129,16 +133,25 @@ class Ledger:
 
     def relatives(self, segment: Segment) -> list[int]:
         """Return the indexes of the receipts that may hold some of a segment's packets."""
-        heads = {segment.head, *segment.other_heads, *self._near.get(segment.head, ())}
         going_on = self.going_on(segment.parent)
-        indexes = sorted({*going_on, *(index for head in heads for index in self.family(head))})
         return [
             index
-            for index, other in ((index, self.receipts[index].segment) for index in indexes)
-            if other.end > segment.first and other.first < segment.end
+            for index, other in self._near_to(segment, going_on)
             if segment.forms_like(other)
             or (index in going_on if segment.parent else segment.may_be_form_of(other))
         ]
+
+    def unlike_forms(self, segment: Segment) -> list[Segment]:
+        """Return those that may have its packets in a form that no identity of either foresees."""
+        near = (other for _, other in self._near_to(segment))
+        return [other for other in near if segment.may_be_form_of(other) and not segment.forms_like(other)]
+
+    def _near_to(self, segment: Segment, further: Iterable[int] = ()) -> list[tuple[int, Segment]]:
+        """Return those with a head like its own, and these further ones, if their ranges meet its range."""
+        heads = {segment.head, *segment.other_heads, *self._near.get(segment.head, ())}
+        indexes = sorted({*further, *(index for head in heads for index in self.family(head))})
+        found = ((at, self.receipts[at].segment) for at in indexes)
+        return [(at, other) for at, other in found if other.end > segment.first and other.first < segment.end]
 
     def going_on(self, parent: Parent | None) -> list[int]:
         """Return the indexes of those that have all of a parent's packets, in any form, and more."""
@@ -148,12 +161,13 @@ class Ledger:
         indexes = (self._indexes[key] for key, packets in facts if packets == parent.packets)
         return [index for index in indexes if self.receipts[index].segment.end > parent.packets]
 
-    def old_relatives(self, head: bytes, second: int) -> list[int]:
+    def old_relatives(self, segment: Segment, head: bytes, second: int) -> list[int]:
         """The same among those of format 1, for a first packet. A conversion keeps only its time."""
         olds = ((index, self.receipts[index]) for index in self.olds)
         return [
             index
             for index, old in olds
+            if not _is_other_boot(segment, old)
             if old.segment.head == head
             or old.other_days
             or any(hour.first_s <= second <= hour.last_s for hour in old.segment.census.hours)

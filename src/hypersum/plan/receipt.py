@@ -22,6 +22,7 @@ class Comparison(Struct, frozen=True, array_like=True, gc=False):
 
     other: str  # The key of the segment that this one was compared with.
     shared: int  # Their first so many packets are the same. 0 if they part before their ranges meet.
+    rewritten: bool = False  # Whether that holds only for one and the copy that `editcap` makes of the other.
 
 
 class Parent(Struct, frozen=True, gc=False):
@@ -142,10 +143,16 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         """Those that its copies and originals may have."""
         return {self.copy_head, *self.census.near_heads} - {self.head}
 
+    def has_untimed(self, packets: int) -> bool:
+        """Whether one of its first so many packets is known to have no time."""
+        return 0 < self.census.first_untimed <= packets
+
     def may_be_form_of(self, other: "Segment") -> bool:
         """Whether `editcap` could be why it differs from one whose first packet is near its own."""
         both = self.census, other.census
-        is_changeable = any(one.rewritten or one.near_heads or one.changeable for one in both)
+        is_changeable = any(
+            one.rewritten or one.near_heads or one.changeable or one.first_untimed for one in both
+        )
         may_be_dated = any(hour.first_s == 0 for hour in self.census.hours[:1])
         return is_changeable or may_be_dated or self.head != other.head
 

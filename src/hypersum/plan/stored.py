@@ -132,7 +132,9 @@ def pack(pieces: Sequence[Piece]) -> PackedPieces:
         rewritten_start=b"".join(one.rewritten_start for one in each),
         near_heads=tuple(head for one in each for head in one.near_heads),
         before_last=each[-1].before_last,
-        changeable=each[-1].changeable,
+        changeable=any(one.changeable for one in each),
+        first_untimed=next((one.first_untimed for one in each if one.first_untimed), 0),
+        start_frames=sum(one.start_frames for one in each) % 2**64,
     )
     rules = tuple(sorted({one.rule for one in each if one.hours}))
     return PackedPieces(census, rules, zlib.compress(msgpack.encode(pieces), 1))

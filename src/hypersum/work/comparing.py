@@ -14,6 +14,7 @@ from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Comparison, Segment
 from hypersum.work.old_copies import compare_with_old
 from hypersum.work.pieces import Pieces
+from hypersum.work.rewritten_copies import SHIFT
 from hypersum.work.site import all_of
 
 PROBES = 1024  # In one reading of a piece. Two readings find the fork among a million packets.
@@ -64,23 +65,35 @@ async def compare(
     )
     for other in kept:
         try:
-            facts.append(Comparison(other.key, await _shared(pieces, own, other)))
+            facts.append(await _compare(pieces, own, other))
         except NotFound as error:
+            # So short a file is either a beginning of the other, or counts whole.
+            advice = f". If it is another capture, {SHIFT}" if segment.end < SHARED_START else ""
             raise Refused(
                 f"it starts like {other.name} (receipt {other.id}), which is no longer kept to compare "
-                "with: if it is an early copy of that file, it has been counted already"
+                f"with: if it is an early copy of that file, it has been counted already{advice}"
             ) from error
     return facts
 
 
-async def _shared(pieces: Pieces, own: _Identities, other: Segment) -> int:
+async def _compare(pieces: Pieces, own: _Identities, other: Segment) -> Comparison:
     """One may be a part of the copy that `editcap` makes of the other, so they agree if any forms do."""
     segment = own.segment
     if not (forms := segment.forms_like(other)):
-        return 0
+        return Comparison(other.key, 0)
     ours = own, _Identities(pieces, segment, rewritten=True)
     theirs = _Identities(pieces, other), _Identities(pieces, other, rewritten=True)
     pairs = [(ours[a], theirs[b]) for a, b in forms]
+    if not (same := await _shared(pairs)):
+        return Comparison(other.key, 0)
+    # If the plain forms begin alike, the search has read these identities already.
+    is_plain = forms[0] == (False, False) and await own.after([same]) == await theirs[0].after([same])
+    return Comparison(other.key, same, rewritten=not is_plain)
+
+
+async def _shared(pairs: Sequence[tuple[_Identities, _Identities]]) -> int:
+    own, theirs = pairs[0]
+    segment, other = own.segment, theirs.segment
 
     async def agree(counts: Sequence[int]) -> list[bool]:
         left = list(counts)
@@ -102,7 +115,7 @@ async def _shared(pieces: Pieces, own: _Identities, other: Segment) -> int:
     if await agree([differ - 1]) == [True]:
         return differ - 1
     while differ - same > 1:
-        ends = sorted(end for end in (*own.ends, *theirs[0].ends) if same < end < differ)
+        ends = sorted(end for end in (*own.ends, *theirs.ends) if same < end < differ)
         probes = [ends[len(ends) // 2]] if ends else range(same + 1, differ, 1 + (differ - same) // PROBES)
         for count, agreed in zip(probes, await agree(probes), strict=True):
             same, differ = (max(same, count), differ) if agreed else (same, min(differ, count))

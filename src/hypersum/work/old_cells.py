@@ -14,9 +14,9 @@ from hypersum.periods import day_of
 from hypersum.plan import records
 from hypersum.plan.ledger import ROTATION_S
 from hypersum.plan.manifest import Page, Part
-from hypersum.plan.receipt import Recount, Segment
+from hypersum.plan.receipt import Segment
 from hypersum.plan.stored import LeafEntry
-from hypersum.work.pieces import Pieces
+from hypersum.work.pieces import Pieces, sums_before
 
 SAMPLED_CELLS = 1000  # Each is a read, but the first that isn't published ends them.
 SAMPLED_LEAVES = 4
@@ -52,17 +52,10 @@ class CellEvidence:
         return self._published[day]
 
     async def _begins_with(self, old: Segment) -> bool:
-        segment = self._segment
-        sums = {hour.epoch_hour: (hour.packets, hour.fingerprint) for hour in segment.census.hours}
-        if any(hour.packets > sums.get(hour.epoch_hour, (0, 0))[0] for hour in old.census.hours):
+        packets = {hour.epoch_hour: hour.packets for hour in self._segment.census.hours}
+        if any(hour.packets > packets.get(hour.epoch_hour, 0) for hour in old.census.hours):
             return False
-        for index, skip in segment.added_from(old.end):
-            piece = segment.counted(index, skip)
-            if not (piece := piece or (await self._pieces.count([Recount(segment, index, skip)], None))[0]):
-                raise Unavailable("the upload has lost some of its pieces: send it again")
-            for hour in piece.census.hours:
-                packets, fingerprint = sums[hour.epoch_hour]
-                sums[hour.epoch_hour] = packets - hour.packets, (fingerprint - hour.fingerprint) % 2**64
+        sums = await sums_before(self._pieces, self._segment, old.end)
         return all(sums[hour.epoch_hour] == (hour.packets, hour.fingerprint) for hour in old.census.hours)
 
     async def _is_published(self, day: str) -> bool:

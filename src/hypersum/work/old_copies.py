@@ -11,9 +11,10 @@ from functools import partial
 from hypersum.capture.census import SHARED_START
 from hypersum.capture.old_digest import converted_heads, digest_prefix, read_start
 from hypersum.errors import Refused
+from hypersum.periods import DAY_S
 from hypersum.plan.ledger import ROTATION_S
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Comparison, Segment
+from hypersum.plan.receipt import UNTIMED_DAY, Comparison, Segment
 from hypersum.work.old_cells import CellEvidence
 from hypersum.work.pieces import Pieces
 
@@ -39,13 +40,15 @@ async def compare_with_old(
                 raise _refusal(other, "it starts like")
         elif other.head in heads:
             raise _refusal(other, "it has, in another form, the first packet of")
-        elif not has_own_form and (_looks_alike(segment, second, other) or await cells.shows_copy_of(other)):
+        elif not has_own_form and (
+            _looks_alike(segment, second, other, matrices) or await cells.shows_copy_of(other)
+        ):
             raise _refusal(other, "it looks like a conversion of")
         facts.append(Comparison(other.key, min(segment.end, other.end) if other.head == head else 0))
     return facts
 
 
-def _looks_alike(segment: Segment, second: int, other: Segment) -> bool:
+def _looks_alike(segment: Segment, second: int, other: Segment, matrices: Mapping[str, Part]) -> bool:
     """Whether they have an hour of the same cells and times, or one tap began it during the other."""
     ours, theirs = (
         {
@@ -57,7 +60,9 @@ def _looks_alike(segment: Segment, second: int, other: Segment) -> bool:
     )
     spans = ((hour.first_s, max(hour.first_s, hour.last_s - ROTATION_S)) for hour in other.census.hours)
     during = other.tap == segment.tap and any(first_s <= second <= last_s for first_s, last_s in spans)
-    return bool(ours & theirs or (during and _RICH_FORM.search(other.name)))
+    # Every boot passes the same seconds of 1970, so there the cells decide, if they can be compared.
+    is_left_to_cells = second < DAY_S and (segment.end >= other.end or UNTIMED_DAY in matrices)
+    return bool(ours & theirs or (during and not is_left_to_cells and _RICH_FORM.search(other.name)))
 
 
 def _refusal(other: Segment, likeness: str) -> Refused:

@@ -7,11 +7,12 @@ from typing import BinaryIO, Protocol, TypeVar
 
 from hypersum.capture.census import COUNTING_RULE, Leaf
 from hypersum.capture.pieces import beginning, resumed
+from hypersum.errors import Unavailable
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Parent, Recount, Segment
 from hypersum.plan.stored import LeafEntry, Piece, Ref
 
-__all__ = ["Packer", "Pieces", "Recount", "first_carry"]
+__all__ = ["Packer", "Pieces", "Recount", "first_carry", "sums_before"]
 
 T = TypeVar("T")
 
@@ -52,6 +53,19 @@ class Pieces(Protocol):
         """As of a `Site`, like `part`. Of some captures only the published cells are left."""
 
     async def part(self, part: Part) -> bytes: ...
+
+
+async def sums_before(pieces: Pieces, segment: Segment, end: int) -> dict[int, tuple[int, int]]:
+    """Return, by hour, the number and the fingerprint of an upload's packets before an index."""
+    sums = {hour.epoch_hour: (hour.packets, hour.fingerprint) for hour in segment.census.hours}
+    for index, skip in segment.added_from(end):
+        piece = segment.counted(index, skip)
+        if not (piece := piece or (await pieces.count([Recount(segment, index, skip)], None))[0]):
+            raise Unavailable("the upload has lost some of its pieces: send it again")
+        for hour in piece.census.hours:
+            packets, fingerprint = sums[hour.epoch_hour]
+            sums[hour.epoch_hour] = packets - hour.packets, (fingerprint - hour.fingerprint) % 2**64
+    return sums
 
 
 class Packer:

@@ -2,55 +2,59 @@
 
 Where two captures seem to part, their next packets show whether they really do. If those differ only by
 rewriting, no identity says how much more is shared, so nothing can say which packets are new.
+A refusal advises a cut only if the days are shown to have just the cells of the packets that it drops.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from functools import partial
 
 from hypersum.capture.census import SHARED_START
-from hypersum.capture.rewriting import Sample, are_forms, read_samples
-from hypersum.errors import NotFound, Refused
-from hypersum.periods import day_of
+from hypersum.capture.cursor import read_samples
+from hypersum.capture.rewriting import Sample, are_forms, frames_sum, shows_rewriting
+from hypersum.errors import ChainEnded, NotFound, Refused
 from hypersum.plan.admission import Verdict
-from hypersum.plan.dated_copies import REFILL, is_dated
+from hypersum.plan.dated_copies import REFILL
 from hypersum.plan.receipt import Segment
-from hypersum.work.pieces import Pieces, first_carry
+from hypersum.work.pieces import Pieces, first_carry, sums_before
+
+SHIFT = "shift its times with `editcap -t 0.01 IN OUT`"
 
 
 async def require_distinct(
     pieces: Pieces, segment: Segment, verdict: Verdict, compared: Collection[Segment]
 ) -> None:
-    """Check it against the verdict's relatives, which are among those that it has been `compared` with."""
+    """Check it against the verdict's relatives, which are among those that it has been `compared` with.
+
+    Sharing its packets with one is no excuse with another, since a round may leave the first one out.
+    """
     shared = {fact.other: fact.shared for fact in segment.comparisons}
-    known = max((packets for key, packets in shared.items() if key not in verdict.partial), default=0)
-    wholly_shared = {one.identity for one in compared if shared[one.key] == one.end}
+    is_shared = {one.identity: shared[one.key] == one.end for one in compared}
     forms: list[tuple[Segment, bool]] = []  # Each with whether that is sure.
     for other in verdict.relatives:
-        fork = shared[other.key]
-        if other.old or max(known, fork) >= min(segment.end, other.end):
+        fork, end = shared[other.key], min(segment.end, other.end)
+        if other.old or fork >= end:
             continue
-        if other.parent and not fork:
-            # It has all the packets before this append, and yet not their identity.
-            if other.parent.identity in wholly_shared:
-                forms.append((other, True))
+        if other.parent and not fork and other.parent.identity in is_shared:
+            # It may have all the packets before this append, and yet not their identity.
+            forms += [(other, True)] * is_shared[other.parent.identity]
         elif fork >= segment.first and segment.may_be_form_of(other):
-            run = fork, min(segment.end, other.end, fork + SHARED_START)
+            run = (first := max(fork, other.first)), min(end, first + SHARED_START)
+            ours = await _samples(pieces, segment, *run)
             try:
-                theirs = await _samples(pieces, other, *run)
+                forms += [(other, True)] * are_forms(ours, await _samples(pieces, other, *run))
             except NotFound:
-                is_one_dated = is_dated(segment) != (other.key in verdict.dated)
-                if not fork and (other.head != segment.head or is_one_dated or _has_cells_of(segment, other)):
-                    forms.append((other, False))
-            else:
-                if are_forms(await _samples(pieces, segment, *run), theirs):
-                    forms.append((other, True))
+                forms += [(other, False)] * (not fork and _may_be_form(segment, ours, other))
     if forms:
         beginnings = {(one.head, one.start) for one, _ in forms}
         appends = (one for one in compared if one.parent and (one.head, one.start) in beginnings)
-        counted = [*(one for one, _ in forms), *appends]
-        is_partial = any(one.key in verdict.partial for one in compared if one in counted or shared[one.key])
+        keys = {one.key for one in (*(one for one, _ in forms), *appends)}
+        keys.update(one.key for one in compared if shared[one.key])
         other, is_sure = max(forms, key=lambda form: form[0].end)
-        raise _refusal(other, None if is_partial else max(one.end for one in counted), is_sure=is_sure)
+        if segment.parent:
+            raise ChainEnded(
+                f"it may be another form of {other.name}: send the file again from its beginning"
+            )
+        raise _refusal(other, await _safe_cut(pieces, segment, verdict, keys), is_sure=is_sure)
 
 
 async def _samples(pieces: Pieces, segment: Segment, first: int, end: int) -> list[Sample]:
@@ -62,22 +66,35 @@ async def _samples(pieces: Pieces, segment: Segment, first: int, end: int) -> li
     return await pieces.read(segment, partial(read_samples, carry=carry, first=first, end=end))
 
 
-def _has_cells_of(segment: Segment, other: Segment) -> bool:
-    """Whether it has the same in the other's day."""
-    ours = (hour.fingerprint for hour in segment.census.hours if day_of(hour.epoch_hour) in other.days)
-    return (sum(ours) - sum(hour.fingerprint for hour in other.census.hours)) % 2**64 == 0
+def _may_be_form(segment: Segment, start: Sequence[Sample], gone: Segment) -> bool:
+    """Judge by the receipt of a segment, and the upload's packets at that one's `start`, which differ."""
+    is_comparable = gone.census.start_frames and len(start) == min(gone.end, SHARED_START)
+    if is_comparable and frames_sum(start) != gone.census.start_frames:
+        return False
+    has_untimed = any(one.has_untimed(gone.first + len(start)) for one in (segment, gone))
+    return has_untimed or gone.census.changeable or gone.head != segment.head or shows_rewriting(start)
 
 
-def _refusal(other: Segment, counted: int | None, *, is_sure: bool) -> Refused:
+async def _safe_cut(pieces: Pieces, segment: Segment, verdict: Verdict, keys: set[str]) -> int:
+    """Return how many packets these relatives have added, if those are just its first ones. Otherwise 0."""
+    hours = [hour for key in keys for hour in verdict.added.get(key, ())]
+    packets = sum(hour.packets for hour in hours)
+    if not keys <= verdict.added.keys() or packets > segment.end:
+        return 0
+    ours = sum(fingerprint for _, fingerprint in (await sums_before(pieces, segment, packets)).values())
+    return packets if (ours - sum(hour.fingerprint for hour in hours)) % 2**64 == 0 else 0
+
+
+def _refusal(other: Segment, cut: int, *, is_sure: bool) -> Refused:
     verb, state = ("it is", "") if is_sure else ("it may be", ", which is no longer kept to compare with")
     advice = (
-        f"That file's {counted:,} packets have been counted. If this one has more, send just those, from "
-        f"`editcap IN OUT 1-{counted}`"
-        if counted
-        else f"A day has been deleted since: {REFILL}"
+        f"Its first {cut:,} packets have been counted. If it has more, send just those, from "
+        f"`editcap IN OUT 1-{cut}`"
+        if cut
+        else "No cut is known to leave just its new packets. It has none if it is a copy of that file or of "
+        f"its beginning, unless a day has been deleted since. Otherwise {REFILL}"
     )
     return Refused(
         f"{verb} another form of {other.name} (receipt {other.id}){state}: `editcap` rewrites some times "
-        f"and headers. {advice}. If this is another tap's own capture, shift its times with "
-        "`editcap -t 0.01 IN OUT`"
+        f"and headers. {advice}. If this is another tap's own capture, {SHIFT}"
     )

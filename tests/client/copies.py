@@ -1,0 +1,108 @@
+"""Days that take real captures and their copies by `editcap`, in one process."""
+
+import asyncio
+import io
+import subprocess
+from collections import Counter
+from functools import cache
+
+from msgspec.structs import replace
+
+from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
+from hypersum.capture.cursor import read_packets, read_samples
+from hypersum.capture.pieces import count_piece, identities
+from hypersum.errors import NotFound
+from hypersum.periods import day_of
+from hypersum.plan.ledger import Ledger
+from hypersum.plan.receipt import Parent, Segment
+from hypersum.plan.stored import Piece, Stored, pack
+from hypersum.work.intake import admit
+from hypersum.work.pieces import first_carry
+from tests.records.test_rule import World
+
+DAYS = "2027-01-04", "2027-01-05"
+
+
+def edited(data, form="pcapng"):
+    return subprocess.run(
+        ["editcap", "-F", form, "-", "-"], input=data, capture_output=True, check=True
+    ).stdout
+
+
+@cache
+def numbers(data, first=0, day=None, parent=None):
+    """Count a capture's frames from `first` on, in one day or in all."""
+    found = read_samples(io.BytesIO(data), first_carry(parent), first, 2**32)
+    return Counter(one.frame for one in found if day in (None, day_of(one.second // 3600)))
+
+
+class Days(World):
+    """The real bookkeeping, with each capture as one piece in memory."""
+
+    def __init__(self):
+        super().__init__(0)
+        self.files, self.gone, self.total, self.has_old = {}, set(), 0, False
+
+    def _open(self, segment):
+        if segment.upload in self.gone:
+            raise NotFound("gone")
+        return io.BytesIO(self.files[segment.upload]), first_carry(segment.parent, segment.census.rule)
+
+    def _piece(self, stream, carry, skip=0):
+        census = count_piece(stream, carry, last=True, on_leaf=id, skip=skip, sample_stride=1000)
+        return Piece(0, 0, census, (), skip=skip)
+
+    async def send(self, data, parent=None, rule=COUNTING_RULE):
+        """Under the trusting rule, it is taken as release 0.5.0 took it. Returns the next append's parent."""
+        self.files[upload := f"{len(self.files) + 1}-0"] = data
+        self.has_old |= rule == TRUSTING_RULE
+        piece = self._piece(io.BytesIO(data), carry := first_carry(parent, rule))
+        piece = replace(piece, census=replace(piece.census, rule=rule))
+        segment = Segment(upload, "a", upload, 1.0, pack([piece]), Stored(()), parent=parent)
+        self.total += (await admit(segment, Pieces(self), self.index.offer)).new_packets
+        *_, last = read_packets(io.BytesIO(data), carry, last=True, skip=0, end=segment.end)
+        days = dict(parent.days if parent else ()) | dict.fromkeys(segment.days, segment.identity)
+        latest_s = int(last.details["second"][-1])
+        return Parent(segment.head, segment.start, segment.end, segment.identity, latest_s, (*days.items(),))
+
+    async def forget(self, day):
+        self.total -= sum(receipt.packets for receipt in (await self.index.ledger(day)).receipts)
+        self.index.delete(day)
+
+    async def packets(self, backwards=False):
+        """Count the frames that a rebuild would add. It may take the receipts in any order."""
+        frames = Counter()
+        for name in self.index.days:
+            ledger = await self.index.ledger(name)
+            if not ledger.chains:  # An append can't precede its parent.
+                ledger = Ledger(ledger.receipts[:: -1 if backwards else 1])
+            last = range(len(ledger.receipts) // 2 if backwards and ledger.chains else 0)
+            for index, first in ledger.share_out(0, len(ledger.receipts), last, adds_last=True).items():
+                segment = ledger.receipts[index].segment
+                frames += numbers(self.files[segment.upload], first, name, segment.parent)
+        return frames
+
+
+class Pieces:
+    def __init__(self, days):
+        self._days = days
+
+    async def count(self, jobs, prefix):
+        return [self._days._piece(*self._days._open(job.segment), job.skip) for job in jobs]
+
+    async def identities(self, segment, index, after, rewritten=False):
+        return identities(*self._days._open(segment), last=True, after=after, rewritten=rewritten)
+
+    async def read(self, segment, reader):
+        return reader(self._days._open(segment)[0])
+
+    async def is_whole(self, segment):
+        return True
+
+
+def with_days(scenario):
+    async def main():
+        await (days := Days()).take_over()
+        await scenario(days)
+
+    asyncio.run(main())

@@ -1,0 +1,218 @@
+"""Whatever has been sent, let go or deleted, a copy counts once, and no refusal's advice loses a packet."""
+
+import random
+import re
+import shutil
+from collections import Counter
+from functools import cache
+from typing import NamedTuple
+
+import pytest
+
+from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
+from hypersum.errors import ChainEnded, Refused
+from hypersum.periods import start_s
+from hypersum.plan.receipt import UNTIMED_DAY
+from tests.build.test_copies import NG
+from tests.capture import wire
+from tests.client.copies import DAYS, edited, with_days
+
+pytestmark = pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
+
+COUNT, GREETINGS, FORK = 400, 5, 250
+SEEDS = 15  # For each kind of tap.
+LENGTHS = 60, 120, 200, 300, COUNT
+FRAMES = [p.frame for p in wire.traffic(4 * COUNT) if p.pair[0] != "unaddressed"]
+
+
+class Tap(NamedTuple):
+    bits: int = 0  # Of its binary times.
+    unset: range = range(0)  # The packets that have a time in 1970.
+    untimed: range = range(0)
+
+
+class File(NamedTuple):
+    """The beginning of one boot's capture, after `editcap` has saved it in each of `forms`."""
+
+    tap: Tap
+    end: int = COUNT
+    forms: tuple[str, ...] = ()
+    boot: int = 0
+    forked: bool = False  # From FORK on it has other packets.
+
+    def frame(self, n):
+        """Every boot greets alike. No other frame comes twice."""
+        variant = 0 if n < GREETINGS else self.boot or 2 * (self.forked and n >= FORK)
+        return FRAMES[variant * COUNT + n] + bytes([variant]) + n.to_bytes(2)
+
+    def block(self, n):
+        if n in self.tap.untimed:
+            return NG.simple(self.frame(n))
+        per_s = 2**self.tap.bits if self.tap.bits else 10**6
+        # The first boot crosses midnight, and the second follows it.
+        second = 0 if n in self.tap.unset else start_s(DAYS[1]) - 1 + 7200 * self.boot
+        return NG.packet(second * per_s + n * (per_s // 181 + 37 * self.boot), self.frame(n))
+
+    def frames(self, end=COUNT):
+        return Counter(map(self.frame, range(min(end, self.end))))
+
+
+@cache
+def data_of(file, first=0):
+    if file.forms:
+        return edited(data_of(file._replace(forms=file.forms[:-1])), file.forms[-1])
+    header = NG.section() + NG.interface(resolution=0x80 | file.tap.bits if file.tap.bits else 6)
+    return header + b"".join(map(file.block, range(first, file.end)))
+
+
+async def refusal_of(days, file, rule=COUNTING_RULE):
+    """Send it, and hold the answer to both promises. Return the refusal, or nothing."""
+    before = await days.packets()
+    try:
+        await days.send(data_of(file), rule=rule)
+    except Refused as refusal:
+        assert await days.packets() == before
+        if cut := re.search(r"editcap IN OUT 1-(\d+)", str(refusal)):
+            dropped = file.frames(int(cut[1]))
+            assert dropped <= before, f"the cut loses packets: {refusal}"
+            assert not (file.frames() - dropped) & before, f"the cut repeats packets: {refusal}"
+        return str(refusal)
+    assert await days.packets() >= file.frames(), "it is acknowledged without some packets"
+    return ""
+
+
+async def check_once(days, boots):
+    held = await days.packets()
+    assert held == await days.packets(backwards=True)
+    greetings = File(Tap()).frames(GREETINGS)
+    assert all(count <= (boots if frame in greetings else 1) for frame, count in held.items()), "repeated"
+
+
+async def history(days, tap, rng, story):
+    boots, parent, is_whole = set(), None, True
+    forms = [(), (), ("pcap",), ("pcapng",), ("pcapng", "pcapng")]
+    for step in range(7):
+        kind = rng.choice(["send"] * 6 + ["append", "append", "delete", "delete", "let go"])
+        if kind == "delete":
+            story.append(day := rng.choice([UNTIMED_DAY, *DAYS]))
+            await days.forget(day)
+            is_whole = False
+        elif kind == "let go":
+            story.append(kind)
+            days.gone |= set(days.files)
+        elif kind == "append":
+            parent = parent if parent and parent.packets < COUNT else None
+            first = parent.packets if parent else 0
+            story.append(("append", end := min(COUNT, max(first, 100) + rng.choice([10, 90]))))
+            boots.add(0)
+            try:
+                parent = await days.send(data_of(File(tap, end), first), parent)
+            except Refused as refusal:
+                story.append(str(refusal))
+                assert isinstance(refusal, ChainEnded) or "OUT 1-" not in story[-1] or not parent
+                parent = None
+            else:
+                assert await days.packets() >= File(tap, end).frames()
+        else:
+            boot = int(rng.random() < 0.2)
+            file = File(tap, rng.choice(LENGTHS), rng.choice(forms), boot, not boot and rng.random() < 0.15)
+            # Release 0.5.0 noted nothing of binary times: see P6.
+            is_old = not (step or (tap.bits and file.forms)) and rng.random() < 0.3
+            story.append((*file[1:], is_old))
+            story.append(refusal := await refusal_of(days, file, TRUSTING_RULE if is_old else COUNTING_RULE))
+            if boot not in boots and not (days.gone and (file.end < 100 or days.has_old)):
+                assert not refusal, "a sound file is refused"
+            assert not (is_whole and "a day has been deleted since:" in refusal)
+            boots.add(boot)
+        await check_once(days, len(boots))
+
+
+@pytest.mark.parametrize("bits", [0, 20])
+@pytest.mark.parametrize("unset", [range(0), range(30), range(150), range(300, 350)], ids=str)
+@pytest.mark.parametrize("untimed", [range(0), range(55, COUNT, 10), range(135, COUNT, 100)], ids=str)
+def test_any_history_keeps_both_promises(bits, unset, untimed):
+    async def scenario(days):
+        tap = Tap(bits, unset, untimed)
+        try:
+            await history(days, tap, random.Random(f"{seed} {tap}"), story := [])
+        except AssertionError as error:
+            error.add_note("\n".join(map(str, [f"seed {seed} {tap}", *story])))
+            raise
+
+    for seed in range(SEEDS):  # noqa: B007
+        with_days(scenario)
+
+
+def story(*steps):
+    """Return the last file's refusal. A step is a file, a day to delete, or None to let all captures go."""
+    refusals = []
+
+    async def scenario(days):
+        for step in steps:
+            if isinstance(step, File):
+                refusals.append(await refusal_of(days, step))
+            elif step:
+                await days.forget(step)
+            else:
+                days.gone |= set(days.files)
+            await check_once(days, len({one.boot for one in steps if isinstance(one, File)}))
+
+    with_days(scenario)
+    return refusals[-1]
+
+
+UNTIMED = range(55, COUNT, 10)
+
+
+@pytest.mark.parametrize(("bits", "mishap"), [(0, UNTIMED_DAY), (0, DAYS[0]), (20, None)])
+def test_an_original_with_own_packets_in_1970_is_told_from_its_copy(bits, mishap):
+    tap = Tap(bits, range(30), UNTIMED)
+    assert story(File(tap, forms=("pcap",)), mishap, File(tap))
+
+
+@pytest.mark.parametrize("bits", [0, 20])
+def test_the_next_boot_is_taken_though_it_greets_as_one_that_has_gone(bits):
+    tap = Tap(bits, range(GREETINGS))
+    assert not story(File(tap, 150), None, File(tap, boot=1))
+    assert "editcap -t" in story(File(tap, 150), None, File(tap, 60, boot=1))
+
+
+def test_a_clock_that_falls_back_to_1970_does_not_hide_the_cut():
+    tap = Tap(0, range(300, 350), UNTIMED)
+    assert "OUT 1-380`" in story(File(tap, 200), File(tap, 380), File(tap, forms=("pcap",)))
+
+
+@pytest.mark.parametrize("mishaps", [[], [None]], ids=["kept", "gone"])
+@pytest.mark.parametrize("forked", [False, True])
+def test_a_cut_is_advised_only_if_all_that_it_drops_has_been_counted(forked, mishaps):
+    tap = Tap(20)
+    refusal = story(File(tap, 300, forked=forked), *mishaps, File(tap, forms=("pcapng", "pcapng")))
+    assert ("No cut" if forked else "OUT 1-300`") in refusal
+
+
+def test_two_copies_that_only_their_original_links_are_not_both_taken():
+    tap = Tap(20)
+    assert story(File(tap, 200), File(tap, 120, ("pcap",)), File(tap, 150, ("pcapng",)))
+
+
+def test_an_append_does_not_go_on_into_a_day_that_has_another_form():
+    async def scenario(days):
+        await days.send(data_of(File(tap := Tap(20), forms=("pcapng", "pcapng"))))
+        await days.forget(DAYS[0])
+        parent = await days.send(data_of(File(tap, 110)))
+        with pytest.raises(ChainEnded):
+            await days.send(data_of(File(tap), 110), parent)
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("is_kept", [True, False])
+def test_a_copy_is_told_from_an_append_whose_beginning_has_been_deleted(is_kept):
+    async def scenario(days):
+        parent = await days.send(data_of(File(tap := Tap(20), 182)))
+        await days.send(data_of(File(tap, 300), 182), parent)
+        await days.forget(DAYS[0])
+        days.gone |= set() if is_kept else set(days.files)
+        assert await refusal_of(days, File(tap, forms=("pcapng", "pcapng")))
+
+    with_days(scenario)
