@@ -56,3 +56,27 @@ Each was compared with the documents, the code and the [bugs](bugs) of 0.6.0. A 
 | J47 | One timeout bears on an invariant, the catalog may go backwards, and a small cluster must hear all its control nodes | These are W18 and W22 |
 | J48 | Control nodes need several cores in a large cluster, and failures are noticed later in a backlog | The advice and the timeouts hold. What they answered is among the known issues, as [J17](bugs/J17.md), [J19](bugs/J19.md) and [J32](bugs/J32.md) |
 | J49 | The README's limits followed missed runs, and a general sentence excused false packets | The times of closes and drills are now among the README's figures of 0.5.0, and the live lag is [J31](bugs/J31.md). The excuse is gone with its bug ([J33](bugs/J33.md)), and so is the claim that no packet ever counts twice |
+
+## Unclear or contradictory wording
+
+The same review listed 17 places where the documents of 0.5.0 were unclear, or disagreed with each other. Each was compared with the documents and the code of 0.6.0.
+
+| | What was unclear | Outcome |
+| --- | --- | --- |
+| U1 | "Never counts a packet twice or loses one" | The README says what holds for an acknowledged capture, and links the exceptions |
+| U2 | A day that lacks a capture "is never published" | A day that is known to lack one gets no new version. Readers are told of the other cases, which are W1, W2 and W10 |
+| U3 | Serving while a control majority is up | The README tells keeping data from serving, and names the wait after a restart |
+| U4 | A file is "counted whole or refused whole" | Acknowledged appends are given as the exception |
+| U5 | Sending again after `delete`, or a shorter copy after expiry | The table in the guide to taps has both. The first counts again, as was tried, and the second is refused |
+| U6 | A beginning of 50 packets fitted two rules | A file that is a beginning is dropped at any length. The 100 packets apply to files that part. Both were tried with 50 |
+| U7 | How long a reader stays on its version | Promise P3 says that it fails once the version is no longer kept, and links the settings |
+| U8 | "All calls repeat safely" | Stamps make that true. The page on the API says what each repeat gets, and what one without a stamp can do. Repeats of `rebuild`, `delete` and `publish` were tried |
+| U9 | Exit statuses, and a missing token | Status 2 is for a malformed command line and 1 for any other failure, as 23 wrong commands showed. A missing token gets 403, as written |
+| U10 | Whether a majority is enough after a restart | These are two waits, each with its section: the catalog needs a majority, and the cluster must then hear enough nodes. The migration has its own table |
+| U11 | "Hundreds of days" against 400 | They are two limits, and the page on captures has both |
+| U12 | When a sender gives up, and a day with no listed taps | Only the watcher never gives up. With no listed tap, only the clock or `publish` publishes a day |
+| U13 | When captures go early | The page on placement has the only statement of the rule, and the settings link it |
+| U14 | Whether an unaddressed packet has a cell | It has one in the stored matrix and in exports, and none in a Python array. The page on Python says both |
+| U15 | The README's prerequisites | It lists the `venv` module, the headers and etcd |
+| U16 | The 7.8 s close, and readers who "don't hold a close up" | The figure is given with its 12% of a day. The architecture says that readers can double a close, which is [J29](bugs/J29.md) |
+| U17 | What `restore --without` does to deletions and revocations | They are undone if no remaining disk knows of them, as a simulation showed, and the guide says so. No restore can do better without a record |
