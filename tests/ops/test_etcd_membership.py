@@ -96,6 +96,26 @@ def test_a_majority_restarts_after_a_power_cut_in_the_middle_of_a_grow(tmp_path,
 
 
 @needs_etcd
+@pytest.mark.slow
+def test_a_majority_restarts_if_only_the_second_machine_of_a_grow_has_a_vote(tmp_path):
+    async def scenario(rig, writer):
+        grow(rig)
+        grown = rig.config
+        rig.start(4)
+        await writer.check(rig)
+        await until(lambda: all(rig.progress(member).voters > 3 for member in range(3)))
+        rig.kill(0, 1, 2, 4)
+        for member in 0, 1, 4:
+            (count := tmp_path / f"count-{member}").unlink()
+            rig.configure(grown, control=grown.control[: 3 if member < 3 else 5])
+            rig.start(member)
+            await until(count.exists)
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
+
+
+@needs_etcd
 def test_a_replaced_machine_that_returns_takes_nothing_from_its_replacement(tmp_path):
     async def scenario(rig, writer):
         old = rig.config.control

@@ -167,3 +167,30 @@ def test_workers_that_a_grow_names_as_control_nodes_put_a_join_off():
         assert "isn't a control node" in refusal.reason and not refusal.rival
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("lost", [False, True], ids=["a worker returns", "the catalog is lost"])
+def test_nodes_with_the_earlier_file_join_a_coordinator_that_a_grow_has_added(lost):
+    async def scenario():
+        cluster = await started(5, give_up_node_s=10)
+        first, worker = cluster.members[:3], cluster.members[4]
+        added = [api.Member(f"new{n}", f"new{n}:1", "a", 1, control=True) for n in range(2)]
+        hosts = [start(cluster, member, grown(cluster, *added)) for member in added]
+        await asyncio.sleep(5)
+        for host in *map(cluster.host, (*first, worker)), *hosts * lost:
+            host.kill(silent=False)
+        await asyncio.sleep(5)
+        if lost:
+            cluster.judge.require, cluster.stored.sealed = lambda *_: None, {}
+            hosts = [start(cluster, member, grown(cluster, *added)) for member in added]
+        await until(lambda: any(host.node.election.coordinator for host in hosts), 10)
+        [state] = (one.state for host in hosts if (one := host.node.election.coordinator))
+        for member in first:
+            cluster.start(member)
+        await until(lambda: lost or state.members[worker.id].state == "out", 30)
+        cluster.start(worker)
+        await until(
+            lambda: len({m.id for m in state.members.values() if m.state == "in"} - state.down) == 7, 30
+        )
+
+    simulate(scenario(), 0)

@@ -456,3 +456,23 @@ def test_a_token_that_a_terms_first_batch_repeats_is_not_taken_for_one_made_then
     ]
     lost, _ = histories(Batch("side", 0, 50, lineage, Changes()), batches, [Witness("second", 40)])
     assert made_by(lost) == {token_key("new"): 40}
+
+
+@pytest.mark.parametrize("revokes", ["both", "the older"])
+def test_a_token_that_both_histories_made_keeps_both_secrets_until_its_name_is_revoked(revokes):
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history()
+        await create(cluster, "east")
+        await fork.side_history()
+        await cluster.ask(api.CreateToken("east", secret("again"), "read"))
+        await fork.restore()
+        follower = cluster.host(cluster.members[0]).node.follower
+        older, newer = (follower.token(secret(one)).name for one in ("east", "again"))
+        assert newer == "east" and older.startswith("east~")
+        await cluster.ask(api.RevokeToken("east" if revokes == "both" else older))
+        assert await names(cluster) == ["admin", *["east"] * (revokes != "both")]
+        with pytest.raises(Denied):
+            follower.token(secret("east"))
+
+    simulate(scenario(), 0)

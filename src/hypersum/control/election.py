@@ -8,7 +8,7 @@ import asyncio
 import logging
 import random
 from time import monotonic
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from msgspec.structs import replace
 
@@ -57,7 +57,9 @@ class Election:
         if not self.coordinator or not self._term_ended:
             reason = f"node {self._me} is not the coordinator"
             if isinstance(call, Join):
-                return self._crowd.refuse(call.member.id, reason, monotonic())  # type: ignore[return-value]
+                refusal = self._crowd.refuse(call.member.id, reason, monotonic())
+                _, endpoint = self._canvassing.incumbent or ("", "")
+                return cast(T, replace(refusal, coordinator=endpoint.rpartition("@")[2]))
             raise Unavailable(reason)
         answering = asyncio.ensure_future(self.coordinator.answer(call))
         try:

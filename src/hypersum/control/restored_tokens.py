@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from hypersum.control.histories import History, replayed
 from hypersum.control.state import INTERIM
-from hypersum.control.tables import REVOKED, TOKENS, revoked_key, token_key, under
+from hypersum.control.tables import REVOKED, TOKENS, revoked_key, spare_name, token_key, under
 from hypersum.errors import HypersumError
 from hypersum.node.follower import first_digest
 from hypersum.plan import records
@@ -116,6 +116,11 @@ def restored_tokens(
     if not (is_known or remembered) and _is_changed(admin_token, first):
         grants.append(replace(fallback, token=replace(fallback.token, name=f"admin-{digest[:3].hex()}")))
     kept = {grant.token.name: grant for grant in reversed(grants)}
+    for grant in (grant for grant in made if grant in grants):  # It was made since the other was missed.
+        if (other := kept[name := grant.token.name]).digest != grant.digest:
+            spare = spare_name(name, other.digest)
+            log.warning("both catalogs have made a token %s, so the lost one's is now %s", name, spare)
+            kept |= {name: grant, spare: replace(other, token=replace(other.token, name=spare))}
     settled = explained | {revoked_key(grant.digest) for grant in kept.values()}
     if dropped := sorted({grant.token.name for grant in known if revoked_key(grant.digest) not in settled}):
         log.warning("these tokens are dropped, so create again any that is needed: %s", ", ".join(dropped))

@@ -37,6 +37,11 @@ def token_key(name: str) -> str:
     return f"{TOKENS}{name}/"  # With the slash, deleting the prefix deletes one token.
 
 
+def spare_name(name: str, digest: bytes) -> str:
+    """Return what a token is called if a restore has found a newer one of its name."""
+    return f"{name[:240]}~{digest[:3].hex()}"
+
+
 def revoked_key(digest: bytes) -> str:
     return REVOKED + digest.hex()
 
@@ -158,14 +163,18 @@ class Tables:
     def on_revoke(self, name: str) -> Iterator[Effect]:
         if name not in self.grants:
             raise NotFound(f"there is no token {name!r}: see `hypersum token list`")
-        digest = self.grants[name].digest
-        if {grant.digest for grant in self.grants.values() if grant.token.role == "admin"} == {digest}:
+        # Whoever revokes a name means every secret that was given out under it.
+        spares = (g.digest for other, g in self.grants.items() if other == spare_name(name, g.digest))
+        digests = [*spares, self.grants[name].digest]
+        admins = {grant.digest for grant in self.grants.values() if grant.token.role == "admin"}
+        if admins and admins.issubset(digests):
             raise HypersumError(f"{name!r} is the last admin token: create another before revoking it")
-        self._revoked.add(key := revoked_key(digest))
-        # Earlier releases let one secret have several names.
-        for alias in [alias for alias, grant in self.grants.items() if grant.digest == digest]:
-            # The term shows a restore whether two histories each revoked it, or did so before they parted.
-            yield from self.drop_token(alias, {key: (name, self._term_id)})
+        for digest in digests:
+            self._revoked.add(key := revoked_key(digest))
+            # Earlier releases let one secret have several names.
+            for alias in [alias for alias, grant in self.grants.items() if grant.digest == digest]:
+                # The term shows a restore whether two histories each revoked it, or did before they parted.
+                yield from self.drop_token(alias, {key: (name, self._term_id)})
 
     def drop_token(self, name: str, puts: Mapping[str, object] | None = None) -> Iterator[Effect]:
         del self.grants[name]

@@ -31,7 +31,7 @@ class Progress(Struct, frozen=True):
     seen: tuple[int, ...] = ()  # The highest revision that each member has advertised to this one.
     partial_starts: int = 0  # How often a majority has gone on without the rest.
     version: tuple[int, ...] = ()  # Of the etcd that last ran on it, if that is known.
-    voters: int = 0  # By etcd's own list, if that is known. During a grow, its settings may name fewer.
+    voters: int = 0  # Up to the last in etcd's own list, if known. During a grow, its settings name fewer.
     needs_workers: bool = False  # There are some, and a majority's catalog isn't believed without them.
 
 

@@ -25,7 +25,7 @@ from hypersum.etcd import gate, joining, onlooker, upkeep
 from hypersum.etcd import process as etcd_process
 from hypersum.etcd.gate import Advert, Progress, Reminder, Start
 from hypersum.etcd.members import ASK_S, Members, Status
-from hypersum.protocol.config import ClusterConfig, host_of
+from hypersum.protocol.config import CONTROL_COUNTS, ClusterConfig, host_of
 from hypersum.protocol.tls import Identity
 from hypersum.store.catalog import Catalog
 from hypersum.store.etcd import EtcdCatalog, EtcdReply, parse
@@ -264,8 +264,10 @@ class EtcdMember:
         """Remove a member that a grow added, once it is drained and off, and the grow has gone no further."""
         members, named = self._members, set(map(etcd_process.member_name, range(self._named)))
         listed = await members.listed(members.own_address)
-        self._voters = sum(not member.is_learner for member in listed)
-        self.count = max(self._named, self._voters)
+        voters = [member.name for member in listed if not member.is_learner]
+        # The gate asks the first so many, and a grow's second machine may get its vote before its first.
+        places = (i + 1 for i in range(max(CONTROL_COUNTS)) if etcd_process.member_name(i) in voters)
+        self._voters, self.count = max([len(voters), *places]), max(self._named, len(voters))
         if all(advert and advert.named == self._named for advert in self._adverts):
             for member in (member for member in listed if member.name and member.name not in named):
                 host = host_of(member.peer_urls[0].removeprefix("https://"))

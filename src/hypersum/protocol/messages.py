@@ -124,6 +124,7 @@ class Refusal(Struct, frozen=True):
     crowd: int = 0  # How many nodes have lately asked to join.
     rival: Member | None = None  # A running node that has the asker's id. Asking again won't help.
     drain: int | None = None  # The asker is draining. To end that, it must ask again and name this.
+    coordinator: str = ""  # Its last known address, which the asker's settings may lack, as during a grow.
 
 
 class Join(Call[Refusal | None], frozen=True):
