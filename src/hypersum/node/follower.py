@@ -367,9 +367,9 @@ class Follower:
         late_s = monotonic() - max(self.heard_s, self._joined_s) - REJOIN_S
         return late_s > 0 and late_s > self._stagger * self._crowd() / ASKS_A_SECOND
 
-    async def _join(self, address: str) -> None:
-        """Ask one control node until it agrees, or there is no more need."""
-        drain = None
+    async def _join(self, control: str) -> None:
+        """Ask one control node, or an unlisted coordinator that it names, until there is no more need."""
+        drain, address = None, control
         while self._is_adrift():
             call = Join(self.me, restarted=self._joined_s is None, drain=drain)
             try:
@@ -387,10 +387,14 @@ class Follower:
                 continue
             if refusal.rival:
                 await self._give_way(refusal.rival, refusal.reason)
+            if address == control and refusal.coordinator not in ("", *self.control_addresses):
+                address = refusal.coordinator
+                continue
             if monotonic() > self._warn_s:
                 log.warning("can't join the cluster: %s", refusal.reason)
                 self._warn_s = monotonic() + WARN_S
             self._crowds[address] = refusal.crowd or self._crowds.get(address, 0)
+            address = control
             # Those that never hold back ask once a second, or eight of them would double the asking.
             await asyncio.sleep(pause_s(max(self._crowd(), min(self.cluster_size(), ASKS_A_SECOND))))
 
