@@ -10,6 +10,15 @@ from tests.client.commands import Traffic
 from tests.client.spools import pretend_nfs
 from tests.client.test_watch import MONDAY, TUESDAY, WEDNESDAY, Tap, pcap
 
+NEAR_NAMES = [
+    ("mon0", "mon1"),
+    ("mona", "monb"),
+    ("team0", "team1"),
+    ("enp59s0f0", "enp94s0f0"),
+    ("eth0.100", "eth0.200"),
+    ("port-10-01", "port-10-02"),
+    ("0000:03:00.0", "0000:04:00.0"),
+]
 UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T190: a number looks like an hour")
 
 
@@ -41,6 +50,12 @@ def test_a_quiet_writers_open_file_holds_its_day_beside_a_newer_one(tmp_path, mo
         ("lan.pcap", "wan.pcap7", "lan.pcap1"),
         ("port-1.pcap", "port-2.pcap", "port-1.pcap1"),
         ("1.pcap", "2.pcap", "1.pcap1"),
+        *(
+            tuple(f"{writer}{time}.pcap" for writer, time in zip((one, other, one), times, strict=True))
+            for one, other in NEAR_NAMES
+            for times in [("-2027-01-04-2355", "-2027-01-05-0000", "-2027-01-05-0001")]
+        ),
+        ("eth10_00009_20270104235500", "eth11_00010_20270105000000", "eth10_00010_20270105000007"),
         ("10.0.0.1.pcap", "10.0.0.2.pcap", "10.0.0.1.pcap1"),
         ("vlan-1001-20270104.pcap", "vlan-1002-20270105.pcap", "vlan-1001-20270105.pcap"),
         ("20270104-1.pcap", "20270105-2.pcap", "20270105-1.pcap"),

@@ -67,6 +67,14 @@ class Chain:
     def written_s(self) -> float:
         return os.fstat(self._file.fileno()).st_mtime
 
+    @property
+    def handle(self) -> Path:
+        """A path to the file, whatever has become of its name."""
+        return Path(f"/proc/self/fd/{self._file.fileno()}")
+
+    def has_writer(self) -> bool | None:
+        return has_writer(self._file.fileno())
+
     def restart(self) -> None:
         self.mark: Mark | None = None  # A file of under SHARED_START packets has none, and is sent whole.
         self.ack: Ack | None = None  # From this process, and not from its notes.

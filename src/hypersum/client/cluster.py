@@ -122,23 +122,24 @@ class Cluster:
         patience_s: float | None = None,
         busy_s: float = 0,
         via: Sequence[str] = (),
+        final_errors: tuple[type[HypersumError], ...] = (),
     ) -> T:
         """Return a call's reply. A cluster that says "not yet" is asked again for up to `busy_s`.
 
-        The nodes at `via` are asked before those of the client file.
+        The nodes at `via` are asked before those of the client file. `final_errors` are raised at once.
         """
         if isinstance(call, api.Recount):
             return cast(T, self._recount(call))
         patience_s = patience_s or self._patience_s
         if not isinstance(call, api.Change):
-            return self._race(call, patience_s, busy_s, via)
+            return self._race(call, patience_s, busy_s, via, final_errors=final_errors)
         # Every try carries the stamp, so that one which is held up can't take effect later.
         began_s = monotonic()
         while True:
             left_s = began_s + busy_s - monotonic()
             call = call.stamped(self._race(api.GetStamp(call.in_halt), patience_s, left_s, via, call.route()))
             try:
-                return cast(T, self._race(call, patience_s, left_s, via))
+                return cast(T, self._race(call, patience_s, left_s, via, final_errors=final_errors))
             except Stale as error:
                 if monotonic() > began_s + max(patience_s, busy_s) + api.STAMP_S:
                     raise Unavailable(str(error)) from error
@@ -148,7 +149,13 @@ class Cluster:
                 raise
 
     def _race(
-        self, call: api.Call[T], patience_s: float, busy_s: float, via: Sequence[str], what: str = ""
+        self,
+        call: api.Call[T],
+        patience_s: float,
+        busy_s: float,
+        via: Sequence[str],
+        what: str = "",
+        final_errors: tuple[type[HypersumError], ...] = (),
     ) -> T:
         # Repeating a slow call is harmless, but would only add to what makes it slow.
         slow = call.role == "admin" and not isinstance(call, api.Publish)
@@ -164,7 +171,7 @@ class Cluster:
             patience_s=patience_s,
             busy_s=busy_s,
             # An upload that has begun doesn't wait with its parts on the disks, but asks for room.
-            final_errors=(DiskFull,) if isinstance(call, OpenUpload) and call.ticket else (),
+            final_errors=(DiskFull,) if isinstance(call, OpenUpload) and call.ticket else final_errors,
         )
         return _decode(reply, call.reply())
 
@@ -323,7 +330,8 @@ class Cluster:
 
     def sign_off(self, call: api.SignOff, timeout_s: float) -> None:
         """The node that has just acknowledged a file is connected, and knows who coordinates."""
-        self.call(call, busy_s=timeout_s, via=list(filter(None, [self._transport.link.ended_at])))
+        via = list(filter(None, [self._transport.link.ended_at]))
+        self.call(call, busy_s=timeout_s, via=via, final_errors=() if timeout_s else (Busy,))
 
     def publish(self, day: str, timeout_s: float = PUBLISH_PATIENCE_S) -> api.DayStatus:
         """Return once a publication that covers every capture acknowledged so far is readable."""

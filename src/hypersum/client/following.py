@@ -9,7 +9,6 @@ import os
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache
 from math import inf
 from pathlib import Path
 from typing import NamedTuple
@@ -24,10 +23,12 @@ from hypersum.capture.writers import Overwritten, Past, is_local
 from hypersum.client import tapfiles
 from hypersum.client.chain import NO_RECORDS, Append, Chain, Mark
 from hypersum.client.moving_on import MovingOn
+from hypersum.client.owed import Owed, key_of
 from hypersum.client.sending import Sender
 from hypersum.client.sent_log import SentLog
 from hypersum.client.tapfiles import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
+from hypersum.client.upload import Unfit
 from hypersum.client.workers import each
 from hypersum.errors import ChainEnded, Corrupt, Denied, HypersumError, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
@@ -49,6 +50,7 @@ class _Track:
     chain: Chain
     due_s: float
     closed: bool = False
+    is_nameless: bool = False  # It is still being written, but is no longer in the folder.
     has_waited: bool = False
     read_s: float = 0  # All that the file held at the first such time of a day is acknowledged.
     sent_s: float = 0
@@ -68,8 +70,11 @@ class _Check:
 
 
 class Following:
-    def __init__(self, sender: Sender, log: SentLog, moving: MovingOn, clock: Callable[[], float]) -> None:
+    def __init__(
+        self, sender: Sender, log: SentLog, moving: MovingOn, owed: Owed, clock: Callable[[], float]
+    ) -> None:
         self._sender, self._log, self._moving, self._clock = sender, log, moving, clock
+        self._owed = owed
         self._tracks: list[_Track] = []
         self._checks: dict[Path, _Check] = {}
         self._awaited: set[Path] = set()  # Copies of files whose last appends are still to be sent.
@@ -108,7 +113,11 @@ class Following:
                 return False  # Late packets may be in its writer's buffer.
             return day < day_at(chain.latest_s) <= day_at(self._clock()) and track.read_s >= late_s
 
-        return (t.path for t in self._tracks if t.tap == tap and _has_begun(t, day) and not is_past(t))
+        for track in (track for track in self._tracks if track.tap == tap):
+            if (_has_begun(track, day) and not is_past(track)) or (
+                track.is_nameless and not track.chain.days
+            ):
+                yield track.path
 
     def hurry(self) -> None:
         """Make everything due, since the clock has been set back."""
@@ -117,7 +126,7 @@ class Following:
             track.due_s = track.sent_s = track.read_s = 0
 
     def _track_of(self, path: Path) -> _Track | None:
-        return next((track for track in self._tracks if track.path == path), None)
+        return next((track for track in self._tracks if track.path == path and not track.is_nameless), None)
 
     def _mark_of(self, path: Path, stamp: Stamp) -> Mark | None:
         start = self._log.has_marks() and tapfiles.start_of(path, stamp)
@@ -135,8 +144,7 @@ class Following:
         self._declined = {p: stamp for p, stamp in self._declined.items() if closed_files.get(p) == stamp}
         self._retry_s = {p: at_s for p, at_s in self._retry_s.items() if p in unsent and at_s > self._clock()}
         for track in list(self._tracks):
-            stamp, closed, _ = unsent.get(track.path, (None, True, None))
-            if not track.closed and (closed or not stamp or stamp.inode != track.chain.inode):
+            if not track.closed and not self._is_still_open(track, unsent):
                 track.closed, track.due_s = True, 0
             if track.closed and not track.chain.mark:
                 self._drop(track)
@@ -147,6 +155,23 @@ class Following:
                 with suppress(OSError):  # Sending it whole will report the cause.
                     self._meet_closed(path, file.stamp) if file.closed else self._meet_open(path, file)
         yield from self._check()
+
+    def _is_still_open(self, track: _Track, unsent: Mapping[Path, Unsent]) -> bool:
+        """One that has a new name in the folder is followed afresh under that."""
+        inode = track.chain.inode
+        if not track.is_nameless and (file := unsent.get(track.path)) and file.stamp.inode == inode:
+            return not file.closed
+        is_open, handle = False, track.chain.handle
+        with suppress(OSError):  # Its disk has failed, and reading it will say so.
+            is_open = bool(track.chain.has_writer())
+            if key := key_of(track.tap, handle):  # No scan may have seen its packets.
+                self._owed.note([(key, track.path, handle.stat().st_size)])
+        if not is_open or any(file.stamp.inode == inode for file in unsent.values()):
+            return False
+        if not track.is_nameless:
+            track.is_nameless = True
+            self._sender.on_note(f"{track.path}: it has left the folder, but is followed until it is closed")
+        return True
 
     def _meet_open(self, path: Path, file: Unsent) -> None:
         # Over a network, the end of a file that another machine writes can read as zeros for a while.
@@ -184,7 +209,10 @@ class Following:
             return
         now_s, outage = self._clock(), None
         for track, failure in list(each(lambda track: (track, self._append(track)), due, self._sender.jobs)):
-            if isinstance(failure, Unavailable | Untrusted | Denied):
+            if isinstance(failure, Unfit):
+                self._sender.on_note(f"{track.path}: {failure}; will keep trying")
+                track.due_s = self._clock() + RETRY_S
+            elif isinstance(failure, Unavailable | Untrusted | Denied):
                 outage = outage if isinstance(outage, Denied) else failure
             elif failure:
                 self._on_failure(track, failure)
@@ -194,20 +222,14 @@ class Following:
             raise outage
 
     def _append(self, track: _Track) -> HypersumError | OSError | None:
-        chain, cluster, timeout_s = track.chain, self._sender.cluster, self._sender.timeout_s
+        chain = track.chain
         try:
             again = bool(track.unanswered)
             append = track.unanswered or chain.cut(closed=track.closed)
             if append and (again or self._is_worth_sending(track, append)):
-                track.unanswered, name = append, names.name_of(track.path)
-                say_once = cache(self._sender.on_note)
-                ack = cluster.upload(
-                    track.tap,
-                    name,
-                    append.body,
-                    timeout_s=timeout_s,
-                    on_retry=lambda error: say_once(f"{track.path}: trying again: {error}"),
-                    parent=append.parent,
+                track.unanswered, version = append, append.records.position.identity
+                ack = self._sender.upload_body(
+                    track.path, track.tap, append.body, version, parent=append.parent
                 )
                 chain.advance(append, ack)
                 track.unanswered, track.new_days = None, ack.days
@@ -247,6 +269,8 @@ class Following:
             track.read_s = read_s
             track.due_s = min(_next_turn_s(track.tap, read_s), read_s + DAY_S - (read_s - LATE_S) % DAY_S)
         if mark and mark.whole:
+            if chain.has_writer() is False:
+                self._owed.settle(key_of(track.tap, chain.handle), mark.offset + mark.ack.left_over)
             self._drop(track)
             self._declined.pop(track.path, None)
             self._sender.on_file(replace(mark.ack, file=names.text_of(track.path)))

@@ -33,7 +33,7 @@ from hypersum.client.unfinished import Unfinished, skipped_captures, survey
 from hypersum.client.upload import Unfit, lack_of_room
 from hypersum.client.workers import each
 from hypersum.errors import Denied, DiskFull, HypersumError, Refused, Unavailable
-from hypersum.plan.receipt import Ack
+from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import api
 from hypersum.protocol.cutting import is_small
 
@@ -85,7 +85,7 @@ class Sender:
 
     def __post_init__(self) -> None:
         require_tap_name(self.tap)
-        self._unfit: dict[Path, tuple[Stamp | None, api.AskForRoom]] = {}
+        self._unfit: dict[Path, tuple[object, api.AskForRoom]] = {}
 
     def tap_of(self, path: Path) -> str:
         return self.tap or names.tap_of(path)
@@ -134,8 +134,8 @@ class Sender:
         for error in (*denials.values(), *outages):
             raise type(error)(f"{unsent:,} of {len(paths):,} files not acknowledged: {error}")
 
-    def sign_off(self, call: api.SignOff) -> None:
-        self.cluster.sign_off(call, self.timeout_s)
+    def sign_off(self, call: api.SignOff, *, waits: bool = True) -> None:
+        self.cluster.sign_off(call, self.timeout_s if waits else 0)
         self.on_note(f"{call.tap} has signed off {call.day}")
 
     def set_aside_if_holed(self, outcome: Outcome) -> None:
@@ -165,8 +165,40 @@ class Sender:
                 done[path] = Outcome(path, tap, None if _names_a_descriptor(path) else stamp, ack)
         return done
 
+    def upload_body(
+        self,
+        path: Path,
+        tap: str,
+        body: FileSource | Body | bytes,
+        version: object,
+        *,
+        parent: Parent | None = None,
+        on_sent: Callable[[int], None] = lambda _: None,
+    ) -> Ack:
+        """Send a file or an append to it. With `skips_unfit`, it raises Unfit at once."""
+        say_once = cache(self.on_note)
+
+        def on_retry(error: HypersumError) -> None:
+            if self.skips_unfit and isinstance(error, Unfit):
+                raise error
+            say_once(f"{path}: trying again: {error}")
+
+        try:
+            # Its parts would fill the disks again, so it only asks until the answer changes.
+            if (known := self._unfit.pop(path, None)) and known[0] == version:
+                answer = self.cluster.call(known[1])
+                if answer not in ("", api.MAKING_ROOM):
+                    raise lack_of_room(known[1], answer)
+            name = "stdin" if path == STDIN else names.name_of(path)
+            return self.cluster.upload(
+                tap, name, body, timeout_s=self.timeout_s, on_sent=on_sent, on_retry=on_retry, parent=parent
+            )
+        except Unfit as error:
+            self._unfit[path] = version, error.request
+            raise
+
     def _upload(self, path: Path, tap: str, on_all_sent: Callable[[], None]) -> Outcome:
-        counted, stamp, was_open, say_once = 0, None, False, cache(self.on_note)
+        counted, stamp, was_open = 0, None, False
 
         def on_sent(total: int) -> None:
             nonlocal counted
@@ -174,11 +206,6 @@ class Sender:
             counted = total
             if stamp and total >= stamp.size:
                 on_all_sent()
-
-        def on_retry(error: HypersumError) -> None:
-            if self.skips_unfit and isinstance(error, Unfit):
-                raise error
-            say_once(f"{path}: trying again: {error}")
 
         try:
             with ExitStack() as stack:
@@ -190,24 +217,11 @@ class Sender:
                         stamp, was_open = Stamp.of(source.status), source.state.is_open
                 else:
                     body = stack.enter_context(stream_body(file))
-                # Its parts would fill the disks again, so it only asks until the answer changes.
-                if (known := self._unfit.pop(path, None)) and known[0] == stamp:
-                    answer = self.cluster.call(known[1])
-                    if answer not in ("", api.MAKING_ROOM):
-                        raise lack_of_room(known[1], answer)
-                ack = self.cluster.upload(
-                    tap,
-                    "stdin" if path == STDIN else names.name_of(path),
-                    body,
-                    timeout_s=self.timeout_s,
-                    on_sent=on_sent,
-                    on_retry=on_retry,
-                )
+                ack = self.upload_body(path, tap, body, stamp, on_sent=on_sent)
             return Outcome(path, tap, stamp, msgspec.structs.replace(ack, file=names.text_of(path)), was_open)
         except Unfit as error:
             if not self.skips_unfit:
                 raise
-            self._unfit[path] = stamp, error.request
             return Outcome(path, tap, stamp, DiskFull(f"{path}: {error}"))
         except (Unavailable, Untrusted, Denied):
             raise

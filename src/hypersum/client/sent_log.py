@@ -8,7 +8,7 @@ import hashlib
 import os
 import sqlite3
 import time
-from collections.abc import Callable, Container, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -35,6 +35,7 @@ CREATE TABLE IF NOT EXISTS lives (
 CREATE TABLE IF NOT EXISTS disks (
     tap TEXT, point BLOB, shown TEXT, day TEXT, PRIMARY KEY (tap, point, shown)
 );
+CREATE TABLE IF NOT EXISTS debts (tap TEXT, first_us, path BLOB, gone_on TEXT, PRIMARY KEY (tap, first_us));
 CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (tap, start));
 """
 CATCH_UP_S = 10.0
@@ -45,6 +46,16 @@ _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _STARTED_FIELD = 19  # In /proc/PID/stat, after the program's name.
 _LIVES = "lives VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)"
 ANY_TAP = ""
+
+
+FileKey = tuple[str, int]  # A file's tap, and its first packet's time in microseconds.
+
+
+class Debt(NamedTuple):
+    """See `owed.py`."""
+
+    path: Path
+    gone_on: str = ""  # The day on which it was missed.
 
 
 class _Held(NamedTuple):
@@ -118,6 +129,7 @@ class SentLog:
         self._lives: dict[tuple[str, str], dict[str, _Held]] = {}  # The same, and then by a file's head.
         self._disks: dict[tuple[str, Disk], str] = {}  # When files of a tap last came to each.
         self._marks: dict[tuple[str, bytes], Mark] = {}
+        self.debts: dict[FileKey, Debt] = {}
         self._is_saved = True  # Otherwise the file lacks something, and is written afresh.
         self._retry_s = 0.0
         try:
@@ -143,6 +155,9 @@ class SentLog:
         for tap, point, shown, day in db.execute("SELECT * FROM disks"):
             with suppress(TypeError):
                 self._disks[tap, Disk(Path(os.fsdecode(point)), shown)] = str(day)
+        for tap, first_us, path, gone_on in db.execute("SELECT * FROM debts"):
+            with suppress(TypeError, ValueError):
+                self.debts[tap, int(first_us)] = Debt(Path(os.fsdecode(path)), str(gone_on))
         self._sent.update(db.execute("SELECT * FROM sent"))
         for tap, start, mark in db.execute("SELECT * FROM marks ORDER BY rowid"):
             with suppress(msgspec.DecodeError, TypeError, UnicodeError):
@@ -179,12 +194,14 @@ class SentLog:
                 (*key, head, *held) for key, files in self._lives.items() for head, held in files.items()
             ),
             "disks VALUES (?, ?, ?, ?)": (_disk_row(*key, day) for key, day in self._disks.items()),
+            "debts VALUES (?, ?, ?, ?)": _debt_rows(self.debts),
             "days VALUES (?, ?, ?)": ((*key, signed) for key, signed in self._signed.items()),
             "marks VALUES (?, ?, ?)": ((*key, msgspec.msgpack.encode(m)) for key, m in self._marks.items()),
         }
         try:
             with self._connect() as db:
                 db.execute("DELETE FROM lives")  # A replaced file's row would be counted twice.
+                db.execute("DELETE FROM debts")
                 for table, rows in tables.items():
                     db.executemany(f"REPLACE INTO {table}", rows)
             self._is_saved = True
@@ -288,6 +305,15 @@ class SentLog:
         """Return each (tap, day) with acknowledged packets and no sign-off."""
         return [(tap, day) for (tap, day), signed in self._signed.items() if not signed and day < before]
 
+    def put_debts(self, debts: Mapping[FileKey, Debt]) -> None:
+        if news := {key: debt for key, debt in debts.items() if self.debts.get(key) != debt}:
+            self.debts |= news
+            self._write("REPLACE INTO debts VALUES (?, ?, ?, ?)", _debt_rows(news))
+
+    def drop_debt(self, key: FileKey) -> None:
+        if self.debts.pop(key, None):
+            self._write("DELETE FROM debts WHERE tap = ? AND first_us = ?", [(key[0], str(key[1]))])
+
     def note_disk(self, tap: str, disk: Disk, today: str) -> None:
         if self._disks.get(key := (tap, disk)) != today:
             self._disks[key] = today
@@ -305,6 +331,11 @@ class SentLog:
             if (count := count + len(self._lives[key])) > KEPT_FILES:
                 del self._lives[key]
                 self._write("DELETE FROM lives WHERE tap = ? AND day = ?", [key])
+
+
+def _debt_rows(debts: Mapping[FileKey, Debt]) -> Iterable[Sequence[object]]:
+    """A damaged time may be too large for SQLite's integers."""
+    return ((tap, str(first_us), _key(debt.path), debt.gone_on) for (tap, first_us), debt in debts.items())
 
 
 def _disk_row(tap: str, disk: Disk, day: str) -> tuple[str, bytes, str, str]:

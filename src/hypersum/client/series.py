@@ -13,12 +13,17 @@ from pathlib import Path
 from hypersum.capture.files import uncompressed_name
 
 KNOWN_NAMES = 2**16
-_MONTH = r"(jan|feb|ma[ry]|apr|ju[nl]|aug|sep|oct|nov|dec)[a-z]*"
+_WEEKDAY = r"(mon|tue|wed|thu|fri|sat|sun)"
+_MONTH = r"(jan|feb|ma[ry]|apr|ju[nl]|aug|sep|oct|nov|dec)"
 _ROTATION = re.compile(
     rf"""
-    ((mon|tue|wed|thu|fri|sat|sun)[a-z]*\W?)?
     (_\d{{5}}_)?                                            # dumpcap's counter
-    (\d{{6,}} | \d\d:\d\d | 20\d\d([-_.]\d\d){{2}} | (\d\d[-_.]){{2}}20\d\d | \d\d\W?{_MONTH}\W?20\d\d)
+    (   \d{{6,}}
+        | 20\d\d([-_.]\d\d){{2}}
+        | \d\d(?P<dash>[-_.])\d\d(?P=dash)20\d\d(?!\d|(?P=dash)\d\d(?P=dash))
+        | ({_WEEKDAY}\W)?\d\d\W?{_MONTH}\W?20\d\d
+        | (?<![\d:])[012]\d:[0-5]\d
+    )
     ([-_.:t\ ]?\d\d([-_.:h]?\d\d([-_.:m]?\d\d)?)?(?!\d)([ap]m)?)?   # the time of day
     | (?<=\.pcap)\d+$ | (?<=\.cap)\d+$ | (?<=\.pcapng)\d+$  # tcpdump's counter
     """,

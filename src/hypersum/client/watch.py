@@ -23,13 +23,14 @@ from hypersum.client import tapfiles
 from hypersum.client.chain import Mark
 from hypersum.client.following import Following, Unsent
 from hypersum.client.moving_on import MovingOn
+from hypersum.client.owed import Owed, key_of
 from hypersum.client.sending import Outcome, Sender, Vanished
-from hypersum.client.sent_log import ANY_TAP, SentLog
+from hypersum.client.sent_log import ANY_TAP, FileKey, SentLog
 from hypersum.client.series import last_of_each_writer
 from hypersum.client.tapfiles import AHEAD_S, IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import VANISHED, Unfinished, survey
-from hypersum.errors import Denied, HypersumError, NotFound, Refused, Unavailable
+from hypersum.errors import Busy, Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.receipt import Ack
 
@@ -38,6 +39,7 @@ SCAN_S = 0.5
 BUSY_SCAN_S = 0.05
 PEEK_S = 0.125
 PAUSE_S = 5.0  # After an outage.
+UNDER_WAY_S = 0.25  # Between tries of a sign-off, while another upload of its tap holds that up.
 DENIED_S = 30.0  # A refusal of the token must last this long, since a node may not have heard of it yet.
 CONFIRMED_S = 3.0  # How long the cluster's word allows a file's removal.
 
@@ -50,6 +52,7 @@ class _File:
     seen_s: float
     state: Literal["new", "acknowledged", "refused"]
     past: Past
+    key: FileKey | None
     closed: bool = False
     is_guessed: bool = False  # Linux won't say, so `closed` only means that its folder has a newer file.
     is_unreadable: bool = False  # That has been reported.
@@ -57,6 +60,15 @@ class _File:
     retry_s: float = 0
     mark: Mark | None = None  # With this, the cluster can be asked again.
     confirmed_s: float = -inf  # When the cluster said that it holds all of it.
+
+
+@dataclass
+class _Refusal:
+    """Of a sign-off."""
+
+    first_s: float
+    retry_s: float = 0
+    is_reported: bool = False
 
 
 class Watcher:
@@ -76,8 +88,8 @@ class Watcher:
         sender = replace(sender, on_file=on_file, on_note=on_note)
         self._sender, self._folders, self._remove_sent, self._clock = sender, folders, remove_sent, clock
         self._log = SentLog(sender.cluster.config.ca_certificate, sender.tap, folders, sender.on_note)
-        self._moving = MovingOn(clock())
-        self._following = Following(sender, self._log, self._moving, clock)
+        self._moving, self._owed = MovingOn(clock()), Owed(self._log)
+        self._following = Following(sender, self._log, self._moving, self._owed, clock)
         self._files: dict[Path, _File] = {}
         self._unfinished: list[Unfinished] = []
         self._changes: dict[Path, int] = {}
@@ -85,7 +97,7 @@ class Watcher:
         self._note_once = cache(sender.on_note)
         self._scan_cost_s = 0.0
         self._finished: set[tuple[str, str]] = set()
-        self._refused_s: dict[tuple[str, str], float] = {}  # When each sign-off was last refused.
+        self._refusals: dict[tuple[str, str], _Refusal] = {}
         self._has_scanned, self._stepped_s, self._ticked_s = False, clock(), time.monotonic()
         self._denied_s: float | None = None
 
@@ -145,6 +157,7 @@ class Watcher:
         if now_s < max(due_s, self._moving.noted_s):
             self._following.hurry()
             self._moving.restart(now_s)
+            self._refusals.clear()
             for file in self._files.values():
                 file.seen_s, file.retry_s, file.confirmed_s = now_s, 0, -inf
         self._stepped_s, self._ticked_s = now_s, ticked_s
@@ -169,11 +182,15 @@ class Watcher:
         before, self._files = self._files, {}
         inodes = {file.stamp.inode: file for file in before.values()}
         arriving = {(item.tap or ANY_TAP, item.path.parent) for item in self._unfinished if item.stamp}
+        unsent = []
         for path, stamp in stamps.items():
             if not (file := before.get(path)) or file.stamp != stamp:
                 file = self._meet(path, stamp, inodes.get(stamp.inode))
                 arriving.add((self._sender.tap_of(path), path.parent))
+                unsent += [(file.key, path, stamp.size)] if file.key else []
             self._files[path] = file
+        self._owed.note(unsent)
+        self._owed.note_present({file.key for file in self._files.values()}, day_at(self._clock()))
         self._has_scanned = True
         self._note_disks(arriving)
         if before.keys() - self._files.keys():
@@ -221,7 +238,8 @@ class Watcher:
         past = Past.EMPTIED if self._has_scanned else Past.UNKNOWN
         if earlier and stamp.size >= earlier.stamp.size:
             past = earlier.past
-        return _File(stamp, self._clock(), "acknowledged" if sent else "new", past)
+        key = None if sent else key_of(self._sender.tap_of(path), path)
+        return _File(stamp, self._clock(), "acknowledged" if sent else "new", past, key)
 
     def _follow(self) -> None:
         unsent = {
@@ -236,6 +254,7 @@ class Watcher:
     def _acknowledge(self, path: Path, file: _File, ack: Ack) -> None:
         file.state, file.confirmed_s = "acknowledged", self._clock()
         self._moving.note_arrival(self._sender.tap_of(path), path, ack.receipt, file.seen_s)
+        self._owed.settle(file.key, file.stamp.size)
         self._log.record(path, file.stamp)
         self._remove(path, file)
 
@@ -261,6 +280,7 @@ class Watcher:
     def _on_outcome(self, outcome: Outcome, file: _File) -> None:
         if isinstance(outcome.result, Refused):
             file.state = "refused"
+            self._owed.settle(file.key)
             if self._remove_sent:
                 self._sender.set_aside_if_holed(outcome)
         elif isinstance(outcome.result, HypersumError):
@@ -330,14 +350,15 @@ class Watcher:
         finished = {pair for pair in self._log.unsigned(before=today) if self._is_finished(*pair)}
         # Two scans must agree, since one can miss a file that gzip replaces just then.
         agreed, self._finished = finished & self._finished, finished
-        self._finished -= (
-            waiting := {p for p, at_s in self._refused_s.items() if 0 <= self._clock() - at_s < RETRY_S}
-        )
+        self._finished -= (waiting := {p for p, one in self._refusals.items() if self._clock() < one.retry_s})
         if agreed := agreed - waiting:
             self._ask_writers(list(self._files))  # One may have been opened again, and not yet written.
         for tap, day in sorted(pair for pair in agreed if self._is_finished(*pair)):
             try:
-                self._sender.sign_off(self._log.sign_off(tap, day))
+                self._sender.sign_off(self._log.sign_off(tap, day), waits=False)
+            except Busy as error:
+                self._on_refusal(tap, day, f"the sign-off of {day} waits: {error}", UNDER_WAY_S, PAUSE_S)
+                continue
             except (Unavailable, Untrusted, Denied):
                 raise
             except NotFound:
@@ -346,12 +367,17 @@ class Watcher:
                     f"once it has them all, run `hypersum send --tap {tap} --done {day}`"
                 )
             except HypersumError as error:
-                if (tap, day) not in self._refused_s:
-                    self._sender.on_note(f"{error}; will keep trying")
-                self._refused_s[tap, day] = self._clock()
+                self._on_refusal(tap, day, str(error), RETRY_S, 0)
                 continue
             self._log.sign(tap, day)
-            self._refused_s.pop((tap, day), None)
+            self._refusals.pop((tap, day), None)
+
+    def _on_refusal(self, tap: str, day: str, cause: str, pause_s: float, silent_s: float) -> None:
+        refusal = self._refusals.setdefault((tap, day), _Refusal(now_s := self._clock()))
+        refusal.retry_s = now_s + pause_s
+        if not refusal.is_reported and now_s >= refusal.first_s + silent_s:
+            refusal.is_reported = True
+            self._sender.on_note(f"{cause}; will keep trying")
 
     def _is_being_compressed_into(self, path: Path, file: _File) -> bool:
         """Whether it is the copy that a compressor is making of an acknowledged file, which takes minutes."""
@@ -419,6 +445,12 @@ class Watcher:
             self._name_if_idle(held, day)
             return False
         if self._is_a_disk_missing(tap, day):
+            return False
+        if lost := next(self._owed.lost(tap, day), None):
+            self._note_once(
+                f"{tap} doesn't sign off {day}, since {lost} was removed or overwritten before all of it was "
+                f"sent: bring it back, or run `hypersum send --tap {tap} --done {day}`"
+            )
             return False
         # The unsent files hold no packet of the day, so they needn't be acknowledged to show that it is over.
         reached = (item.day_reached(self._clock()) for item in unsent)

@@ -1,0 +1,137 @@
+"""A file that goes before it is sent holds its days, and what one tap waits for holds up nothing else."""
+
+# ruff: noqa: F811 (the fixture `tap` is imported)
+
+import gzip
+
+import pytest
+
+from hypersum.client.sending import Sender
+from hypersum.client.tapfiles import IDLE_S, RETRY_S
+from hypersum.client.upload import lack_of_room
+from hypersum.client.watch import Watcher
+from hypersum.errors import Busy
+from hypersum.periods import DAY_S, start_s
+from hypersum.protocol import api
+from tests.client import test_watch
+from tests.client.commands import write
+from tests.client.fakes import fail
+from tests.client.test_live import Capture, tap  # noqa: F401
+from tests.client.test_sign_off import signs_off
+from tests.client.test_watch import MONDAY, TUESDAY
+
+
+def capture_at(day, second):
+    return Capture(start_s(day) + second, seed=second).data()
+
+
+@pytest.fixture
+def spool(tmp_path):
+    spool = test_watch.Tap(tmp_path / "spool")
+    spool.notes = []
+
+    def restart():
+        spool.watcher.close()
+        sender = Sender(spool, on_note=spool.notes.append, skips_unfit=True)
+        spool.watcher = Watcher(sender, [spool.folder], remove_sent=True, clock=lambda: spool.now_s)
+
+    spool.restart = restart
+    restart()
+    spool.add("east/a.pcap", capture_at(MONDAY, 0))
+    spool.wait()
+    yield spool
+    spool.watcher.close()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_a_file_that_goes_unsent_is_named_and_holds_its_day_until_it_is_back(spool, is_overwritten, restarts):
+    spool.up = False
+    spool.add("east/b.pcap", lost := capture_at(MONDAY, 300))
+    spool.wait()
+    if not is_overwritten:
+        (spool.folder / "east/b.pcap").unlink()
+    spool.add("east/b.pcap" if is_overwritten else "east/c.pcap", capture_at(TUESDAY, 0))
+    spool.up = True
+    if restarts:
+        spool.restart()
+    spool.wait(3 * IDLE_S)
+    assert spool.signed == [] and sum("b.pcap was removed" in note for note in spool.notes) == 1
+    spool.add("east/found.pcap.gz", gzip.compress(lost))
+    spool.wait()
+    spool.wait(2 * IDLE_S)
+    assert spool.signed == [("east", MONDAY)]
+
+
+def test_a_copy_of_a_sent_file_that_goes_unsent_holds_nothing(spool):
+    with spool.open("east/a.pcap.gz", gzip.compress(capture_at(MONDAY, 0))):
+        spool.wait()
+    (spool.folder / "east/a.pcap.gz").unlink()
+    spool.wait(2 * IDLE_S)
+    assert spool.signed == [("east", MONDAY)]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("before", [0, 300])
+def test_an_open_file_that_leaves_the_folder_is_followed_to_its_end(tap, tmp_path, before, restarts):
+    tap.follow(capture := Capture(tap.noon_s), [before])
+    (tap.folder / "a.pcap").rename(tmp_path / "a.pcap")
+    write(tap.folder / "a.pcap", Capture(tap.noon_s + 100, seed=1).data())
+    tap.wait()
+    tap.grow(capture.data(400))
+    tap.wait()
+    tap.now_s += DAY_S
+    assert not signs_off(tap) and not tap.names()
+    if restarts:
+        tap.restart()
+    tap.grow(capture.data())
+    tap.close()
+    assert signs_off(tap) != restarts
+    assert tap.link.call(api.GetDay(tap.day)).packets == (1000 if restarts else 1200)
+
+
+def test_a_sign_off_that_must_wait_holds_up_no_file(spool, monkeypatch):
+    def refuse(_, timeout_s):
+        spool.now_s += timeout_s
+        raise Busy("an upload from east is still under way")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(spool, "sign_off", refuse)
+        spool.add("east/b.pcap", capture_at(TUESDAY, 0))
+        spool.wait(10)
+        spool.add("east/c.pcap", capture_at(TUESDAY, 1))
+        spool.wait(10)
+        assert spool.sent[-1] == ("c.pcap", 600) and spool.now_s < start_s(TUESDAY) + 60
+        assert sum("still under way" in note for note in spool.notes) == 1
+    spool.wait()
+    assert spool.signed == [("east", MONDAY)]
+
+
+def test_a_sign_off_with_no_time_to_wait_is_asked_for_once(fakes):
+    node = fakes.node(sign_off=fail(429, "an upload from east is still under way"))
+    with fakes.client(node) as client, pytest.raises(Busy):
+        client.sign_off(api.SignOff("east", MONDAY), 0)
+    assert node.asked.count("sign-off") == 1
+
+
+def test_an_append_for_which_no_room_is_made_holds_up_no_other_tap(spool, monkeypatch):
+    upload, tries, refusal = spool.upload, [], "no room is made for it"
+
+    def refuse_west(tap, *others, on_retry, **options):
+        if tap == "west" and refusal:
+            tries.append(tap)
+            on_retry(error := lack_of_room("its request", refusal))
+            raise error
+        return upload(tap, *others, **options)
+
+    monkeypatch.setattr(spool, "upload", refuse_west)
+    monkeypatch.setattr(spool, "call", lambda _: refusal)
+    with spool.open("west/b.pcap", capture_at(TUESDAY, 0)):
+        spool.wait()
+        spool.add("east/c.pcap", capture_at(TUESDAY, 1))
+        spool.wait()
+        assert (spool.sent[-1], spool.signed) == (("c.pcap", 600), [("east", MONDAY)])
+        spool.wait(3 * RETRY_S)
+        refusal = ""
+        spool.wait(2 * RETRY_S)
+        assert (tries, spool.sent[-1]) == (["west"], ("b.pcap", 600))
