@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from hypersum.capture import writers
 from hypersum.client import sending, tapfiles
 from hypersum.client.cluster import Cluster
 from hypersum.client.sent_log import SentLog
@@ -219,3 +220,19 @@ def test_what_rsync_appends_to_a_removed_file_is_sent_without_another_run(tap):
     append_after_removal(tap.folder / "a.pcap", capture.data(), len(capture.data(200)))
     tap.wait(10, steps=10)
     assert tap.link.call(api.GetDay(tap.day)).packets == 600
+
+
+@pytest.mark.parametrize(
+    ("folder", "access", "is_kept"), [("a spool", "rw", True), ("a spool", "ro", False), ("a", "rw", False)]
+)
+def test_a_file_that_an_nfs_client_may_be_writing_is_kept_and_holds_its_day(
+    tmp_path, monkeypatch, folder, access, is_kept
+):
+    spool, exported = test_watch.Tap(tmp_path / "a spool"), str(tmp_path / folder).replace(" ", r"\040")
+    table = write(tmp_path / "etab", f"{exported}\t10.0.0.0/8({access},sync,root_squash)\n".encode())
+    monkeypatch.setattr(writers, "EXPORTS", table, raising=False)
+    spool.restart(remove_sent=True)
+    spool.add("east/a.pcap", Traffic(MONDAY).pcap())
+    for _ in range(3):
+        spool.wait(2 * tapfiles.IDLE_S)
+    assert spool.sent and (spool.folder / "east/a.pcap").exists() == is_kept == (not spool.signed)

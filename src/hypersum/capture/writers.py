@@ -8,6 +8,7 @@ import ctypes
 import errno
 import fcntl
 import os
+import re
 import signal
 import time
 from collections.abc import Iterator
@@ -25,6 +26,7 @@ LOCAL_FILE_SYSTEMS = {
 }
 MOUNTS = Path("/proc/self/mountinfo")
 PROCESSES = Path("/proc")
+EXPORTS = Path("/var/lib/nfs/etab")
 HEAD_BYTES = 4096  # They hold timestamps, so another capture has others.
 STILL_S = 2.0  # A busy writer writes again within this time.
 _PCAP_HEADER_BYTES = 24
@@ -78,6 +80,23 @@ def has_writer(descriptor: int) -> bool | None:
     with suppress(BlockingIOError):  # The kernel has taken it back, if this process was paused meanwhile.
         fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
     return False
+
+
+def has_any_writer(descriptor: int) -> bool | None:
+    """The same, but for other machines too. One that writes over NFSv3 keeps no file open on the server."""
+    writing = has_writer(descriptor)
+    return None if writing is False and _is_exported(descriptor) else writing
+
+
+def _is_exported(descriptor: int) -> bool:
+    try:
+        table = EXPORTS.read_bytes()
+    except OSError:
+        return False
+    path = Path(f"/proc/self/fd/{descriptor}").readlink()
+    escaped = re.findall(rb"^(\S+)\s.*[(,]rw[,)]", table, re.MULTILINE)
+    folders = (re.sub(rb"\\([0-3][0-7]{2})", lambda code: bytes([int(code[1], 8)]), one) for one in escaped)
+    return any(path.is_relative_to(os.fsdecode(folder)) for folder in folders)
 
 
 def _refresh(descriptor: int) -> None:

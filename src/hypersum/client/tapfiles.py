@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from hypersum.capture.files import chunks_of, uncompressed_name
-from hypersum.capture.writers import HEAD_BYTES, has_writer
+from hypersum.capture.writers import HEAD_BYTES, has_any_writer
 from hypersum.errors import HypersumError, Refused
 from hypersum.paths import real_path
 from hypersum.periods import DAY_S, day_of
@@ -47,7 +47,7 @@ class Stamp(NamedTuple):
 def is_being_written(path: Path) -> bool | None:
     """Return whether any process has the file open for writing, or None if the kernel won't say."""
     with path.open("rb", buffering=0) as file:
-        return has_writer(file.fileno())
+        return has_any_writer(file.fileno())
 
 
 def changes_of(folders: Iterable[Path]) -> dict[Path, int]:
@@ -299,10 +299,11 @@ def _is_part(holed: Path, of: Path, *, unpacked: bool) -> bool:
 def _closed(path: Path) -> tuple[Stamp, bytes] | None:
     """Return a file's stamp and first bytes, or None if it is being written."""
     with path.open("rb", buffering=0) as file:
-        if (writing := has_writer(file.fileno())) is None:
+        if (writing := has_any_writer(file.fileno())) is None:
             raise HypersumError(
                 f"{path}: sent, but not removed, since there is no telling whether it is still being "
-                "written: run as the file's owner (see tcpdump -Z), on a local file system"
+                "written: run as the file's owner (see tcpdump -Z), on a local file system "
+                "that isn't exported for writing over NFS"
             )
         head = file.read(HEAD_BYTES)
         return None if writing else (Stamp.of(os.fstat(file.fileno())), head)
