@@ -122,3 +122,13 @@ A further independent reviewer checked the changes from 993ae85 to 6aebfea.
 | `test_watch.py` names its files on NFS `1.pcap` and `2.pcap` | The same demand, for fewer names. [T190](bugs/T190.md) records that cost |
 | `test_shared_folder.py` no longer has one writer named `23.pcap`, `east1`, `trace1.pcap` or `20270105-1.pcap` sign off, and a stopped writer holds later days too. `test_watch.py` uses `a.pcap` and `a.pcap1` | Not yet reviewed. They follow the stricter rule of [T190](bugs/T190.md), which records the cost |
 | `signs_off` in `test_sign_off.py` waits 500 s of the test's clock, and not 200 s | Not yet reviewed. After a restart a sign-off may now take five minutes ([T141](bugs/T141.md)), so a shorter wait would let each refusal pass unseen |
+
+## A review by planted faults
+
+Another independent reviewer ran three changes to the fault tests, with and without the fault that each check is for.
+
+| Change | Verdict |
+| --- | --- |
+| The planted `give-up-unchecked` no longer patches `_require_loss` (6982bcb) | As strict. A give-up reaches that guard only through `_require_stuck`, which is still patched out, so only `salvage` has its guard back. Seed 3 of `losses` is the first to fail, with "P1 … was given up, though it could be published". Seeds 0 to 3 pass without the plant |
+| [J86](bugs/J86.md): the probes of the disks run in a process of their own | As strict. On six nodes under load, with repairs turned off, they named a missing copy of a capture, a tile, a page, a manifest and the journal, each in turn. They also named a copy with flipped bits, and a blob that outlived every day. They found nothing before those faults, or after the repairs |
+| [J87](bugs/J87.md): an outage asks for a publication after 20 s without one | As strict. With the load's own publisher turned off, the outage of one worker passed. With every round made to fail as well, it failed with "no publication in 40 s", which was the run's only violation |
