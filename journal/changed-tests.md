@@ -120,8 +120,8 @@ A further independent reviewer checked the changes from 993ae85 to 6aebfea.
 | The small disk of `test_room.py` has lost nothing, and `test_shared_disks.py` has its other files from the start | Fair. A loss of room now has another outcome on purpose, which `test_lasting_data.py` tests |
 | `test_watcher_troubles.py` brings the real folder back with its disk | Stricter. The old one took an empty folder for the disk, which is [T140](bugs/T140.md) |
 | `test_watch.py` names its files on NFS `1.pcap` and `2.pcap` | The same demand, for fewer names. [T190](bugs/T190.md) records that cost |
-| `test_shared_folder.py` no longer has one writer named `23.pcap`, `east1`, `trace1.pcap` or `20270105-1.pcap` sign off, and a stopped writer holds later days too. `test_watch.py` uses `a.pcap` and `a.pcap1` | Not yet reviewed. They follow the stricter rule of [T190](bugs/T190.md), which records the cost |
-| `signs_off` in `test_sign_off.py` waits 500 s of the test's clock, and not 200 s | Not yet reviewed. After a restart a sign-off may now take five minutes ([T141](bugs/T141.md)), so a shorter wait would let each refusal pass unseen |
+| `test_shared_folder.py` no longer has one writer named `23.pcap`, `east1`, `trace1.pcap` or `20270105-1.pcap` sign off, and a stopped writer holds later days too. `test_watch.py` uses `a.pcap` and `a.pcap1` | Fair, since those names could be two writers'. They follow the stricter rule of [T190](bugs/T190.md), which records the cost. Of the old file's cases only these fail, each for a sign-off that now waits, and the expected failure, which now passes |
+| `signs_off` in `test_sign_off.py` waits 500 s of the test's clock, and not 200 s | Stricter where a refusal is demanded, and 300 s looser where a sign-off is. That is the cost of [T141](bugs/T141.md). With the old wait only the test of a corrected file fails |
 
 ## A review by planted faults
 
