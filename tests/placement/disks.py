@@ -35,7 +35,7 @@ async def promised(site):
         return (await coordinator.index.ledger(day)).receipts
 
     async def read():
-        things = {((ref.blob,), 1) for ref in coordinator.journal.refs()}
+        things = set()
         for day in list(coordinator.index.days.values()):
             for root in (snapshot.manifest for snapshot in day.snapshots if snapshot.version):
                 refs = (await read_contents(machine.host.node.storage, root)).refs()
@@ -45,9 +45,11 @@ async def promised(site):
                     things.add(
                         (tuple({stripe.shard(i) for i in range(len(stripe.holders))}), len(stripe.sizes))
                     )
-        return sorted(things)
+        return things
 
-    return await site.on(machine, read())
+    things = await site.on(machine, read())
+    # Last, since a checkpoint may replace the journal's blobs while the rest is read.
+    return sorted(things | {((ref.blob,), 1) for ref in coordinator.journal.refs()})
 
 
 def at_risk(things, machines, *, spare=2):
