@@ -85,6 +85,8 @@ class Machine:
                 "FAKETIME_TIMESTAMP_FILE": str(self.clock),
                 "FAKETIME_CACHE_DURATION": "1",
                 "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                # With that fix, a thread that waits for the GIL spins, and its node stays far slower.
+                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
                 "NO_FAKE_STAT": "1",
                 "PYTHONPATH": os.pathsep.join(
                     [str(Path(__file__).with_name("skewed")), *filter(None, [os.getenv("PYTHONPATH")])]
