@@ -194,3 +194,14 @@ def test_nodes_with_the_earlier_file_join_a_coordinator_that_a_grow_has_added(lo
         )
 
     simulate(scenario(), 0)
+
+
+def test_the_last_control_node_of_a_sqlite_catalog_is_not_drained():
+    async def scenario():
+        cluster = await started(6, audit_every_s=1)
+        for member in cluster.members[:2]:
+            await asyncio.wait_for(drain(cluster, member), 120)
+        with pytest.raises(HypersumError, match="would stop the cluster"):
+            await cluster.ask(api.Drain(cluster.members[2].id))
+
+    simulate(scenario(), 0)

@@ -21,13 +21,15 @@ class Draining:
     def _require_spare_vote(self, node: str) -> None:
         """A control node that is on may be switched off only if the catalog serves without it."""
         state = self._state
-        live = {n: r for n, r in state.reports.items() if r.etcd_members and n not in state.down}
+        live = {n: r for n, r in state.reports.items() if state.members[n].control and n not in state.down}
+        live = {n: r for n, r in live.items() if r.etcd_members} or live
         if node not in live:
             return
-        voters = max(report.etcd_members for report in live.values())
+        members = max(report.etcd_members for report in live.values())
+        needed, voters = members // 2 + 1, members or len(live)  # Any one control node can serve from SQLite.
         others = [report for n, report in live.items() if n != node and state.members[n].state == "in"]
-        if 2 * (serving := sum(not report.etcd_waiting for report in others)) <= voters:
-            raise (Busy if 2 * len(others) > voters else HypersumError)(
+        if (serving := sum(not report.etcd_waiting for report in others)) < needed:
+            raise (Busy if len(others) >= needed else HypersumError)(
                 f"without node {node}, {serving} of {voters} control nodes would serve the catalog, which "
                 "would stop the cluster: first start or replace the others that are off or drained"
             )
