@@ -11,7 +11,7 @@ from hypersum.control.capacities import Capacities
 from hypersum.protocol import api
 from hypersum.store.blob_names import SCRATCH
 from tests.placement.site import capture, day_after, run
-from tests.placement.test_room import expired, leave_spare, restart_with_quota, stocked
+from tests.placement.test_room import expired, fill_to, hold_leaves, leave_spare, restart_with_quota, stocked
 from tests.placement.test_shared_disks import used
 
 RESULT = f"{SCRATCH}/0-{16 * 'a'}.partial-1"
@@ -146,3 +146,47 @@ def test_a_file_that_fits_on_a_usual_node_costs_no_day_on_a_smaller_one(tmp_path
         assert not await expired(site) and "or another node" in answer
 
     run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("files_come_first", [False, True])
+def test_a_shorter_retention_accepts_only_the_other_files_that_are_there(tmp_path, files_come_first):
+    async def scenario(site):
+        machines = await stocked(site, "aaa", range(-2, 0), [600] * 4)
+        await asyncio.sleep(60)
+
+        def crowd():
+            for machine in machines:
+                machine.foreign_bytes = int(0.86 * machine.capacity) - machine.used_bytes()
+
+        fill_to(0.3, machines)
+        await asyncio.sleep(5)
+        if files_come_first:
+            crowd()
+        await restart_with_quota(site, machines, 0, meant=True)
+        await asyncio.sleep(10)
+        site.stop(*machines)
+        crowd()
+        await site.start(*machines)
+        await asyncio.sleep(60)
+        assert bool(await expired(site)) == files_come_first
+
+    run(scenario, tmp_path)
+
+
+def test_a_full_node_that_is_back_from_a_drain_has_no_lowered_quota(tmp_path):
+    quota = 10**6
+
+    async def scenario(site):
+        *_, last = machines = await site.found("aaaa")
+        await site.fill([-1], [600] * 4)
+        await asyncio.sleep(30)
+        for machine in machines:
+            await hold_leaves(site, machine, int(0.86 * quota) - machine.used_bytes())
+        await site.ask(api.Drain(last.id))
+        await asyncio.sleep(1)
+        site.stop(last)
+        await site.start(last)
+        await asyncio.sleep(60)
+        assert await expired(site) and "lowered" not in str(await site.health())
+
+    run(scenario, tmp_path, disk_bytes=quota)

@@ -36,6 +36,12 @@ class Room(Struct, frozen=True):
         return min(self.ours / nodes, self.quota)
 
 
+class Keeping(Struct, frozen=True):
+    keep_s: float  # The last `keep_captures_s`.
+    lowered_s: float = -inf  # When that was last lowered.
+    is_fresh: bool = False  # The disks have not all been seen since.
+
+
 class Capacities:
     def __init__(self, state: State, commits: Commits, entries: Mapping[str, bytes]) -> None:
         self._state, self._commits = state, commits
@@ -44,8 +50,7 @@ class Capacities:
             for key, value in entries.items()
             if key.startswith(DISKS)
         }
-        # The last `keep_captures_s`, and when that was last lowered.
-        self._keeping = records.decode(entries[KEEPING], tuple[float, float]) if KEEPING in entries else None
+        self._keeping = records.decode(entries[KEEPING], Keeping) if KEEPING in entries else None
         self._grown_s: dict[str, float] = {}  # Since when each has had more room than is noted.
 
     def _present(self) -> dict[str, Room]:
@@ -70,15 +75,21 @@ class Capacities:
             n: (now.share(counts[names[n]]), most.share(counts[names[n]])) for n, (now, most) in pairs.items()
         }
 
-    def _is_loss_meant(self, now_s: float) -> bool:
+    def _meant(self, now_s: float, *, has_all: bool) -> tuple[bool, bool]:
+        """Return whether lower quotas may be meant, and whether the room that other files have taken may.
+
+        Those files come by themselves, so a shorter retention speaks only for the ones that are there.
+        """
         if not (self._state.settings_agreed and self._state.clock.agreed):
-            return False
+            return False, False
         keep_s = self._state.settings.keep_captures_s
-        before_s, lowered_s = self._keeping or (keep_s, -inf)
-        if (keeping := (keep_s, now_s if keep_s < before_s else lowered_s)) != self._keeping:
+        before = self._keeping or Keeping(keep_s)
+        now = Keeping(keep_s, now_s, True) if keep_s < before.keep_s else replace(before, keep_s=keep_s)
+        if (keeping := replace(now, is_fresh=now.is_fresh and not has_all)) != self._keeping:
             self._keeping = keeping
             self._commits.stage({KEEPING: keeping})
-        return not keep_s or now_s < keeping[1] + MEANT_S
+        is_recent = now_s < now.lowered_s + MEANT_S
+        return not keep_s or is_recent, not keep_s or (is_recent and now.is_fresh)
 
     def _are_alike(self, pairs: Mapping[str, tuple[Room, Room]]) -> bool:
         """Whether none has both much less room than another, and lost much more."""
@@ -97,9 +108,12 @@ class Capacities:
         So do all, if all their file systems have been made smaller, or all have lost alike and it is meant.
         """
         state = self._state
-        for node in [n for n in self._most if n not in state.members or state.members[n].state == "draining"]:
-            del self._most[node]
-            self._commits.stage({}, [f"{DISKS}{node}/"])
+        for node, most in list(self._most.items()):
+            if node not in state.members:
+                del self._most[node]
+                self._commits.stage({}, [f"{DISKS}{node}/"])
+            elif state.members[node].state == "draining":  # It stays known, and any room will be growth.
+                self._put(node, Room(most.disk, 0, 0, 0))
         pairs = self._with_most(rooms := self._present())
         for node in (node for node in rooms if node not in pairs):
             # A quota that is full when it is first seen, as at an upgrade, may have just been lowered.
@@ -107,12 +121,15 @@ class Capacities:
             is_doubtful = report.full and report.used_bytes and report.free_bytes == report.quota_left_bytes
             self._put(node, replace(rooms[node], quota=inf) if is_doubtful else rooms[node])
         has_all = 0 < len(pairs) == len(state.layout.ring)
-        is_meant = self._is_loss_meant(now_s) and has_all and self.why_short() and self._are_alike(pairs)
+        quotas_meant, files_meant = self._meant(now_s, has_all=has_all)
+        is_meant = quotas_meant and has_all and self.why_short() and self._are_alike(pairs)
         are_resized = has_all and all(LIKE_SIZE * now.size < most.size for now, most in pairs.values())
         grown = (node for node, (now, most) in pairs.items() if now.ours > NOTED_GROWTH * most.ours)
         self._grown_s = {node: self._grown_s.get(node, now_s) for node in grown}
         for node, (now, most) in pairs.items():
-            is_new = is_meant or are_resized or now_s > self._grown_s.get(node, inf) + LASTING_S
+            is_new = (
+                (is_meant and files_meant) or are_resized or now_s > self._grown_s.get(node, inf) + LASTING_S
+            )
             quota = now.quota if is_meant else max(now.quota, most.quota)
             self._put(node, replace(now if is_new else most, quota=quota))
 
