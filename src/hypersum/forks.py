@@ -1,5 +1,6 @@
 """A forked child must not share its parent's connections, nor wait for a lock that a lost thread held."""
 
+import concurrent.futures.thread  # noqa: F401
 import os
 import threading
 from collections.abc import Callable
@@ -7,6 +8,13 @@ from typing import Any, Generic, TypeVar
 from weakref import WeakKeyDictionary
 
 T = TypeVar("T")
+
+# Python and other libraries have locks of their own, which a child can't free. So a fork waits for these.
+# Whoever holds one may take a later one, and never an earlier.
+LIBRARIES = threading.RLock()  # For a late import, and for a library that imports as it goes.
+COMPUTING = threading.RLock()  # For one scan's cells.
+BRIEF = threading.RLock()  # For SQLite, and for starting a process, whose pipes a child would keep open.
+_AWAITED = LIBRARIES, COMPUTING, BRIEF
 
 _starts: WeakKeyDictionary[Any, Callable[[Any], None]] = WeakKeyDictionary()
 
@@ -51,4 +59,8 @@ def _start_again() -> None:
         start(owner)
 
 
+# The last to register goes first. So the locks of thread pools and of `logging`, which are imported above,
+# are still free for those whom a fork waits for.
+for _lock in reversed(_AWAITED):
+    os.register_at_fork(before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release)
 os.register_at_fork(after_in_child=_start_again)

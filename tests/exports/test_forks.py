@@ -128,3 +128,63 @@ def test_a_child_s_temporary_tiles_are_its_own():
 def test_children_get_a_tap_s_own_hours_though_a_thread_was_adding_one_up(tmp_path):
     store = publish(tmp_path, {(DAY, hour): {(f"10.0.0.{hour}", "10.9.9.9"): 1} for hour in range(24)})
     subprocess.run([sys.executable, "-c", TAP_SCRIPT, store], check=True, timeout=300)
+
+
+MEANWHILE_SCRIPT = f"""
+import faulthandler, importlib.abc, os, sqlite3, subprocess, sys, threading
+import hypersum
+
+parent, inside, forking = os.getpid(), threading.Event(), threading.Event()
+is_inside, what = False, sys.argv[2]
+
+def stay():
+    "A thread stays here until a fork has begun, and for long enough for one that doesn't wait."
+    global is_inside
+    if os.getpid() == parent and not inside.is_set():
+        is_inside = True
+        inside.set()
+        forking.wait()
+        forked.wait(0.5)
+        is_inside = False
+
+class Finder(importlib.abc.MetaPathFinder):
+    def find_spec(self, name, path, target=None):
+        spec = name == what and importlib.machinery.PathFinder.find_spec(name, path)
+        if spec:
+            run = spec.loader.exec_module
+            spec.loader.exec_module = lambda module: (stay(), run(module))
+            return spec
+
+def ask():
+    store = hypersum.open(sys.argv[1])
+    if what == "Popen":
+        from hypersum.analysis import folder_workers
+        folder_workers._Worker(sys.argv[1])
+    day = store.day("{DAY}")
+    assert (day @ day).nnz == 40 if "graphblas" in what else day.to_arrow().num_rows == 40
+
+for module, name in (sqlite3, "connect"), (subprocess, "Popen"):
+    if name == what:
+        setattr(module, name, lambda *a, real=getattr(module, name), **k: (stay(), real(*a, **k))[1])
+sys.meta_path.insert(0, Finder())
+forked = threading.Event()
+(thread := threading.Thread(target=ask)).start()
+assert inside.wait(120)
+forking.set()
+if not (pid := os.fork()):
+    faulthandler.dump_traceback_later(120, exit=True)
+    if is_inside:
+        os._exit(1)
+    ask()
+    os._exit(0)
+forked.set()
+assert os.waitpid(pid, 0)[1] == 0
+"""
+
+
+@pytest.mark.parametrize(
+    "call", ["connect", "Popen", "hypersum.analysis.view", "pyarrow", "graphblas.core.matrix"]
+)
+def test_a_fork_waits_for_a_thread_that_holds_a_library_s_lock(tmp_path, call):
+    store = publish(tmp_path, TRAFFIC)
+    subprocess.run([sys.executable, "-c", MEANWHILE_SCRIPT, store, call], check=True, timeout=300)

@@ -4,8 +4,6 @@ A view and everything derived from it read the manifests that were current when 
 a later publication never shows through. Views are immutable and thread-safe.
 """
 
-import os
-import threading
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
@@ -23,6 +21,7 @@ from hypersum.analysis.sweep import Job, sweep
 from hypersum.analysis.threads import READERS, each
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import NotFound
+from hypersum.forks import Lock
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary, merge
@@ -36,10 +35,7 @@ RECENT_PAGES = 100  # Four days'. A page of 4,000 tiles takes about 2 MB, and an
 
 # A part is named by its digest, so this can't go stale, whichever store or version is opened next.
 _recent: dict[Part, Outline] = {}
-_recent_lock = threading.Lock()
-os.register_at_fork(
-    before=_recent_lock.acquire, after_in_parent=_recent_lock.release, after_in_child=_recent_lock.release
-)
+_recent_lock = Lock()
 
 
 class Totals(Struct, frozen=True):

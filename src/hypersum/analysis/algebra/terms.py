@@ -25,6 +25,7 @@ from hypersum.analysis.selection import MAX_PERIODS, Filter, Lengths, Rollup
 from hypersum.analysis.sweep import MAX_RANGES
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
+from hypersum.forks import LIBRARIES
 from hypersum.matrix.cells import Cells, Words, concatenate
 from hypersum.matrix.keys import Section
 
@@ -349,7 +350,8 @@ def in_range(numbers: Values) -> Values:
 def extra(module: str) -> Any:
     """Import one of the libraries of the `algebra` extra."""
     try:
-        return import_module(module)
+        with LIBRARIES:
+            return import_module(module)
     except ModuleNotFoundError as error:
         remedy = "run `pip install '.[algebra]'` in hypersum's folder"
         raise MissingExtra(f"{error.name} is not installed: {remedy}") from None
