@@ -13,7 +13,7 @@ T = TypeVar("T")
 # Whoever holds one may take a later one, and never an earlier.
 LIBRARIES = threading.RLock()  # For a late import, and for a library that imports as it goes.
 COMPUTING = threading.RLock()  # For one scan's cells.
-BRIEF = threading.RLock()  # For SQLite, and for starting a process, whose pipes a child would keep open.
+BRIEF = threading.RLock()  # For SQLite, OpenSSL, and for starting a process.
 _AWAITED = LIBRARIES, COMPUTING, BRIEF
 
 _starts: WeakKeyDictionary[Any, Callable[[Any], None]] = WeakKeyDictionary()

@@ -16,6 +16,20 @@ SCRIPT = f"""
 import multiprocessing, sys
 from concurrent.futures import ThreadPoolExecutor
 import hypersum
+from hypersum.forks import LIBRARIES
+
+class Finder:
+    def find_spec(self, name, *_):
+        if not LIBRARIES._is_owned():
+            unawaited.append(name)
+
+unawaited, day = [], hypersum.open(sys.argv[1]).day("{DAY}")
+sys.meta_path.insert(0, finder := Finder())
+day.hunt(), day.drill("proto"), day.tap("tap").to_dict(), day.host("10.0.0.1"), day.windows([64])
+hypersum.read((day @ day).to_graphblas()), hypersum.read(day.to_pandas()), day.to_scipy(), repr(day)
+sys.meta_path.remove(finder)
+assert not unawaited, f"a fork would not wait for the import of {{unawaited}}"
+
 from hypersum.analysis import folder_workers
 
 folder_workers.START_S = folder_workers.HANDOVER_S = 0  # So that a small folder starts workers too.
@@ -39,15 +53,19 @@ with ThreadPoolExecutor(4) as threads:
 """
 
 
+def store_of(kind, tmp_path, start_cluster):
+    if kind == "folder":
+        return publish(tmp_path, TRAFFIC, tile_cells=10)
+    with open_source(store := start_cluster(1, tile_cells=10).client_file) as cluster:
+        for path in write_captures(tmp_path, TRAFFIC).glob("tap/*"):
+            cluster.upload("tap", path.name, path)
+        cluster.publish(DAY)
+    return store
+
+
 @pytest.mark.parametrize("kind", ["folder", "cluster"])
 def test_children_of_a_pool_get_their_own_answers(kind, tmp_path, start_cluster):
-    if kind == "folder":
-        store = publish(tmp_path, TRAFFIC, tile_cells=10)
-    else:
-        with open_source(store := start_cluster(1, tile_cells=10).client_file) as cluster:
-            for path in write_captures(tmp_path, TRAFFIC).glob("tap/*"):
-                cluster.upload("tap", path.name, path)
-            cluster.publish(DAY)
+    store = store_of(kind, tmp_path, start_cluster)
     subprocess.run([sys.executable, "-c", SCRIPT, store], check=True, timeout=300)
 
 
@@ -131,7 +149,7 @@ def test_children_get_a_tap_s_own_hours_though_a_thread_was_adding_one_up(tmp_pa
 
 
 MEANWHILE_SCRIPT = f"""
-import faulthandler, importlib.abc, os, sqlite3, subprocess, sys, threading
+import faulthandler, importlib.abc, os, ssl, sqlite3, subprocess, sys, threading
 import hypersum
 
 parent, inside, forking = os.getpid(), threading.Event(), threading.Event()
@@ -163,7 +181,7 @@ def ask():
     day = store.day("{DAY}")
     assert (day @ day).nnz == 40 if "graphblas" in what else day.to_arrow().num_rows == 40
 
-for module, name in (sqlite3, "connect"), (subprocess, "Popen"):
+for module, name in (sqlite3, "connect"), (subprocess, "Popen"), (ssl.SSLSocket, "do_handshake"):
     if name == what:
         setattr(module, name, lambda *a, real=getattr(module, name), **k: (stay(), real(*a, **k))[1])
 sys.meta_path.insert(0, Finder())
@@ -183,8 +201,8 @@ assert os.waitpid(pid, 0)[1] == 0
 
 
 @pytest.mark.parametrize(
-    "call", ["connect", "Popen", "hypersum.analysis.view", "pyarrow", "graphblas.core.matrix"]
+    "call", ["connect", "do_handshake", "Popen", "hypersum.analysis.view", "pyarrow", "graphblas.core.matrix"]
 )
-def test_a_fork_waits_for_a_thread_that_holds_a_library_s_lock(tmp_path, call):
-    store = publish(tmp_path, TRAFFIC)
+def test_a_fork_waits_for_a_thread_that_holds_a_library_s_lock(tmp_path, start_cluster, call):
+    store = store_of("cluster" if call == "do_handshake" else "folder", tmp_path, start_cluster)
     subprocess.run([sys.executable, "-c", MEANWHILE_SCRIPT, store, call], check=True, timeout=300)

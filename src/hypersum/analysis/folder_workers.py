@@ -33,7 +33,7 @@ HANDOVER_S = 0.02  # The same, once workers run.
 
 class _Worker:
     def __init__(self, root: Path) -> None:
-        with BRIEF, ExitStack() as stack:
+        with BRIEF, ExitStack() as stack:  # A child would keep its pipes open, and this would wait.
             ours, theirs = socket.socketpair()
             stack.enter_context(theirs)
             command = [sys.executable, "-P", "-m", __name__, str(root)]

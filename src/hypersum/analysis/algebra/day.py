@@ -8,6 +8,10 @@ from os import PathLike
 from pathlib import Path
 from typing import Any, Self, get_args
 
+# These would otherwise be imported at their first use, perhaps by a thread and during a fork.
+import numpy.ma  # noqa: F401
+
+import hypersum.protocol.placement  # noqa: F401
 from hypersum.analysis.algebra.assoc import Assoc
 from hypersum.analysis.algebra.terms import Stored, Term
 from hypersum.analysis.hunt import search as hunt

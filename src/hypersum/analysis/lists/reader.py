@@ -31,6 +31,7 @@ from hypersum.analysis.lists.words import (
 )
 from hypersum.analysis.notation import V4, Range, Unreadable, is_like_address, meanings, parse_range
 from hypersum.errors import HypersumError
+from hypersum.forks import LIBRARIES
 
 MAX_LIST_BYTES = 128 << 20  # A feed of a million rows.
 
@@ -243,7 +244,8 @@ def read_text(path: Path) -> str:
             else:
                 text += chunk.decode()  # It grows in place, so a long feed is in memory only once.
     if rest:
-        from ftfy import guess_bytes
+        with LIBRARIES:
+            from ftfy import guess_bytes
 
         try:
             text = guess_bytes(b"".join([text.encode(), *rest]))[0].removeprefix("\N{BYTE ORDER MARK}")
