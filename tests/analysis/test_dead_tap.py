@@ -71,3 +71,28 @@ def test_a_dead_tap_is_reported_until_the_baseline_has_no_day_of_it(tmp_path, pa
     for options in "", "--tap east":
         assert [quiet(day, options) for day in days[1:3]] == [[("east", False)], [("east", True)]]
     assert quiet(days[3]) == []
+
+
+SHORT, FULL = dict.fromkeys(range(9, 14), 200), dict.fromkeys(range(24), 200)
+
+
+@pytest.mark.parametrize(
+    ("days", "quiet"),
+    [
+        ([{"east": SHORT | {23: 1}, "west": SHORT}], {}),
+        ([{"east": SHORT | {0: 1, 14: 2}}], {}),
+        ([{"east": SHORT | dict.fromkeys(range(14, 18), 1)}], {"east": range(14, 18)}),
+        ([{"east": {0: 200, 1: 200, 7: 1, 9: 1, 12: 1}, "west": FULL}], {"east": range(2, 24)}),
+        ([{"east": SHORT}, {"east": SHORT}], {}),
+        ([{"east": SHORT}, {"east": dict.fromkeys(range(9, 12), 200)}], {"east": range(12, 14)}),
+    ],
+)
+def test_stray_packets_and_silent_nights_neither_make_nor_hide_a_quiet_tap(tmp_path, days, quiet):
+    names = [f"2020-03-0{n + 1}" for n in range(len(days))]
+    for day, taps in zip(names, days, strict=True):
+        for tap, hours in taps.items():
+            traffic = {(day, hour): {(f"10.0.{ord(tap[0])}.1", "10.1.0.1"): n} for hour, n in hours.items()}
+            write_captures(tmp_path / "in", traffic, tap)
+    build([tmp_path / "in"], store := tmp_path / "store", jobs=1)
+    found = [each for each in read(store, f"hunt {names[-1]}") if each["kind"] == "quiet-tap"]
+    assert {each["address"]: each["hours"] for each in found} == {tap: [*own] for tap, own in quiet.items()}

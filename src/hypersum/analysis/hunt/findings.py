@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Words, packed
-from hypersum.analysis.hunt.ordinary import PROVING_HOURS, STRAY_SHARE
+from hypersum.analysis.hunt.ordinary import PROVING_HOURS, STRAY_SHARE, without_strays
 from hypersum.analysis.hunt.signals import DAY_RATIO, MIN_PEERS, SLOW_DAYS, SUBNET, Marks, Rules
 from hypersum.analysis.rows import Rows
 from hypersum.analysis.selection import Lengths, hours_text
@@ -271,7 +271,12 @@ def quiet_taps(
     usual = {tap: _busy_hour(seen.packets) for old in reversed(earlier) for tap, seen in old.taps.items()}
     gone = {*usual, *latest.unsigned_taps} - {*latest.taps} if latest else set()
     # The larger, since a dead tap's few packets would otherwise pass for its usual traffic.
-    usual |= {tap: max(_busy_hour(seen.packets), usual.get(tap, 0)) for tap, seen in manifest.taps.items()}
+    usual |= {
+        tap: max(_busy_hour(own.packets), usual[tap])
+        if tap in usual
+        else _busy_hour(without_strays(own.packets))
+        for tap, own in manifest.taps.items()
+    }
     names = sorted({*usual, *manifest.unsigned_taps})
     busy = sorted(hour for hour in manifest.periods if hour != WHOLE_DAY)
     if not busy or not names:
@@ -284,7 +289,15 @@ def quiet_taps(
     fallen = [_fallen(own, tap, earlier) for tap, own in zip(names, seen, strict=True)]
     heard = [hour[hour > DEAD_SHARE] for hour in np.where(fallen, 0, seen / np.maximum(rates, 1)).T]
     expected = rates * [min(np.median(shares), 1) if len(shares) else 1 for shares in heard]
-    # Without earlier days, a day may simply be short.
+    if earlier:  # An hour in which no tap was heard may be as it was the day before.
+        for own, tap in zip(expected, names, strict=True):
+            if tap in earlier[0].taps:
+                np.minimum(
+                    own, earlier[0].taps[tap].packets, out=own, where=[not len(shares) for shares in heard]
+                )
+    # Without earlier days, a day that has ended may simply be short, and a few strays don't make it longer.
+    real = _hours(np.array(without_strays(seen.sum(axis=0).tolist())) > 0)
+    busy = real if real and arrived == len(HOURS) and len(busy) - len(real) < PROVING_HOURS else busy
     first, last = (0, HOURS[-1]) if earlier else (busy[0], busy[-1])
     watched = np.isin(HOURS, range(first, min(arrived, last + 1)))
     quiet = (QUIET_RATIO * seen < expected) & (expected >= QUIET_PACKETS) & watched
@@ -316,7 +329,7 @@ def _fallen(packets: Words, tap: str, earlier: Sequence[Manifest]) -> Marks:
     A quiet night is like the night before, and a holiday's hours are like each other.
     """
     if not earlier or tap not in earlier[0].taps:
-        return np.asarray(STRAY_SHARE * packets < _busy_hour(packets.tolist()))
+        return np.asarray(STRAY_SHARE * packets < _busy_hour(without_strays(packets.tolist())))
     before = np.minimum(earlier[0].taps[tap].packets, _busy_hour(earlier[0].taps[tap].packets))
     matched = np.sort(np.minimum(packets, before))[-PROVING_HOURS]
     return np.asarray(QUIET_RATIO * packets < np.minimum(before, matched))

@@ -1,6 +1,6 @@
 """Which hours of a day can say what is usual: neither those of stray packets, nor only a flood's."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from statistics import median_high, median_low
 
 from hypersum.analysis.hunt.signals import HOUR_RATIO
@@ -24,6 +24,12 @@ def ordinary_hours(
     least = _above_strays(packets.values(), median_high(list(filter(None, medians)) or [0]))
     usual = median_low([count for count in packets.values() if count >= least] or [*packets.values()] or [0])
     return usual, tuple(hour for hour in sorted(packets) if packets[hour] * FULL_SHARE >= usual)
+
+
+def without_strays(packets: Sequence[int]) -> list[int]:
+    """Return each hour's packets, or 0 for an hour of strays, where no other day says what is usual."""
+    least = _above_strays(list(filter(None, packets)), 0)
+    return [count if count >= least else 0 for count in packets]
 
 
 def _above_strays(counts: Collection[int], typical: int) -> float:
