@@ -3,9 +3,10 @@
 import concurrent.futures.thread  # noqa: F401
 import os
 import threading
+import time
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, finalize
 
 T = TypeVar("T")
 
@@ -16,6 +17,9 @@ COMPUTING = threading.RLock()  # For one scan's cells.
 BRIEF = threading.RLock()  # For SQLite, OpenSSL, and for starting a process.
 _AWAITED = LIBRARIES, COMPUTING, BRIEF
 
+ENDING_S = 5.0  # The longest wait for a thread's end, in case its number has gone to another.
+
+_own, _ending = threading.local(), set[int]()
 _starts: WeakKeyDictionary[Any, Callable[[Any], None]] = WeakKeyDictionary()
 
 
@@ -54,6 +58,40 @@ class cached(Generic[T]):
         return value
 
 
+class _Mark:
+    """It lives as long as Python runs in its thread."""
+
+
+def await_this_thread() -> bool:
+    """Have forks wait while this thread ends. Return whether that is new.
+
+    A library may tidy up for a thread under a lock, after Python has let go of it.
+    """
+    if is_new := not hasattr(_own, "mark"):
+        _own.mark = _Mark()
+        finalize(_own.mark, _note_ending, threading.get_native_id())
+    return is_new
+
+
+def _note_ending(thread: int) -> None:
+    with BRIEF:
+        _forget_ended()
+        _ending.add(thread)
+
+
+def _forget_ended() -> None:
+    _ending.difference_update([own for own in _ending if not os.path.exists(f"/proc/self/task/{own}")])
+
+
+def _await_endings() -> None:
+    deadline_s = time.monotonic() + ENDING_S
+    _forget_ended()
+    while _ending and time.monotonic() < deadline_s:
+        time.sleep(0.001)
+        _forget_ended()
+    _ending.clear()
+
+
 def _start_again() -> None:
     for owner, start in list(_starts.items()):
         start(owner)
@@ -61,6 +99,7 @@ def _start_again() -> None:
 
 # The last to register goes first. So the locks of thread pools and of `logging`, which are imported above,
 # are still free for those whom a fork waits for.
+os.register_at_fork(before=_await_endings)
 for _lock in reversed(_AWAITED):
     os.register_at_fork(before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release)
 os.register_at_fork(after_in_child=_start_again)

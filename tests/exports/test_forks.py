@@ -206,3 +206,29 @@ assert os.waitpid(pid, 0)[1] == 0
 def test_a_fork_waits_for_a_thread_that_holds_a_library_s_lock(tmp_path, start_cluster, call):
     store = store_of("cluster" if call == "do_handshake" else "folder", tmp_path, start_cluster)
     subprocess.run([sys.executable, "-c", MEANWHILE_SCRIPT, store, call], check=True, timeout=300)
+
+
+ENDING_SCRIPT = """
+import ctypes, os, sys, threading
+from hypersum.analysis.store import open_source
+
+cluster, libc, key = open_source(sys.argv[1]), ctypes.CDLL(None), ctypes.c_uint()
+libc.pthread_key_create(ctypes.byref(key), libc.usleep)  # As OpenSSL does, it tidies up at a thread's end.
+
+def ask():
+    cluster.transport.connect(address, 60).close()
+    libc.pthread_setspecific(key, ctypes.c_void_p(500_000))
+
+address = cluster.config.addresses[0]
+(thread := threading.Thread(target=ask)).start()
+thread.join()
+if not (pid := os.fork()):
+    os._exit(0)
+assert not os.path.exists(f"/proc/self/task/{thread.native_id}")
+"""
+
+
+def test_a_fork_waits_for_the_end_of_a_thread_that_has_used_tls(start_cluster):
+    subprocess.run(
+        [sys.executable, "-c", ENDING_SCRIPT, start_cluster(1).client_file], check=True, timeout=300
+    )

@@ -19,7 +19,7 @@ import msgspec
 
 from hypersum.client.link import Link
 from hypersum.errors import Denied, HypersumError, Unavailable, from_status
-from hypersum.forks import BRIEF, per_process
+from hypersum.forks import BRIEF, await_this_thread, per_process
 from hypersum.protocol.config import ClientConfig, host_of
 
 READ_BYTES = 1 << 20
@@ -98,6 +98,12 @@ class _Context(ssl.SSLContext):
         return wrapped
 
 
+def _enter_openssl() -> None:
+    """It takes a lock of its own at a thread's first call, and at the thread's end."""
+    if await_this_thread():
+        ssl.RAND_bytes(1)  # This call keeps the interpreter's lock, so no fork can come.
+
+
 def _shake_hands(wrapped: ssl.SSLSocket) -> int:
     """Return what the next step waits for, or 0."""
     try:
@@ -120,6 +126,7 @@ class Transport:
             raise Denied("the token is malformed: give it as `hypersum token create` printed it")
         self.cluster = config.ca_certificate  # No two clusters have the same.
         self.headers = {"Authorization": f"Bearer {config.token}"}
+        _enter_openssl()
         with BRIEF:
             self._context = _Context(ssl.PROTOCOL_TLS_CLIENT)
         # Some systems prefer P-384, which makes a handshake five times dearer at both ends.
@@ -138,6 +145,7 @@ class Transport:
 
     def connect(self, address: str, timeout_s: float) -> HTTPSConnection:
         """Return a new connection. A paused node accepts one, but never ends the handshake."""
+        _enter_openssl()
         connection = HTTPSConnection(address, timeout=timeout_s, context=self._context)
         with network_errors(address):
             connection.connect()
@@ -146,6 +154,7 @@ class Transport:
         return connection
 
     def take(self, address: str, timeout_s: float) -> HTTPSConnection:
+        _enter_openssl()
         idle = self._idle[address]
         while True:
             try:

@@ -9,7 +9,8 @@ from pathlib import Path
 from typing import Any, Self, get_args
 
 # These would otherwise be imported at their first use, perhaps by a thread and during a fork.
-import numpy.ma  # noqa: F401
+import numpy.ma
+import numpy.strings  # noqa: F401
 
 import hypersum.protocol.placement  # noqa: F401
 from hypersum.analysis.algebra.assoc import Assoc
