@@ -5,6 +5,7 @@ import os
 import threading
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, Generic, TypeVar
 from weakref import WeakKeyDictionary, finalize
 
@@ -80,7 +81,7 @@ def _note_ending(thread: int) -> None:
 
 
 def _forget_ended() -> None:
-    _ending.difference_update([own for own in _ending if not os.path.exists(f"/proc/self/task/{own}")])
+    _ending.difference_update([own for own in _ending if not Path(f"/proc/self/task/{own}").exists()])
 
 
 def _await_endings() -> None:

@@ -58,7 +58,11 @@ def writing(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
 def _open_nameless(folder: Path, mode: int) -> BinaryIO | None:
     """Such a file vanishes even with a killed process. None where there are none, as on NFS."""
     try:
-        return open(os.open(folder, os.O_TMPFILE | os.O_WRONLY, mode), "wb") if _OPEN_FILES.is_dir() else None
+        return (
+            os.fdopen(os.open(folder, os.O_TMPFILE | os.O_WRONLY, mode), "wb")
+            if _OPEN_FILES.is_dir()
+            else None
+        )
     except OSError:
         return None
 
