@@ -18,7 +18,7 @@ HOST = {"ip": "192.0.2.1"}
     [
         *(
             json.dumps(document)
-            for net in ("10/8", "172.16/12", "deny 10.0.0.0/8", "10.x.x.x")
+            for net in ("10/8", "172.16/12", "deny 10.0.0.0/8", "10.x.x.x", "10.0.1.x/24")
             for document in (
                 [net, "192.0.2.1"],
                 [HOST, {"ip": net}],
@@ -68,6 +68,12 @@ def test_a_hash_that_may_be_a_cell_hides_no_address(tmp_path, data):
         ("from,to,bytes\n10.0.0.5,10.0.0.99,100\n10.0.1.5,10.0.1.99,7\n", ":from"),
         ("von,bis\n10.255.255.200,11.0.0.9\n", ":von"),
         ("10.0.0.1 until 20\n", ""),
+        *((f"IP,Range\n10.0.0.{n},10-50\n", "") for n in (0, 10)),
+        *((f"Address,End\n2001:db8::10,{end}\n", "") for end in ("150", "ff")),
+        ("#,Name,IP\n1,web,10.0.0.5\n\n#,Size,IP\n1,24,10.0.1.0\n", ""),
+        ("Site inventory,,,\n,,,\n#,Name,Address,End\n1,pool,10.0.0.10,50\n", ""),
+        ("# Internal IP list, by VLAN id\n10.0.0.0,24\n", ""),
+        ("# Scanner IP list, from the SOC\n10.0.0.1,web\n10.0.0.2,also 10.0.0.3\n", ""),
     ],
 )
 def test_an_entry_that_may_lack_its_extent_is_refused(tmp_path, data, column):
@@ -95,6 +101,23 @@ def test_what_is_no_address_or_is_ruled_out_stops_nothing(tmp_path, data, column
 def test_json_may_give_a_mask_and_a_length_under_one_key(tmp_path):
     rows = [{"ip": "10.3.0.0", "mask": "255.255.0.0"}, {"ip": "2001:db8::", "mask": "/48"}]
     assert read(tmp_path, json.dumps(rows)) == Addresses.parse(["10.3.0.0/16", "2001:db8::/48"])
+
+
+@pytest.mark.parametrize(
+    ("data", "meant"),
+    [
+        ("Site inventory,,,\n#,Name,Size,Network\n1,office,24,10.0.0.0\n", "10.0.0.0/24"),
+        (" # | Name | Size | Network\n---+------+------+---\n 1 | pool | 24   | 10.0.0.0\n", "10.0.0.0/24"),
+        ("#,Name,Prefix length,Address,Notes\n1,a,24,10.0.0.0\n2,b,24,10.0.1.0,new\n", "10.0.0.0/23"),
+        ('#,"Name, site",Prefix length,Address\n1,pool,24,10.0.0.0\n', "10.0.0.0/24"),
+        ("#,Name,IP\n1,web,10.0.0.5\n#,Name,IP\n2,db,10.0.0.6\n", "10.0.0.5-6"),
+        ("# No, Prefix length, IP address\n1, 24, 10.0.0.0\n", "10.0.0.0/24"),
+        ("# Scanner IP list, from the SOC\n10.0.0.7, 10.0.0.9\n10.0.1.3\n", "10.0.0.7 10.0.0.9 10.0.1.3"),
+        ("# Blocked IP ranges, updated daily\n10.0.0.0,10.0.0.255\n", "10.0.0.0/24"),
+    ],
+)
+def test_headings_after_a_hash_are_told_from_remarks(tmp_path, data, meant):
+    assert read(tmp_path, data) == Addresses.parse(meant.split())
 
 
 DRESSES = ["{}"] * 30 + ["{} spare", "deny {}", "http://{}/x", "<{}>", "a={}", "({})", "{}#53", "x and {}"]

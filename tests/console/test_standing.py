@@ -109,6 +109,19 @@ def test_an_idle_page_says_that_its_day_was_deleted(browser, admin, running):
     assert "deleted" in "".join(texts(browser, ".content .failure"))
 
 
+def test_so_far_still_says_that_its_day_was_deleted_when_that_fills_again(browser, admin, running, today):
+    send(admin, today, 3)
+    admin.publish(today)
+    sign_in(browser, running, f"day={today}&version=so-far")
+    wait_for(browser, ".figures", "Packets3L")
+    admin.call(api.Delete(today))
+    send(admin, today, 4)
+    admin.publish(today)
+    wait_for(browser, ".figures", "Packets4L")
+    assert texts(browser, "#version.unfinished") == ["deleted, now so far · 1 file"]
+    assert f"{today} has been deleted" in "".join(texts(browser, ".caveat"))
+
+
 def test_a_withdrawn_sign_off_reaches_an_open_page(browser, admin, running):
     admin.call(api.SetTap("east", listed=True))
     send(admin, MONDAY, 3)

@@ -11,6 +11,7 @@ from hypersum.analysis.lists.headings import (
     is_from,
     is_length,
     is_of_addresses,
+    is_only_of_addresses,
     may_be_first,
     may_be_last,
 )
@@ -29,6 +30,7 @@ Title = tuple[int, str, list[str]]  # A line before the first address: its numbe
 Document = tuple[int, Iterable[tuple[str, str]], Iterable[list[str]]]
 
 MAX_TITLES = 1000
+MAX_HEADINGS = 100_000  # Characters, which is less than `csv` takes in a cell.
 VOTING_LINES = 1000  # They choose the separator. A later line that has another is read whole, or refused.
 
 _BATCH = re.compile(r"(?s).{1,65536}[^\n]*\n?")
@@ -112,21 +114,42 @@ class Text(Grid):
 
     def _with_marked_headings(self, titles: list[Title], first: list[str], at: int) -> list[Title]:
         """Headings may look like a remark: Zeek's follow `#fields`, and a spreadsheet's first may be `#`."""
-        end = next((number for number, _, cells in titles if len(cells) >= len(first)), self._start)
-        for number, line in reversed(deque(islice(_lines(self._text), end - 1), MAX_TITLES)):
-            if not line.startswith("#") or len(first) < 2 or mentions_address(line):
-                continue
-            names = [name.strip(' "') for name in line.split(None if self.is_spaced else self._separator)]
-            if is_sure := names[0] == "#fields":
-                del names[0]
-            elif self.is_spaced:  # Any sentence has cells there.
-                is_sure = names[0] == "#" and first[0].isdigit() and is_of_addresses(cell_at(names, at))
-            elif not (is_sure := names[0] == "#"):
-                names[0] = names[0].lstrip('# "')
-                is_sure = end == self._start and is_of_addresses(cell_at(names, at))
-            if is_sure and len(names) == len(first):
-                return [(number, "  ".join(names), names), *(title for title in titles if title[0] > number)]
+        has_others = any(len(cells) >= len(first) and cell_at(cells, at) for _, _, cells in titles)
+        for number, line in reversed(deque(islice(_lines(self._text), self._start - 1), MAX_TITLES)):
+            names, is_sure = self._marked_names(line) if len(first) > 1 else ([], False)
+            if self.is_spaced and names[:1] == ["#"]:  # Any sentence has cells there.
+                is_sure = (
+                    first[0].isdigit() and is_of_addresses(cell_at(names, at)) and len(names) == len(first)
+                )
+            elif not (is_sure or self.is_spaced or has_others) and len(names) == len(first):
+                is_prose = any(len(name.split()) > 2 for name in names) or not is_only_of_addresses(names[at])
+                is_sure = is_of_addresses(names[at]) and not (is_prose and f"{self._separator} " in line)
+            if is_sure and cell_at(names, at):
+                return sorted([*titles, (number, "  ".join(names), names + [""] * (len(first) - len(names)))])
         return titles
+
+    def _marked_names(self, line: str) -> tuple[list[str], bool]:
+        """Return the cells of a remark that may be headings, and whether its mark shows that it is."""
+        if not (line := line.lstrip()).startswith("#") or mentions_address(line):
+            return [], False
+        cells = (
+            line.split()
+            if self.is_spaced
+            else next(csv.reader([line[:MAX_HEADINGS]], delimiter=self._separator))
+        )
+        mark, *names = (name.strip(' "') for name in cells)
+        if mark == "#fields":
+            return names, True
+        return [mark if mark == "#" else mark.lstrip('# "'), *names], mark == "#" and not self.is_spaced
+
+    def _require_no_new_table(self, line: str) -> None:
+        names, is_sure = self._marked_names(line)
+        if (
+            is_sure
+            and any(map(is_of_addresses, names))
+            and [*filter(None, names)] != [*filter(None, self.header)]
+        ):
+            raise Unreadable("a table with other headings starts here: give each table a file of its own")
 
     def _require_no_entry(self, rows: list[Title], first: list[str]) -> None:
         """Judge the headings, and the rows between them and the first address, as later rows are."""
@@ -147,6 +170,8 @@ class Text(Grid):
                 continue
             try:
                 if _is_remark(line, separator) or _RULE(line):
+                    if self._start:
+                        self._require_no_new_table(line)
                     continue
                 cells = self._words(line) if self.is_spaced else self._cells(line, lines)
             except Unreadable as error:

@@ -47,6 +47,11 @@ def is_of_addresses(heading: str) -> bool:
     return any(re.fullmatch(f"(?:{_OF_ADDRESS}|{_SIDE}|prefix|cidr|orig|resp)+s?", word) for word in words)
 
 
+def is_only_of_addresses(heading: str) -> bool:
+    """The same, and it is one word or has no unknown ones, so it is hardly the start of a sentence."""
+    return len(heading.split()) == 1 or _says(heading, _OF_ADDRESS)
+
+
 def is_first(heading: str) -> bool:
     return _says(heading, _FIRST, _OF_RANGE)
 

@@ -17,6 +17,8 @@ from hypersum.analysis.notation import V4, Unreadable, prefix_range
 # The least number that hints at a network's size. Counts of packets are often smaller, and fit by chance.
 LEAST_SIZE, LEAST_SIZE_OF_COUNT = 4, 128
 _ENDING = re.compile(r"\.?([0-9]{1,3}(?:\.[0-9]{1,3}){0,2})").fullmatch
+_HEXTET = re.compile(r":?([0-9a-fA-F]{1,4})").fullmatch
+_SPAN = re.compile(r"\.?([0-9]{1,3})\s*[-\N{EN DASH}]\s*\.?([0-9]{1,3})").fullmatch
 
 
 @dataclass
@@ -33,6 +35,7 @@ class _Fit:
     line: int = 0  # Of the first such.
     octets: int = 0  # Those that may be the last octet of a range, even of one address.
     endings: int = 0  # The same, or its last two or three.
+    spans: int = 0  # Those that may be the last octets of both its ends, as in `10-50`.
     rises: bool = False  # One such range has several addresses.
 
     def add(self, cell: str, host: bytes, line: int) -> None:
@@ -43,6 +46,11 @@ class _Fit:
                 self.octets += len(last) == 1
                 self.endings += 1
                 self.rises |= own < last
+        elif len(host) != V4 and (found := _HEXTET(cell)) and int.from_bytes(host[-2:]) <= int(found[1], 16):
+            self.endings += 1
+            self.rises |= int.from_bytes(host[-2:]) < int(found[1], 16)
+        elif (found := _SPAN(cell)) and host[-1] in (0, int(found[1])):
+            self.spans += int(found[1]) < int(found[2]) <= 255
         cell = cell if number else cell.split()[0]  # As in `256 hosts` or `/24 (256)`.
         size, length = _size(cell, host), LIKE_LENGTH(cell)
         self.rows += 1
@@ -64,7 +72,9 @@ def among(table: Tallied, others: Collection[int], read: list[int], *, is_headed
             continue
         if tally.slashes == tally.filled or (tally.filled > tally.blanks and headings.is_length(heading)):
             found.append(at)
-        elif (tally.numbers or tally.lengths) and (tally.slashes or not headings.is_measure(heading)):
+        elif (tally.numbers or tally.lengths or headings.is_last(heading)) and (
+            tally.slashes or not headings.is_measure(heading)
+        ):
             fits[at] = _Fit(LEAST_SIZE_OF_COUNT if at < read[0] or (is_headed and heading) else LEAST_SIZE)
     for number, cells in table.grid if fits else ():
         host = host_of(next(filter(None, (cell_at(cells, at) for at in read)), ""))
@@ -90,7 +100,7 @@ def _are_lengths(table: Tallied, at: int, fit: _Fit, address_at: int, is_headed:
     if not (sizes or lengths) or 2 * (sizes + lengths) < rows + is_count:  # A tie goes to a heading.
         may_end = heading and at == address_at + 1 and not (is_count or heading.lower().endswith("count"))
         is_end = headings.may_be_last(heading) and 2 * fit.endings >= fit.rows - fit.words
-        if fit.rises and (is_end or (may_end and fit.octets == fit.rows)):
+        if fit.spans or (fit.rises and (is_end or (may_end and fit.octets == fit.rows))):
             raise Unreadable(
                 f"column {table.names(at)} may give the ends of ranges: write FIRST-LAST, "
                 "or head it hits if it counts something else",

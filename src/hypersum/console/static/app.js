@@ -47,6 +47,7 @@ async function follow(link, signal) {
     if (next.error?.denied) return deny(next.error);
     // A deleted version can't be opened again, and its badge and notice say why.
     const isGone = next.error && Object.values(page?.pins ?? {}).some((pin) => pin.check(days).deleted);
+    for (const [field, pin] of Object.entries(next.pins ?? {})) pin.succeed?.(page?.pins?.[field], days);
     page = { ...next, ...(isGone && { badge: page.badge, pins: page.pins }), drawn: Date.now() };
     settle(page.link);
     link = page.link;

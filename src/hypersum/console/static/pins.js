@@ -2,6 +2,7 @@
 //   query, panel(name)   how to ask for its figures
 //   badge, notes         what it is, and its caveats, both kept true by `check`
 //   check(days)          `{deleted}` or `{newer}`, if it isn't the day's current version
+//   succeed(old, days)   takes over the notice of a deletion from the pin that it replaces
 //   isBehind(days)       whether its page should be opened again,
 //   isWrong(days)        and whether that can't wait
 
@@ -43,6 +44,7 @@ export async function pinDay(day, version, state, days, signal) {
   const notes = h("div", {}, caveats(pin.caveats));
   let marks = then?.marks;
   let failed = false;
+  let isReborn = false; // Its day was deleted while the page was open, and this is what came after.
 
   // A page that is in use isn't drawn again, but a new caveat can't wait. The first of "so far" names a snapshot.
   const addCaveats = async () => {
@@ -67,10 +69,13 @@ export async function pinDay(day, version, state, days, signal) {
       const deleted = wasDeleted(then, now);
       if (!deleted && differ(marks, (marks = now?.marks))) addCaveats().catch(() => (marks = null));
       const newer = !deleted && !soFar && now?.version > pin.version && now.version;
-      const text = `${name}${deleted ? ", deleted" : newer ? ", superseded" : ""}`;
+      const text = `${isReborn && !deleted ? "deleted, now " : ""}${name}${deleted ? ", deleted" : newer ? ", superseded" : ""}`;
       if (badge.textContent !== text) badge.textContent = text;
-      badge.classList.toggle("unfinished", Boolean(soFar || deleted || newer));
-      return { deleted, newer };
+      badge.classList.toggle("unfinished", Boolean(soFar || deleted || newer || isReborn));
+      return { deleted: deleted || isReborn, newer };
+    },
+    succeed(old, all) {
+      isReborn = old?.day === pin.day && Boolean(old.check(all).deleted);
     },
     isWrong,
     isBehind: (all) => failed || isWrong(all) || (soFar && differ(find(all, pin.day), then)),
