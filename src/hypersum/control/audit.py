@@ -26,6 +26,7 @@ class Trouble:
     inflow: Counter[str] = field(default_factory=Counter)  # Bytes to be copied, by node.
     absent: int = 0  # Copies that aren't where they belong, whether or not redundancy lacks them.
     surplus: Counter[str] = field(default_factory=Counter)  # Copies that belong elsewhere, by node.
+    extra: Counter[str] = field(default_factory=Counter)  # Their bytes, unless one is yet to be replaced.
     orders: int = 0
     busy: set[str] = field(default_factory=set)  # The nodes that have those.
 
@@ -115,6 +116,9 @@ class Audit:
         trouble, safe = self.troubles[kept.group], self._is_safe(stripe, have)
         trouble.absent += len(absent)
         trouble.surplus.update(node for _, node in surplus)
+        for index, node in surplus:
+            if node in have[index][len(homes[index]) :]:
+                trouble.extra[node] += self._stocks[node].sizes[blobs[index]]
         if not safe:
             trouble.missing.update(dict.fromkeys(() if lost else kept.days, len(absent)))
             trouble.weak.update(kept.days if kept.kind == "matrix" else ())

@@ -4,7 +4,7 @@ They are not if something passing has filled them, or if what could go would mak
 """
 
 from bisect import bisect_left
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from itertools import chain
 from statistics import median_low
@@ -55,8 +55,8 @@ def fault(term: Term, redundancy: Redundancy) -> str:
     state = term.state
     if machine := displaced(term):
         return machine
-    if redundancy.thin_groups and not could_code(state):
-        return "captures have extra copies, for lack of machines or zones"
+    if redundancy.thin_groups and not is_cut_down(state):
+        return "captures have extra copies, for lack of machines, zones or slots"
     if not (redundancy.has_seen_all and redundancy.is_current):
         return "an audit is owed"
     if any(_will_shrink(state, trouble) for trouble in redundancy.troubles.values()):
@@ -64,15 +64,10 @@ def fault(term: Term, redundancy: Redundancy) -> str:
     return ""
 
 
-def could_code(state: State) -> bool:
-    """Whether it has the machines and zones for a stripe, or an operator has taken them away for good.
-
-    Otherwise only full disks leave a stripe short of places.
-    """
-    drained = [member for member in state.members.values() if member.state == "draining"]
-    most = state.layout.zone_limit(SHARDS, striped=True)
-    zones = Counter(member.zone for member in (*state.layout.ring, *drained))
-    return sum(min(most, count) for count in zones.values()) >= SHARDS
+def is_cut_down(state: State) -> bool:
+    """Whether an operator has taken machines that stripes need for good. Only then is a thin one normal."""
+    layout, drained = state.layout, [m for m in state.members.values() if m.state == "draining"]
+    return layout.can_code((*layout.ring, *drained)) and not layout.can_code(layout.ring)
 
 
 def _will_shrink(state: State, trouble: Trouble) -> bool:

@@ -166,7 +166,7 @@ class Janitor:
             return
         if routine and redundancy.has_seen_all:  # What no audit has seen named might pass for unexplained.
             self._prune()
-        if routine and self._room.is_short and not crowding.could_code(state):
+        if routine and self._room.is_short and not crowding.is_cut_down(state):
             redundancy.owed_groups |= redundancy.thin_groups  # Their extra copies may have expired.
         # A day must not count as read before its audit is owed, so the reader adds to that very set.
         watermark, owed = state.watermark, redundancy.owed_sections

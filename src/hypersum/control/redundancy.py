@@ -47,9 +47,11 @@ class _Totals:
 
     def __init__(self, troubles: Iterable[Trouble], sizes: Mapping[str, Mapping[Days, int]]) -> None:
         self.missing, self.capture_bytes = Counter[str](), Counter[str]()
+        self.extra = Counter[str]()  # By node.
         self.weak, self.lost = set[str](), defaultdict[str, dict[Holding, int]](dict)
         for trouble in troubles:
             self.missing.update(trouble.missing)
+            self.extra.update(trouble.extra)
             self.weak |= trouble.weak
             for kept, copies in trouble.lost.items():
                 for day in kept.days:
@@ -125,6 +127,11 @@ class Redundancy:
     def is_current(self) -> bool:
         """Whether every node and slot that has changed has been looked at since."""
         return not (self._term.disturbed or self.owed_groups or self.owed_nodes)
+
+    @property
+    def extra_bytes(self) -> Mapping[str, int]:
+        """By node, those of copies beyond the number that each blob should have."""
+        return self._totals.extra
 
     @property
     def has_unread(self) -> bool:

@@ -49,7 +49,9 @@ class RoomMaker:
 
     @property
     def _brief_garbage(self) -> Counter[str]:
-        return self.litter + Counter(volumes.passing(self._state.reports))
+        sizes = self.litter + Counter(volumes.passing(self._state.reports))
+        sizes.update(self._redundancy.extra_bytes)
+        return sizes
 
     @property
     def _garbage(self) -> Counter[str]:
@@ -109,7 +111,7 @@ class RoomMaker:
         if not self._rounds.is_idle or self._rounds.ended:
             return "a day is being added up"
         if crowding.would_make_room(state, self._garbage, file):
-            return "garbage goes first, as do the parts of files that aren't acknowledged"
+            return "garbage goes first, as do surplus copies and the parts of files that aren't acknowledged"
         if self._index.has_superseded or expiry.pruned(days, inf, state.settings, redundancy.is_redundant):
             return "replaced snapshots and appends go first"
         if not crowding.would_make_room(state, self._all_that_could_go(), file):

@@ -13,6 +13,7 @@ from hypersum.forks import cached
 from hypersum.plan.bands import teams_of
 from hypersum.plan.stored import Ref, Stripe
 from hypersum.protocol.api import Group, Member
+from hypersum.protocol.stripes import SHARDS
 
 COPIES = 3
 PARITY = 2  # A stripe outlasts the loss of this many shards.
@@ -116,6 +117,11 @@ class Layout:
             return False
         zones = [member.zone for member in members]
         return max(map(zones.count, set(zones))) <= self.zone_limit(len(members), striped=striped)
+
+    def can_code(self, members: Iterable[Member]) -> bool:
+        """Whether these have the machines and zones for a stripe. Without them it is *thin*."""
+        most, zones = self.zone_limit(SHARDS, striped=True), Counter(member.zone for member in members)
+        return sum(min(most, count) for count in zones.values()) >= SHARDS
 
     def choose(
         self,
