@@ -1,0 +1,7 @@
+# T166: a whole file that comes compressed after an early copy may go unsent without holding its day
+
+- **Found by** an independent tester of the taps. It is a variant of [T161](T161.md).
+- **How it showed:** rsync mirrored a spool with `-z gzip`, so it brought the open `a.pcap` with 500 packets, which was sent. During an outage it brought `a.pcap.gz` with all 1,000, and later removed it. The watcher was restarted, named nothing, and signed the day off with 500 packets. It holds the day if the whole file comes uncompressed.
+- **Cause:** `Owed.note` in `client/owed.py` takes a file for a copy of a settled one if it has no more bytes on the disk. A compressed file has fewer bytes, though it has more packets.
+- **Fix:** None yet.
+- **Test:** `tests/finds/taps/t166_compressed_whole_file_owes_nothing.py`.
