@@ -132,3 +132,9 @@ Another independent reviewer ran three changes to the fault tests, with and with
 | The planted `give-up-unchecked` no longer patches `_require_loss` (6982bcb) | As strict. A give-up reaches that guard only through `_require_stuck`, which is still patched out, so only `salvage` has its guard back. Seed 3 of `losses` is the first to fail, with "P1 … was given up, though it could be published". Seeds 0 to 3 pass without the plant |
 | [J86](bugs/J86.md): the probes of the disks run in a process of their own | As strict. On six nodes under load, with repairs turned off, they named a missing copy of a capture, a tile, a page, a manifest and the journal, each in turn. They also named a copy with flipped bits, and a blob that outlived every day. They found nothing before those faults, or after the repairs |
 | [J87](bugs/J87.md): an outage asks for a publication after 20 s without one | As strict. With the load's own publisher turned off, the outage of one worker passed. With every round made to fail as well, it failed with "no publication in 40 s", which was the run's only violation |
+
+An independent tester of the taps checked one more.
+
+| Change | Verdict |
+| --- | --- |
+| [J89](bugs/J89.md): libfaketime runs with `FAKETIME_FORCE_MONOTONIC_FIX=0` | As strict. A process with a node's environment, and its forks, started 26 hours behind or 3 ahead. Each jump to -9, +9 and 0 hours showed within the fault's 2.5 s, with the setting and without it, and timed waits kept their length. Four counting threads took 0.9 s with it, and 3.2 s without |
