@@ -216,15 +216,15 @@ cluster, libc, key = open_source(sys.argv[1]), ctypes.CDLL(None), ctypes.c_uint(
 libc.pthread_key_create(ctypes.byref(key), libc.usleep)  # As OpenSSL does, it tidies up at a thread's end.
 
 def ask():
-    cluster.transport.connect(address, 60).close()
-    libc.pthread_setspecific(key, ctypes.c_void_p(500_000))
+    cluster._transport.connect(cluster.config.addresses[0], 60).close()
+    results.append(libc.pthread_setspecific(key, ctypes.c_void_p(500_000)))
 
-address = cluster.config.addresses[0]
+results = []
 (thread := threading.Thread(target=ask)).start()
 thread.join()
 if not (pid := os.fork()):
     os._exit(0)
-assert not os.path.exists(f"/proc/self/task/{thread.native_id}")
+assert results == [0] and not os.path.exists(f"/proc/self/task/{thread.native_id}")
 """
 
 
