@@ -116,6 +116,28 @@ def test_a_majority_restarts_if_only_the_second_machine_of_a_grow_has_a_vote(tmp
 
 
 @needs_etcd
+@pytest.mark.slow
+def test_a_majority_restarts_though_one_has_the_old_address_of_the_other(tmp_path):
+    async def scenario(rig, writer):
+        old = rig.config.control
+        rig.kill(2)
+        rig.spoil(2, "empty")
+        rig.configure(control=(new := (*old[:2], new_control(2))))
+        rig.start(2)
+        await writer.check(rig)
+        await until(lambda: peer_url(new[2]) in rig.progress(0).peer_urls)
+        rig.kill(0, 1, 2)
+        for member, control in (0, old), (2, new):
+            (count := tmp_path / f"count-{member}").unlink()
+            rig.configure(control=control)
+            rig.start(member)
+            await until(count.exists)
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
+
+
+@needs_etcd
 def test_a_replaced_machine_that_returns_takes_nothing_from_its_replacement(tmp_path):
     async def scenario(rig, writer):
         old = rig.config.control

@@ -112,6 +112,18 @@ def test_it_names_the_nodes_without_which_a_copy_would_not_be_safe(release, zone
     simulate(scenario(), 0)
 
 
+@pytest.mark.parametrize("returns", [True, False])
+def test_it_names_the_only_node_of_a_zone_though_that_was_given_up_on(returns):
+    async def scenario():
+        cluster = OldCluster(HISTORY, "aaaaab", out=(5,))
+        cluster.start_some(range(5))
+        assert "node 5 " in await cluster.halt_after(120)
+        cluster.start_some([5]) if returns else await cluster.ask(api.Drain("5"))
+        assert not any(usage.lost for usage in (await cluster.migrated()).usage)
+
+    simulate(scenario(), 0)
+
+
 def test_one_that_the_last_release_left_half_done_goes_on():
     async def scenario():
         cluster = OldCluster("0.5.0-migrating", "abcabc")

@@ -25,7 +25,8 @@ def create(
     try:
         cluster.call(api.CreateToken(name, secret, role, tap))
     except HypersumError as error:
-        if out and not isinstance(error, Unavailable):  # After a timeout, the token may exist.
+        may_exist = isinstance(error, Unavailable) or api.UNDECIDED in str(error)
+        if out and not may_exist:
             out.unlink()
         raise
     return secret

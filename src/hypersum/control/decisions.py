@@ -75,8 +75,8 @@ class Decisions:
             self.require_current(call)
             if stamp.since and not self._term.state.lineage.follows(stamp.since, stamp.term_id):
                 raise HypersumError(
-                    "the catalog has gone back or been restored since this command began, so it may or may "
-                    "not have taken effect: run it again if need be"
+                    "the catalog has gone back or been restored since this command began, so it "
+                    f"{api.UNDECIDED}: run it again if need be"
                 )
             try:
                 reply = await handler()

@@ -161,6 +161,11 @@ class Migration:
             if monotonic() > self._mended_s + MEND_S:
                 self._mended_s = monotonic()
                 self._journal.mend()
+            members = self._state.members.values()
+            if absent := [
+                member for member in members if member.id in self._state.down and not member.drained
+            ]:
+                raise absence(absent, "has not started, and the journal has too few copies")
             raise Unavailable("the journal has too few copies, and needs nodes that are up and have room")
 
     async def _migrate(self, disks: OldDisks, *, from_disks: bool) -> None:

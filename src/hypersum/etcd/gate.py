@@ -33,6 +33,7 @@ class Progress(Struct, frozen=True):
     version: tuple[int, ...] = ()  # Of the etcd that last ran on it, if that is known.
     voters: int = 0  # Up to the last in etcd's own list, if known. During a grow, its settings name fewer.
     needs_workers: bool = False  # There are some, and a majority's catalog isn't believed without them.
+    peer_urls: tuple[str, ...] = ()  # By etcd's own list. After a replacement, its settings may be behind.
 
 
 class Advert(Struct, frozen=True):

@@ -89,6 +89,7 @@ class EtcdMember:
         self._members = Members(config, self._me, identity.peer_context)
         self._adverts: list[Advert | None] = []  # The latest, since etcd was started.
         self._voters = 0  # By etcd's own list, once that has been read since it was started.
+        self._peer_urls: tuple[str, ...] = ()  # The same.
         self._failures = 0  # In a row.
         self._backoff_s = 0.0  # Grows with each failure, until etcd is found sound.
 
@@ -99,6 +100,10 @@ class EtcdMember:
             self._at_gate = gate.reminded(self._at_gate, reminder.memory)
         if self._named and (added := reminder.members[self._named :]):
             self._members.added = added
+        listed = self._at_gate.peer_urls  # So a replaced machine that returns isn't believed.
+        for at, (own, told) in enumerate(zip(self._config.etcd_members, reminder.members, strict=False)):
+            if etcd_process.peer_url(told) in listed and etcd_process.peer_url(own) not in listed:
+                self._members.moved[at] = told
         return msgspec.json.encode(self._advert)
 
     def on_worker(self) -> None:
@@ -146,7 +151,7 @@ class EtcdMember:
             named=self._named,
             has_workers=self._has_workers,
         )
-        self._adverts, self._voters, self._needs_workers = [], 0, None
+        self._adverts, self._voters, self._peer_urls, self._needs_workers = [], 0, (), None
         log.info("starting etcd, %s", "behind a leader" if peer_urls else "cold")
         async with etcd_process.running(command, lock) as process, asyncio.TaskGroup() as group:
             ended = asyncio.Event()
@@ -172,6 +177,7 @@ class EtcdMember:
 
     async def _pass_gate(self, progress: Progress) -> Start | Behind:
         members, self._at_gate, self._has_workers = self._members, progress, False
+        members.moved.clear()
         waiting = Advert("waiting", secrets.token_hex(8), progress, self._failures > 0)
         # Each join moves the leadership, so a member that keeps failing would disturb the others.
         join_at = monotonic() + (self._backoff_s if self._failures else 0)
@@ -242,6 +248,7 @@ class EtcdMember:
                 version,
                 self._voters or saved.voters,
                 saved.needs_workers if self._needs_workers is None else self._needs_workers,
+                self._peer_urls or saved.peer_urls,
             )
             if progress != saved:
                 try:
@@ -264,6 +271,7 @@ class EtcdMember:
         """Remove a member that a grow added, once it is drained and off, and the grow has gone no further."""
         members, named = self._members, set(map(etcd_process.member_name, range(self._named)))
         listed = await members.listed(members.own_address)
+        self._peer_urls = tuple(sorted(member.peer_urls[0] for member in listed))
         voters = [member.name for member in listed if not member.is_learner]
         # The gate asks the first so many, and a grow's second machine may get its vote before its first.
         places = (i + 1 for i in range(max(CONTROL_COUNTS)) if etcd_process.member_name(i) in voters)

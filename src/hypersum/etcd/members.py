@@ -57,6 +57,7 @@ class Members:
         self.other_addresses = [client_address(member) for member in config.etcd_members]
         self.own_address = self.other_addresses.pop(me)
         self.added: tuple[Control, ...] = ()  # Those that only a caller's settings name, as during a grow.
+        self.moved: dict[int, Control] = {}  # Replacements that etcd lists, and the settings don't yet.
         self.silent: dict[int, str] = {}  # Why each other supervisor didn't answer.
         self._gateway = Gateway(ssl_context)
         self._lasting: dict[int, asyncio.Task[Advert | str]] = {}  # One request to each may outlast ASK_S.
@@ -109,7 +110,7 @@ class Members:
         if member >= len(known := (*self.config.etcd_members, *self.added)):
             self.silent[member] = f"control node {member}, which a grow has added, hasn't called"
             return None
-        url = f"https://{known[member].address}{ADVERT_ROUTE}"
+        url = f"https://{self.moved.get(member, known[member]).address}{ADVERT_ROUTE}"
         request = asyncio.create_task(self._fetch_advert(url))
         if member not in self._lasting or self._lasting[member].done():
             self._lasting[member] = request

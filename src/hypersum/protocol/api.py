@@ -26,6 +26,7 @@ R = TypeVar("R")
 
 CALL_S = 5.0
 STAMP_S = 30.0  # A `Change` takes effect within this time of its stamp, or never.
+UNDECIDED = "may or may not have taken effect"  # In the refusal of a `Change` that spans a restore.
 DISK_HEADER = "Hypersum-Disk"  # A request with `Member.disk` here is refused by any other disk.
 Role = Literal["tap", "read", "admin", "node"]
 Halts = Literal["none", "migration", "any"]
