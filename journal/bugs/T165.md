@@ -2,6 +2,6 @@
 
 - **Found by** an independent tester of the taps. It is a variant of [T161](T161.md).
 - **How it showed:** The real `dumpcap -b files:3` was writing, and the watcher was following its file, when the cluster stopped answering for some 12 s. The ring turned meanwhile. Afterwards the watcher sent files 1, 5 and 6, named no other, and signed the day off with 3,000 of 6,000 packets. The same happens if the watcher is paused. The manual says that a file which a ring removes during an outage holds its days.
-- **Cause:** The fix of T161 counts on the oldest file's debt to cover those that came and went unseen. But the watcher has that file open, and waits inside `Following._append` without scanning. It then sends the rest through its descriptor, and `Following._on_progress` settles the debt, though the file had gone. By reading, `Watcher._acknowledge` does the same for a closed file whose upload waited out the outage.
+- **Cause:** The fix of T161 counts on the oldest file's debt to cover those that came and went unseen. But the watcher has that file open, and waits inside `Following._append` without scanning. It then sends the rest through its descriptor, and `Following._on_progress` settles the debt, though the file had gone. `Watcher._acknowledge` does the same for a closed file whose upload waited out the outage, which gave 4,000 of 6,000 packets.
 - **Fix:** None yet.
 - **Test:** `tests/finds/taps/t165_ring_turns_while_a_file_is_followed.py`.
