@@ -1,0 +1,7 @@
+# P122: after a deletion, the advised cut loses one day's packets and repeats another's
+
+- **Found by** an independent tester of the rule for copies. It is a variant of [P130](P130.md).
+- **How it showed:** A capture in binary times had two hosts talking by turns, with 100 packets before midnight and 300 after. Its first day was deleted. A copy of a copy was refused with "Its first 300 packets have been counted", and the advice `editcap IN OUT 1-300`. After that, the second day had 400 packets and the first had none.
+- **Cause:** `_safe_cut` in `work/rewritten_copies.py` adds up the fingerprints over all hours, and a fingerprint has only cells. So any 300 packets of steady traffic pass for the first 300, as they do in a mirror tunnel's capture, which has one cell.
+- **Fix:** None yet.
+- **Test:** `tests/finds/captures/p122_cut_after_a_deletion.py`.
