@@ -1,8 +1,6 @@
 """A matrix and its rest are two files, which can come apart."""
 
 import os
-import subprocess
-import sys
 import tarfile
 
 import pytest
@@ -141,26 +139,3 @@ def test_a_grb_of_an_earlier_release_does_not_get_the_rest_of_another_export(tmp
         for name in "old", "old.rest.csv":
             archive.add(tmp_path / name, name.replace("old", "old.grb"))
     assert own and total(path) is total(tmp_path / "both.tar") is None
-
-
-KILLED_SCRIPT = """
-import os, signal, sys
-from pathlib import Path
-from hypersum.analysis.export.pairs import writing_pair
-
-with writing_pair(Path(sys.argv[1]), has_rest=True) as files:
-    for file in files:
-        file.write(b"a part")
-        file.flush()
-    os.kill(os.getpid(), signal.SIGKILL)
-"""
-
-
-def test_an_export_that_is_killed_while_it_writes_leaves_nothing(tmp_path):
-    try:
-        os.close(os.open(tmp_path, os.O_TMPFILE | os.O_WRONLY))
-    except OSError:
-        pytest.skip("this file system has no files without names")
-    (out := tmp_path / "day.mtx").write_text("old")
-    assert subprocess.run([sys.executable, "-c", KILLED_SCRIPT, out], check=False).returncode == -9
-    assert [path.read_text() for path in tmp_path.iterdir()] == ["old"]

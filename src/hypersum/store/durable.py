@@ -6,8 +6,6 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
-_OPEN_FILES = Path("/proc/self/fd")
-
 
 def sync_folder(folder: Path) -> None:
     descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
@@ -42,34 +40,9 @@ def settle(file: BinaryIO, temporary: Path, path: Path, *, alone: bool = True) -
 def writing(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
     """Yield a file that replaces `path` whole if the block ends well, and otherwise vanishes."""
     temporary = path.with_name(f".{path.name[:200]}.{os.urandom(4).hex()}.tmp")
-    nameless = _open_nameless(path.parent, mode)
     try:
-        with nameless or open(temporary, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+        with open(temporary, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
             yield file
-            if nameless:
-                file.flush()
-                os.fsync(file.fileno())  # It may take long, so it comes before the name.
-                _name(file, temporary)
             settle(file, temporary, path)
     finally:
         temporary.unlink(missing_ok=True)
-
-
-def _open_nameless(folder: Path, mode: int) -> BinaryIO | None:
-    """Such a file vanishes even with a killed process. None where there are none, as on NFS."""
-    try:
-        return (
-            os.fdopen(os.open(folder, os.O_TMPFILE | os.O_WRONLY, mode), "wb")
-            if _OPEN_FILES.is_dir()
-            else None
-        )
-    except OSError:
-        return None
-
-
-def _name(file: BinaryIO, path: Path) -> None:
-    folder = os.open(_OPEN_FILES, os.O_PATH)
-    try:  # Without a folder's descriptor, Python would not follow the link.
-        os.link(str(file.fileno()), path, src_dir_fd=folder)
-    finally:
-        os.close(folder)
