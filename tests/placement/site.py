@@ -11,8 +11,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from hypersum import periods
 from hypersum.client import health
+from hypersum.control.capacities import Capacities
+from hypersum.control.fullness import LIKE_SIZE
 from hypersum.errors import Unavailable
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig, Control, Settings
@@ -91,6 +95,20 @@ class Site:
         stack.enter_context(patch.multiple("os", fsync=lambda _: None, fdatasync=lambda _: None))
         stack.enter_context(patch("shutil.disk_usage", self._disk_usage))
         stack.enter_context(patch("hypersum.node.storage.volume_of", self._volume_of))
+        # Scenarios size their disks once they know how much is on them. So that loss of room isn't one.
+        self.sizes_late, self._sizes, note = True, Counter(), Capacities.note
+        stack.enter_context(patch.object(Capacities, "note", lambda *a: (self._resize(a[0]), note(*a))))
+
+    def _resize(self, capacities):
+        """Have disks that were all made smaller pass for ones that were always so small."""
+        state, pairs = capacities._state, capacities._with_most(capacities._present())
+        sizes = Counter({node: state.reports[node].volume_bytes for node in pairs})
+        are_smaller = all(LIKE_SIZE * size < self._sizes[node] for node, size in sizes.items())
+        if self.sizes_late and are_smaller and 0 < len(pairs) == len(state.layout.ring):
+            self._sizes.clear()
+            for node, (now, most) in pairs.items():
+                capacities._put(node, replace(now, quota=most.quota))
+        self._sizes |= sizes
 
     def _volume_of(self, folder):
         return self._by_folder[folder].volume or folder.name

@@ -12,7 +12,7 @@ from hypersum.protocol import api
 from hypersum.store.blob_names import SCRATCH
 from tests.placement.site import capture, day_after, run
 from tests.placement.test_room import expired, fill_to, hold_leaves, leave_spare, restart_with_quota, stocked
-from tests.placement.test_shared_disks import used
+from tests.placement.test_shared_disks import resize, used
 
 RESULT = f"{SCRATCH}/0-{16 * 'a'}.partial-1"
 
@@ -76,6 +76,24 @@ def test_other_files_cost_no_capture_whatever_the_other_disks_are_like(tmp_path,
         assert await expired(site) == ([] if other else [day_after(-2)])
 
     run(scenario, tmp_path, disk_bytes=quota)
+
+
+def test_other_files_cost_no_capture_where_they_make_the_file_system_look_smaller(tmp_path):
+    """On ZFS, a dataset's size is what it holds and what its pool has free."""
+
+    async def scenario(site):
+        site.sizes_late = False
+        machines = await site.found("aaa", volume="one", capacity=20_000_000)
+        await site.fill([-2, -1], sizes=[7000])
+        await asyncio.sleep(15)
+        resize(machines, used(machines) / 0.83)
+        await asyncio.sleep(40)
+        assert not await expired(site) and "has lost much" in (await site.health())["full-disk"]
+        await restart_with_quota(site, machines, 0, meant=True)
+        await asyncio.sleep(40)
+        assert await expired(site) == [day_after(-2)]
+
+    run(scenario, tmp_path)
 
 
 def test_room_is_made_on_a_disk_that_has_always_had_other_files(tmp_path):

@@ -27,8 +27,7 @@ MEANT_S = DAY_S  # Time to start every node with its new quota.
 
 class Room(Struct, frozen=True):
     disk: str  # Its label.
-    size: int  # Of its file system.
-    ours: int  # All of that which other programs leave to the cluster's nodes.
+    ours: int  # All of its file system that other programs leave to the cluster's nodes.
     quota: float
 
     def share(self, nodes: int) -> float:
@@ -58,7 +57,7 @@ class Capacities:
         live = {node: report for node, report in state.reports.items() if node not in state.down}
         ours = volumes.left_to_nodes(live)
         return {
-            m.id: Room(m.disk, r.volume_bytes, ours[m.id], r.quota_bytes or inf)
+            m.id: Room(m.disk, ours[m.id], r.quota_bytes or inf)
             for m in state.layout.ring
             if (r := live.get(m.id)) and r.disk == m.disk
         }
@@ -105,7 +104,8 @@ class Capacities:
     def note(self, now_s: float) -> None:
         """A node that is drained, or has another disk, starts afresh.
 
-        So do all, if all their file systems have been made smaller, or all have lost alike and it is meant.
+        So do all, if they have lost alike and it is meant. A smaller file system doesn't show that it is,
+        since on ZFS the files of other datasets make it so.
         """
         state = self._state
         for node, most in list(self._most.items()):
@@ -113,7 +113,7 @@ class Capacities:
                 del self._most[node]
                 self._commits.stage({}, [f"{DISKS}{node}/"])
             elif state.members[node].state == "draining":  # It stays known, and any room will be growth.
-                self._put(node, Room(most.disk, 0, 0, 0))
+                self._put(node, Room(most.disk, 0, 0))
         pairs = self._with_most(rooms := self._present())
         for node in (node for node in rooms if node not in pairs):
             # A quota that is full when it is first seen, as at an upgrade, may have just been lowered.
@@ -123,13 +123,10 @@ class Capacities:
         has_all = 0 < len(pairs) == len(state.layout.ring)
         quotas_meant, files_meant = self._meant(now_s, has_all=has_all)
         is_meant = quotas_meant and has_all and self.why_short() and self._are_alike(pairs)
-        are_resized = has_all and all(LIKE_SIZE * now.size < most.size for now, most in pairs.values())
         grown = (node for node, (now, most) in pairs.items() if now.ours > NOTED_GROWTH * most.ours)
         self._grown_s = {node: self._grown_s.get(node, now_s) for node in grown}
         for node, (now, most) in pairs.items():
-            is_new = (
-                (is_meant and files_meant) or are_resized or now_s > self._grown_s.get(node, inf) + LASTING_S
-            )
+            is_new = (is_meant and files_meant) or now_s > self._grown_s.get(node, inf) + LASTING_S
             quota = now.quota if is_meant else max(now.quota, most.quota)
             self._put(node, replace(now if is_new else most, quota=quota))
 
