@@ -3,6 +3,7 @@
 A claim lasts until its bytes are a blob, which `Blobs.used_bytes` counts, or are gone.
 """
 
+import os
 import threading
 from collections.abc import Callable, MutableSequence
 from pathlib import Path
@@ -16,9 +17,20 @@ SUMS = 3  # For each process: the bytes held, those unwritten, and those held fo
 def volume_of(folder: Path) -> str:
     """Return a name that only the folders of one file system on one machine have, or none."""
     try:
-        return f"{Path('/proc/sys/kernel/random/boot_id').read_text()[:13]}-{folder.stat().st_dev}"
+        return f"{Path('/proc/sys/kernel/random/boot_id').read_text()[:13]}-{_device(folder)}"
     except OSError:
         return ""
+
+
+def _device(folder: Path) -> str:
+    """Go by its mount, since each subvolume of btrfs has its own device number, but not its own room."""
+    descriptor = os.open(folder, os.O_PATH)
+    try:
+        mount_id = Path(f"/proc/self/fdinfo/{descriptor}").read_text().partition("mnt_id:")[2].split()[:1]
+    finally:
+        os.close(descriptor)
+    mounts = map(str.split, Path("/proc/self/mountinfo").read_text(errors="replace").splitlines())
+    return next((fields[2] for fields in mounts if fields[:1] == mount_id), str(folder.stat().st_dev))
 
 
 class Claims:
