@@ -38,7 +38,8 @@ Nothing moves a slot only to reunite a set, which would be the next thing to try
   came out unlike its plan. One run of 9 to 15 nodes needed five waves and ended 15% off. With swaps kept within a zone, one or two waves do.
 - **Idle clusters used 4 of 32 groups.** Uploads compared four groups in turn and broke ties by name. The slots were then too large to even out.
   Ties are now drawn at random, and the order is shuffled, since neighbouring groups share their nodes.
-- **A move looked like missing copies.** In the middle of a swap, a stripe's new places can overlap while its old ones are still apart. The audit now tries both.
+- **A move looked like missing copies.** In the middle of a swap, a stripe's new places can overlap while its old ones are still apart. The audit now tries every tolerated loss ([C173](bugs/C173.md)).
+- **The copies for an absent node filled the disks for good.** Slots, surplus copies and missing ones each waited for the others' room ([C143](bugs/C143.md)).
 - **The journal took fewer copies when few nodes were up**, as tiles may. It can't be made again, so now only a tiny cluster allows that.
 - **`health` went on reporting finished repairs for 30 s**, seen on real nodes. Two audits in a row that found the same ended the prompt ones. Now only work that changed nothing does.
 - **A day fell due by the clocks of the nodes that took its first file.** It now goes by the agreed time.

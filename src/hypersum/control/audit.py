@@ -6,10 +6,11 @@ A surplus copy is deleted only once the blob is safe without it, and the copies 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import combinations
 
 from hypersum.control.holdings import Holding
 from hypersum.plan.stored import Stripe
-from hypersum.protocol.placement import Homes, Layout
+from hypersum.protocol.placement import PARITY, Homes, Layout
 from hypersum.protocol.repairs import Stock, Want
 from hypersum.protocol.stripes import shard_size
 
@@ -24,15 +25,33 @@ class Trouble:
     waiting: int = 0  # Missing copies that belong on silent nodes.
     repairs: Counter[str] = field(default_factory=Counter)  # The other missing copies, by node.
     inflow: Counter[str] = field(default_factory=Counter)  # Bytes to be copied, by node.
+    needs: Counter[str] = field(default_factory=Counter)  # The most room that making one of them takes.
     absent: int = 0  # Copies that aren't where they belong, whether or not redundancy lacks them.
     surplus: Counter[str] = field(default_factory=Counter)  # Copies that belong elsewhere, by node.
     extra: Counter[str] = field(default_factory=Counter)  # Their bytes, unless one is yet to be replaced.
+    shedding: set[str] = field(default_factory=set)  # The nodes with some that needn't wait for that.
+    # The bytes that each node will gain or lose. Thin stripes count as coded, if the cluster could code them.
+    shift: Counter[str] = field(default_factory=Counter)
     orders: int = 0
     busy: set[str] = field(default_factory=set)  # The nodes that have those.
 
 
 def homes_of(stripe: Stripe, layout: Layout) -> Homes:
     return layout.shard_homes(stripe) if len(stripe.sizes) > 1 else (layout.copy_homes(stripe.holders),)
+
+
+def _outlasts_losses(layout: Layout, places: Sequence[frozenset[str]], needed: int) -> bool:
+    """Whether each data shard has enough copies, or enough shards outlast any two machines or one zone."""
+    if all(layout.is_safe([layout.members[node] for node in nodes]) for nodes in places[:needed]):
+        return True
+    if len(places) == 1 or len(holders := frozenset[str]().union(*places)) < PARITY:
+        return False
+    zones = {layout.members[node].zone for node in holders if layout.zoned}
+    losses = (
+        *map(set, combinations(holders, PARITY)),
+        *({node for node in holders if layout.members[node].zone == zone} for zone in zones),
+    )
+    return all(sum(not nodes <= lost for nodes in places) >= needed for lost in losses)
 
 
 class Audit:
@@ -51,6 +70,8 @@ class Audit:
         self.unclaimed: dict[str, list[str]] = defaultdict(list)  # By blob, the nodes that have it.
         self._layout, self._stocks, self._failing = layout, stocks, failing
         self._plans: dict[tuple[tuple[str, ...], int], tuple[Homes, bool]] = {}
+        self._safe: dict[tuple[tuple[frozenset[str], ...], int], bool] = {}
+        self._may_code = layout.can_code(layout.ring)
 
     def take_stock(self, node: str, only: Collection[str] | None = None) -> None:
         """Call it for each node first. With `only`, other blobs are ignored."""
@@ -59,18 +80,15 @@ class Audit:
             self.unclaimed[blob].append(node)
 
     def _is_safe(self, stripe: Stripe, places: Sequence[Sequence[str]]) -> bool:
-        """Whether it is coded over enough machines and zones, or each data shard has enough copies."""
+        """Whether it would be safe with these nodes for each shard."""
         layout = self._layout
         plain = len(places) > 1 and not self._failing and set(map(len, places)) == {1}  # As nearly all are.
         if plain and layout.is_safe([layout.members[node] for [node] in places], striped=True):
             return True
-        members = [[layout.members[n] for n in nodes if n not in self._failing] for nodes in places]
-        if len(members) > 1 and all(members):
-            # While shards are moving, it may be their new places that are apart, or their old ones.
-            picks = ([some[end] for some in members] for end in (0, -1))
-            if any(layout.is_safe(pick, striped=True) for pick in picks):
-                return True
-        return all(map(layout.is_safe, members[: len(stripe.sizes)]))
+        usable = tuple(frozenset(nodes).difference(self._failing) for nodes in places)
+        if (key := (usable, len(stripe.sizes))) not in self._safe:
+            self._safe[key] = _outlasts_losses(layout, *key)
+        return self._safe[key]
 
     def add(self, kept: Holding) -> int:
         """Return the bytes that it takes on the disks."""
@@ -88,6 +106,10 @@ class Audit:
             size += sum(sizes)
             if sizes and min(sizes) < (least := shard_size(stripe.sizes, index)):  # It has been cut short.
                 have[index] = [node for node, own in zip(nodes, sizes, strict=True) if own >= least]
+        if self._may_code and len(homes) > 1 and len(homes[0]) > 1:  # It is thin, and needn't stay so.
+            for index, (slot, home) in enumerate(zip(stripe.holders, homes, strict=True)):
+                for node in set(home) - {self._layout.homes.get(slot)}:
+                    self.troubles[kept.group].shift[node] -= shard_size(stripe.sizes, index)
         if not sound or (tuple(map(tuple, have)) != homes and list(map(set, have)) != list(map(set, homes))):
             for nodes, home in zip(have, homes, strict=True):
                 nodes.sort(key=home.__contains__, reverse=True)
@@ -117,8 +139,9 @@ class Audit:
         trouble.absent += len(absent)
         trouble.surplus.update(node for _, node in surplus)
         for index, node in surplus:
+            trouble.shift[node] -= (size := shard_size(stripe.sizes, index))
             if node in have[index][len(homes[index]) :]:
-                trouble.extra[node] += self._stocks[node].sizes[blobs[index]]
+                trouble.extra[node] += size
         if not safe:
             trouble.missing.update(dict.fromkeys(() if lost else kept.days, len(absent)))
             trouble.weak.update(kept.days if kept.kind == "matrix" else ())
@@ -138,20 +161,43 @@ class Audit:
         for index, node in absent:
             if node in self._stocks and readable and node not in self._failing:
                 order(index, node, urgent=not safe)
-                trouble.inflow[node] += shard_size(stripe.sizes, index)
+                trouble.inflow[node] += (size := shard_size(stripe.sizes, index))
+                trouble.shift[node] += size
+                # A shard that has no copy is worked out from others, which are fetched for that.
+                trouble.needs[node] = max(trouble.needs[node], size + (not have[index]) * sum(stripe.sizes))
                 trouble.repairs[node] += not safe
             else:
                 trouble.waiting += not safe
-        if surplus and sound:
+        staying = self._staying(stripe, homes, have, surplus) if safe and sound else have
+        if spare := [(index, node) for index, node in surplus if node not in staying[index]]:
+            trouble.shedding.update(node for _, node in spare)
             # One shard that has moved is replaced by its new copy alone.
-            indexes = [surplus[0][0]] if len(surplus) == 1 else range(len(blobs))
-            staying = [(index, node) for index in indexes for node in homes[index] if node in have[index]]
-            unread = [(i, node) for i, node in staying if blobs[i] not in self._stocks[node].verified]
+            indexes = [spare[0][0]] if len(surplus) == 1 and not absent else range(len(blobs))
+            copies = ((index, node) for index in indexes for node in staying[index])
+            unread = [(i, node) for i, node in copies if blobs[i] not in self._stocks[node].verified]
             for index, node in unread:
                 order(index, node, urgent=False)
-            for index, node in surplus if not unread and not absent else ():
+            for index, node in () if unread else spare:
                 self.removals[node].append(blobs[index])
                 trouble.orders += 1
+
+    def _staying(
+        self, stripe: Stripe, homes: Homes, have: list[list[str]], surplus: Sequence[tuple[int, str]]
+    ) -> list[list[str]]:
+        """Return the copies at home, and those of the surplus that it needs while others are absent.
+
+        The rest mustn't wait for the absent ones, which may be waiting for their room.
+        """
+        staying = [
+            [node for node in nodes if node in home or (index, node) in surplus]
+            for index, (nodes, home) in enumerate(zip(have, homes, strict=True))
+        ]
+        # A node that is being drained may be switched off, so its copies are the first to be done without.
+        for index, node in sorted(surplus, key=lambda copy: self._layout.members[copy[1]].state == "in"):
+            staying[index].remove(node)
+            if not staying[index] or not self._is_safe(stripe, staying):
+                staying[index].append(node)
+        return staying
 
     def _may_return(self, kept: Holding, homes: Homes, have: list[list[str]]) -> bool:
         """Whether enough of it may be on nodes that are silent, and not yet given up on."""

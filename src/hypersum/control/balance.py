@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from hypersum.protocol.api import Group
 from hypersum.protocol.placement import COPIES, GROUP_SLOTS, Layout
+from hypersum.protocol.stripes import SHARDS
 
 SLOTS_PER_NODE = 10
 MIN_GROUPS = 32  # A small cluster can grow about fivefold before its old slots are too large to even out.
@@ -38,6 +39,7 @@ class Space:
     used: int
     capacity: int  # What its blobs may grow to.
     room: int  # What it can take now, and still accept uploads.
+    is_short: bool = False  # It is full, or too nearly so for the copies that it has been told to make.
 
 
 class _Table:
@@ -47,6 +49,7 @@ class _Table:
         self.layout, self.disks, self.changed = layout, disks, dict[str, Group]()
         self.sizes = {group: dict(by_node) for group, by_node in sizes.items()}
         self.used = {node: disk.used for node, disk in disks.items()}
+        self.set_aside = Counter[str]()  # For standing in.
         self.share = inf  # The bytes of slots that one node should take, since it repairs one blob at a time.
         self.mean = sum(self.used.values()) / max(1, sum(disk.capacity for disk in disks.values()))
         self.groups_of = {node: dict.fromkeys(layout.groups_of(node)) for node in disks}
@@ -55,6 +58,7 @@ class _Table:
             self._orders[self.zone(node)].append(self._key(node))
         for order in self._orders.values():
             order.sort()
+        self._may_code = layout.can_code(layout.ring)
         zone_count = len({member.zone for member in layout.ring})
         # With three zones, a stripe needs two slots in each and a spare. With two, copies need both.
         self.zone_cap = {1: GROUP_SLOTS, 2: GROUP_SLOTS - COPIES}.get(zone_count, GROUP_SLOTS // 3)
@@ -75,7 +79,11 @@ class _Table:
         return self.sizes.get(group, {}).get(node, 0)
 
     def has_room(self, node: str, size: int) -> bool:
-        return self.used[node] - self.disks[node].used + size <= self.disks[node].room
+        return self.used[node] - self.disks[node].used + self.set_aside[node] + size <= self.disks[node].room
+
+    def is_thin(self, nodes: Iterable[str]) -> bool:
+        """Whether these are too few for a stripe, though the cluster has enough."""
+        return self._may_code and not self.layout.can_code(self.layout.members[node] for node in nodes)
 
     def has_time(self, node: str, size: int) -> bool:
         taken = self.used[node] - self.disks[node].used
@@ -198,7 +206,7 @@ def unsound(layout: Layout, disks: Mapping[str, Space], keeping: Collection[str]
         if any(node not in keeping for node in group.nodes if node):
             return True
         if not all(group.nodes):
-            return bool(table.pick(group.nodes))
+            return bool(_filler(table, [node for node in group.nodes if node], 0))
         crowded = max(table.zones(group.nodes).values(), default=0) > table.zone_cap
         return crowded and bool(table.pick(group.nodes, crowding=False))
 
@@ -223,28 +231,54 @@ def mended(
     if lost:
         table.share = max(max(lost.values()) / REPAIRERS, 2 * lost.total() / max(1, len(disks)))
     for name in sorted(sizes, key=lambda name: -max(sizes[name].values(), default=0)):
-        for index, node in enumerate(layout.groups[name].nodes):
+        nodes = layout.groups[name].nodes
+        for index in (index for index, node in enumerate(nodes) if not node):
+            size = sum(sizes[name].values()) // len(nodes)
+            if node := _filler(table, [n for n in table.group(name).nodes if n in keeping], size):
+                table.sizes[name][""] = size
+                table.assign(name, {index: node})
+        is_refilled = name in table.changed  # Its next audit may find room enough.
+        for index, node in ((index, node) for index, node in enumerate(nodes) if node):
             others = [other for other in table.group(name).nodes if other != node]
-            staying = [other for other in others if other in keeping]
-            size = table.size(name, node) if node else sum(sizes[name].values()) // GROUP_SLOTS
-            if node in keeping and (name, node) not in stuck:
+            staying, size = [other for other in others if other in keeping], table.size(name, node)
+            if node in keeping and (is_refilled or (name, node) not in stuck):
                 crowded = table.zones(staying)[table.zone(node)] >= table.zone_cap
                 if crowded and (better := table.pick([*staying, node], size, crowding=False)):
                     table.assign(name, {index: better})
-            elif better := (node and table.successor(name, node, staying, size)) or table.pick(
+            elif better := table.successor(name, node, staying, size) or table.pick(
                 [*others, node] if node in keeping else staying, size
             ):
                 table.assign(name, {index: better})
-            elif node and _can_do_without(table, name, node, keeping):
+            elif node not in keeping or _hand_out(table, name, node, staying):
                 table.assign(name, {index: ""})
         yield table.changed
 
 
-def _can_do_without(table: _Table, name: str, node: str, keeping: Collection[str]) -> bool:
-    if node not in keeping:
-        return True
-    roomy = [n for n in table.group(name).nodes if n != node and n in table.disks and table.has_room(n, 1)]
-    return table.layout.is_safe([table.layout.members[other] for other in roomy])
+def _filler(table: _Table, staying: Sequence[str], size: int) -> str:
+    """Return a node for a vacant slot. A thin group that fills a disk takes even one without room.
+
+    It then needs half as much, and nothing else would ever give the others their room back.
+    """
+    if node := table.pick(staying, size):
+        return node
+    if not table.is_thin(staying) or not any(n in table.disks and table.disks[n].is_short for n in staying):
+        return ""
+    zones = table.zones(staying)
+    most = table.layout.zone_limit(SHARDS, striped=True)
+    return next((n for n in table.emptiest() if n not in staying and zones[table.zone(n)] < most), "")
+
+
+def _hand_out(table: _Table, name: str, node: str, staying: Sequence[str]) -> bool:
+    """Set room aside on a group's other nodes, if they can stand in for a full one. Say whether they can."""
+    size, others = table.size(name, node), [other for other in staying if other in table.disks]
+    if is_thin := table.is_thin(staying):
+        size += sum(table.sizes[name].values())
+    share = 1 + size // max(1, len(others))
+    roomy = [other for other in others if not table.disks[other].is_short and table.has_room(other, share)]
+    is_enough = roomy == others if is_thin else not table.is_thin(roomy)
+    if can := is_enough and table.layout.is_safe([table.layout.members[other] for other in roomy]):
+        table.set_aside.update(dict.fromkeys(roomy, share))
+    return can
 
 
 def _fill(disks: Mapping[str, Space]) -> float:

@@ -54,13 +54,17 @@ class Balancer:
                 await self._even_out()
 
     def _disks(self) -> dict[str, Space]:
-        """Return those that may take slots, as they will be when the copies under way have come."""
-        state, inflow = self._state, Counter[str]()
+        """Return those that may take slots, as they will be when each holds just what its slots call for."""
+        state, shift, inflow = self._state, Counter[str](), Counter[str]()
         for trouble in self._redundancy.troubles.values():
+            shift.update(trouble.shift)
             inflow.update(trouble.inflow)
         return {
             m.id: Space(
-                r.used_bytes + inflow[m.id], r.used_bytes + r.free_bytes, r.spare_bytes - inflow[m.id]
+                used=r.used_bytes + shift[m.id],
+                capacity=r.used_bytes + r.free_bytes,
+                room=r.spare_bytes - shift[m.id],
+                is_short=r.spare_bytes <= inflow[m.id],
             )
             for m in state.layout.ring
             if (r := state.reports.get(m.id)) and m.id not in state.down and not r.failing
@@ -82,13 +86,20 @@ class Balancer:
         if steps := [step async for step in paced(plan, stride=STEPS_A_TURN)]:
             self._term.handle(events.SlotsPlanned(steps[-1], layout.groups, purpose))
 
+    def _stuck(self) -> set[tuple[str, str]]:
+        """Return each group and node that lacks room for a copy, and isn't about to delete others."""
+        troubles, reports = self._redundancy.troubles, self._state.reports
+        shedding = {node for trouble in troubles.values() for node in trouble.shedding}
+        return {
+            (group, node)
+            for group, trouble in troubles.items()
+            for node, size in trouble.needs.items()
+            if node not in shedding and node in reports and reports[node].spare_bytes <= size
+        }
+
     async def _mend(self) -> None:
         state, layout = self._state, self._state.layout
-        stuck = {
-            (group, node)
-            for group, trouble in self._redundancy.troubles.items()
-            for node in state.full & trouble.inflow.keys()
-        }
+        stuck = self._stuck()
         seen = layout, frozenset(state.full), frozenset(state.down), len(state.reports), stuck
         if seen == self._mended and monotonic() < self._mended_s + state.settings.audit_every_s:
             return
