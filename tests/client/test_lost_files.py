@@ -3,10 +3,12 @@
 # ruff: noqa: F811 (the fixture `tap` is imported)
 
 import gzip
+import os
+from pathlib import Path
 
 import pytest
 
-from hypersum.client.sending import Sender
+from hypersum.client.sending import Sender, send
 from hypersum.client.tapfiles import IDLE_S, RETRY_S
 from hypersum.client.upload import lack_of_room
 from hypersum.client.watch import Watcher
@@ -69,6 +71,120 @@ def test_a_copy_of_a_sent_file_that_goes_unsent_holds_nothing(spool):
     (spool.folder / "east/a.pcap.gz").unlink()
     spool.wait(2 * IDLE_S)
     assert spool.signed == [("east", MONDAY)]
+
+
+def signs_monday_off(spool):
+    spool.add("east/z.pcap", capture_at(TUESDAY, 0))
+    spool.wait(10)
+    spool.wait(2 * IDLE_S)
+    return spool.signed == [("east", MONDAY)]
+
+
+@pytest.mark.parametrize(("packets", "is_blind"), [(0, True), (300, True), (300, False)])
+def test_a_ring_that_turns_while_the_watcher_is_held_up_holds_its_day(spool, packets, is_blind):
+    data = capture_at(MONDAY, 300)
+    with spool.open("east/b.pcap", Capture(start_s(MONDAY) + 300, seed=300).data(packets)) as file:
+        os.utime(file.fileno(), (start_s(TUESDAY) - 1,) * 2)
+        spool.wait()
+        file.write(data[file.tell() :])
+    (spool.folder / "east/b.pcap").unlink()
+    spool.now_s += 12 * is_blind  # Later files have come and gone.
+    assert signs_monday_off(spool) != is_blind
+    assert sum("wasn't looking" in note for note in spool.notes) == is_blind
+
+
+def test_a_file_that_goes_while_its_upload_waits_holds_its_day(spool, monkeypatch):
+    upload = spool.upload
+
+    def wait_out_an_outage(tap, name, *others, **options):
+        if name == "b.pcap":
+            (spool.folder / "east/b.pcap").unlink()
+            spool.now_s += 12
+        return upload(tap, name, *others, **options)
+
+    monkeypatch.setattr(spool, "upload", wait_out_an_outage)
+    spool.add("east/b.pcap", capture_at(MONDAY, 300))
+    assert not signs_monday_off(spool) and ("b.pcap", 600) in spool.sent
+
+
+@pytest.mark.parametrize(("before", "missing", "after"), [(1, 2, 3), (900, 1, 2)])
+def test_a_number_that_dumpcaps_names_lack_holds_its_day_until_it_comes(spool, before, missing, after):
+    def add(number, second):
+        spool.add(f"east/ring_{number:05}_202701040000{second}.pcap", capture_at(MONDAY, second))
+
+    add(before, 10)
+    spool.wait()
+    spool.restart()
+    add(after, 30)
+    assert not signs_monday_off(spool) and f"file number {missing:05}," in spool.notes[-1]
+    add(missing, 20)
+    assert signs_monday_off(spool)
+
+
+@pytest.mark.parametrize("is_longer", [False, True])
+def test_a_compressed_copy_that_goes_unsent_holds_its_day_only_if_it_has_more(spool, is_longer):
+    capture = Capture(start_s(MONDAY) + 300, seed=300)
+    spool.add("east/b.pcap", capture.data(590))
+    spool.wait()
+    spool.restart()
+    spool.up = False
+    spool.add("east/b.pcap.gz", gzip.compress(capture.data(600 if is_longer else 590)))
+    spool.wait()
+    (spool.folder / "east/b.pcap.gz").unlink()
+    spool.up = True
+    spool.restart()
+    assert signs_monday_off(spool) != is_longer
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_a_short_copy_does_not_stand_for_a_file_that_has_gone_unsent(spool, is_compressed):
+    spool.up = False
+    spool.add("east/b.pcap", data := capture_at(MONDAY, 300))
+    copy = gzip.compress(data) if is_compressed else data
+    spool.add("east/b.pcap.gz" if is_compressed else "east/c.pcap", copy[: len(copy) // 2])
+    spool.wait()
+    (spool.folder / "east/b.pcap").unlink()
+    spool.up = True
+    assert not signs_monday_off(spool)
+
+
+def test_a_refused_file_that_goes_holds_its_day_until_it_is_corrected(spool):
+    spool.add("east/b.pcap", (data := capture_at(MONDAY, 300)) + b"\xff" * 100 + data[24:])
+    spool.wait()
+    (spool.folder / "east/b.pcap").unlink()
+    assert not signs_monday_off(spool)
+    spool.add("east/corrected.pcap", data)
+    assert signs_monday_off(spool)
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_files_that_send_removes_while_the_watcher_is_stopped_hold_nothing(spool, is_compressed):
+    name, data = "east/ring_0000{0}_2027010400000{0}.pcap".format, capture_at(MONDAY, 300)
+    with spool.open(name(1), data[:20_000]):
+        spool.wait()
+    spool.watcher.close()
+    (spool.folder / name(1)).write_bytes(data)
+    if is_compressed:
+        spool.add(name(1) + ".gz", gzip.compress(data))
+        (spool.folder / name(1)).unlink()
+    spool.add(name(2), capture_at(MONDAY, 400))
+    assert not send(Sender(spool), [spool.folder], remove_sent=True).failures
+    spool.add(name(3), capture_at(MONDAY, 500))
+    spool.restart()
+    assert signs_monday_off(spool)
+
+
+def test_the_notes_are_on_the_disk_before_a_sent_file_is_removed(spool, monkeypatch):
+    path, synced = spool.folder / "east/b.pcap", []
+
+    def note_sync(descriptor):
+        is_notes = Path(f"/proc/self/fd/{descriptor}").readlink().name.endswith(".sqlite-wal")
+        synced.append((is_notes, spool.sent[-1][0], path.exists()))
+
+    monkeypatch.setattr(os, "fsync", note_sync)
+    spool.add("east/b.pcap", capture_at(MONDAY, 300))
+    spool.wait()
+    assert synced == [(True, "a.pcap", True), (True, "b.pcap", True)] and not path.exists()
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -236,3 +236,19 @@ def test_a_file_that_an_nfs_client_may_be_writing_is_kept_and_holds_its_day(
     for _ in range(3):
         spool.wait(2 * tapfiles.IDLE_S)
     assert spool.sent and (spool.folder / "east/a.pcap").exists() == is_kept == (not spool.signed)
+
+
+@pytest.mark.parametrize(
+    ("exported", "is_kept"), [("/export", True), ("/export/in", True), ("/other", False)]
+)
+def test_an_export_through_a_bind_mount_is_known(tmp_path, monkeypatch, exported, is_kept):
+    path = write(tmp_path / "a spool/a.pcap", Traffic(MONDAY).pcap())
+    with path.open("rb") as file:
+        mount_id = Path(f"/proc/self/fdinfo/{file.fileno()}").read_text().split("mnt_id:")[1].split()[0]
+    mounts = f"{mount_id} 1 8:1 / / rw - ext4 disk rw\n"
+    mounts += f"0 1 8:1 {tmp_path}/a\\040spool /export/in rw - ext4 disk rw\n"
+    monkeypatch.setattr(writers, "MOUNTS", write(tmp_path / "mountinfo", mounts.encode()))
+    monkeypatch.setattr(
+        writers, "EXPORTS", write(tmp_path / "etab", f"{exported}\t*(rw,crossmnt)\n".encode())
+    )
+    assert tapfiles.is_being_written(path) is (None if is_kept else False)

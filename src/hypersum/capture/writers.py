@@ -42,17 +42,44 @@ class Overwritten(HypersumError):
         super().__init__(message)
 
 
+class _Mount(NamedTuple):
+    id: str
+    device: str
+    root: Path  # The folder of its file system that it shows.
+    point: Path
+    kind: str
+
+    @classmethod
+    def parse(cls, line: str) -> "_Mount":
+        mount_id, _, device, root, point, _ = line.split(" ", 5)
+        return cls(mount_id, device, _unescaped(root), _unescaped(point), line.partition(" - ")[2].split()[0])
+
+
+def _lines(table: Path) -> list[str]:
+    return list(filter(None, os.fsdecode(table.read_bytes()).split("\n")))
+
+
+def _unescaped(path: str) -> Path:
+    return Path(
+        os.fsdecode(re.sub(rb"\\([0-3][0-7]{2})", lambda code: bytes([int(code[1], 8)]), os.fsencode(path)))
+    )
+
+
 def is_local(descriptor: int) -> bool:
+    return bool((mount := _mount_of(descriptor)) and mount.kind in LOCAL_FILE_SYSTEMS)
+
+
+def _mount_of(descriptor: int) -> _Mount | None:
     # By the mount's id, since the files of btrfs and overlayfs have other devices than their mounts.
     mount_id = _facts(Path(f"/proc/self/fdinfo/{descriptor}")).get("mnt_id")
     for table in _mount_tables(mount_id):
         with suppress(OSError):  # Its process has ended, or is hidden.
-            for mount in table.read_text(errors="replace").splitlines():
-                if mount.startswith(f"{mount_id} "):
+            for line in _lines(table):
+                if line.startswith(f"{mount_id} "):
                     if table != MOUNTS:
                         _other_tables[mount_id] = table
-                    return mount.partition(" - ")[2].split()[0] in LOCAL_FILE_SYSTEMS
-    return False
+                    return _Mount.parse(line)
+    return None
 
 
 def _mount_tables(mount_id: str | None) -> Iterator[Path]:
@@ -90,13 +117,23 @@ def has_any_writer(descriptor: int) -> bool | None:
 
 def _is_exported(descriptor: int) -> bool:
     try:
-        table = EXPORTS.read_bytes()
+        lines = _lines(EXPORTS)
     except OSError:
         return False
-    path = Path(f"/proc/self/fd/{descriptor}").readlink()
-    escaped = re.findall(rb"^(\S+)\s.*[(,]rw[,)]", table, re.MULTILINE)
-    folders = (re.sub(rb"\\([0-3][0-7]{2})", lambda code: bytes([int(code[1], 8)]), one) for one in escaped)
-    return any(path.is_relative_to(os.fsdecode(folder)) for folder in folders)
+    folders = [_unescaped(found[1]) for line in lines if (found := re.match(r"(\S+)\s.*[(,]rw[,)]", line))]
+    return bool(folders) and any(
+        path.is_relative_to(one) for path in _paths_to(descriptor) for one in folders
+    )
+
+
+def _paths_to(descriptor: int) -> Iterator[Path]:
+    """Yield a file's own path, and those that bind mounts give it."""
+    yield (path := Path(f"/proc/self/fd/{descriptor}").readlink())
+    if (own := _mount_of(descriptor)) and path.is_relative_to(own.point):
+        inner = own.root / path.relative_to(own.point)
+        for mount in map(_Mount.parse, _lines(MOUNTS)):
+            if mount.device == own.device and inner.is_relative_to(mount.root):
+                yield mount.point / inner.relative_to(mount.root)
 
 
 def _refresh(descriptor: int) -> None:

@@ -20,7 +20,7 @@ from xxhash import xxh3_128
 from hypersum.capture.appends import WholeRecords
 from hypersum.capture.census import SHARED_START
 from hypersum.capture.compression import codec_of
-from hypersum.capture.writers import HEAD_BYTES, Overwritten, Past, Progress, has_writer
+from hypersum.capture.writers import HEAD_BYTES, Overwritten, Past, Progress, has_any_writer
 from hypersum.client.tapfiles import IDLE_S
 from hypersum.errors import Corrupt, InvariantError, Refused
 from hypersum.plan.receipt import Ack, Parent
@@ -73,7 +73,7 @@ class Chain:
         return Path(f"/proc/self/fd/{self._file.fileno()}")
 
     def has_writer(self) -> bool | None:
-        return has_writer(self._file.fileno())
+        return has_any_writer(self._file.fileno())
 
     def restart(self) -> None:
         self.mark: Mark | None = None  # A file of under SHARED_START packets has none, and is sent whole.
@@ -82,7 +82,7 @@ class Chain:
         self.days: tuple[str, ...] = ()  # Of the acknowledged packets.
         self.latest_s = 0  # The last one's time.
         self._digest, self._edges, self._left_over = xxh3_128(), (b"", b""), 0
-        self._size, self.cut_short = 0, False  # As the last `cut` found the file.
+        self.size, self.cut_short = 0, False  # As the last `cut` found the file.
         self.is_blocked = False  # The last `cut` couldn't tell how far the writer had got.
 
     def resume(self, mark: Mark) -> None:
@@ -128,7 +128,7 @@ class Chain:
         if codec_of(head):
             raise Refused("it is compressed")
         self.is_behind = self.is_blocked = False
-        writing = has_writer(self._file.fileno())  # Another writer may have opened it since it was closed.
+        writing = self.has_writer()  # Another writer may have opened it since it was closed.
         if not (closed := closed and not writing) and writing is not False:
             if (final := self._progress.final_size(IDLE_S)) is None:
                 self.is_blocked = True
@@ -161,7 +161,7 @@ class Chain:
             # tcpdump reuses a name by truncating, and one capture's end mustn't follow another's beginning.
             if (self._edges_at(start), self._edges_at(size)) != (self._edges, seen):
                 raise Overwritten
-        self._size, self.cut_short, self._left_over = size, records.cut_short, records.left_over
+        self.size, self.cut_short, self._left_over = size, records.cut_short, records.left_over
         if records.position.packets == (parent.packets if parent else 0):
             return None
         if self.ack and self.ack.receipt == records.position.identity.hex():
@@ -187,7 +187,7 @@ class Chain:
         if not self.mark:
             return None
         digest = self._digest.copy()
-        for chunk in self._chunks(self.mark.offset, self._size):
+        for chunk in self._chunks(self.mark.offset, self.size):
             digest.update(chunk)
         ack = replace(self.mark.ack, cut_short=self.cut_short, left_over=self._left_over)
         return replace(self.mark, ack=ack, whole=digest.digest())

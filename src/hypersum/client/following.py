@@ -23,7 +23,7 @@ from hypersum.capture.writers import Overwritten, Past, is_local
 from hypersum.client import tapfiles
 from hypersum.client.chain import NO_RECORDS, Append, Chain, Mark
 from hypersum.client.moving_on import MovingOn
-from hypersum.client.owed import Owed, key_of
+from hypersum.client.owed import Owed, Sight
 from hypersum.client.sending import Sender
 from hypersum.client.sent_log import SentLog
 from hypersum.client.tapfiles import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, day_at
@@ -161,11 +161,10 @@ class Following:
         inode = track.chain.inode
         if not track.is_nameless and (file := unsent.get(track.path)) and file.stamp.inode == inode:
             return not file.closed
-        is_open, handle = False, track.chain.handle
+        is_open = False
         with suppress(OSError):  # Its disk has failed, and reading it will say so.
             is_open = bool(track.chain.has_writer())
-            if key := key_of(track.tap, handle):  # No scan may have seen its packets.
-                self._owed.note([(key, track.path, handle.stat().st_size)])
+            self._owed.note_gone(_sight_of(track), self._clock())  # No scan may have seen its packets.
         if not is_open or any(file.stamp.inode == inode for file in unsent.values()):
             return False
         if not track.is_nameless:
@@ -270,7 +269,7 @@ class Following:
             track.due_s = min(_next_turn_s(track.tap, read_s), read_s + DAY_S - (read_s - LATE_S) % DAY_S)
         if mark and mark.whole:
             if chain.has_writer() is False:
-                self._owed.settle(key_of(track.tap, chain.handle), mark.offset + mark.ack.left_over)
+                self._owed.settle(_sight_of(track, chain.size))
             self._drop(track)
             self._declined.pop(track.path, None)
             self._sender.on_file(replace(mark.ack, file=names.text_of(track.path)))
@@ -320,6 +319,11 @@ class Following:
             self._log.drop_mark(tap, mark.parent.start)
             return False
         return ack.receipt == mark.parent.identity.hex()
+
+
+def _sight_of(track: _Track, size: int | None = None) -> Sight:
+    stamp = Stamp.of((handle := track.chain.handle).stat())
+    return Sight.of(track.tap, track.path, stamp._replace(size=size or stamp.size), handle)
 
 
 def _has_begun(track: _Track, day: str) -> bool:

@@ -1,47 +1,245 @@
-"""The files that a watcher has seen and not yet sent in full. One that goes meanwhile holds its days.
+"""What a watcher has seen and not yet sent. If that goes meanwhile, it holds its days.
 
-A file is known by its tap and its first packet's time, so it may come back renamed or compressed.
+Each copy of a capture that is seen is owed until one that is at least as long has been acknowledged. A
+capture is known by its tap and its first packet's time, so it may come back renamed or compressed.
+A ring drops its oldest file first. So an owed file that goes while the watcher isn't looking also stands
+for those that may have come and gone after it, even if it could still be sent through its descriptor.
 """
 
-from collections.abc import Container, Iterable, Iterator
+import os
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import cache
+from itertools import islice
 from pathlib import Path
+from typing import NamedTuple
 
-from hypersum.client.sent_log import Debt, FileKey, SentLog
-from hypersum.client.tapfiles import day_at, first_time_us
+from msgspec import Struct
+from msgspec.structs import replace
 
-KEPT_SIZES = 10_000
+from hypersum.capture.compression import MAGIC_BYTES, Content, codec_of
+from hypersum.capture.files import uncompressed_name
+from hypersum.client.sent_log import SentLog, Table
+from hypersum.client.series import writer_of
+from hypersum.client.tapfiles import Stamp, day_at, first_time_us
+from hypersum.errors import HypersumError
+
+KEPT_CAPTURES = 10_000  # Sent ones that have left the folder.
+BLIND_S = 3.0  # Between two looks. In a longer time, a ring may have turned.
+
+CaptureKey = tuple[str, int]  # Its tap, and its first packet's time in microseconds, or 0 if it has none yet.
 
 
-def key_of(tap: str, path: Path) -> FileKey | None:
-    """Return None if it has no packet yet. Reserved zeros read as one at time 0."""
-    return (tap, first_us) if (first_us := first_time_us(path)) else None
+class Copy(Struct, frozen=True):
+    codec: str
+    size: int
+    modified_ns: int
+    length: int  # Of its content, or 0 if it is compressed and hasn't been measured.
+
+    def is_dated_as(self, other: "Copy") -> bool:
+        """Compressors keep a file's time. A whole second may be a rounded one, and shows nothing."""
+        is_telling = bool(self.modified_ns % 10**9) or self.size == other.size
+        return self.modified_ns == other.modified_ns and is_telling
+
+    def covers(self, other: "Copy") -> bool:
+        if self.length and other.length:
+            return self.length >= other.length
+        return self.size >= other.size if self.codec == other.codec else self.is_dated_as(other)
+
+
+class Debt(Struct, frozen=True):
+    path: bytes
+    copy: Copy
+    is_open: bool
+    since: str  # The first day of which it may have packets.
+    gone_on: str = ""  # The day on which it was missed.
+    hides_others: bool = False  # Then only its return settles it.
+    is_refused: bool = False  # Then a corrected copy settles it, even a shorter one.
+
+
+class Sight(NamedTuple):
+    """A file as one look found it."""
+
+    key: CaptureKey
+    path: Path
+    stamp: Stamp
+    codec: str
+
+    @classmethod
+    def of(cls, tap: str, path: Path, stamp: Stamp, handle: Path | None = None) -> "Sight":
+        """Reserved zeros read as a packet at time 0."""
+        codec = None
+        with suppress(OSError), (handle or path).open("rb", buffering=0) as file:
+            codec = codec_of(file.read(MAGIC_BYTES))
+        return cls((tap, first_time_us(handle or path) or 0), path, stamp, codec.name if codec else "")
+
+    def day(self, now_s: float) -> str:
+        return day_at(self.key[1] / 1e6 or min(self.stamp.modified_ns / 1e9, now_s))
 
 
 class Owed:
     def __init__(self, log: SentLog) -> None:
-        self._log = log
-        self._sent_bytes: dict[FileKey, int] = {}  # Of the latest files that were settled.
+        self._debts = Table(log, "debts", tuple[str, int], dict[int, Debt])  # And then by inode.
+        self._sent = Table(log, "captures", tuple[str, int], dict[str, Copy])  # The longest, by codec.
+        self._noted = {
+            (key[0], copy.size, copy.modified_ns): (key, copy.codec)
+            for key, copies in self._sent.items()
+            for copy in copies.values()
+        }
+        self._keys: set[CaptureKey] = set()  # At the last look.
+        self._looked_s: float | None = None
 
-    def note(self, files: Iterable[tuple[FileKey, Path, int]]) -> None:
-        """Note unsent files with their sizes. A copy that is no longer than a settled one owes nothing."""
-        owing = ((key, path) for key, path, size in files if size > self._sent_bytes.get(key, 0))
-        self._log.put_debts({key: Debt(path) for key, path in owing})
+    def recall(self, tap: str, path: Path, stamp: Stamp) -> Sight:
+        """Meet a file that was sent before this start, and read it only if the notes lack its length."""
+        if noted := self._noted.pop((tap, stamp.size, stamp.modified_ns), None):
+            return Sight(noted[0], path, stamp, noted[1])
+        self.settle(sight := Sight.of(tap, path, stamp))
+        return sight
 
-    def note_present(self, present: Container[FileKey | None], today: str) -> None:
-        debts = self._log.debts.items()
-        gone = {key: debt for key, debt in debts if key not in present and not debt.gone_on}
-        self._log.put_debts({key: Debt(debt.path, today) for key, debt in gone.items()})
+    def note(self, sight: Sight, now_s: float, *, is_open: bool) -> None:
+        """Note a file that is new, or has changed or been closed."""
+        key, inode = sight.key, sight.stamp.inode
+        debts = dict(self._debts.get(key, {}))
+        if not key[1] and not is_open:
+            debts.pop(inode, None)
+            return self._debts.put(key, debts)
+        if sight.codec and is_open and key[1] and (key in self._sent or debts.keys() - {inode}):
+            return  # A compressor is at work. Its file is measured once it is whole.
+        copy = self._copy_of(sight, may_read=not is_open)
+        if (earlier := debts.pop(inode, None)) and not earlier.is_open and not copy.covers(earlier.copy):
+            debts[-inode] = earlier  # It was cut. An open file may only have given back reserved room.
+        if not self._is_sent(key, copy):
+            debts[inode] = Debt(os.fsencode(sight.path), copy, is_open, sight.day(now_s))
+        self._debts.put(key, {one: replace(debt, hides_others=False) for one, debt in debts.items()})
 
-    def settle(self, key: FileKey | None, size: int = 0) -> None:
-        """It is closed and acknowledged with so many bytes, or has been reported as refused."""
-        if key:
-            self._log.drop_debt(key)
-            self._sent_bytes[key] = max(size, self._sent_bytes.pop(key, 0))
-            if len(self._sent_bytes) > KEPT_SIZES:
-                del self._sent_bytes[next(iter(self._sent_bytes))]
+    def note_gone(self, sight: Sight, now_s: float) -> None:
+        """Note how long a followed file is that has just left its place, or has no place any more."""
+        key, inode, debts = sight.key, sight.stamp.inode, self._debts.get(sight.key, {})
+        if key[1] and not self._is_sent(key, copy := self._copy_of(sight, may_read=False)):
+            debt = debts.get(inode) or Debt(os.fsencode(sight.path), copy, True, sight.day(now_s))
+            self._debts.put(key, debts | {inode: replace(debt, copy=copy)})
 
-    def lost(self, tap: str, day: str) -> Iterator[Path]:
+    def _copy_of(self, sight: Sight, *, may_read: bool = True) -> Copy:
+        key, stamp = sight.key, sight.stamp
+        copy = Copy(sight.codec, stamp.size, stamp.modified_ns, 0 if sight.codec else stamp.size)
+        known = [*self._sent.get(key, {}).values()]
+        for inode, debt in self._debts.get(key, {}).items():
+            if inode != stamp.inode or debt.copy.length:
+                known.append(debt.copy)
+        if copy.length or not known:
+            return copy
+        if twins := [other.length for other in known if other.is_dated_as(copy)]:
+            return replace(copy, length=max(twins))
+        return replace(copy, length=length_of(sight.path)) if may_read else copy
+
+    def knows(self, sight: Sight) -> bool:
+        return bool(sight.key[1]) and (sight.key in self._sent or sight.key in self._debts)
+
+    def _is_sent(self, key: CaptureKey, copy: Copy) -> bool:
+        return any(sent.covers(copy) for sent in self._sent.get(key, {}).values())
+
+    def note_refusal(self, sight: Sight) -> None:
+        if debt := (debts := self._debts.get(sight.key, {})).get(sight.stamp.inode):
+            self._debts.put(sight.key, debts | {sight.stamp.inode: replace(debt, is_refused=True)})
+
+    def settle(self, sight: Sight, *, cut_short: bool = False) -> None:
+        """It is closed and acknowledged."""
+        if cut_short and sight.codec and not length_of(sight.path):
+            debts = self._debts.get(sight.key, {})  # What a compressor left unfinished stands for no other.
+            if _is_in_place(sight):
+                self._debts.put(sight.key, {one: d for one, d in debts.items() if one != sight.stamp.inode})
+        else:
+            self._pay(sight, self._copy_of(sight), was_in_place=_is_in_place(sight))
+
+    def settle_removed(self, sight: Sight, length: int) -> None:
+        """The same, for one that `send` has removed."""
+        copy = Copy(sight.codec, sight.stamp.size, sight.stamp.modified_ns, length)
+        self._pay(sight, copy, was_in_place=True)
+        debts = self._debts.get(unbegun := (sight.key[0], 0), {})
+        self._debts.put(unbegun, {one: debt for one, debt in debts.items() if not _is_it(sight, one, debt)})
+
+    def _pay(self, sight: Sight, copy: Copy, *, was_in_place: bool) -> None:
+        key, debts = sight.key, self._debts.get(sight.key, {})
+        if not key[1]:
+            return
+        left = {
+            inode: debt for inode, debt in debts.items() if not (debt.is_refused or copy.covers(debt.copy))
+        }
+        if own := debts.get(inode := sight.stamp.inode):
+            if not was_in_place:
+                left[inode] = replace(own, copy=copy)  # The next look tells what may have gone with it.
+            elif own.copy.size == copy.size or (own.is_open and own.copy.modified_ns <= copy.modified_ns):
+                left.pop(inode, None)
+        sent = self._sent.get(key, {})
+        if copy.codec not in sent or copy.covers(sent[copy.codec]):
+            self._sent.put(key, sent | {copy.codec: copy})
+        self._debts.put(key, left)
+
+    def look(self, sights: list[Sight], now_s: float) -> None:
+        """Note what has gone, given all that is there."""
+        was_blind = self._looked_s is None or abs(now_s - self._looked_s) > BLIND_S
+        keys, copies = {sight.key for sight in sights}, {(sight.key, sight.stamp.inode) for sight in sights}
+
+        @cache
+        def latest_survivors() -> dict[Path, CaptureKey]:
+            """By writer. No file that came after one of these can have been dropped by its ring."""
+            return {writer_of(one.path): one.key for one in sorted(sights) if one.key in self._keys}
+
+        def what_is_left(key: CaptureKey, inode: int, debt: Debt) -> Debt | None:
+            if (key, inode) in copies:
+                return replace(debt, gone_on="") if debt.gone_on else debt
+            if not key[1] and any(_is_it(sight, inode, debt) for sight in sights):
+                return None
+            if not debt.gone_on:
+                hides = was_blind and not (
+                    key[1] and (key in keys or latest_survivors().get(writer_of(_path_of(debt)), key) > key)
+                )
+                last_s = debt.copy.modified_ns / 1e9 if debt.is_refused and not hides else now_s
+                debt = replace(debt, gone_on=max(debt.since, day_at(min(last_s, now_s))), hides_others=hides)
+            return debt if debt.hides_others or (key[1] and not self._is_sent(key, debt.copy)) else None
+
+        for key, debts in list(self._debts.items()):
+            left = {inode: what_is_left(key, inode, debt) for inode, debt in debts.items()}
+            self._debts.put(key, {inode: debt for inode, debt in left.items() if debt})
+        self._keys, self._looked_s = keys, now_s
+        if (surplus := len(self._sent) - len(keys) - KEPT_CAPTURES) > 0:
+            for key in list(islice((key for key in self._sent if key not in keys), surplus)):
+                self._sent.put(key, None)
+
+    def lost(self, tap: str, day: str) -> Iterator[str]:
         """Each may have had packets up to the day on which it was missed, as may unseen files after it."""
-        for (other, first_us), debt in self._log.debts.items():
-            if other == tap and debt.gone_on and day_at(first_us / 1e6) <= day <= debt.gone_on:
-                yield debt.path
+        for key, debts in self._debts.items():
+            for debt in debts.values():
+                if key[0] == tap and debt.since <= day <= debt.gone_on:
+                    yield f"{_path_of(debt)} was removed or overwritten " + (
+                        "while the watcher wasn't looking, and later files may have gone unsent too"
+                        if debt.hides_others and (not key[1] or self._is_sent(key, debt.copy))
+                        else "before all of it was sent"
+                    )
+
+
+def _path_of(debt: Debt) -> Path:
+    return Path(os.fsdecode(debt.path))
+
+
+def _is_it(sight: Sight, inode: int, debt: Debt) -> bool:
+    """Know a file that had no packet by its name, or by its inode, which a ring's next file may get too."""
+    path = _path_of(debt)
+    is_renamed = sight.stamp.inode == inode and writer_of(sight.path).name != writer_of(path).name
+    named = sight.path.absolute()
+    return is_renamed or path.absolute() in (named, uncompressed_name(named))
+
+
+def _is_in_place(sight: Sight) -> bool:
+    with suppress(OSError):
+        return Stamp.of(sight.path.stat()) == sight.stamp
+    return False
+
+
+def length_of(path: Path) -> int:
+    """Return the length of a compressed file's content, or 0 unless it can be decoded to its end."""
+    length = 0
+    with suppress(HypersumError, OSError), path.open("rb") as file:
+        decoded = sum(map(len, content := Content(file)))
+        length = 0 if content.cut_short else decoded
+    return length

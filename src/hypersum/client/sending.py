@@ -26,6 +26,7 @@ from hypersum.capture.writers import STILL_S, State
 from hypersum.client import tapfiles
 from hypersum.client.bodies import Body, FileSource, stream_body
 from hypersum.client.bundles import bundled, is_tiny
+from hypersum.client.by_hand import SentByHand
 from hypersum.client.cluster import UPLOAD_PATIENCE_S, Cluster
 from hypersum.client.tapfiles import Stamp
 from hypersum.client.transport import Untrusted
@@ -291,6 +292,10 @@ class _Batch:
                 self._remove(outcome.path, outcome.stamp, was_open=outcome.was_open)
 
     def _remove(self, path: Path, stamp: Stamp, *, was_open: bool) -> None:
+        if not was_open:
+            SentByHand(self._sender.cluster.config.ca_certificate).tell(
+                self._sender.tap_of(path), path, stamp
+            )
         try:
             if was_open or not tapfiles.remove_sent(path, stamp):
                 self._sender.on_note(f"{path}: not removed: it is open, or has changed since it was sent")

@@ -5,13 +5,14 @@ memory, and the file is only read at the start.
 """
 
 import hashlib
+import json
 import os
 import sqlite3
 import time
-from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import Generic, NamedTuple, TypeVar
 
 import msgspec
 
@@ -35,7 +36,7 @@ CREATE TABLE IF NOT EXISTS lives (
 CREATE TABLE IF NOT EXISTS disks (
     tap TEXT, point BLOB, shown TEXT, day TEXT, PRIMARY KEY (tap, point, shown)
 );
-CREATE TABLE IF NOT EXISTS debts (tap TEXT, first_us, path BLOB, gone_on TEXT, PRIMARY KEY (tap, first_us));
+CREATE TABLE IF NOT EXISTS entries (kind TEXT, key BLOB, value BLOB, PRIMARY KEY (kind, key));
 CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (tap, start));
 """
 CATCH_UP_S = 10.0
@@ -46,16 +47,8 @@ _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _STARTED_FIELD = 19  # In /proc/PID/stat, after the program's name.
 _LIVES = "lives VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)"
 ANY_TAP = ""
-
-
-FileKey = tuple[str, int]  # A file's tap, and its first packet's time in microseconds.
-
-
-class Debt(NamedTuple):
-    """See `owed.py`."""
-
-    path: Path
-    gone_on: str = ""  # The day on which it was missed.
+K = TypeVar("K")
+V = TypeVar("V")
 
 
 class _Held(NamedTuple):
@@ -129,9 +122,10 @@ class SentLog:
         self._lives: dict[tuple[str, str], dict[str, _Held]] = {}  # The same, and then by a file's head.
         self._disks: dict[tuple[str, Disk], str] = {}  # When files of a tap last came to each.
         self._marks: dict[tuple[str, bytes], Mark] = {}
-        self.debts: dict[FileKey, Debt] = {}
+        self.entries: dict[tuple[str, bytes], bytes] = {}  # Of each `Table`.
         self._is_saved = True  # Otherwise the file lacks something, and is written afresh.
         self._retry_s = 0.0
+        self._needs_sync = False
         try:
             self._load(self._connect())
         except (OSError, sqlite3.Error) as error:
@@ -155,9 +149,8 @@ class SentLog:
         for tap, point, shown, day in db.execute("SELECT * FROM disks"):
             with suppress(TypeError):
                 self._disks[tap, Disk(Path(os.fsdecode(point)), shown)] = str(day)
-        for tap, first_us, path, gone_on in db.execute("SELECT * FROM debts"):
-            with suppress(TypeError, ValueError):
-                self.debts[tap, int(first_us)] = Debt(Path(os.fsdecode(path)), str(gone_on))
+        for kind, key, value in db.execute("SELECT * FROM entries ORDER BY rowid"):
+            self.entries[kind, key] = value
         self._sent.update(db.execute("SELECT * FROM sent"))
         for tap, start, mark in db.execute("SELECT * FROM marks ORDER BY rowid"):
             with suppress(msgspec.DecodeError, TypeError, UnicodeError):
@@ -194,14 +187,14 @@ class SentLog:
                 (*key, head, *held) for key, files in self._lives.items() for head, held in files.items()
             ),
             "disks VALUES (?, ?, ?, ?)": (_disk_row(*key, day) for key, day in self._disks.items()),
-            "debts VALUES (?, ?, ?, ?)": _debt_rows(self.debts),
+            "entries VALUES (?, ?, ?)": ((*key, value) for key, value in self.entries.items()),
             "days VALUES (?, ?, ?)": ((*key, signed) for key, signed in self._signed.items()),
             "marks VALUES (?, ?, ?)": ((*key, msgspec.msgpack.encode(m)) for key, m in self._marks.items()),
         }
         try:
             with self._connect() as db:
                 db.execute("DELETE FROM lives")  # A replaced file's row would be counted twice.
-                db.execute("DELETE FROM debts")
+                db.execute("DELETE FROM entries")
                 for table, rows in tables.items():
                     db.executemany(f"REPLACE INTO {table}", rows)
             self._is_saved = True
@@ -305,14 +298,21 @@ class SentLog:
         """Return each (tap, day) with acknowledged packets and no sign-off."""
         return [(tap, day) for (tap, day), signed in self._signed.items() if not signed and day < before]
 
-    def put_debts(self, debts: Mapping[FileKey, Debt]) -> None:
-        if news := {key: debt for key, debt in debts.items() if self.debts.get(key) != debt}:
-            self.debts |= news
-            self._write("REPLACE INTO debts VALUES (?, ?, ?, ?)", _debt_rows(news))
+    def put_entry(self, kind: str, key: bytes, value: bytes | None) -> None:
+        self._needs_sync |= value is None or (kind, key) not in self.entries
+        if value is None:
+            self.entries.pop((kind, key), None)
+            self._write("DELETE FROM entries WHERE kind = ? AND key = ?", [(kind, key)])
+        else:
+            self.entries[kind, key] = value
+            self._write("REPLACE INTO entries VALUES (?, ?, ?)", [(kind, key, value)])
 
-    def drop_debt(self, key: FileKey) -> None:
-        if self.debts.pop(key, None):
-            self._write("DELETE FROM debts WHERE tap = ? AND first_us = ?", [(key[0], str(key[1]))])
+    def sync(self) -> None:
+        """Make entries that have come or gone outlast a power cut, as a file's removal may."""
+        if self._needs_sync:
+            self._needs_sync = False
+            with suppress(OSError), Path(f"{self._path}-wal").open("rb") as file:
+                os.fsync(file.fileno())
 
     def note_disk(self, tap: str, disk: Disk, today: str) -> None:
         if self._disks.get(key := (tap, disk)) != today:
@@ -333,9 +333,37 @@ class SentLog:
                 self._write("DELETE FROM lives WHERE tap = ? AND day = ?", [key])
 
 
-def _debt_rows(debts: Mapping[FileKey, Debt]) -> Iterable[Sequence[object]]:
-    """A damaged time may be too large for SQLite's integers."""
-    return ((tap, str(first_us), _key(debt.path), debt.gone_on) for (tap, first_us), debt in debts.items())
+class Table(Mapping[K, V], Generic[K, V]):
+    """A mapping that is kept in the notes. It is JSON, since a damaged time may not fit in 64 bits."""
+
+    def __init__(self, log: SentLog, kind: str, key_type: type[K], value_type: type[V]) -> None:
+        self._log, self._kind = log, kind
+        self._values: dict[K, V] = {}
+        for (other, key), value in log.entries.items():
+            if other == kind:
+                with suppress(msgspec.DecodeError, TypeError, ValueError):
+                    decoded = msgspec.json.decode(value, type=value_type)
+                    self._values[msgspec.convert(json.loads(key), key_type)] = decoded
+
+    def __getitem__(self, key: K) -> V:
+        return self._values[key]
+
+    def __iter__(self) -> Iterator[K]:
+        return iter(self._values)
+
+    def __len__(self) -> int:
+        return len(self._values)
+
+    def put(self, key: K, value: V | None) -> None:
+        """An empty value removes it."""
+        if (value or None) == self._values.get(key):
+            return
+        if value:
+            self._values[key] = value
+        else:
+            del self._values[key]
+        encoded = json.dumps(msgspec.to_builtins(key)).encode()  # A tap's name may be no Unicode.
+        self._log.put_entry(self._kind, encoded, msgspec.json.encode(value) if value else None)
 
 
 def _disk_row(tap: str, disk: Disk, day: str) -> tuple[str, bytes, str, str]:

@@ -33,12 +33,17 @@ _ROTATION = re.compile(
 
 def last_of_each_writer(modified_ns: Mapping[Path, int]) -> Iterator[Path]:
     """Yield the files that no newer one in their folder is named like."""
-    writers = defaultdict[tuple[Path, str], list[Path]](list)
+    writers = defaultdict[Path, list[Path]](list)
     for path in modified_ns:
-        writers[path.parent, _writer_of(path.name)].append(path)
+        writers[writer_of(path)].append(path)
     for paths in writers.values():
         newest_ns = max(modified_ns[path] for path in paths)
         yield from (path for path in paths if modified_ns[path] == newest_ns)
+
+
+def writer_of(path: Path) -> Path:
+    """Return what the paths of one writer's files have in common."""
+    return path.parent / _writer_of(path.name)
 
 
 @lru_cache(maxsize=KNOWN_NAMES)

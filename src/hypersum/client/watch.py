@@ -20,12 +20,14 @@ from typing import Literal, TypeVar
 from hypersum.capture.files import find_captures, uncompressed_name
 from hypersum.capture.writers import Past, is_written_from
 from hypersum.client import tapfiles
+from hypersum.client.by_hand import SentByHand
 from hypersum.client.chain import Mark
 from hypersum.client.following import Following, Unsent
+from hypersum.client.gaps import Gaps
 from hypersum.client.moving_on import MovingOn
-from hypersum.client.owed import Owed, key_of
+from hypersum.client.owed import Owed, Sight
 from hypersum.client.sending import Outcome, Sender, Vanished
-from hypersum.client.sent_log import ANY_TAP, FileKey, SentLog
+from hypersum.client.sent_log import ANY_TAP, SentLog
 from hypersum.client.series import last_of_each_writer
 from hypersum.client.tapfiles import AHEAD_S, IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
@@ -52,7 +54,7 @@ class _File:
     seen_s: float
     state: Literal["new", "acknowledged", "refused"]
     past: Past
-    key: FileKey | None
+    sight: Sight
     closed: bool = False
     is_guessed: bool = False  # Linux won't say, so `closed` only means that its folder has a newer file.
     is_unreadable: bool = False  # That has been reported.
@@ -88,7 +90,8 @@ class Watcher:
         sender = replace(sender, on_file=on_file, on_note=on_note)
         self._sender, self._folders, self._remove_sent, self._clock = sender, folders, remove_sent, clock
         self._log = SentLog(sender.cluster.config.ca_certificate, sender.tap, folders, sender.on_note)
-        self._moving, self._owed = MovingOn(clock()), Owed(self._log)
+        self._moving, self._owed, self._gaps = MovingOn(clock()), Owed(self._log), Gaps(self._log)
+        self._by_hand = SentByHand(sender.cluster.config.ca_certificate)
         self._following = Following(sender, self._log, self._moving, self._owed, clock)
         self._files: dict[Path, _File] = {}
         self._unfinished: list[Unfinished] = []
@@ -182,20 +185,32 @@ class Watcher:
         before, self._files = self._files, {}
         inodes = {file.stamp.inode: file for file in before.values()}
         arriving = {(item.tap or ANY_TAP, item.path.parent) for item in self._unfinished if item.stamp}
-        unsent = []
+        met = []
         for path, stamp in stamps.items():
             if not (file := before.get(path)) or file.stamp != stamp:
                 file = self._meet(path, stamp, inodes.get(stamp.inode))
                 arriving.add((self._sender.tap_of(path), path.parent))
-                unsent += [(file.key, path, stamp.size)] if file.key else []
+                met += [file] * (file.state == "new")
             self._files[path] = file
-        self._owed.note(unsent)
-        self._owed.note_present({file.key for file in self._files.values()}, day_at(self._clock()))
         self._has_scanned = True
         self._note_disks(arriving)
         if before.keys() - self._files.keys():
             self._log.keep_only(self._files)
-        self._ask_writers([path for path, file in self._files.items() if not file.closed])
+        asked = {path: file for path, file in self._files.items() if not file.closed}
+        self._ask_writers(list(asked))
+        self._note_debts(met, asked.values())
+
+    def _note_debts(self, met: Iterable[_File], changed: Iterable[_File]) -> None:
+        now_s, removed = self._clock(), list(self._by_hand.news())
+        self._gaps.note((sight for sight, _ in removed), now_s, is_elsewhere=lambda _: True)
+        for sight, length in removed:
+            self._owed.settle_removed(sight, length)
+        self._gaps.note((file.sight for file in met), now_s, is_elsewhere=self._owed.knows)
+        self._owed.look([file.sight for file in self._files.values()], now_s)
+        for file in sorted(changed, key=lambda file: file.sight.codec):  # A compressor's input comes first.
+            if file.state == "new":
+                self._owed.note(file.sight, now_s, is_open=not file.closed)
+        self._log.sync()
 
     def _note_disks(self, arriving: Iterable[tuple[str, Path]]) -> None:
         for tap, folder in arriving:
@@ -238,8 +253,8 @@ class Watcher:
         past = Past.EMPTIED if self._has_scanned else Past.UNKNOWN
         if earlier and stamp.size >= earlier.stamp.size:
             past = earlier.past
-        key = None if sent else key_of(self._sender.tap_of(path), path)
-        return _File(stamp, self._clock(), "acknowledged" if sent else "new", past, key)
+        sight = (self._owed.recall if sent else Sight.of)(self._sender.tap_of(path), path, stamp)
+        return _File(stamp, self._clock(), "acknowledged" if sent else "new", past, sight)
 
     def _follow(self) -> None:
         unsent = {
@@ -254,7 +269,7 @@ class Watcher:
     def _acknowledge(self, path: Path, file: _File, ack: Ack) -> None:
         file.state, file.confirmed_s = "acknowledged", self._clock()
         self._moving.note_arrival(self._sender.tap_of(path), path, ack.receipt, file.seen_s)
-        self._owed.settle(file.key, file.stamp.size)
+        self._owed.settle(file.sight, cut_short=ack.cut_short)
         self._log.record(path, file.stamp)
         self._remove(path, file)
 
@@ -280,7 +295,7 @@ class Watcher:
     def _on_outcome(self, outcome: Outcome, file: _File) -> None:
         if isinstance(outcome.result, Refused):
             file.state = "refused"
-            self._owed.settle(file.key)
+            self._owed.note_refusal(file.sight)
             if self._remove_sent:
                 self._sender.set_aside_if_holed(outcome)
         elif isinstance(outcome.result, HypersumError):
@@ -329,6 +344,7 @@ class Watcher:
             confirmed = now_s - file.confirmed_s <= CONFIRMED_S
             if file.mark and not confirmed:
                 confirmed = self._following.is_held(path, file.mark)
+            self._log.sync()
             try:
                 if tapfiles.remove_sent(path, file.stamp, confirmed=confirmed):
                     del self._files[path]
@@ -446,10 +462,10 @@ class Watcher:
             return False
         if self._is_a_disk_missing(tap, day):
             return False
-        if lost := next(self._owed.lost(tap, day), None):
+        if lost := next(chain(self._owed.lost(tap, day), self._gaps.lost(tap, day)), None):
             self._note_once(
-                f"{tap} doesn't sign off {day}, since {lost} was removed or overwritten before all of it was "
-                f"sent: bring it back, or run `hypersum send --tap {tap} --done {day}`"
+                f"{tap} doesn't sign off {day}, since {lost}: "
+                f"bring back what is missing, or run `hypersum send --tap {tap} --done {day}`"
             )
             return False
         # The unsent files hold no packet of the day, so they needn't be acknowledged to show that it is over.

@@ -1,0 +1,86 @@
+"""Files that a watcher never saw, but whose numbers are missing among dumpcap's names. They hold their days.
+
+It counts from the newest file that it first found, since the ones before may have been sent by other means.
+"""
+
+import os
+import re
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hypersum.client.owed import Sight
+from hypersum.client.sent_log import SentLog, Table
+from hypersum.client.series import writer_of
+from hypersum.client.tapfiles import day_at
+from hypersum.paths import real_path
+
+_NUMBERED = re.compile(r"_(\d{5})_(\d{14})(?!\d)")
+_NUMBERS = 100_000  # Then they begin again at 0.
+
+
+class _Place(Struct, frozen=True, order=True):
+    time: str  # Local, so it may be set back.
+    number: int
+    modified_ns: int
+    day: str
+    path: bytes
+
+
+class _Gap(Struct, frozen=True):
+    numbers: frozenset[int]
+    after: _Place
+    before: _Place
+    found_on: str
+
+
+class _Series(Struct, frozen=True):
+    last: _Place
+    gaps: tuple[_Gap, ...] = ()
+
+    def with_file(self, place: _Place, today: str) -> "_Series":
+        last = self.last
+        for gap in self.gaps:
+            if place.number in gap.numbers and gap.after.time <= place.time:
+                rest = replace(gap, numbers=gap.numbers - {place.number})
+                gaps = (rest if one is gap else one for one in self.gaps)
+                return _Series(last, tuple(one for one in gaps if one.numbers))
+        if place.number == (last.number + 1) % _NUMBERS and place.modified_ns >= last.modified_ns:
+            return _Series(place, self.gaps)
+        if (place.time, place.number) <= (last.time, last.number):
+            return self
+        # A dumpcap that is started again begins at 1.
+        numbers = frozenset(range(last.number + 1 if place.number > last.number else 1, place.number))
+        return _Series(place, self.gaps + (_Gap(numbers, last, place, today),) * bool(numbers))
+
+
+class Gaps:
+    def __init__(self, log: SentLog) -> None:
+        self._series = Table(log, "series", tuple[str, bytes], _Series)  # By tap and writer.
+
+    def note(self, sights: Iterable[Sight], now_s: float, is_elsewhere: Callable[[Sight], bool]) -> None:
+        """Note files that are new or have changed. One that belongs to a series elsewhere begins none."""
+        found = defaultdict[tuple[str, bytes], list[_Place]](list)
+        for sight in sights:
+            if name := _NUMBERED.search(sight.path.name):
+                path, modified_ns = real_path(sight.path.parent) / sight.path.name, sight.stamp.modified_ns
+                place = _Place(name[2], int(name[1]), modified_ns, sight.day(now_s), os.fsencode(path))
+                writer = sight.key[0], os.fsencode(writer_of(path))
+                if writer in self._series or not is_elsewhere(sight):
+                    found[writer].append(place)
+        for writer, places in found.items():
+            series = self._series.get(writer) or _Series(max(places))
+            for place in sorted(places):
+                series = series.with_file(place, day_at(now_s))
+            self._series.put(writer, series)
+
+    def lost(self, tap: str, day: str) -> Iterator[str]:
+        for (other, _), series in self._series.items():
+            for gap in series.gaps:
+                if other == tap and min(gap.after.day, gap.before.day) <= day <= gap.found_on:
+                    yield (
+                        f"file number {min(gap.numbers):05}, which came before "
+                        f"{os.fsdecode(gap.before.path)}, was never seen"
+                    )
