@@ -138,3 +138,12 @@ An independent tester of the taps checked one more.
 | Change | Verdict |
 | --- | --- |
 | [J89](bugs/J89.md): libfaketime runs with `FAKETIME_FORCE_MONOTONIC_FIX=0` | As strict. A process with a node's environment, and its forks, started 26 hours behind or 3 ahead. Each jump to -9, +9 and 0 hours showed within the fault's 2.5 s, with the setting and without it, and timed waits kept their length. Four counting threads took 0.9 s with it, and 3.2 s without |
+
+An independent tester of the operator's tools checked two more.
+
+| Change | Verdict |
+| --- | --- |
+| `promised` in `placement/disks.py` lists the journal's blobs last (cc59fea) | As strict, and it hides no fault. Nothing is awaited between that list and the look at the disks, so each blob that a restore would then read must be there. A blob leaves the list only after the checkpoint that replaces it is saved. With the janitor made to forget the journal's first blob, the test of two turnovers fails and names it. The old order's failure didn't recur in that test or in the storm's four seeds |
+| [C19](bugs/C19.md)'s expected failure is now a test of 20,000 changed shares (b78081e) | Fair, since the limit that the old one lowered is gone. The new one fails if a limit comes back, or if all shares go into one key. It calls the index alone, so the whole round rests on the test of a lost early copy, which now has one share to a key, and fails without the change in `expiry.py`. On three real nodes with one off, a rebuild that changed 1,200 shares ended and was exact |
+
+The tests of [O140](bugs/O140.md), [O141](bugs/O141.md), [O165](bugs/O165.md) and of C19's restore each fail without their fix. But the last one still passes if `_Version.sound` ignores a missing key of shares.
