@@ -1,0 +1,7 @@
+# P125: whether `build` refuses an original beside a short copy depends on `--jobs`
+
+- **Found by** an independent tester of the rule for copies.
+- **How it showed:** A folder had a long pcapng with untimed packets, and a copy of its first 200 packets by `editcap`. With one job, all was counted. With two, the original was refused.
+- **Cause:** `_count_all` starts the largest file first, but admits files as they finish. So the copy is counted first, and the original [clashes with it](../rewritten-copies.md#copies-that-date-packets-1970).
+- **Fix:** None yet.
+- **Test:** None yet, since its script takes minutes.
