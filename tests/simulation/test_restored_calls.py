@@ -156,3 +156,51 @@ def test_a_watcher_signs_no_day_off_whose_file_the_old_catalog_has_deleted_if_bo
         await cluster.ask(api.SignOff(TAP, DAY, since=again - 1, resent=2, resent_packets=10))
 
     simulate(scenario(), 0)
+
+
+async def sent_and_signed(cluster, file=FILES[0]):
+    await publish(cluster, [file], DAY)
+    await cluster.ask(api.SignOff(TAP, DAY))
+
+
+@pytest.mark.parametrize("withdraws", ["before they part", "after", "after its own deletion"])
+def test_a_deletion_in_the_lost_history_undoes_only_the_withdrawals_that_it_has_seen(withdraws):
+    async def scenario():
+        cluster, fork = await forked()
+        await sent_and_signed(cluster)
+        if is_early := withdraws == "before they part":
+            await cluster.ask(api.WithdrawSignOff(TAP, DAY))
+        await fork.true_history()
+        await cluster.ask(api.Delete(DAY))
+        await sent_and_signed(cluster)
+        await fork.side_history()
+        await create(cluster, "guest")
+        if withdraws == "after its own deletion":
+            await cluster.ask(api.Delete(DAY))
+            await sent_and_signed(cluster)
+        if not is_early:
+            await cluster.ask(api.WithdrawSignOff(TAP, DAY))
+        await fork.restore()
+        assert (await cluster.ask(api.GetDay(DAY))).signed_off == (TAP,) * is_early
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("takes_more", [False, True])
+def test_a_day_that_both_deleted_and_the_old_catalog_filled_again_is_published_as_it_was(takes_more):
+    async def scenario():
+        cluster, fork = await forked()
+        await sent_and_signed(cluster)
+        await fork.true_history()
+        if takes_more:  # The old catalog's sign-off may rest on this file too.
+            await publish(cluster, [File(TAP, FILES[1].packets)], DAY)
+        await cluster.ask(api.Delete(DAY))
+        await fork.side_history()
+        await cluster.ask(api.Delete(DAY))
+        await sent_and_signed(cluster)
+        await fork.restore()
+        await asyncio.sleep(30)
+        assert [day.packets for day in await cluster.ask(api.ListDays())] == [5]
+        assert (await cluster.ask(api.GetDay(DAY))).signed_off == (TAP,) * (not takes_more)
+
+    simulate(scenario(), 0)

@@ -120,12 +120,26 @@ class _Version:
     def has_withdrawn(self, tap: str, signer: "_Version") -> bool:
         """Whether its last word on a tap is a withdrawal that the other's sign-off may not have followed."""
         own, known = ({id_ for of, id_ in one.day.withdrawal_ids if of == tap} for one in (self, signer))
+        has_forgotten, parted = signer.has_deleted(self), self.parted_from(signer) or 0
         if own:  # The signer may have dropped the id of one that they shared, to note later ones.
-            shared = min(self.parted_from(signer) or 0, max(map(epoch_of, known), default=0))
+            shared = parted if has_forgotten else min(parted, max(map(epoch_of, known), default=0))
             is_known = all(id_ in known or epoch_of(id_) <= shared for id_ in own)
         else:  # Release 0.5.0 gave them no ids.
-            is_known = tap in signer.day.withdrawals and self.history.was_upgraded_within(signer.history)
+            was_noted = has_forgotten or tap in signer.day.withdrawals
+            is_known = was_noted and self.history.was_upgraded_within(signer.history)
         return tap in self.day.withdrawals and tap not in self.day.signed_off and not is_known
+
+    def has_started_anew(self, other: "_Version") -> bool:
+        """Whether both have deleted the day since they parted, so that neither took what it has now."""
+        return self.history.told and self.has_deleted(other) and other.has_deleted(self)
+
+    def may_vouch(self, tap: str, base: "_Version") -> bool:
+        """Whether its sign-off rests on no file that only the base has deleted."""
+        if not base.has_deleted(self):
+            return True
+        own, theirs = self.day.lost, base.day.lost
+        is_alike = own is not None and theirs is not None and own.get(tap) == theirs.get(tap)
+        return is_alike and self.has_started_anew(base)
 
     def expired_of(self, publication: Snapshot, other: "_Version") -> int:
         """Return how many of the first captures in the other's matrix it has let go."""
@@ -225,13 +239,15 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         if version is not base and (version.is_unique(base) or gave_way) and version.history.told:
             merged |= spared_entries(f"a matrix of {day.day} that a restore has replaced", below=commit)
     # After they parted, which came last can't be told. A day that waits for a tap is the safer.
-    heard = [version for version in alive if version.history.told or version is base]
+    told = [version for version in versions if version.history.told or version is base]
     signed = {
         tap
-        for signer in alive
+        for signer in versions
         for tap in signer.day.signed_off
-        if not any(version.has_withdrawn(tap, signer) for version in heard)
+        if signer.may_vouch(tap, base) and not any(version.has_withdrawn(tap, signer) for version in told)
     }
+    heard = [version for version in told if not base.has_deleted(version)]
+    anew = [version for version in versions if version.has_started_anew(base)]
     for tap in set(day.signed_off) - signed:
         day = day.without_sign_off(tap)
     last_version, others = max(v.day.last_version for v in versions), (v for v in versions if v is not base)
@@ -241,7 +257,7 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         expired = max((version.expired_of(day.publication, base) for version in alive), default=0)
         if expired > day.expired:
             day = replace(day, expired=expired, expired_at=commit, archived=max(day.archived, expired))
-    elif any(v.day.publication or (v.day.requested and not v.day.unasked) for v in heard):
+    elif any(v.day.publication or (v.day.requested and not v.day.unasked) for v in heard + anew):
         merged[PUBLISHED + day.day] = b""
     recounted = [version.day for version in heard if version.has_recounted(base)]
     if day.receipts and (
@@ -256,9 +272,9 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         last_version=last_version,
         draft=None,
         signed_off=tuple(sorted(signed)),
-        withdrawals=tuple(sorted({tap for version in alive for tap in version.day.withdrawals})),
-        withdrawal_ids=tuple(dict.fromkeys(pair for version in alive for pair in version.day.withdrawal_ids)),
-        doubtful=any(version.day.doubtful for version in alive),
+        withdrawals=tuple(sorted({tap for version in alive + told for tap in version.day.withdrawals})),
+        withdrawal_ids=tuple(dict.fromkeys(pair for v in alive + told for pair in v.day.withdrawal_ids)),
+        doubtful=any(version.day.doubtful for version in alive + anew),
     )
     for version in versions:
         if version.has_deleted(base) and base.has_deleted(version):
