@@ -8,14 +8,14 @@ at nearly the same times, and must still count twice.
 ## The two promises
 
 1. Receipts that have a packet in common know it, and have it in the same day. A file for which that can't be arranged gets no receipt.
-2. A refusal advises a cut only if the days are shown to hold just the packets that it drops, by an identity or by their cells' fingerprint.
+2. A refusal advises a cut only if the days are shown to hold just the packets that it drops, by an identity, or by their number, their cells' fingerprint and their last 100 packets ([P122](bugs/P122.md)).
 
 The first rules guessed at these from a file's days and length, and each patch left a variant. Now a census notes the two facts that were guessed: its first untimed packet, and a hash of its first 100 frames.
 `tests/client/test_copy_histories.py` holds random histories to both promises, with boots in 1970, untimed packets, forks, appends, deletions and expiries. It found [P131](bugs/P131.md) and [P132](bugs/P132.md), and passed 6,000 histories after their fixes.
 
 ## The rule
 
-Where two captures seem to part, their next 100 packets are read. If those differ only as copies do, the upload is refused, with the other file's
+Where two captures seem to part, their first 100 packets are read, or just the next one after a shared beginning. If those differ only as copies do, the upload is refused, with the other file's
 name (`work/rewritten_copies.py`). This uses the captures themselves, so it also works with
 receipts that have no second identity.
 
@@ -24,7 +24,7 @@ most eight (`capture/rewriting.py`). Another tap's delay varies from packet to p
 Ticks finer than 2^-34 s overflow in `editcap` 4.0, and that one wrong time is accepted too ([P81](bugs/P81.md)).
 
 To find the other capture, a census lists the heads that its first packet may have in other forms. Most captures list none, and nothing more is
-read for them. An append can't be compared in another form, so one that meets a copy ends its chain, and the watcher sends the file whole.
+read for them. An append can't be compared in another form, so one that meets a copy ends its chain, and the watcher begins the file again, ever more rarely if it gets no further ([P120](bugs/P120.md)).
 
 ## Copies that date packets 1970
 

@@ -5,13 +5,14 @@ import re
 import shutil
 from collections import Counter
 from functools import cache
+from itertools import pairwise
 from typing import NamedTuple
 
 import pytest
 
 from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
 from hypersum.errors import ChainEnded, Refused
-from hypersum.periods import start_s
+from hypersum.periods import day_of, start_s
 from hypersum.plan.receipt import UNTIMED_DAY
 from tests.build.test_copies import NG
 from tests.capture import wire
@@ -21,6 +22,7 @@ pytestmark = pytest.mark.skipif(not shutil.which("editcap"), reason="needs editc
 
 COUNT, GREETINGS, FORK = 400, 5, 250
 SEEDS = 15  # For each kind of tap.
+WRAPPED_DAY = day_of((2**64 - 1) // 10**6 % 2**32 // 3600)  # That of an impossible time in a pcap.
 LENGTHS = 60, 120, 200, 300, COUNT
 FRAMES = [p.frame for p in wire.traffic(4 * COUNT) if p.pair[0] != "unaddressed"]
 
@@ -29,6 +31,9 @@ class Tap(NamedTuple):
     bits: int = 0  # Of its binary times.
     unset: range = range(0)  # The packets that have a time in 1970.
     untimed: range = range(0)
+    impossible: range = range(0)  # The packets whose time is after the year 9999.
+    is_steady: bool = False  # All its packets have one cell.
+    first_tick: int = 0
 
 
 class File(NamedTuple):
@@ -38,20 +43,23 @@ class File(NamedTuple):
     end: int = COUNT
     forms: tuple[str, ...] = ()
     boot: int = 0
-    forked: bool = False  # From FORK on it has other packets.
+    fork: int = COUNT  # From here on it has other packets.
 
     def frame(self, n):
         """Every boot greets alike. No other frame comes twice."""
-        variant = 0 if n < GREETINGS else self.boot or 2 * (self.forked and n >= FORK)
-        return FRAMES[variant * COUNT + n] + bytes([variant]) + n.to_bytes(2)
+        variant = 0 if n < GREETINGS else self.boot or 2 * (n >= self.fork)
+        return FRAMES[0 if self.tap.is_steady else variant * COUNT + n] + bytes([variant]) + n.to_bytes(2)
 
     def block(self, n):
         if n in self.tap.untimed:
             return NG.simple(self.frame(n))
+        if n in self.tap.impossible:
+            return NG.packet(2**64 - 1, self.frame(n))
         per_s = 2**self.tap.bits if self.tap.bits else 10**6
         # The first boot crosses midnight, and the second follows it.
         second = 0 if n in self.tap.unset else start_s(DAYS[1]) - 1 + 7200 * self.boot
-        return NG.packet(second * per_s + n * (per_s // 181 + 37 * self.boot), self.frame(n))
+        ticks = self.tap.first_tick + n * (per_s // 181 + 37 * self.boot)
+        return NG.packet(second * per_s + ticks, self.frame(n))
 
     def frames(self, end=COUNT):
         return Counter(map(self.frame, range(min(end, self.end))))
@@ -81,21 +89,22 @@ async def refusal_of(days, file, rule=COUNTING_RULE):
     return ""
 
 
-async def check_once(days, boots):
+async def check_once(days, boots, tap):
     held = await days.packets()
     assert held == await days.packets(backwards=True)
-    greetings = File(Tap()).frames(GREETINGS)
+    greetings = File(tap).frames(GREETINGS)
     assert all(count <= (boots if frame in greetings else 1) for frame, count in held.items()), "repeated"
 
 
 async def history(days, tap, rng, story):
-    boots, parent, is_whole = set(), None, True
+    boots, parent, is_whole, has_copy = set(), None, True, False
     forms = [(), (), ("pcap",), ("pcapng",), ("pcapng", "pcapng")]
     for step in range(7):
         kind = rng.choice(["send"] * 6 + ["append", "append", "delete", "delete", "let go"])
         if kind == "delete":
             story.append(day := rng.choice([UNTIMED_DAY, *DAYS]))
-            await days.forget(day)
+            for name in (day, WRAPPED_DAY) if tap.impossible else (day,):  # See P123.
+                await days.forget(name)
             is_whole = False
         elif kind == "let go":
             story.append(kind)
@@ -110,29 +119,43 @@ async def history(days, tap, rng, story):
             except Refused as refusal:
                 story.append(str(refusal))
                 assert isinstance(refusal, ChainEnded) or "OUT 1-" not in story[-1] or not parent
+                assert not (isinstance(refusal, ChainEnded) and is_whole and not has_copy), (
+                    "a sound chain ends"
+                )
                 parent = None
             else:
                 assert await days.packets() >= File(tap, end).frames()
         else:
             boot = int(rng.random() < 0.2)
-            file = File(tap, rng.choice(LENGTHS), rng.choice(forms), boot, not boot and rng.random() < 0.15)
-            # Release 0.5.0 noted nothing of binary times: see P6.
-            is_old = not (step or (tap.bits and file.forms)) and rng.random() < 0.3
+            file = File(tap, rng.choice(LENGTHS), rng.choice(forms), boot)
+            file = file._replace(fork=FORK) if not boot and rng.random() < 0.15 else file
+            has_copy |= bool(file.forms) and not boot
+            # Release 0.5.0 noted nothing of binary times: see P6. Nor of impossible ones: see P123.
+            is_old = not (step or tap.impossible or (tap.bits and file.forms)) and rng.random() < 0.3
             story.append((*file[1:], is_old))
             story.append(refusal := await refusal_of(days, file, TRUSTING_RULE if is_old else COUNTING_RULE))
             if boot not in boots and not (days.gone and (file.end < 100 or days.has_old)):
                 assert not refusal, "a sound file is refused"
             assert not (is_whole and "a day has been deleted since:" in refusal)
             boots.add(boot)
-        await check_once(days, len(boots))
+        await check_once(days, len(boots), tap)
 
 
-@pytest.mark.parametrize("bits", [0, 20])
-@pytest.mark.parametrize("unset", [range(0), range(30), range(150), range(300, 350)], ids=str)
-@pytest.mark.parametrize("untimed", [range(0), range(55, COUNT, 10), range(135, COUNT, 100)], ids=str)
-def test_any_history_keeps_both_promises(bits, unset, untimed):
+TAPS = [
+    Tap(bits, unset, untimed)
+    for bits in (0, 20)
+    for unset in (range(0), range(30), range(150), range(300, 350))
+    for untimed in (range(0), range(55, COUNT, 10), range(135, COUNT, 100))
+]
+# Each of these untimed packets is the last of a file or an append.
+TAPS += [Tap(untimed=range(n, n + 1)) for n in (109, 119, 189, 199)]
+TAPS += [Tap(impossible=range(n, COUNT, 200)) for n in (7, 119, 150)]
+TAPS += [Tap(20, is_steady=True), Tap(0, untimed=range(55, COUNT, 10), is_steady=True)]
+
+
+@pytest.mark.parametrize("tap", TAPS, ids=lambda tap: "-".join(map(str, tap)))
+def test_any_history_keeps_both_promises(tap):
     async def scenario(days):
-        tap = Tap(bits, unset, untimed)
         try:
             await history(days, tap, random.Random(f"{seed} {tap}"), story := [])
         except AssertionError as error:
@@ -145,7 +168,7 @@ def test_any_history_keeps_both_promises(bits, unset, untimed):
 
 def story(*steps):
     """Return the last file's refusal. A step is a file, a day to delete, or None to let all captures go."""
-    refusals = []
+    refusals, files = [], [one for one in steps if isinstance(one, File)]
 
     async def scenario(days):
         for step in steps:
@@ -155,7 +178,7 @@ def story(*steps):
                 await days.forget(step)
             else:
                 days.gone |= set(days.files)
-            await check_once(days, len({one.boot for one in steps if isinstance(one, File)}))
+            await check_once(days, len({one.boot for one in files}), files[0].tap)
 
     with_days(scenario)
     return refusals[-1]
@@ -186,8 +209,10 @@ def test_a_clock_that_falls_back_to_1970_does_not_hide_the_cut():
 @pytest.mark.parametrize("forked", [False, True])
 def test_a_cut_is_advised_only_if_all_that_it_drops_has_been_counted(forked, mishaps):
     tap = Tap(20)
-    refusal = story(File(tap, 300, forked=forked), *mishaps, File(tap, forms=("pcapng", "pcapng")))
-    assert ("No cut" if forked else "OUT 1-300`") in refusal
+    refusal = story(
+        File(tap, 300, fork=FORK if forked else COUNT), *mishaps, File(tap, forms=("pcapng", "pcapng"))
+    )
+    assert ("No cut" if forked or mishaps else "OUT 1-300`") in refusal
 
 
 def test_two_copies_that_only_their_original_links_are_not_both_taken():
@@ -216,3 +241,70 @@ def test_a_copy_is_told_from_an_append_whose_beginning_has_been_deleted(is_kept)
         assert await refusal_of(days, File(tap, forms=("pcapng", "pcapng")))
 
     with_days(scenario)
+
+
+@pytest.mark.parametrize("as_appends", [False, True])
+@pytest.mark.parametrize("tap", [Tap(20), Tap(0, range(1), UNTIMED)], ids=["binary", "untimed"])
+def test_a_chain_goes_on_past_midnight_beside_a_capture_that_merely_starts_alike(tap, as_appends):
+    async def scenario(days):
+        other = File(tap, fork=GREETINGS)
+        for file, ends in (other, (110, COUNT) if as_appends else (COUNT,)), (File(tap), (110, COUNT)):
+            parent = None
+            for end in ends:
+                parent = await days.send(
+                    data_of(file._replace(end=end), parent.packets if parent else 0), parent
+                )
+        assert days.total == 2 * COUNT
+
+    with_days(scenario)
+
+
+def test_an_append_does_not_go_on_into_a_day_that_has_a_decimal_copy_of_its_copy():
+    async def scenario(days):
+        await days.send(data_of(File(tap, forms=("pcapng", "pcapng", "pcap"))))
+        await days.forget(DAYS[0])
+        parent = await days.send(data_of(File(tap, 110)))
+        with pytest.raises(ChainEnded):
+            await days.send(data_of(File(tap), 110), parent)
+
+    tap = Tap(20, first_tick=1234)
+    with_days(scenario)
+
+
+@pytest.mark.parametrize(("untimed", "deleted"), [(149, None), (110, None), (120, DAYS[0])])
+def test_a_copy_is_told_from_appends_that_have_gone_wherever_it_parts(untimed, deleted):
+    async def scenario(days):
+        tap, parent = Tap(untimed=range(untimed, untimed + 1)), None
+        for first, end in pairwise((0, 110, 111, 150, 182, COUNT)):
+            parent = await days.send(data_of(File(tap, end), first), parent)
+        if deleted:
+            await days.forget(deleted)
+        days.gone |= set(days.files)
+        assert await refusal_of(days, File(tap, forms=("pcap",)))
+
+    with_days(scenario)
+
+
+def test_a_true_fork_at_the_last_packet_of_a_file_that_has_gone_is_taken():
+    assert not story(File(Tap(), FORK + 1), None, File(Tap(), fork=FORK))
+
+
+@pytest.mark.parametrize("mishap", [DAYS[0], File(Tap(20, is_steady=True), 300, fork=FORK)])
+def test_steady_traffic_does_not_pass_for_the_packets_that_a_cut_drops(mishap):
+    tap = Tap(20, is_steady=True)
+    assert "No cut" in story(File(tap, 240), mishap, File(tap, forms=("pcapng", "pcapng")))
+
+
+@pytest.mark.parametrize("mishaps", [[], [None]], ids=["kept", "gone"])
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("at", [0, 7, 150])
+def test_a_copy_of_an_impossible_time_is_told_from_its_original(at, order, mishaps):
+    tap = Tap(impossible=range(at, at + 1))
+    first, second = (File(tap), File(tap, forms=("pcap",)))[::order]
+    assert story(first, *mishaps, second)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P123: a wrapped time's day is unknown")
+def test_a_packet_with_an_impossible_time_counts_once_after_a_deletion():
+    tap = Tap(impossible=range(7, 8))
+    story(File(tap, 120, ("pcap",)), DAYS[0], File(tap, 120))

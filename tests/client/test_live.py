@@ -311,6 +311,24 @@ def test_deleting_a_day_ends_its_chains_so_that_no_beginning_is_left_out(tap):
     assert (tap.link.sent[3:], tap.cells()) == ([("a.pcap", 0, 600)], capture.cells())
 
 
+def test_a_chain_that_keeps_ending_at_one_place_starts_ever_more_rarely(tap, monkeypatch):
+    def refusing(*arguments, parent=None, **options):
+        if parent:
+            raise ChainEnded("it may be a copy")
+        return upload(*arguments, **options)
+
+    upload, capture = tap.link.upload, Capture(tap.noon_s)
+    monkeypatch.setattr(tap.link, "upload", refusing)
+    monkeypatch.setattr(chain, "READ_BYTES", 1000)
+    monkeypatch.setattr(chain, "APPEND_CONTENT_BYTES", 1)
+    tap.follow(capture, [600])
+    tap.wait(200, steps=100)
+    assert 2 <= len(tap.link.sent) <= 9
+    tap.close()
+    tap.wait()
+    assert tap.cells() == capture.cells()
+
+
 def test_an_append_to_nothing_is_refused_with_its_own_error(tap):
     data = Capture(tap.noon_s).data()
     parent = Parent(b"h" * 16, b"s" * 16, 100, b"i" * 16, tap.noon_s, ((tap.day, b"i" * 16),))

@@ -5,6 +5,7 @@ from msgspec import Struct
 WINDOW_PACKETS = 100_000
 LEAF_WINDOWS = 64
 SHARED_START = 100  # Captures that share fewer packets than this merely start alike.
+PCAP_END_S = 2**32  # A copy as pcap has each second modulo this.
 IDENTITY_VERSION = 2  # Version 1 was a digest of the file's bytes: see `old_digest`.
 COUNTING_RULE = 3  # Rises whenever the same bytes would give other packets, keys or hours.
 # Receipts rest on which packets a capture has. So one that this rule or an earlier one took is always read

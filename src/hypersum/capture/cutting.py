@@ -10,7 +10,7 @@ from hypersum.capture.carry import Carry
 from hypersum.capture.census import COUNTING_RULE, SHARED_START, WINDOW_PACKETS
 from hypersum.capture.compression import Chunk, NoHandOver
 from hypersum.capture.records import DETAIL, Records
-from hypersum.capture.rewriting import frames_sum, near_heads, samples
+from hypersum.capture.rewriting import frames_sum, near_heads, samples, wrapped_heads
 from hypersum.capture.window import UNTIMED, HourKeys, Position, Window
 
 MAX_HOURS = 2_000
@@ -72,7 +72,8 @@ class Cutter:
         found = list(samples(self.records.data, details[: self.window.packets - before]))
         self.start_frames = (self.start_frames + frames_sum(found, before)) % 2**64
         if found and not before:
-            self.near_heads = near_heads(found[0])
+            block = self.records.data[int(details[0][0]) :]
+            self.near_heads = near_heads(found[0]) + wrapped_heads(found[0], block, self.records.framing)
 
     def end_window(self) -> Iterator[HourKeys]:
         """The packets that have been read since the last were given. A piece's end calls for this."""

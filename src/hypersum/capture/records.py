@@ -269,12 +269,12 @@ class Records:
         self._needed = 1 if self._begun else _PCAP_HEADER_BYTES
 
     @property
-    def _framing(self) -> Framing:
+    def framing(self) -> Framing:
         return Framing(self._format, self._big_endian, bytes(self._interfaces))
 
     def _settle(self, window: Window) -> None:
         """Have the walk count the whole record at `at`, unless more must come first, or the file's end."""
-        framing, data = self._framing, self.data[self.at :]
+        framing, data = self.framing, self.data[self.at :]
         size = framing.size(bytes(data[:16]))
         head = bytes(data[size : size + 24][: framing.header_bytes])
         wanted = size + (max(framing.size(head), len(head)) if framing.is_header(head) else len(head))
@@ -288,7 +288,7 @@ class Records:
 
     def _take_last(self, window: Window) -> bool:
         """At the file's end, have the walk count one more record, with any zeros that are its own."""
-        tail, framing = bytes(self.data[self.at :]), self._framing
+        tail, framing = bytes(self.data[self.at :]), self.framing
         size = framing.size(tail) if self._begun else _PCAP_HEADER_BYTES
         missing = size - len(tail)
         if not tail or missing > self._zeros or not framing.header_bytes <= size <= MAX_RECORD_BYTES:
@@ -316,11 +316,11 @@ class Records:
 
     def _is_record(self, record: bytes, missing: int) -> bool:
         """Whether bytes of the size that their header claims can be a whole pcap or ERF record."""
-        is_empty = len(record) == self._framing.header_bytes and any(record) and missing == self._zeros
-        return self._format != Format.PCAPNG and (self._framing.is_header(record) or is_empty)
+        is_empty = len(record) == self.framing.header_bytes and any(record) and missing == self._zeros
+        return self._format != Format.PCAPNG and (self.framing.is_header(record) or is_empty)
 
     def _counts_last(self, window: Window, record: bytes, rest: bytes) -> bool:
-        framing, before = self._framing, window.position
+        framing, before = self.framing, window.position
         doubt, size = Doubt(framing, record, before), framing.size(rest)
         try:
             # Its follower ends in zeros, and is judged next.
@@ -343,7 +343,7 @@ class Records:
         if self._trusting or not self._begun or is_text(rest):
             return
         try:
-            check_left_over(self._framing, rest, self._zeros, window.position)
+            check_left_over(self.framing, rest, self._zeros, window.position)
         except Damage as damage:
             raise self.refusal(damage.cause, damage.at) from None
 

@@ -13,9 +13,10 @@ import numpy as np
 import numpy.typing as npt
 from xxhash import xxh3_64_intdigest
 
+from hypersum.capture.census import PCAP_END_S
 from hypersum.capture.compression import Chunk
 from hypersum.capture.formats import Format
-from hypersum.capture.framing import INTERFACE, Trust
+from hypersum.capture.framing import INTERFACE, Framing, Trust
 from hypersum.capture.window import Position, Window
 from hypersum.native import _loops
 
@@ -29,6 +30,7 @@ _US, _NS = 10**6, 10**9
 _EXACT_PER_S = 512  # These parts of a second are whole nanoseconds, so no rounding crosses one.
 _OVERFLOWING_PER_S = 2**64 // _NS + 1
 _NO_TIME = 2**64 - 1
+_OBSOLETE_BLOCK, _SIMPLE_BLOCK = 2, 3
 
 
 class Sample(NamedTuple):
@@ -110,6 +112,19 @@ def is_changeable(interfaces: bytes | bytearray) -> bool:
     return any(one.link in SWAPPED_LINKS or one.is_rounded or one.overflows for one in each)
 
 
+def wrapped_heads(first: Sample, block: Chunk, framing: Framing) -> tuple[bytes, ...]:
+    """Return the head of a copy as pcap, if the first packet's `block` has a time that doesn't fit in one."""
+    if framing.format != Format.PCAPNG or 0 <= first.second < PCAP_END_S:
+        return ()
+    order = framing.order
+    if (kind := struct.unpack_from(f"{order}I", block)[0]) == _SIMPLE_BLOCK:
+        return ()
+    number, high, low = struct.unpack_from(order + ("H2xII" if kind == _OBSOLETE_BLOCK else "III"), block, 8)
+    *_, per_s, offset_s = INTERFACE.unpack_from(framing.interfaces, number * INTERFACE.size)
+    time_us = (high << 32 | low) * _US // per_s + offset_s * _US
+    return (_head(first, time_us % (PCAP_END_S * _US), first.frame),)
+
+
 def near_heads(first: Sample) -> tuple[bytes, ...]:
     """Return the heads that a capture's copies and originals may have, or none if there is no sign of any."""
     frames = {first.frame, in_other_order(first.link, first.frame)}
@@ -163,8 +178,10 @@ def are_forms(ours: Sequence[Sample], theirs: Sequence[Sample]) -> bool:
 def _becomes(earlier: Sample, later: Sample, copies: int) -> bool:
     """Whether one's time is the other's after so many copies. Either may since have been made decimal."""
     pair = earlier, later
-    if earlier.second != later.second:
-        return not (earlier.ticks or later.ticks) and any(one.is_dated_1970 for one in pair)
+    if not earlier.ticks:  # It may be untimed. A copy of an impossible time has whatever fits in a pcap.
+        return True
+    if earlier.second % PCAP_END_S != later.second % PCAP_END_S:
+        return False
     if earlier.overflows and earlier.overflowed(later.ticks_per_s) == later.ticks:
         return True
     if not (per_s := max(one.ticks_per_s * one.is_rounded for one in pair)):

@@ -55,6 +55,8 @@ class _Track:
     read_s: float = 0  # All that the file held at the first such time of a day is acknowledged.
     sent_s: float = 0
     pause_s: float = 0
+    ended_at: int = -1  # The most packets after which the cluster has ended its chain.
+    stuck_s: float = 0  # The pause before its latest fresh start.
     unanswered: Append | None = None  # Sent again as it is, so that the cluster finds it equal.
     new_days: tuple[str, ...] = ()  # Of the latest append, until they are noted.
 
@@ -280,8 +282,13 @@ class Following:
             self._sender.on_note(f"{track.path}: following it afresh: {cause}")
             if mark := track.chain.mark:
                 self._log.drop_mark(track.tap, mark.parent.start)
+            # A chain that gets no further than the last one may never do so. Closing the file ends the wait.
+            reached = mark.parent.packets if mark else 0
+            is_stuck = isinstance(error, ChainEnded) and reached <= track.ended_at
+            track.stuck_s = (2 * track.stuck_s or APPEND_S) if is_stuck else 0
+            track.ended_at = max(reached, track.ended_at) if isinstance(error, ChainEnded) else -1
             track.chain.restart()
-            track.unanswered, self.is_busy = None, True
+            track.unanswered, track.due_s, self.is_busy = None, self._clock() + track.stuck_s, True
             return
         if track.chain.days or not isinstance(error, Refused):  # Otherwise it may just be compressed.
             self._sender.on_note(f"{track.path}: it will be sent once it is closed: {error}")

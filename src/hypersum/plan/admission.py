@@ -107,8 +107,8 @@ def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
                 raise ChainEnded(f"{other.name} has this append's packets in another form: {_AFRESH}")
     # The capture's beginning has been judged only against the days that it is in.
     new_days = () if offer.restored else {*offer.segment.days, *offer.copy_days} - ends.keys()
-    for name in new_days:
-        if name in ledgers and (others := ledgers[name].unlike_forms(offer.segment)):
+    for ledger in (ledgers[name] for name in new_days if name in ledgers):
+        if others := ledger.unlike_forms(offer.segment, [ledgers[name] for name in ends]):
             raise ChainEnded(f"{others[0].name} may have this append's packets in another form: {_AFRESH}")
 
 

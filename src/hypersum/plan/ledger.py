@@ -141,10 +141,30 @@ class Ledger:
             or (index in going_on if segment.parent else segment.may_be_form_of(other))
         ]
 
-    def unlike_forms(self, segment: Segment) -> list[Segment]:
-        """Return those that may have its packets in a form that no identity of either foresees."""
-        near = (other for _, other in self._near_to(segment))
-        return [other for other in near if segment.may_be_form_of(other) and not segment.forms_like(other)]
+    def beginning_of(self, segment: Segment) -> Segment | None:
+        """Return one that is no append, and has the first packets of this one's capture."""
+        family = (self.receipts[index].segment for index in self.family(segment.head))
+        return next((one for one in family if not one.parent and one.start == segment.start), None)
+
+    def unlike_forms(self, append: Segment, earlier: Sequence["Ledger"]) -> list[Segment]:
+        """Return those that may have its packets in a form that no identity of either foresees.
+
+        `earlier` are the days of the packets before it. Two beginnings in one day have been told apart.
+        """
+        own = next(filter(None, (ledger.beginning_of(append) for ledger in earlier)), append)
+
+        def is_distinct(other: Segment) -> bool:
+            theirs = next(filter(None, (ledger.beginning_of(other) for ledger in earlier)), None)
+            if theirs and not own.forms_like(theirs):
+                return True
+            return len({own.census.start_frames, other.census.start_frames} - {0}) > 1
+
+        near = self._near_to(append, (index for head in own.other_heads for index in self.family(head)))
+        return [
+            other
+            for _, other in near
+            if append.may_be_form_of(other) and not append.forms_like(other) and not is_distinct(other)
+        ]
 
     def _near_to(self, segment: Segment, further: Iterable[int] = ()) -> list[tuple[int, Segment]]:
         """Return those with a head like its own, and these further ones, if their ranges meet its range."""

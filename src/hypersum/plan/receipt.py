@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.capture.census import WINDOW_PACKETS, HourCount, PieceCensus
+from hypersum.capture.census import PCAP_END_S, WINDOW_PACKETS, HourCount, PieceCensus
 from hypersum.periods import day_of
 from hypersum.plan.stored import PackedPieces, Piece, Stored, join_hours, pack, unpack
 
@@ -147,14 +147,19 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         """Whether one of its first so many packets is known to have no time."""
         return 0 < self.census.first_untimed <= packets
 
+    @property
+    def is_dated_1970(self) -> bool:
+        """Whether it has a packet in the second that `editcap` gives to untimed ones."""
+        return any(hour.first_s == 0 for hour in self.census.hours[:1])
+
     def may_be_form_of(self, other: "Segment") -> bool:
         """Whether `editcap` could be why it differs from one whose first packet is near its own."""
         both = self.census, other.census
         is_changeable = any(
             one.rewritten or one.near_heads or one.changeable or one.first_untimed for one in both
         )
-        may_be_dated = any(hour.first_s == 0 for hour in self.census.hours[:1])
-        return is_changeable or may_be_dated or self.head != other.head
+        may_wrap = any(hour.last_s >= PCAP_END_S for one in both for hour in one.hours[-1:])
+        return is_changeable or self.is_dated_1970 or may_wrap or self.head != other.head
 
     def forms_like(self, other: "Segment") -> list[tuple[bool, bool]]:
         """Return whether this and the other are rewritten, for each way in which they begin alike."""

@@ -2,7 +2,7 @@
 
 Where two captures seem to part, their next packets show whether they really do. If those differ only by
 rewriting, no identity says how much more is shared, so nothing can say which packets are new.
-A refusal advises a cut only if the days are shown to have just the cells of the packets that it drops.
+A refusal advises a cut only if the days are shown to have just the packets that it drops.
 """
 
 from collections.abc import Collection, Sequence
@@ -38,12 +38,17 @@ async def require_distinct(
             # It may have all the packets before this append, and yet not their identity.
             forms += [(other, True)] * is_shared[other.parent.identity]
         elif fork >= segment.first and segment.may_be_form_of(other):
-            run = (first := max(fork, other.first)), min(end, first + SHARED_START)
+            # Two taps don't share a beginning, so after one a single packet tells.
+            run = (first := max(fork, other.first)), min(end, first + (1 if fork else SHARED_START))
             ours = await _samples(pieces, segment, *run)
             try:
                 forms += [(other, True)] * are_forms(ours, await _samples(pieces, other, *run))
             except NotFound:
-                forms += [(other, False)] * (not fork and _may_be_form(segment, ours, other))
+                if fork:
+                    last = await _samples(pieces, segment, max(segment.first, fork - 1), fork + 1)
+                    forms += [(other, False)] * _may_part_at(fork, segment, last, other)
+                else:
+                    forms += [(other, False)] * _may_be_form(segment, ours, other)
     if forms:
         beginnings = {(one.head, one.start) for one, _ in forms}
         appends = (one for one in compared if one.parent and (one.head, one.start) in beginnings)
@@ -54,7 +59,8 @@ async def require_distinct(
             raise ChainEnded(
                 f"it may be another form of {other.name}: send the file again from its beginning"
             )
-        raise _refusal(other, await _safe_cut(pieces, segment, verdict, keys), is_sure=is_sure)
+        cut = await _safe_cut(pieces, segment, verdict, [one for one in compared if one.key in keys])
+        raise _refusal(other, cut, is_sure=is_sure)
 
 
 async def _samples(pieces: Pieces, segment: Segment, first: int, end: int) -> list[Sample]:
@@ -72,14 +78,39 @@ def _may_be_form(segment: Segment, start: Sequence[Sample], gone: Segment) -> bo
     if is_comparable and frames_sum(start) != gone.census.start_frames:
         return False
     has_untimed = any(one.has_untimed(gone.first + len(start)) for one in (segment, gone))
+    if gone.parent and segment.is_dated_1970:  # They may have parted at any earlier packet.
+        return True
     return has_untimed or gone.census.changeable or gone.head != segment.head or shows_rewriting(start)
 
 
-async def _safe_cut(pieces: Pieces, segment: Segment, verdict: Verdict, keys: set[str]) -> int:
-    """Return how many packets these relatives have added, if those are just its first ones. Otherwise 0."""
+def _may_part_at(fork: int, segment: Segment, last: Sequence[Sample], gone: Segment) -> bool:
+    """Whether rewriting may be why the upload's `last` packets end with one that differs.
+
+    Stored identities can point at that one. What earlier packets have too would have parted the two there.
+    """
+    *before, packet = last
+    if gone.census.changeable and not (gone.census.near_heads or segment.census.changeable):
+        return True
+    is_untimed = gone.has_untimed(fork + 1) or (segment.has_untimed(fork + 1) and not packet.ticks)
+    return is_untimed or packet.is_dated_1970 or (shows_rewriting([packet]) and not shows_rewriting(before))
+
+
+async def _safe_cut(pieces: Pieces, segment: Segment, verdict: Verdict, kin: Sequence[Segment]) -> int:
+    """Return how many packets these relatives have added, if those are just its first ones. Otherwise 0.
+
+    Any stretch of steady traffic has the same cells, so they must also be as many as the longest one has,
+    and end with its packets.
+    """
+    longest, keys = max(kin, key=lambda one: one.end), {one.key for one in kin}
     hours = [hour for key in keys for hour in verdict.added.get(key, ())]
     packets = sum(hour.packets for hour in hours)
-    if not keys <= verdict.added.keys() or packets > segment.end:
+    if not (keys <= verdict.added.keys() and packets == longest.end <= segment.end):
+        return 0
+    run = max(longest.first, packets - SHARED_START), packets
+    try:
+        if not are_forms(await _samples(pieces, longest, *run), await _samples(pieces, segment, *run)):
+            return 0
+    except NotFound:
         return 0
     ours = sum(fingerprint for _, fingerprint in (await sums_before(pieces, segment, packets)).values())
     return packets if (ours - sum(hour.fingerprint for hour in hours)) % 2**64 == 0 else 0
