@@ -1,5 +1,7 @@
 # T184: on an NFS server, `--remove-sent` removes a file that a tap is still writing
 
+Status: open in part. An export that `/var/lib/nfs/etab` doesn't show is not noticed. That has no test, since one machine can't show it: it takes a real NFS server and a client with a kernel of its own.
+
 - **Found by** an independent tester of the taps, by reading. It was repeated only with a stand-in for the server's table of exports, and not with a real NFS server.
 - **How it showed:** A file that no local process had open was removed a second after its last change, and its day was signed off. A tap that writes over NFSv3 keeps no file open on the server, so its later packets would go nowhere.
 - **Cause:** A lease knows only of files that are open on this machine.

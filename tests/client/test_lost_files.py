@@ -89,6 +89,8 @@ def test_a_ring_that_turns_while_the_watcher_is_held_up_holds_its_day(spool, pac
         file.write(data[file.tell() :])
     (spool.folder / "east/b.pcap").unlink()
     spool.now_s += 12 * is_blind  # Later files have come and gone.
+    with spool.open("east/y.pcap", b""):
+        spool.wait()
     assert signs_monday_off(spool) != is_blind
     assert sum("wasn't looking" in note for note in spool.notes) == is_blind
 
@@ -146,6 +148,21 @@ def test_a_short_copy_does_not_stand_for_a_file_that_has_gone_unsent(spool, is_c
     (spool.folder / "east/b.pcap").unlink()
     spool.up = True
     assert not signs_monday_off(spool)
+
+
+@pytest.mark.parametrize("begun", [0, 2000])
+def test_a_sent_file_that_is_compressed_and_archived_holds_nothing(tmp_path, begun):
+    spool = test_watch.Tap(tmp_path / "east")
+    spool.add("a.pcap", data := capture_at(MONDAY, 0))
+    spool.wait()
+    spool.restart()
+    with spool.open("a.pcap.gz", gzip.compress(data)[:begun]):
+        spool.wait()
+    for path in list(spool.folder.iterdir()):
+        path.unlink()
+    spool.now_s += 12
+    spool.wait(2 * IDLE_S)
+    assert spool.signed == [("east", MONDAY)]
 
 
 def test_a_refused_file_that_goes_holds_its_day_until_it_is_corrected(spool):

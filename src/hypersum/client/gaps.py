@@ -30,7 +30,8 @@ class _Place(Struct, frozen=True, order=True):
 
 
 class _Gap(Struct, frozen=True):
-    numbers: frozenset[int]
+    first: int
+    last: int
     after: _Place
     before: _Place
     found_on: str
@@ -43,17 +44,20 @@ class _Series(Struct, frozen=True):
     def with_file(self, place: _Place, today: str) -> "_Series":
         last = self.last
         for gap in self.gaps:
-            if place.number in gap.numbers and gap.after.time <= place.time:
-                rest = replace(gap, numbers=gap.numbers - {place.number})
-                gaps = (rest if one is gap else one for one in self.gaps)
-                return _Series(last, tuple(one for one in gaps if one.numbers))
+            if gap.first <= place.number <= gap.last and gap.after.time <= place.time:
+                rest = replace(gap, last=place.number - 1), replace(gap, first=place.number + 1)
+                return _Series(last, _unfilled(*(one for one in self.gaps if one is not gap), *rest))
         if place.number == (last.number + 1) % _NUMBERS and place.modified_ns >= last.modified_ns:
             return _Series(place, self.gaps)
         if (place.time, place.number) <= (last.time, last.number):
             return self
         # A dumpcap that is started again begins at 1.
-        numbers = frozenset(range(last.number + 1 if place.number > last.number else 1, place.number))
-        return _Series(place, self.gaps + (_Gap(numbers, last, place, today),) * bool(numbers))
+        first = last.number + 1 if place.number > last.number else 1
+        return _Series(place, _unfilled(*self.gaps, _Gap(first, place.number - 1, last, place, today)))
+
+
+def _unfilled(*gaps: _Gap) -> tuple[_Gap, ...]:
+    return tuple(gap for gap in gaps if gap.first <= gap.last)
 
 
 class Gaps:
@@ -81,6 +85,6 @@ class Gaps:
             for gap in series.gaps:
                 if other == tap and min(gap.after.day, gap.before.day) <= day <= gap.found_on:
                     yield (
-                        f"file number {min(gap.numbers):05}, which came before "
+                        f"file number {gap.first:05}, which came before "
                         f"{os.fsdecode(gap.before.path)}, was never seen"
                     )

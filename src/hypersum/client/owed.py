@@ -87,6 +87,7 @@ class Owed:
             for copy in copies.values()
         }
         self._keys: set[CaptureKey] = set()  # At the last look.
+        self._paths: set[Path] = set()
         self._looked_s: float | None = None
 
     def recall(self, tap: str, path: Path, stamp: Stamp) -> Sight:
@@ -100,17 +101,22 @@ class Owed:
         """Note a file that is new, or has changed or been closed."""
         key, inode = sight.key, sight.stamp.inode
         debts = dict(self._debts.get(key, {}))
-        if not key[1] and not is_open:
-            debts.pop(inode, None)
-            return self._debts.put(key, debts)
         if sight.codec and is_open and key[1] and (key in self._sent or debts.keys() - {inode}):
             return  # A compressor is at work. Its file is measured once it is whole.
-        copy = self._copy_of(sight, may_read=not is_open)
-        if (earlier := debts.pop(inode, None)) and not earlier.is_open and not copy.covers(earlier.copy):
-            debts[-inode] = earlier  # It was cut. An open file may only have given back reserved room.
-        if not self._is_sent(key, copy):
+        copy = self._copy_of(sight, may_read=bool(key[1]) and not is_open)
+        if earlier := debts.pop(inode, None):
+            # An open file that shrinks may only have given back reserved room.
+            is_cut = not earlier.is_open and not copy.covers(earlier.copy)
+            if is_cut if key[1] else earlier.gone_on:
+                debts[min([0, *debts]) - 1] = earlier  # Its inode is now another copy's.
+        if key[1]:
+            debts = {one: replace(debt, hides_others=False) for one, debt in debts.items()}
+            is_owed = not self._is_sent(key, copy)
+        else:  # Packets may be in its writer's buffer, unless that is a compressor whose input is here.
+            is_owed = is_open and uncompressed_name(sight.path) not in self._paths
+        if is_owed:
             debts[inode] = Debt(os.fsencode(sight.path), copy, is_open, sight.day(now_s))
-        self._debts.put(key, {one: replace(debt, hides_others=False) for one, debt in debts.items()})
+        self._debts.put(key, debts)
 
     def note_gone(self, sight: Sight, now_s: float) -> None:
         """Note how long a followed file is that has just left its place, or has no place any more."""
@@ -186,10 +192,12 @@ class Owed:
             return {writer_of(one.path): one.key for one in sorted(sights) if one.key in self._keys}
 
         def what_is_left(key: CaptureKey, inode: int, debt: Debt) -> Debt | None:
-            if (key, inode) in copies:
+            if not key[1] and (found := next((one for one in sights if _is_it(one, inode, debt)), None)):
+                if (found.key, found.stamp.inode) != (key, inode):
+                    return None
+                return replace(debt, gone_on="", hides_others=False)
+            if key[1] and (key, inode) in copies:
                 return replace(debt, gone_on="") if debt.gone_on else debt
-            if not key[1] and any(_is_it(sight, inode, debt) for sight in sights):
-                return None
             if not debt.gone_on:
                 hides = was_blind and not (
                     key[1] and (key in keys or latest_survivors().get(writer_of(_path_of(debt)), key) > key)
@@ -201,7 +209,7 @@ class Owed:
         for key, debts in list(self._debts.items()):
             left = {inode: what_is_left(key, inode, debt) for inode, debt in debts.items()}
             self._debts.put(key, {inode: debt for inode, debt in left.items() if debt})
-        self._keys, self._looked_s = keys, now_s
+        self._keys, self._paths, self._looked_s = keys, {sight.path for sight in sights}, now_s
         if (surplus := len(self._sent) - len(keys) - KEPT_CAPTURES) > 0:
             for key in list(islice((key for key in self._sent if key not in keys), surplus)):
                 self._sent.put(key, None)
