@@ -15,14 +15,15 @@ from hypersum.analysis.lists.columns import Columns
 from hypersum.analysis.lists.words import (
     ENDINGS,
     SHORT_MASK,
-    first_word,
+    is_amid_text,
     is_mask,
     mentions_address,
     sightings,
 )
-from hypersum.analysis.notation import Unreadable, armed, parse_range
+from hypersum.analysis.notation import Unreadable, parse_range
 
 _DIGITS = re.compile("[0-9][0-9.,]{6,}").fullmatch
+_FRACTION = re.compile(r"[0-9]+(?:\.[0-9]+)?/[0-9]+").fullmatch
 
 
 class Accounts:
@@ -75,8 +76,9 @@ class Accounts:
             return True
         if is_alone or self._scopes[at] != "amid text":
             return False
-        word = first_word(armed(cell))
-        return not any(map(word.startswith, sightings(word)))
+        return is_amid_text(cell) or bool(
+            _FRACTION(cell) and headings.is_of_fractions(self._columns.heading(at))
+        )
 
     def _rules_out(self, at: int) -> Literal["all", "amid text", "none"]:
         """Return which of a column's addresses are known to be no entries: all, those amid text, or none."""

@@ -3,17 +3,21 @@
 import json
 import re
 from collections import Counter
-from collections.abc import Iterator
-from itertools import chain, starmap
+from collections.abc import Iterable, Iterator
+from itertools import chain, filterfalse, starmap
 from typing import Any
 
 from hypersum.analysis.lists.grid import Document, Grid, Row
 from hypersum.analysis.lists.headings import (
+    is_extent,
     is_length,
     is_of_addresses,
     is_of_any_address,
+    is_span,
     may_be_first,
     may_be_last,
+    may_be_size,
+    may_head_entries,
 )
 from hypersum.analysis.lists.words import (
     DHCP_HOSTS,
@@ -21,6 +25,7 @@ from hypersum.analysis.lists.words import (
     NEAR_ADDRESS,
     SHORT_MASK,
     host_of,
+    is_amid_text,
     is_block,
     is_mask,
     mentions_address,
@@ -31,6 +36,7 @@ from hypersum.analysis.notation import Unreadable, is_like_address
 Record = dict[str | int, str]  # A number is a place in an array.
 
 MAX_ARRAY_NAMES = 256  # Each makes every row longer.
+_OF_HEADINGS = re.compile(r"(?:column_?)?name|key|field|label|title|text", re.IGNORECASE).fullmatch
 _TOO_DEEP = "the JSON is nested too deeply"
 # It starts as an address does, and doesn't end as a host's name does.
 _NEARLY = re.compile(
@@ -46,11 +52,19 @@ class Json(Grid):
 
     def __init__(self, text: str) -> None:
         self._text, self._arrays = text, set[str]()
+        self._extents = dict[str, None]()  # The keys and headings that mean one, wherever they stand.
         names, self._of_addresses = dict[str | int, None](), set[str | int]()
         for record in chain.from_iterable(starmap(self._all_records, self._documents())):
             if own := [name for name, value in record.items() if _is_meant_as_address(name, value)]:
                 self._of_addresses.update(own)
                 names |= dict.fromkeys(record)
+            else:
+                self._extents |= {
+                    str(key): None
+                    for key, cell in record.items()
+                    if LIKE_LENGTH(cell) and is_length(str(key))
+                }
+        self.loose_extent = next((name for name in self._extents if name not in names), "")
         if not names and "".join(text.split()) != "[]":
             raise Unreadable("this JSON holds no address")
         self._names = list(names)
@@ -95,14 +109,12 @@ class Json(Grid):
     def _records(self, value: Any, name: str, around: Record) -> Iterator[Record]:
         """A string in an array goes by the array's name, and has the other values of the object around it."""
         if isinstance(value, dict):
-            value = _with_ends(value)
-            record = {key: text for key, text in around.items() if is_length(str(key))} | _scalars(
-                value.items()
-            )
+            value = _with_extents(value)
+            record = _extents_in(around, name) | _scalars(value.items())
             for key, item in value.items():
                 if starts_with_address(key):
                     record.pop(key, None)
-                    own = item if isinstance(item, dict) else {1: item}
+                    own = _with_extents(item) if isinstance(item, dict) else {1: item}
                     entry: Record = {"key": key.strip()}
                     yield entry | _scalars(own.items()) | entry  # It comes first, as in a table.
             yield record
@@ -115,13 +127,15 @@ class Json(Grid):
                     }
                 yield from self._records(item, key, others)
         elif isinstance(value, list):
+            self._extents |= dict.fromkeys(_headings_of_extents(value))
             if len(value) == 2 and isinstance(value[0], str) and starts_with_address(value[0]):
                 value = _pair(name, *value)
             for item in value:
                 if isinstance(item, list):
                     if len(item) == 2:
                         _require_no_range(name, *item)
-                    yield _scalars(enumerate(item))
+                    self._extents |= dict.fromkeys(_headings_of_extents(item))
+                    yield _scalars(enumerate(item)) | _extents_in(around, name)
                     item = [inner for inner in item if isinstance(inner, list | dict)]
                 yield from self._records(item, name, around)
         elif type(value) in (str, int) and _is_entry(text := str(value).strip()):
@@ -137,11 +151,18 @@ def _texts(document: Any) -> Iterator[tuple[str, str]]:
         name, value = left.pop()
         if isinstance(value, dict):
             yield from (("key", key) for key in value)
-            left += value.items()
+            has_entry = _has_entry(value.values())
+            for key, item in value.items():
+                is_text = has_entry and isinstance(item, list) and not is_of_addresses(key)  # As a column is.
+                left.append((key, [*filterfalse(_is_remark, item)] if is_text else item))
         elif isinstance(value, list):
             left += ((name, item) for item in value)
         elif isinstance(value, str):
             yield name, value
+
+
+def _is_remark(value: Any) -> bool:
+    return isinstance(value, str) and is_amid_text(value)
 
 
 def _is_meant_as_address(key: str | int, text: str) -> bool:
@@ -162,13 +183,56 @@ def _may_be_extent(key: str | int, text: str) -> bool:
     return text.isdigit() or bool(LIKE_LENGTH(text)) or is_length(str(key))
 
 
-def _with_ends(value: dict[str, Any]) -> dict[str, Any]:
-    """Bring a length or the ends of a range, where each is an object, into their row."""
+def _is_of_extent(key: str) -> bool:
+    return is_extent(key) or is_span(key) or may_be_size(key)
+
+
+def _extents_in(record: Record, name: str) -> Record:
+    """Return those that hold for what is under the name. A page of `hosts` has a size and an end too."""
+    is_wrapper = record and is_of_addresses(name) and not re.search("[^s]s$", name)
+    holds = _is_of_extent if is_wrapper else is_length
+    return {key: text for key, text in record.items() if holds(str(key))}
+
+
+def _headings_of_extents(items: list[Any]) -> list[str]:
+    """An array may head the rows of others, or pair names with values."""
+    if not 1 < len(items) <= MAX_ARRAY_NAMES or _has_entry(items):
+        return []
+    objects = (item for item in items if isinstance(item, dict) and not _has_entry(item.values()))
+    named = (text for item in objects for key, text in item.items() if _OF_HEADINGS(key))
+    names = [name for name in chain(items, named) if isinstance(name, str)]
+    extents = [*filter(_is_of_extent, names)]
+    is_table = extents and any(may_head_entries(name) and [name] != extents for name in names)
+    return extents if is_table else [*filter(is_length, extents)]
+
+
+def _has_entry(values: Iterable[Any]) -> bool:
+    return any(isinstance(text, str) and starts_with_address(text) and not is_mask(text) for text in values)
+
+
+def _leaves(value: Any) -> Iterator[Any]:
+    if isinstance(value, list | dict):
+        if isinstance(value, dict):
+            yield from filter(mentions_address, value)
+        for item in value.values() if isinstance(value, dict) else value:
+            yield from _leaves(item)
+    elif type(value) in (str, int, float):
+        yield value
+
+
+def _with_extents(value: dict[str, Any]) -> dict[str, Any]:
+    """Bring what stands under the key of an extent into its row, however it is wrapped."""
+    for key in [key for key, item in value.items() if isinstance(item, list | dict)]:
+        if _is_of_extent(key):
+            texts = [*dict.fromkeys(map(str, _leaves(value[key])))]
+            if not any(_is_entry(text) and not is_mask(text) for text in texts):
+                numbers = [text for text in texts if re.search("[0-9]", text)]  # The rest may name a type.
+                value = value | {key: " ".join(numbers or texts)}
     nested = [key for key, item in value.items() if isinstance(item, dict)]
     firsts, lasts = list(filter(may_be_first, nested)), list(filter(may_be_last, nested))
-    lengths = [key for key in nested if is_length(key) and all(type(n) is int for n in value[key].values())]
-    if not (raised := lengths + (firsts + lasts if firsts and lasts else [])):
+    if not (firsts and lasts):
         return value
+    raised = firsts + lasts
     ends = {f"{key}_{name}": item for key in raised for name, item in value[key].items()}
     return ends | {key: item for key, item in value.items() if key not in raised}
 

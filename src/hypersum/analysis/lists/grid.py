@@ -2,19 +2,12 @@
 
 import csv
 import re
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from itertools import chain, islice
 
-from hypersum.analysis.lists.headings import (
-    is_first,
-    is_from,
-    is_length,
-    is_of_addresses,
-    is_only_of_addresses,
-    may_be_first,
-    may_be_last,
-)
+from hypersum.analysis.lists.headings import is_of_addresses, may_head_entries
+from hypersum.analysis.lists.remarks import Remark
 from hypersum.analysis.lists.words import (
     BARE,
     NOTHING,
@@ -30,7 +23,6 @@ Title = tuple[int, str, list[str]]  # A line before the first address: its numbe
 Document = tuple[int, Iterable[tuple[str, str]], Iterable[list[str]]]
 
 MAX_TITLES = 1000
-MAX_HEADINGS = 100_000  # Characters, which is less than `csv` takes in a cell.
 VOTING_LINES = 1000  # They choose the separator. A later line that has another is read whole, or refused.
 
 _BATCH = re.compile(r"(?s).{1,65536}[^\n]*\n?")
@@ -47,6 +39,7 @@ class Grid:
     header: list[str]
     is_spaced = False  # Then a cell is a word, and an empty one leaves no trace.
     has_arrays = False  # Then two addresses in a row were put together on purpose.
+    loose_extent = ""  # A key or a heading that means an extent, and belongs to no column.
 
     def __iter__(self) -> Iterator[Row]:
         raise NotImplementedError
@@ -55,8 +48,20 @@ class Grid:
         """Where rows are picked out of a larger whole: its line, all its named texts, and its rows."""
         return iter(())
 
+    def other_readings(self) -> Iterator[tuple[int, "Rows"]]:
+        """Each line that may be headings too, and its rows under them."""
+        return iter(())
+
     def heading(self, at: int) -> str:
         return cell_at(self.header, at)
+
+
+class Rows(Grid):
+    def __init__(self, header: list[str], rows: list[Row], *, is_spaced: bool) -> None:
+        self.header, self._rows, self.is_spaced = header, rows, is_spaced
+
+    def __iter__(self) -> Iterator[Row]:
+        return iter(self._rows)
 
 
 def cell_at(cells: list[str], at: int) -> str:
@@ -64,14 +69,15 @@ def cell_at(cells: list[str], at: int) -> str:
 
 
 class Text(Grid):
-    def __init__(self, text: str, has_labels: bool) -> None:
+    def __init__(self, text: str, column: str | None, has_labels: bool) -> None:
         self._text, self._separator, self._has_labels = text, _separator_of(text), has_labels
         self.is_spaced, self.header, self._start = self._separator == " ", [], 0
+        self._remarks = dict[int, str]()  # By line, those that have been passed.
         titles = list[Title]()
         for number, line, cells in self._rows():
             if any(map(starts_with_address, cells)):
                 self._start = number
-                self._take_header(titles, cells)
+                self._take_header(titles, cells, column)
                 return
             if mentions_address(line) or _is_mistyped(cells):
                 raise Unreadable(
@@ -88,7 +94,36 @@ class Text(Grid):
     def __iter__(self) -> Iterator[Row]:
         return ((number, cells) for number, _, cells in self._rows())
 
-    def _take_header(self, titles: list[Title], first: list[str]) -> None:
+    def other_readings(self) -> Iterator[tuple[int, Rows]]:
+        remarks = sorted(self._remarks.items(), reverse=True)
+        doubted, rows = dict[tuple[str, ...], int](), list[Row]()
+
+        def readings() -> Iterator[tuple[int, Rows]]:
+            for names, line in doubted.items():
+                if [*filter(None, names)] != [*filter(None, self.header)]:
+                    yield line, Rows([*names], rows, is_spaced=self.is_spaced)
+
+        for number, cells in self if remarks else ():
+            found = {}
+            while (
+                remarks
+                and remarks[-1][0] < number
+                and len(cells) > 1
+                and any(map(starts_with_address, cells))
+            ):
+                line, text = remarks.pop()
+                if (remark := Remark(text, self._separator, cells)).may_be_headings():
+                    found[tuple(remark.names)] = line
+            if found:
+                yield from readings()
+                doubted, rows = found, []
+            if doubted:
+                rows.append((number, cells))
+            elif not remarks:
+                break
+        yield from readings()
+
+    def _take_header(self, titles: list[Title], first: list[str], column: str | None) -> None:
         at = next(at for at, cell in enumerate(first) if starts_with_address(cell))
         for number, _, cells in titles:
             host = _HOST_NAME(cell_at(cells, at))
@@ -96,60 +131,21 @@ class Text(Grid):
                 raise Unreadable(
                     f"{host[0][:80]!r} is not an address: correct it, or put # before it", number
                 )
-        titles = self._with_marked_headings(titles, first, at)
+        has_others = any(len(cells) >= len(first) and cell_at(cells, at) for _, _, cells in titles)
+        for number, line in islice(reversed(self._remarks.items()), MAX_TITLES if first[1:] else 0):
+            if (remark := Remark(line, self._separator, first)).is_headings(column, has_others=has_others):
+                names = remark.names + [""] * (len(first) - len(remark.names))
+                titles = sorted([*titles, (number, "  ".join(names), names)])
+                break
         # Rows without an address may stand between the headings and the first row that has one.
         wide = [title for title in titles if len(title[2]) >= len(first)] or titles
         if named := [title for title in wide if is_of_addresses(cell_at(title[2], at))] or wide:
-            _, line, self.header = named[-1]
+            number, line, self.header = named[-1]
             self._require_no_entry(titles[titles.index(named[-1]) :], first)
             if self.is_spaced and len(aligned := re.split(r"\s\s+", line.strip())) >= max(len(first), 2):
                 self.header = aligned
-        else:  # Feeds write their headings as a remark. Any remark may stand there, so it must say much.
-            _, line = next(islice(_lines(self._text), max(self._start - 2, 0), None))
-            names = line.lstrip("#").split(None if self.is_spaced else self._separator)
-            has_extent = is_of_addresses(line) and any(is_length(n) or is_first(n) for n in names)
-            has_ends = any(is_from(n) or may_be_first(n) for n in names) and any(map(may_be_last, names))
-            if len(names) == len(first) and (has_extent or (has_ends and len(names) > 1)):
-                self.header = [name.strip(' "') for name in names]
-
-    def _with_marked_headings(self, titles: list[Title], first: list[str], at: int) -> list[Title]:
-        """Headings may look like a remark: Zeek's follow `#fields`, and a spreadsheet's first may be `#`."""
-        has_others = any(len(cells) >= len(first) and cell_at(cells, at) for _, _, cells in titles)
-        for number, line in reversed(deque(islice(_lines(self._text), self._start - 1), MAX_TITLES)):
-            names, is_sure = self._marked_names(line) if len(first) > 1 else ([], False)
-            if self.is_spaced and names[:1] == ["#"]:  # Any sentence has cells there.
-                is_sure = (
-                    first[0].isdigit() and is_of_addresses(cell_at(names, at)) and len(names) == len(first)
-                )
-            elif not (is_sure or self.is_spaced or has_others) and len(names) == len(first):
-                is_prose = any(len(name.split()) > 2 for name in names) or not is_only_of_addresses(names[at])
-                is_sure = is_of_addresses(names[at]) and not (is_prose and f"{self._separator} " in line)
-            if is_sure and cell_at(names, at):
-                return sorted([*titles, (number, "  ".join(names), names + [""] * (len(first) - len(names)))])
-        return titles
-
-    def _marked_names(self, line: str) -> tuple[list[str], bool]:
-        """Return the cells of a remark that may be headings, and whether its mark shows that it is."""
-        if not (line := line.lstrip()).startswith("#") or mentions_address(line):
-            return [], False
-        cells = (
-            line.split()
-            if self.is_spaced
-            else next(csv.reader([line[:MAX_HEADINGS]], delimiter=self._separator))
-        )
-        mark, *names = (name.strip(' "') for name in cells)
-        if mark == "#fields":
-            return names, True
-        return [mark if mark == "#" else mark.lstrip('# "'), *names], mark == "#" and not self.is_spaced
-
-    def _require_no_new_table(self, line: str) -> None:
-        names, is_sure = self._marked_names(line)
-        if (
-            is_sure
-            and any(map(is_of_addresses, names))
-            and [*filter(None, names)] != [*filter(None, self.header)]
-        ):
-            raise Unreadable("a table with other headings starts here: give each table a file of its own")
+            if may_head_entries(self.heading(at)):
+                self._remarks = {later: text for later, text in self._remarks.items() if later > number}
 
     def _require_no_entry(self, rows: list[Title], first: list[str]) -> None:
         """Judge the headings, and the rows between them and the first address, as later rows are."""
@@ -169,9 +165,10 @@ class Text(Grid):
                 yield number, line, [line]
                 continue
             try:
-                if _is_remark(line, separator) or _RULE(line):
-                    if self._start:
-                        self._require_no_new_table(line)
+                if _is_remark(line, separator):
+                    self._remarks[number] = line
+                    continue
+                if _RULE(line):
                     continue
                 cells = self._words(line) if self.is_spaced else self._cells(line, lines)
             except Unreadable as error:

@@ -10,6 +10,7 @@ _SIDE = "src|source|dst|dest(?:ination)?|local|remote"
 _LENGTH = "len(?:gth)?|bits|size"
 _FIRST = "start(?:ing)?|first|begin|low|min|rangefrom"
 _LAST = "end(?:ing)?|stop|last|high|max|rangeto"
+_SPAN = "ranges?|spans?"
 _OF_RANGE = (
     "dhcp|scope|lease|usable|useable|assignable|available|valid|reserved|excluded|exclusion|static|dynamic"
     "|allocation|vpn|nat|lan|vlan"
@@ -50,6 +51,37 @@ def is_of_addresses(heading: str) -> bool:
 def is_only_of_addresses(heading: str) -> bool:
     """The same, and it is one word or has no unknown ones, so it is hardly the start of a sentence."""
     return len(heading.split()) == 1 or _says(heading, _OF_ADDRESS)
+
+
+def may_head_entries(heading: str) -> bool:
+    return is_of_addresses(heading) or may_be_first(heading) or is_from(heading)
+
+
+def is_known(heading: str) -> bool:
+    """Whether all of it says what a column beside the addresses holds."""
+    return is_extent(heading) or _is_known_measure(heading) or is_count(heading) or heading == "#"
+
+
+def is_extent(heading: str) -> bool:
+    """Whether all of it names something that may say how far an entry reaches."""
+    return (
+        is_length(heading) or may_be_length(heading) or is_last(heading) or _says(heading, _SPAN, _OF_RANGE)
+    )
+
+
+def may_be_extent(heading: str) -> bool:
+    """The same for a word of it."""
+    found = re.search(f"prefix|pfx|cidr|mask|{_LENGTH}", _words(heading))
+    return (
+        bool(found) or is_extent(heading) or is_span(heading) or may_be_size(heading) or may_be_last(heading)
+    )
+
+
+def is_span(heading: str) -> bool:
+    """Whether its last word says that it gives ranges, and no other says that they are of something else."""
+    words = _words(heading)
+    is_of_others = re.search(rf"\b(?:{_MEASURE}|{_NOTE}|time)s?\b", words)
+    return bool(re.search(rf"\b(?:ip)?(?:{_SPAN})$", words)) and not is_of_others
 
 
 def is_first(heading: str) -> bool:
@@ -167,6 +199,12 @@ def _is_known_measure(heading: str) -> bool:
     filler = f"(?:{_COUNT}|{_SIDE}|in|out|sent|received|tcp|udp|orig|resp)"
     pattern = f"{filler}{{0,3}}(?:(?:{_MEASURE})s?{filler}{{0,3}}){{1,3}}"
     return bool(re.fullmatch(pattern, _words(heading).replace(" ", "")))
+
+
+def is_of_fractions(heading: str) -> bool:
+    """Whether `3/8` is a score or a place under it, and no network that is cut short."""
+    places = "rack|slot|shelf|unit|bay|room|floor|position|location|rating|grade|ratio|cvss"
+    return is_measure(heading) or bool(re.search(rf"\b(?:{places})s?$", _words(heading)))
 
 
 def is_count(heading: str) -> bool:

@@ -11,14 +11,16 @@ from dataclasses import dataclass
 from hypersum.analysis.lists import headings
 from hypersum.analysis.lists.grid import cell_at
 from hypersum.analysis.lists.tally import Tallied
-from hypersum.analysis.lists.words import LIKE_LENGTH, WHOLE_NUMBER, host_of, starts_network
+from hypersum.analysis.lists.words import LIKE_LENGTH, NOTHING, WHOLE_NUMBER, host_of, starts_network
 from hypersum.analysis.notation import V4, Unreadable, prefix_range
 
 # The least number that hints at a network's size. Counts of packets are often smaller, and fit by chance.
 LEAST_SIZE, LEAST_SIZE_OF_COUNT = 4, 128
-_ENDING = re.compile(r"\.?([0-9]{1,3}(?:\.[0-9]{1,3}){0,2})").fullmatch
+_ENDING = re.compile(r"[x*.]*([0-9]{1,3}(?:\.[0-9]{1,3}){0,2})(?:[\s,;]+[.0-9]+)*").fullmatch
 _HEXTET = re.compile(r":?([0-9a-fA-F]{1,4})").fullmatch
-_SPAN = re.compile(r"\.?([0-9]{1,3})\s*[-\N{EN DASH}]\s*\.?([0-9]{1,3})").fullmatch
+_SPAN = re.compile(
+    r"\.?([0-9]{1,3})\s*(?:[-~\N{EN DASH}]|\.\.+|to)\s*\.?([0-9]{1,3})(?:$|\s*[,;]| [.0-9]+-)"
+).match
 
 
 @dataclass
@@ -72,14 +74,14 @@ def among(table: Tallied, others: Collection[int], read: list[int], *, is_headed
             continue
         if tally.slashes == tally.filled or (tally.filled > tally.blanks and headings.is_length(heading)):
             found.append(at)
-        elif (tally.numbers or tally.lengths or headings.is_last(heading)) and (
-            tally.slashes or not headings.is_measure(heading)
-        ):
+        elif (
+            tally.numbers or tally.lengths or headings.is_extent(heading) or headings.is_span(heading)
+        ) and (tally.slashes or not headings.is_measure(heading)):
             fits[at] = _Fit(LEAST_SIZE_OF_COUNT if at < read[0] or (is_headed and heading) else LEAST_SIZE)
     for number, cells in table.grid if fits else ():
         host = host_of(next(filter(None, (cell_at(cells, at) for at in read)), ""))
         for at, fit in fits.items() if host else ():
-            if cell := cell_at(cells, at):
+            if (cell := cell_at(cells, at)) and not (NOTHING(cell) and headings.is_span(table.heading(at))):
                 fit.add(cell, host, number)
     return found + [at for at, fit in fits.items() if _are_lengths(table, at, fit, min(read), is_headed)]
 
@@ -100,7 +102,11 @@ def _are_lengths(table: Tallied, at: int, fit: _Fit, address_at: int, is_headed:
     if not (sizes or lengths) or 2 * (sizes + lengths) < rows + is_count:  # A tie goes to a heading.
         may_end = heading and at == address_at + 1 and not (is_count or heading.lower().endswith("count"))
         is_end = headings.may_be_last(heading) and 2 * fit.endings >= fit.rows - fit.words
-        if fit.spans or (fit.rises and (is_end or (may_end and fit.octets == fit.rows))):
+        if (
+            fit.spans
+            or (fit.rows and headings.is_span(heading))
+            or (fit.rises and (is_end or (may_end and fit.octets == fit.rows)))
+        ):
             raise Unreadable(
                 f"column {table.names(at)} may give the ends of ranges: write FIRST-LAST, "
                 "or head it hits if it counts something else",

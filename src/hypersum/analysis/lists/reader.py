@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Collection, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import chain, pairwise, takewhile
 from operator import itemgetter
 from pathlib import Path
@@ -31,7 +31,6 @@ from hypersum.analysis.lists.words import (
 )
 from hypersum.analysis.notation import V4, Range, Unreadable, is_like_address, meanings, parse_range
 from hypersum.errors import HypersumError
-from hypersum.forks import LIBRARIES
 
 MAX_LIST_BYTES = 128 << 20  # A feed of a million rows.
 
@@ -72,11 +71,12 @@ class Table:
     """A list. Iterate for each entry and the cells of its row."""
 
     def __init__(
-        self, text: str, name: str, column: str | None = None, of_text: Collection[str] = ()
+        self, text: str | Grid, name: str, column: str | None = None, of_text: Collection[str] = ()
     ) -> None:
         self._name, self._line, self._is_chosen = name, 1, column is not None
+        self._column, self._of_text = column, of_text
         with self._naming_the_line():
-            self.grid = _grid_of(text, has_labels=bool(of_text))
+            self.grid = text if isinstance(text, Grid) else _grid_of(text, column, has_labels=bool(of_text))
             self.columns = Columns(self.grid, column, of_text)
         self._accounts = Accounts(self.columns)
         self._means_hosts = {at: self.columns.means_hosts(at) for at in self.columns.lengths}
@@ -94,7 +94,7 @@ class Table:
         columns = self.columns
         is_plain = len(columns.read) < 2 and not (columns.lengths or columns.lasts or self._is_chosen)
         place = max(columns.read, default=0)
-        is_plain &= set(self._accounts.open) <= {place}
+        is_plain &= set(self._accounts.open) <= {place} and not self.grid.loose_extent
         with self._naming_the_line():
             for number, cells in self.grid:
                 if is_plain:
@@ -108,8 +108,31 @@ class Table:
                             continue
                 self._line = number
                 for entry in self._entries(cells):
+                    if (key := self.grid.loose_extent) and entry[0] == entry[1]:
+                        raise Unreadable(
+                            f"{key[:40]!r} may say how far the entries reach: "
+                            "put its value in one object with its address, or else rename it"
+                        )
                     yield entry, cells
             self._accounts.settle_rest()
+            self._require_one_reading()
+
+    def _require_one_reading(self) -> None:
+        """A remark that may be headings must make no difference."""
+        numeric = sum(
+            bool(own.addresses or own.numbers or own.lengths) for own in self.columns.tallies.values()
+        )
+        # Between spaces any sentence has cells, so some other column must be able to give an extent.
+        for line, rows in self.grid.other_readings() if numeric > self.grid.is_spaced else ():
+            with suppress(HypersumError):
+                other = {entry for entry, _ in Table(rows, self._name, self._column, self._of_text)}
+                if other == {entry for _, cells in rows for entry in self._entries(cells)}:
+                    continue
+            raise Unreadable(
+                "this remark may be headings, which would change what is selected: "
+                "write it without its mark at the top of a file of its own rows, or else drop it",
+                line,
+            )
 
     def _entries(self, cells: list[str]) -> Iterable[Range]:
         read = self.columns.read
@@ -170,10 +193,10 @@ class Table:
             raise HypersumError(f"{self._name}, line {line[0] if line else self._line}: {message}") from None
 
 
-def _grid_of(text: str, *, has_labels: bool) -> Grid:
+def _grid_of(text: str, column: str | None, *, has_labels: bool) -> Grid:
     text = text if text.isascii() else _INVISIBLE.sub("", text)
     if not (before := _JSON.match(text)):
-        return Text(text, has_labels)
+        return Text(text, column, has_labels)
     return Json("\n" * before[1].count("\n") + text[before.end(1) :] if before[1] else text)
 
 
@@ -244,8 +267,7 @@ def read_text(path: Path) -> str:
             else:
                 text += chunk.decode()  # It grows in place, so a long feed is in memory only once.
     if rest:
-        with LIBRARIES:
-            from ftfy import guess_bytes
+        from ftfy import guess_bytes
 
         try:
             text = guess_bytes(b"".join([text.encode(), *rest]))[0].removeprefix("\N{BYTE ORDER MARK}")

@@ -40,7 +40,8 @@ _SEPARATORS = re.compile(r"""(?:[\[({]["']|["'][\])}]|[\s,;|"'])+""")  # As Pyth
 _WORD = r"""[^-\s,;|"'\N{EN DASH}\N{EM DASH}]+"""
 _DASH = re.compile(rf"(?<![\w.:])({_WORD})(\s*[-\N{{EN DASH}}\N{{EM DASH}}]\s*)(?=({_WORD}))")
 _UP_TO = re.compile(
-    r"((?:[0-9]{1,3}\.){3}[0-9]{1,3})\s+(?:to|until|till|through|thru|~|\.{2,3})\s+(\.?[0-9]{1,3})(?![\w.:])",
+    r"((?:[0-9]{1,3}\.){3}[0-9]{1,3})\s+(?:(?:up )?to|until|till?|through|thru|bis|à|al|até|hasta|tot|t/m"
+    r"|~|-+>|\.{2,3}|…)\s+(\.?[0-9]{1,3})(?![\w.:])",
     re.IGNORECASE,
 )
 _SLASH = re.compile(r"([0-9]|:[0-9a-fA-F]{0,4})\s*/\s*(?=[0-9])")
@@ -115,6 +116,12 @@ def sightings(text: str) -> list[str]:
 
 def mentions_address(text: str) -> bool:
     return bool(sightings(text))
+
+
+def is_amid_text(cell: str) -> bool:
+    """Whether its addresses are, so that it doesn't start with one."""
+    word = first_word(armed(cell))
+    return not any(map(word.startswith, sightings(word)))
 
 
 def _is_name(text: str) -> bool:
