@@ -39,3 +39,15 @@ That replaced the checks for a stray column, for a row without an entry, for tex
 | Drop the rules for ranges and lengths | A lost length leaves no address behind, so the count can't see it |
 
 Of 80,000 generated tables and documents, 23,000 were read, and none of those lost an address. In one run of 100,000 rows on a busy machine, JSON took twice as long as before, and a plain list as long.
+
+## Remarks that may be headings
+
+Each guess at whether a `#` line is headings caused the next bug (R142, R160, R161, R164, R165). Now `remarks` takes one for the headings only if no sentence looks like it:
+it has Zeek's mark or a cell `#`, or it is as wide as the row and has no space after its separators, has only known headings, or has the chosen column.
+Any other that hints at headings, wherever it stands, is tried as the headings of its rows. Unless they select the same either way, the list is refused.
+
+| Option | Why not |
+| --- | --- |
+| Try every remark | Unknown headings are weighed more strictly than none, so `# Scanner IP list, from the SOC` would stop an ordinary list |
+| Take no remark for headings | Feeds write `# network,prefix_length`, and their users can't edit them |
+| Take the reading that isn't refused | `# Internal IP list, by VLAN id` would hide the length in `10.0.0.0,24` |
