@@ -139,3 +139,9 @@ def test_a_grb_of_an_earlier_release_does_not_get_the_rest_of_another_export(tmp
         for name in "old", "old.rest.csv":
             archive.add(tmp_path / name, name.replace("old", "old.grb"))
     assert own and total(path) is total(tmp_path / "both.tar") is None
+
+
+@pytest.mark.parametrize("format_", ["csv", "mtx"])
+def test_a_long_name_of_letters_that_take_several_bytes_can_be_written(tmp_path, format_):
+    export(view := view_of(HOURS), format_, out := tmp_path / f"{'日' * 80}.{format_}")
+    assert total(out) == addressed(view)

@@ -36,10 +36,15 @@ def settle(file: BinaryIO, temporary: Path, path: Path, *, alone: bool = True) -
         sync_folder(path.parent)
 
 
+def hidden_stem(path: Path) -> str:
+    """Return the start of a hidden name beside it. A name's limit is in bytes, and an ending must fit."""
+    return "." + os.fsencode(path.name)[:200].decode(errors="ignore")
+
+
 @contextmanager
 def writing(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
     """Yield a file that replaces `path` whole if the block ends well, and otherwise vanishes."""
-    temporary = path.with_name(f".{path.name[:200]}.{os.urandom(4).hex()}.tmp")
+    temporary = path.with_name(f"{hidden_stem(path)}.{os.urandom(4).hex()}.tmp")
     try:
         with open(temporary, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
             yield file

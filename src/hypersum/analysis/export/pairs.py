@@ -37,9 +37,8 @@ def writing_pair(out: Path | None, *, has_rest: bool) -> Iterator[tuple[BinaryIO
     rest = real_path(rest_of(out)) if has_rest else rest_of(out)
     if is_stream(rest):
         raise HypersumError(f"{rest_of(out)} is not a file, so it can't be replaced: export to another name")
-    old, new = (
-        rest.with_name(f"{_stem(rest)}.{os.urandom(_TOKEN_BYTES).hex()}.{age}") for age in ("old", "new")
-    )
+    stem = durable.hidden_stem(rest)
+    old, new = (rest.with_name(f"{stem}.{os.urandom(_TOKEN_BYTES).hex()}.{age}") for age in ("old", "new"))
     written = None
     try:
         with writing(out) as file:
@@ -83,10 +82,6 @@ def digest_of(path: Path) -> str:
         return file_digest(file, "sha256").hexdigest()
 
 
-def _stem(rest: Path) -> str:
-    return f".{rest.name[:200]}"
-
-
 def _hidden(rest: Path) -> list[Path]:
-    pattern = f"{glob.escape(_stem(rest))}.{'[0-9a-f]' * 2 * _TOKEN_BYTES}"
+    pattern = f"{glob.escape(durable.hidden_stem(rest))}.{'[0-9a-f]' * 2 * _TOKEN_BYTES}"
     return [path for age in ("old", "new") for path in rest.parent.glob(f"{pattern}.{age}")]
