@@ -118,3 +118,8 @@ def test_json_loses_no_extent_however_it_is_wrapped(key, extent):
 def test_an_extent_that_is_not_understood_is_refused(tmp_path, text):
     with pytest.raises(HypersumError, match=r"line \d: "):
         read(tmp_path, text)
+
+
+def test_a_later_remark_does_not_end_the_doubt_about_the_first():
+    text = "# Name of site, Length, IP\nweb, 32, 10.0.1.7\n# Printers, desks, hosts\nlab, 24, 10.0.0.0\n"
+    assert selected(text) is None

@@ -4,6 +4,7 @@ import json
 import re
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from functools import lru_cache
 from itertools import chain, filterfalse, starmap
 from typing import Any
 
@@ -183,6 +184,7 @@ def _may_be_extent(key: str | int, text: str) -> bool:
     return text.isdigit() or bool(LIKE_LENGTH(text)) or is_length(str(key))
 
 
+@lru_cache(1024)
 def _is_of_extent(key: str) -> bool:
     return is_extent(key) or is_span(key) or may_be_size(key)
 

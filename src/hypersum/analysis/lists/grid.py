@@ -4,7 +4,7 @@ import csv
 import re
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from itertools import chain, islice
+from itertools import chain, islice, pairwise
 
 from hypersum.analysis.lists.headings import is_of_addresses, may_head_entries
 from hypersum.analysis.lists.remarks import Remark
@@ -95,33 +95,22 @@ class Text(Grid):
         return ((number, cells) for number, _, cells in self._rows())
 
     def other_readings(self) -> Iterator[tuple[int, Rows]]:
-        remarks = sorted(self._remarks.items(), reverse=True)
-        doubted, rows = dict[tuple[str, ...], int](), list[Row]()
-
-        def readings() -> Iterator[tuple[int, Rows]]:
-            for names, line in doubted.items():
-                if [*filter(None, names)] != [*filter(None, self.header)]:
-                    yield line, Rows([*names], rows, is_spaced=self.is_spaced)
-
+        """A remark heads the rows up to the next such, but the first ones may head them all."""
+        remarks, rows = sorted(self._remarks.items(), reverse=True), list[Row]()
+        doubted = dict[int, dict[tuple[str, ...], int]]()  # Their lines, by their first row and their names.
         for number, cells in self if remarks else ():
-            found = {}
-            while (
-                remarks
-                and remarks[-1][0] < number
-                and len(cells) > 1
-                and any(map(starts_with_address, cells))
-            ):
+            while remarks and remarks[-1][0] < number and cells[1:] and any(map(starts_with_address, cells)):
                 line, text = remarks.pop()
                 if (remark := Remark(text, self._separator, cells)).may_be_headings():
-                    found[tuple(remark.names)] = line
-            if found:
-                yield from readings()
-                doubted, rows = found, []
+                    doubted.setdefault(len(rows), {})[tuple(remark.names)] = line
             if doubted:
                 rows.append((number, cells))
             elif not remarks:
                 break
-        yield from readings()
+        for start, stop in pairwise([*doubted, len(rows)]):
+            for names, line in doubted[start].items():
+                if [*filter(None, names)] != [*filter(None, self.header)]:
+                    yield line, Rows([*names], rows[start:stop] if start else rows, is_spaced=self.is_spaced)
 
     def _take_header(self, titles: list[Title], first: list[str], column: str | None) -> None:
         at = next(at for at, cell in enumerate(first) if starts_with_address(cell))
