@@ -25,7 +25,7 @@ from hypersum.paths import absolute, real_path
 from hypersum.plan.bands import Shape, Worker
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
-from hypersum.plan.receipt import Ack
+from hypersum.plan.receipt import Ack, Segment
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.stored import CAPTURES
 from hypersum.store import durable, layout
@@ -202,13 +202,19 @@ class _Builder:
         days: set[str] = set()
         # The largest go first, so that no core is left alone with one at the end.
         largest_first, all_bytes = sorted(captures, key=_size, reverse=True), sum(map(_size, captures))
+        # Of a capture with untimed packets and its copy, the shorter must come second. So such files wait.
+        held: dict[Path, Segment] = {}
 
-        async def count_file(path: Path, tap: str, name: str, *, lasts: bool) -> Ack:
+        async def count_file(path: Path, tap: str, name: str, *, lasts: bool) -> Ack | None:
             # A file that is much of the input gets as much of the cores.
             threads = max(1, min(self.jobs, self.jobs * _size(path) // max(1, all_bytes)))
             job = FileCount(absolute(path), tap, name, self.shape.sample_stride, threads)
             try:
-                for day in (segment := await self.crew.take(job)).days:
+                segment = held.get(path) or await self.crew.take(job)
+                if lasts and path not in held and (segment.census.first_untimed or segment.is_dated_1970):
+                    held[path] = segment
+                    return None
+                for day in segment.days:
                     await self._require_receipts(day)
                 ack = await take_in(segment, self.crew, self.index, lasts=lasts)
             except Deposed:
@@ -218,7 +224,7 @@ class _Builder:
             await self.index.commits.flush()
             return ack
 
-        async def count(path: Path) -> Ack:
+        async def count(path: Path) -> Ack | None:
             if _is_file(path):
                 return await count_file(path, tap or names.tap_of(path), names.name_of(path), lasts=True)
             # Settling a capture's identity may take a second reading, which a pipe can't give.
@@ -229,7 +235,8 @@ class _Builder:
         async def take_turns(waiting: Iterator[Path], later: list[Path] | None) -> None:
             for path in waiting:
                 try:
-                    days.update((ack := await count(path)).days)
+                    if not (ack := await count(path)):
+                        continue
                 except Refused as error:
                     # The file that it must be compared with may have moved, and be among the others.
                     is_uncompared = isinstance(error.__cause__, NotFound)
@@ -242,11 +249,13 @@ class _Builder:
                     self.result.refused.append(refusal := Refused(f"{names.text_of(path)}: {error}{advice}"))
                     on_file(refusal)
                 else:
+                    days.update(ack.days)
                     on_file(replace(ack, file=names.text_of(path)))
 
         # More turns than workers, so that a core counts while other files' commits wait for the disk.
         waiting, later = iter(largest_first), list[Path]()
         await all_of(take_turns(waiting, later) for _ in range(2 * self.jobs + 16))
+        await take_turns(iter(sorted(held, key=lambda path: (-held[path].end, path))), later)
         await take_turns(iter(later), None)
         return days
 

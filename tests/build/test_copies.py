@@ -1,5 +1,6 @@
 """A capture counts once with a copy that `editcap` has rewritten, or whose end a power cut has spoiled."""
 
+import gzip
 import random
 import shutil
 import struct
@@ -75,6 +76,21 @@ def test_a_copy_that_editcap_has_rewritten_counts_once(name, order, tmp_path):
 def test_a_copy_that_has_dated_its_untimed_packets_counts_once(order, tmp_path):
     data = wire.pcapng(PACKETS) + NG.simple(PACKETS[0].frame)
     assert added(tmp_path, *[data, copy_of(data, tmp_path)][::order]) == [len(PACKETS) + 1, 0]
+
+
+@needs_editcap
+@pytest.mark.parametrize("longer", ["original", "copy"])
+def test_one_build_takes_the_longer_of_an_untimed_capture_and_its_copy_first(longer, tmp_path):
+    blocks = [NG.simple(p.frame) if n == 55 else wire.block(p, NG) for n, p in enumerate(PACKETS)]
+    short, long = (NG.section() + NG.interface() + b"".join(blocks[:end]) for end in (280, 300))
+    short, long = (
+        (copy_of(short, tmp_path), long) if longer == "original" else (short, copy_of(long, tmp_path))
+    )
+    # The shorter one is the larger file, so it is read first.
+    paths = [write(tmp_path / "tap/a.pcap", short), write(tmp_path / "tap/b.pcap.gz", gzip.compress(long))]
+    acks = []
+    assert not build(paths, tmp_path / "out", jobs=1, on_file=acks.append).refused
+    assert [ack.new_packets for ack in acks] == [300, 0]
 
 
 @each_order
