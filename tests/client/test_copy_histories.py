@@ -48,7 +48,8 @@ class File(NamedTuple):
     def frame(self, n):
         """Every boot greets alike. No other frame comes twice."""
         variant = 0 if n < GREETINGS else self.boot or 2 * (n >= self.fork)
-        return FRAMES[0 if self.tap.is_steady else variant * COUNT + n] + bytes([variant]) + n.to_bytes(2)
+        mark = bytes([variant, variant and self.fork == GREETINGS]) + n.to_bytes(2)
+        return FRAMES[0 if self.tap.is_steady else variant * COUNT + n] + mark
 
     def block(self, n):
         if n in self.tap.untimed:
@@ -99,8 +100,14 @@ async def check_once(days, boots, tap):
 async def history(days, tap, rng, story):
     boots, parent, is_whole, has_copy = set(), None, True, False
     forms = [(), (), ("pcap",), ("pcapng",), ("pcapng", "pcapng")]
-    for step in range(7):
-        kind = rng.choice(["send"] * 6 + ["append", "append", "delete", "delete", "let go"])
+    kinds = rng.choices(["send"] * 6 + ["append", "append", "delete", "delete", "let go"], k=7)
+    if rng.random() < 0.3:  # A watcher begins, perhaps beside a tap that sees the same first packets.
+        kinds[:4] = "append", "append", "append", rng.choice(["append", "let go"])
+        if rng.random() < 0.5:
+            story.append("beside")
+            assert not await refusal_of(days, File(tap, fork=GREETINGS))
+            boots.add("beside")
+    for step, kind in enumerate(kinds):
         if kind == "delete":
             story.append(day := rng.choice([UNTIMED_DAY, *DAYS]))
             for name in (day, WRAPPED_DAY) if tap.impossible else (day,):  # See P123.
@@ -134,7 +141,9 @@ async def history(days, tap, rng, story):
             is_old = not (step or tap.impossible or (tap.bits and file.forms)) and rng.random() < 0.3
             story.append((*file[1:], is_old))
             story.append(refusal := await refusal_of(days, file, TRUSTING_RULE if is_old else COUNTING_RULE))
-            if boot not in boots and not (days.gone and (file.end < 100 or days.has_old)):
+            # Only a file's own receipt has a hash of its first frames, and not those of its appends.
+            lacks_frames = days.has_old or ("append" in kinds[:step] and not is_whole)
+            if boot not in boots and not (days.gone and (file.end < 100 or lacks_frames)):
                 assert not refusal, "a sound file is refused"
             assert not (is_whole and "a day has been deleted since:" in refusal)
             boots.add(boot)
@@ -308,3 +317,14 @@ def test_a_copy_of_an_impossible_time_is_told_from_its_original(at, order, misha
 def test_a_packet_with_an_impossible_time_counts_once_after_a_deletion():
     tap = Tap(impossible=range(7, 8))
     story(File(tap, 120, ("pcap",)), DAYS[0], File(tap, 120))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P133: later appends are no relatives")
+def test_a_cut_covers_later_appends_that_have_nothing_to_rewrite():
+    async def scenario(days):
+        tap, parent = Tap(impossible=range(7, 8)), None
+        for first, end in pairwise((0, 190, 370)):
+            parent = await days.send(data_of(File(tap, end), first), parent)
+        assert "OUT 1-370`" in await refusal_of(days, File(tap, forms=("pcap",)))
+
+    with_days(scenario)
