@@ -1,13 +1,12 @@
 """Exact source-by-destination packet matrices. `open` and `read` are the ways in from Python.
 
-Every command and every node imports this file, so it imports next to nothing until it is asked to.
+Every command and every node imports this file, so it imports nothing until it is asked to.
 """
 
 from os import PathLike
 from typing import TYPE_CHECKING, Literal
 
 from hypersum.errors import HypersumError
-from hypersum.forks import LIBRARIES
 
 if TYPE_CHECKING:
     from hypersum.analysis.algebra.assoc import Assoc
@@ -23,8 +22,7 @@ def open(store: str | PathLike[str], *, max_cells: int = MAX_CELLS) -> "Store":
 
     An operation that must hold more than `max_cells` cells at once, at up to 100 bytes each, is refused.
     """
-    with LIBRARIES:
-        from hypersum.analysis.algebra.day import Store
+    from hypersum.analysis.algebra.day import Store
 
     return Store(store, max_cells)
 
@@ -36,7 +34,6 @@ def read(
 
     `byte_order` says how an index stands for an IPv4 address. `reversed` has the first octet in the low byte.
     """
-    with LIBRARIES:
-        from hypersum.analysis.algebra import foreign
+    from hypersum.analysis.algebra import foreign
 
     return foreign.read(source, byte_order, max_cells)

@@ -1,6 +1,5 @@
 """A forked child must not share its parent's connections, nor wait for a lock that a lost thread held."""
 
-import concurrent.futures.thread  # noqa: F401
 import os
 import threading
 import time
@@ -10,13 +9,6 @@ from typing import Any, Generic, TypeVar
 from weakref import WeakKeyDictionary, finalize
 
 T = TypeVar("T")
-
-# Python and other libraries have locks of their own, which a child can't free. So a fork waits for these.
-# Whoever holds one may take a later one, and never an earlier.
-LIBRARIES = threading.RLock()  # For a late import, and for a library that imports as it goes.
-COMPUTING = threading.RLock()  # For one scan's cells.
-BRIEF = threading.RLock()  # For SQLite, OpenSSL, and for starting a process.
-_AWAITED = LIBRARIES, COMPUTING, BRIEF
 
 ENDING_S = 5.0  # The longest wait for a thread's end, in case its number has gone to another.
 
@@ -37,7 +29,7 @@ class Lock:
         per_process(self, Lock._start)
 
     def _start(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
 
     def __enter__(self) -> None:
         self._lock.acquire()
@@ -63,25 +55,23 @@ class _Mark:
     """It lives as long as Python runs in its thread."""
 
 
-def await_this_thread() -> bool:
-    """Have forks wait while this thread ends. Return whether that is new.
+def await_this_thread() -> None:
+    """Have forks wait while this thread ends.
 
-    A library may tidy up for a thread under a lock, after Python has let go of it.
+    OpenSSL tidies up for a thread under a lock, after Python has let go of it.
     """
-    if is_new := not hasattr(_own, "mark"):
+    if not hasattr(_own, "mark"):
         _own.mark = _Mark()
         finalize(_own.mark, _note_ending, threading.get_native_id())
-    return is_new
 
 
 def _note_ending(thread: int) -> None:
-    with BRIEF:
-        _forget_ended()
-        _ending.add(thread)
+    _ending.add(thread)
+    _forget_ended()
 
 
 def _forget_ended() -> None:
-    _ending.difference_update([own for own in _ending if not Path(f"/proc/self/task/{own}").exists()])
+    _ending.difference_update([own for own in _ending.copy() if not Path(f"/proc/self/task/{own}").exists()])
 
 
 def _await_endings() -> None:
@@ -98,9 +88,4 @@ def _start_again() -> None:
         start(owner)
 
 
-# The last to register goes first. So the locks of thread pools and of `logging`, which are imported above,
-# are still free for those whom a fork waits for.
-os.register_at_fork(before=_await_endings)
-for _lock in reversed(_AWAITED):
-    os.register_at_fork(before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release)
-os.register_at_fork(after_in_child=_start_again)
+os.register_at_fork(before=_await_endings, after_in_child=_start_again)

@@ -1,5 +1,6 @@
 """Forked children and threads that share an open store each get their own answer."""
 
+import signal
 import subprocess
 import sys
 import threading
@@ -16,20 +17,6 @@ SCRIPT = f"""
 import multiprocessing, sys
 from concurrent.futures import ThreadPoolExecutor
 import hypersum
-from hypersum.forks import LIBRARIES
-
-class Finder:
-    def find_spec(self, name, *_):
-        if not LIBRARIES._is_owned():
-            unawaited.append(name)
-
-unawaited, day = [], hypersum.open(sys.argv[1]).day("{DAY}")
-sys.meta_path.insert(0, finder := Finder())
-day.hunt(), day.drill("proto"), day.tap("tap").to_dict(), day.host("10.0.0.1"), day.windows([64])
-hypersum.read((day @ day).to_graphblas()), hypersum.read(day.to_pandas()), day.to_scipy(), repr(day)
-sys.meta_path.remove(finder)
-assert not unawaited, f"a fork would not wait for the import of {{unawaited}}"
-
 from hypersum.analysis import folder_workers
 
 folder_workers.START_S = folder_workers.HANDOVER_S = 0  # So that a small folder starts workers too.
@@ -45,11 +32,10 @@ numbers = list(range(1, 41)) * 3
 right = [100 + n for n in numbers]
 with ThreadPoolExecutor(4) as threads:
     assert list(threads.map(ask, numbers)) == right and multiply(0) == 40
-    meanwhile = threads.map(ask, numbers)
     with multiprocessing.get_context("fork").Pool(3) as pool:
         assert pool.map(ask, numbers, 1) == right
         assert pool.map(multiply, range(3)) == [40] * 3
-    assert list(meanwhile) == list(threads.map(ask, numbers)) == right
+    assert list(threads.map(ask, numbers)) == right
 """
 
 
@@ -149,63 +135,95 @@ def test_children_get_a_tap_s_own_hours_though_a_thread_was_adding_one_up(tmp_pa
 
 
 MEANWHILE_SCRIPT = f"""
-import faulthandler, importlib.abc, os, ssl, sqlite3, subprocess, sys, threading
+import importlib.machinery, os, sqlite3, ssl, sys, threading
 import hypersum
 
-parent, inside, forking = os.getpid(), threading.Event(), threading.Event()
-is_inside, what = False, sys.argv[2]
+parent, inside, release, what = os.getpid(), threading.Event(), threading.Event(), sys.argv[2]
 
 def stay():
-    "A thread stays here until a fork has begun, and for long enough for one that doesn't wait."
-    global is_inside
     if os.getpid() == parent and not inside.is_set():
-        is_inside = True
         inside.set()
-        forking.wait()
-        forked.wait(0.5)
-        is_inside = False
+        release.wait()
 
-class Finder(importlib.abc.MetaPathFinder):
+def ask():
+    day = hypersum.open(sys.argv[1]).day("{DAY}")
+    assert day.to_arrow().num_rows == hypersum.read(Table(day)).nnz == 40
+
+class Table:
+    def __init__(self, day):
+        self.day = day
+
+    def __arrow_c_stream__(self, requested_schema=None):
+        if what == "source":
+            stay()
+        return self.day.to_arrow().__arrow_c_stream__()
+
+class Finder:
     def find_spec(self, name, path, target=None):
-        spec = name == what and importlib.machinery.PathFinder.find_spec(name, path)
-        if spec:
+        if spec := name == what and importlib.machinery.PathFinder.find_spec(name, path):
             run = spec.loader.exec_module
             spec.loader.exec_module = lambda module: (stay(), run(module))
             return spec
 
-def ask():
-    store = hypersum.open(sys.argv[1])
-    if what == "Popen":
-        from hypersum.analysis import folder_workers
-        folder_workers._Worker(sys.argv[1])
-    day = store.day("{DAY}")
-    assert (day @ day).nnz == 40 if "graphblas" in what else day.to_arrow().num_rows == 40
-
-for module, name in (sqlite3, "connect"), (subprocess, "Popen"), (ssl.SSLSocket, "do_handshake"):
+for module, name in (sqlite3, "connect"), (ssl.SSLSocket, "do_handshake"):
     if name == what:
         setattr(module, name, lambda *a, real=getattr(module, name), **k: (stay(), real(*a, **k))[1])
 sys.meta_path.insert(0, Finder())
-forked = threading.Event()
-(thread := threading.Thread(target=ask)).start()
+threading.Thread(target=ask, daemon=True).start()
 assert inside.wait(120)
-forking.set()
+"""
+UNHINDERED_SCRIPT = f"""{MEANWHILE_SCRIPT}
 if not (pid := os.fork()):
-    faulthandler.dump_traceback_later(120, exit=True)
-    if is_inside:
-        os._exit(1)
+    os._exit(0)
+assert os.waitpid(pid, 0)[1] == 0
+ask()
+os._exit(0)
+"""
+IMPORTING_SCRIPT = f"""{MEANWHILE_SCRIPT}
+import signal
+if not (pid := os.fork()):
+    signal.alarm(5)
     ask()
     os._exit(0)
-forked.set()
-assert os.waitpid(pid, 0)[1] == 0
+os._exit(os.WTERMSIG(os.waitpid(pid, 0)[1]))
 """
 
 
-@pytest.mark.parametrize(
-    "call", ["connect", "do_handshake", "Popen", "hypersum.analysis.view", "pyarrow", "graphblas.core.matrix"]
-)
-def test_a_fork_waits_for_a_thread_that_holds_a_library_s_lock(tmp_path, start_cluster, call):
+@pytest.mark.parametrize("call", ["connect", "do_handshake", "source"])
+def test_a_thread_that_waits_holds_up_neither_other_threads_nor_a_fork(tmp_path, start_cluster, call):
     store = store_of("cluster" if call == "do_handshake" else "folder", tmp_path, start_cluster)
-    subprocess.run([sys.executable, "-c", MEANWHILE_SCRIPT, store, call], check=True, timeout=300)
+    subprocess.run([sys.executable, "-c", UNHINDERED_SCRIPT, store, call], check=True, timeout=120)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="R173: the child inherits the lock of an import")
+def test_a_child_that_is_forked_during_a_thread_s_import_gets_its_answer(tmp_path):
+    command = [sys.executable, "-c", IMPORTING_SCRIPT, publish(tmp_path, TRAFFIC), "pyarrow"]
+    if (done := subprocess.run(command, check=False, timeout=300)).returncode == signal.SIGALRM:
+        raise TimeoutError("the child hangs")
+    done.check_returncode()
+
+
+STARTING_SCRIPT = f"""
+import sys, threading
+from concurrent.futures import ThreadPoolExecutor
+import hypersum, suitesparse_graphblas
+
+def initialize(real=suitesparse_graphblas.initialize, **options):
+    starts.append(options)
+    again.set() if len(starts) > 1 else again.wait(1)
+    real(**options)
+
+starts, again, suitesparse_graphblas.initialize = [], threading.Event(), initialize
+day = hypersum.open(sys.argv[1]).day("{DAY}")
+with ThreadPoolExecutor(4) as threads:
+    assert list(threads.map(lambda _: (day @ day).nnz, range(4))) == [40] * 4 and len(starts) == 1
+"""
+
+
+def test_threads_start_graphblas_once(tmp_path):
+    subprocess.run(
+        [sys.executable, "-c", STARTING_SCRIPT, publish(tmp_path, TRAFFIC)], check=True, timeout=300
+    )
 
 
 ENDING_SCRIPT = """

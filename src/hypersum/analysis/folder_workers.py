@@ -11,7 +11,7 @@ import subprocess
 import sys
 import threading
 import weakref
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
 
@@ -20,7 +20,7 @@ import msgspec
 from hypersum.analysis.scan import answer
 from hypersum.analysis.sites import LOCAL_WORKERS
 from hypersum.errors import HypersumError, from_status
-from hypersum.forks import BRIEF, per_process
+from hypersum.forks import per_process
 from hypersum.matrix.cells import reuse_memory
 from hypersum.paths import absolute
 from hypersum.plan.stored import Ref
@@ -33,9 +33,8 @@ HANDOVER_S = 0.02  # The same, once workers run.
 
 class _Worker:
     def __init__(self, root: Path) -> None:
-        with BRIEF, ExitStack() as stack:  # A child would keep its pipes open, and this would wait.
-            ours, theirs = socket.socketpair()
-            stack.enter_context(theirs)
+        ours, theirs = socket.socketpair()
+        with theirs:
             command = [sys.executable, "-P", "-m", __name__, str(root)]
             # In a session of its own, so that Ctrl-C reaches only the parent. It ends when its socket does.
             environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}

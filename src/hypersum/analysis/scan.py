@@ -32,7 +32,7 @@ from hypersum.analysis.reductions import (
 from hypersum.analysis.rows import filtered, rolled_up
 from hypersum.analysis.selection import Count, Filter, Rollup
 from hypersum.errors import Corrupt, HypersumError
-from hypersum.forks import COMPUTING
+from hypersum.forks import Lock
 from hypersum.matrix.add import sum_tiles, summarize_sum
 from hypersum.matrix.block import Block
 from hypersum.matrix.cells import Cells, concatenate
@@ -56,6 +56,10 @@ TOGETHER_ANSWER_BYTES = 1 << 20  # With more, the scans that are left get no ans
 REMEMBER_BYTES = 16 << 20
 REMEMBER_CPU_S = 0.01
 _ENTRY_BYTES = 250
+
+# Threads overlap their waits for slices, but compute in turn: passing the interpreter's lock around
+# made four of them a quarter slower than one. So a process also holds one scan's cells at a time.
+_computing = Lock()
 
 
 class Scan(Struct, frozen=True, tag=True):
@@ -172,7 +176,7 @@ def _respond(asked: Request, slicer: Slicer) -> bytes:
 def _in_turn(scans: Sequence[Scan], slicer: Slicer) -> list[bytes]:
     # Readers send them to the node that holds their tiles, so there is no wait to overlap.
     # But many would keep other readers' narrow scans waiting.
-    with COMPUTING if len(scans) <= FEW_TOGETHER else nullcontext():
+    with _computing if len(scans) <= FEW_TOGETHER else nullcontext():
         answers = list[bytes]()
         while len(answers) < len(scans) and sum(map(len, answers)) <= TOGETHER_ANSWER_BYTES:
             answers.append(_respond(scans[len(answers)], slicer))
@@ -201,9 +205,7 @@ def evaluate(scan: Scan, slicer: Slicer) -> Answer[Any]:
         if held > scan.most_cells:
             return Answer(cuts=_cuts(blocks, pieces=2 * (held * count // read) // scan.most_cells))
 
-    # Threads overlap their waits for slices, but compute in turn: passing the interpreter's lock around
-    # made four of them a quarter slower than one. So a process also holds one scan's cells at a time.
-    with COMPUTING:
+    with _computing:
         return _reduce(scan, slices, scan.rollup.bits(section) if rolls else None)
 
 
@@ -272,7 +274,7 @@ def _check(entry: TileEntry, slicer: Slicer) -> Summary:
     for ref, blocks in zip(entry.refs, map(block_index, layers), strict=True):
         if blocks and not entry.lo <= blocks[0].first <= blocks[-1].last < entry.hi:
             raise Corrupt(f"{name(ref)} holds keys outside its range")
-    with COMPUTING:
+    with _computing:
         summary = summarize_sum(layers, FIRST, LAST)  # Decoding checks each block's keys against the index.
     if summary.stored_cells > entry.cells or (summary.stored_cells < entry.cells and entry.sums is None):
         raise Corrupt(

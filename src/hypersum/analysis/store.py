@@ -3,7 +3,6 @@
 from pathlib import Path
 
 from hypersum.errors import NotFound
-from hypersum.forks import LIBRARIES
 from hypersum.store.source import Source
 
 
@@ -11,13 +10,11 @@ def open_source(path: str | Path) -> Source:
     """Open a folder made by `build`, or the cluster that a client file describes."""
     path = Path(path)
     if path.is_dir():
-        with LIBRARIES:
-            from hypersum.analysis.folder_workers import ParallelFolder
+        from hypersum.analysis.folder_workers import ParallelFolder
 
         return ParallelFolder(path)
     if not path.exists():
         raise NotFound(f"{path}: no such store: name a folder made by `build`, or a cluster's client.toml")
-    with LIBRARIES:
-        from hypersum.client.cluster import Cluster
+    from hypersum.client.cluster import Cluster
 
     return Cluster(path)

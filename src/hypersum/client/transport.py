@@ -3,23 +3,20 @@
 import encodings.idna  # noqa: F401  # Or else a thread would import it, perhaps during a fork.
 import os
 import re
-import select
 import socket
 import ssl
 import sys
 import threading
-import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from http.client import HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
-from typing import Any
 
 import msgspec
 
 from hypersum.client.link import Link
 from hypersum.errors import Denied, HypersumError, Unavailable, from_status
-from hypersum.forks import BRIEF, await_this_thread, per_process
+from hypersum.forks import await_this_thread, per_process
 from hypersum.protocol.config import ClientConfig, host_of
 
 READ_BYTES = 1 << 20
@@ -77,45 +74,6 @@ def read_body(response: HTTPResponse) -> Iterator[bytes]:
     response.close()
 
 
-class _Context(ssl.SSLContext):
-    """A handshake takes OpenSSL's locks, so a fork waits for each of its steps, but never for the network."""
-
-    def wrap_socket(self, sock: socket.socket, *_: Any, **options: Any) -> ssl.SSLSocket:
-        timeout_s, began_s = sock.gettimeout(), time.monotonic()
-        with BRIEF:
-            wrapped = super().wrap_socket(sock, do_handshake_on_connect=False, **options)
-        try:
-            wrapped.setblocking(False)
-            while awaited := _shake_hands(wrapped):
-                (ready := select.poll()).register(wrapped, awaited)
-                left_ms = timeout_s and 1000 * max(began_s + timeout_s - time.monotonic(), 0)
-                if not ready.poll(left_ms):
-                    raise TimeoutError("the handshake timed out")
-            wrapped.settimeout(timeout_s)
-        except BaseException:
-            wrapped.close()
-            raise
-        return wrapped
-
-
-def _enter_openssl() -> None:
-    """It takes a lock of its own at a thread's first call, and at the thread's end."""
-    if await_this_thread():
-        ssl.RAND_bytes(1)  # This call keeps the interpreter's lock, so no fork can come.
-
-
-def _shake_hands(wrapped: ssl.SSLSocket) -> int:
-    """Return what the next step waits for, or 0."""
-    try:
-        with BRIEF:
-            wrapped.do_handshake()
-    except ssl.SSLWantReadError:
-        return select.POLLIN
-    except ssl.SSLWantWriteError:
-        return select.POLLOUT
-    return 0
-
-
 class Transport:
     """Thread-safe: a connection belongs to one thread from `take` until `give_back`."""
 
@@ -126,14 +84,12 @@ class Transport:
             raise Denied("the token is malformed: give it as `hypersum token create` printed it")
         self.cluster = config.ca_certificate  # No two clusters have the same.
         self.headers = {"Authorization": f"Bearer {config.token}"}
-        _enter_openssl()
-        with BRIEF:
-            self._context = _Context(ssl.PROTOCOL_TLS_CLIENT)
+        await_this_thread()
+        self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         # Some systems prefer P-384, which makes a handshake five times dearer at both ends.
         self._context.set_ecdh_curve("prime256v1")
         try:
-            with BRIEF:
-                self._context.load_verify_locations(cadata=config.ca_certificate)
+            self._context.load_verify_locations(cadata=config.ca_certificate)
         except (ssl.SSLError, TypeError, ValueError) as error:
             raise ValueError("`ca_certificate` must be the text of the cluster's ca.pem") from error
         per_process(self, Transport._start_pool)
@@ -145,7 +101,7 @@ class Transport:
 
     def connect(self, address: str, timeout_s: float) -> HTTPSConnection:
         """Return a new connection. A paused node accepts one, but never ends the handshake."""
-        _enter_openssl()
+        await_this_thread()
         connection = HTTPSConnection(address, timeout=timeout_s, context=self._context)
         with network_errors(address):
             connection.connect()
@@ -154,7 +110,7 @@ class Transport:
         return connection
 
     def take(self, address: str, timeout_s: float) -> HTTPSConnection:
-        _enter_openssl()
+        await_this_thread()
         idle = self._idle[address]
         while True:
             try:

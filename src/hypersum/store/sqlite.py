@@ -18,7 +18,6 @@ from tempfile import TemporaryDirectory
 import msgspec
 
 from hypersum.errors import Unavailable
-from hypersum.forks import BRIEF
 from hypersum.paths import for_sqlite
 from hypersum.store import sqlite_worker
 from hypersum.store.catalog import HEAD, key_range, seal, sealed_puts, unseal
@@ -42,7 +41,7 @@ def read_file(path: Path, prefix: str) -> dict[str, bytes]:
 
 def _read(path: Path, prefix: str) -> dict[str, bytes]:
     uri = for_sqlite(path).absolute().as_uri()
-    with BRIEF, contextlib.closing(sqlite3.connect(f"{uri}?mode=rw", uri=True)) as database:
+    with contextlib.closing(sqlite3.connect(f"{uri}?mode=rw", uri=True)) as database:
         return dict(unseal(*row) for row in sqlite_worker.perform(database, Select(*key_range(prefix))))
 
 

@@ -39,7 +39,6 @@ from hypersum.analysis.export.workers import batches
 from hypersum.analysis.rows import column_of, row_of
 from hypersum.analysis.selection import Lengths, Rollup, hours_text, parse_lengths
 from hypersum.errors import HypersumError
-from hypersum.forks import LIBRARIES
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS
@@ -198,17 +197,13 @@ class Array(Generic[A, K]):
 
     def to_arrow(self) -> "pyarrow.Table":
         """As in an export, unaddressed packets have rows too, so the last column adds up to `sum()`."""
-        with LIBRARIES:
-            import pyarrow as pa
+        import pyarrow as pa
 
-            from hypersum.analysis.export.arrow import array, strings
+        from hypersum.analysis.export.arrow import array, strings
 
         def table(cells: Cells) -> pa.Table:
             keys = map(strings, text.key_text(cells, self._term.rollup)[: len(self._axes)])
-            with LIBRARIES:
-                return pa.Table.from_arrays(
-                    [*keys, array(values(cells))], names=[*self._axes, self._term.unit]
-                )
+            return pa.Table.from_arrays([*keys, array(values(cells))], names=[*self._axes, self._term.unit])
 
         empty = valued(Section.SRC4, np.empty((0, 1), np.uint64), np.empty(0, self._term.dtype))
         parts = batches(self._load(self._max_cells, unaddressed=True), BATCH_WORDS)
@@ -216,9 +211,7 @@ class Array(Generic[A, K]):
 
     def to_pandas(self) -> "pandas.DataFrame":
         extra("pandas")
-        table = self.to_arrow()
-        with LIBRARIES:
-            return table.to_pandas()
+        return self.to_arrow().to_pandas()
 
     def __repr__(self) -> str:
         rows, notes = self._shown()

@@ -20,7 +20,6 @@ from hypersum.analysis.reductions import Histogram
 from hypersum.analysis.selection import Filter, Rollup
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
-from hypersum.forks import LIBRARIES
 from hypersum.matrix.keys import Section, reason_text
 
 if TYPE_CHECKING:
@@ -90,14 +89,12 @@ class Vector(Array["Vector", str]):
         """Index by numeric IPv4 address, or with `compact` by place in `keys`."""
         gb = extra("graphblas")
         (index,), data, (size,) = self._coordinates(compact)
-        with LIBRARIES:
-            return gb.Vector.from_coo(index, data, size=size)
+        return gb.Vector.from_coo(index, data, size=size)
 
     def to_scipy(self, *, compact: bool = False) -> "scipy.sparse.coo_array":
         sparse = extra("scipy.sparse")
         indexes, data, shape = self._coordinates(compact)
-        with LIBRARIES:
-            return sparse.coo_array((data, tuple(indexes)), shape=tuple(shape))
+        return sparse.coo_array((data, tuple(indexes)), shape=tuple(shape))
 
 
 class Assoc(Array["Assoc", tuple[str, str]]):
@@ -251,15 +248,13 @@ class Assoc(Array["Assoc", tuple[str, str]]):
         """Index by numeric IPv4 address, or with `compact` by place in `row_keys` and `column_keys`."""
         gb = extra("graphblas")
         indexes, data, (height, width) = self._coordinates(compact)
-        with LIBRARIES:
-            return gb.Matrix.from_coo(*indexes, data, nrows=height, ncols=width)
+        return gb.Matrix.from_coo(*indexes, data, nrows=height, ncols=width)
 
     def to_scipy(self, *, compact: bool = False) -> "scipy.sparse.coo_array":
         """Index as `to_graphblas` does. Only a compact array is small enough for `tocsr()`."""
         sparse = extra("scipy.sparse")
         indexes, data, shape = self._coordinates(compact)
-        with LIBRARIES:
-            return sparse.coo_array((data, tuple(indexes)), shape=tuple(shape))
+        return sparse.coo_array((data, tuple(indexes)), shape=tuple(shape))
 
     def _packets(self) -> View | None:
         """Return the view that this is, if it is one, since the nodes can then do the work."""

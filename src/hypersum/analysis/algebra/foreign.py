@@ -27,7 +27,6 @@ from hypersum.analysis.rows import join
 from hypersum.analysis.selection import Lengths, Rollup, parse_lengths
 from hypersum.capture.formats import is_graphblas
 from hypersum.errors import HypersumError
-from hypersum.forks import LIBRARIES
 from hypersum.matrix.keys import Section, reason_text
 from hypersum.paths import real_path
 
@@ -46,8 +45,7 @@ def read(source: object, byte_order: ByteOrder | None, max_cells: int) -> Assoc:
         is_path = isinstance(each, str | os.PathLike)
         names.append(str(each) if is_path else f"a {type(each).__name__}")
         try:
-            with LIBRARIES:
-                reader.add_path(Path(each).expanduser()) if is_path else reader.add_object(each)  # type: ignore[arg-type]
+            reader.add_path(Path(each).expanduser()) if is_path else reader.add_object(each)  # type: ignore[arg-type]
         except MemoryError:
             raise
         except (HypersumError, ValueError, OSError, pa.ArrowException, tarfile.TarError) as error:

@@ -23,7 +23,6 @@ from hypersum.analysis.algebra.terms import (
 )
 from hypersum.analysis.rows import column_of, distinct, find, join, prefix_ends, row_of
 from hypersum.analysis.selection import Filter, Rollup
-from hypersum.forks import LIBRARIES
 from hypersum.matrix.cells import Cells, Words
 from hypersum.matrix.keys import Section
 
@@ -99,10 +98,9 @@ def _multiply(left: Cells, right: Cells, max_cells: int) -> Cells:
     check_size(min(int(meetings), len(rows) * len(columns)), max_cells)
 
     def product(a: NDArray[Any], b: NDArray[Any]) -> Any:
-        with LIBRARIES:
-            first = gb.Matrix.from_coo(i, left_k, a, nrows=len(rows), ncols=len(inner))
-            second = gb.Matrix.from_coo(right_k, j, b, nrows=len(inner), ncols=len(columns))
-            return first.mxm(second, gb.semiring.plus_times).new().to_coo()
+        first = gb.Matrix.from_coo(i, left_k, a, nrows=len(rows), ncols=len(inner))
+        second = gb.Matrix.from_coo(right_k, j, b, nrows=len(inner), ncols=len(columns))
+        return first.mxm(second, gb.semiring.plus_times).new().to_coo()
 
     kind = np.result_type(values(left), values(right))
     if kind.kind == "i":  # GraphBLAS's integers wrap silently, so the magnitudes are multiplied first.

@@ -25,7 +25,7 @@ from hypersum.analysis.selection import MAX_PERIODS, Filter, Lengths, Rollup
 from hypersum.analysis.sweep import MAX_RANGES
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
-from hypersum.forks import LIBRARIES
+from hypersum.forks import Lock
 from hypersum.matrix.cells import Cells, Words, concatenate
 from hypersum.matrix.keys import Section
 
@@ -347,11 +347,17 @@ def in_range(numbers: Values) -> Values:
     return numbers
 
 
+_starting_graphblas = Lock()
+
+
 def extra(module: str) -> Any:
     """Import one of the libraries of the `algebra` extra."""
     try:
-        with LIBRARIES:
-            return import_module(module)
+        library = import_module(module)
+        if module == "graphblas":
+            with _starting_graphblas:  # It starts at its first use, which fails if two threads make it.
+                _ = library.Matrix, library.Vector, library.semiring
+        return library
     except ModuleNotFoundError as error:
         remedy = "run `pip install '.[algebra]'` in hypersum's folder"
         raise MissingExtra(f"{error.name} is not installed: {remedy}") from None
