@@ -1,20 +1,23 @@
 """A tap that has died is as quiet in a hunt of that tap as in one of all."""
 
+import random
 from contextlib import closing
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from hypersum.analysis.hunt.findings import quiet_taps
 from hypersum.analysis.hunt.follow import Follower
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
 from hypersum.build import build
 from hypersum.errors import NotFound
-from hypersum.periods import start_s
+from hypersum.periods import HOURS, start_s
+from hypersum.plan.manifest import TapHours
 from hypersum.store.folder import Folder
-from tests.analysis.stores import write_captures
+from tests.analysis.stores import Memory, ipv4_cells, write_captures
 from tests.analysis.test_commands import DAY, DAYS, read, run
 
 
@@ -74,6 +77,12 @@ def test_a_dead_tap_is_reported_until_the_baseline_has_no_day_of_it(tmp_path, pa
 
 
 SHORT, FULL = dict.fromkeys(range(9, 14), 200), dict.fromkeys(range(24), 200)
+SMALL, STRAYS = dict.fromkeys(range(8, 18), 50), dict.fromkeys(HOURS, 2)
+
+
+def office(night, down=()):
+    hours = dict.fromkeys(HOURS, night) | dict.fromkeys(range(8, 18), 2000)
+    return {hour: count for hour, count in hours.items() if count and hour not in down}
 
 
 @pytest.mark.parametrize(
@@ -85,6 +94,14 @@ SHORT, FULL = dict.fromkeys(range(9, 14), 200), dict.fromkeys(range(24), 200)
         ([{"east": {0: 200, 1: 200, 7: 1, 9: 1, 12: 1}, "west": FULL}], {"east": range(2, 24)}),
         ([{"east": SHORT}, {"east": SHORT}], {}),
         ([{"east": SHORT}, {"east": dict.fromkeys(range(9, 12), 200)}], {"east": range(12, 14)}),
+        ([{"east": office(2)}, {"east": office(2, range(11, 16))}], {"east": range(11, 16)}),
+        ([{"east": office(2)}], {}),
+        ([{"east": SMALL | {12: 20_000}}], {}),
+        ([{"east": SMALL | {12: 20_000}, "west": FULL}], {}),
+        ([{"east": office(0), "west": FULL}] * 3, {}),
+        ([{"east": east, "west": FULL} for east in (office(2), STRAYS, office(2), office(2))], {}),
+        ([{"east": east, "west": FULL} for east in (office(2), STRAYS, STRAYS)], {"east": range(8, 18)}),
+        ([{"east": east, "west": FULL} for east in (STRAYS | {0: 200, 1: 200}, STRAYS)], {"east": range(2)}),
     ],
 )
 def test_stray_packets_and_silent_nights_neither_make_nor_hide_a_quiet_tap(tmp_path, days, quiet):
@@ -96,3 +113,43 @@ def test_stray_packets_and_silent_nights_neither_make_nor_hide_a_quiet_tap(tmp_p
     build([tmp_path / "in"], store := tmp_path / "store", jobs=1)
     found = [each for each in read(store, f"hunt {names[-1]}") if each["kind"] == "quiet-tap"]
     assert {each["address"]: each["hours"] for each in found} == {tap: [*own] for tap, own in quiet.items()}
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_exactly_a_tap_s_lost_hours_are_quiet_among_strays_and_floods(seed):
+    draw = random.Random(seed)
+    for _ in range(40):
+        days = [f"2020-03-0{n + 1}" for n in range(draw.choice([1, 2, 3, 4]))]
+        taps, lost = {}, {}
+        for tap in "abcd"[: draw.randint(1, 4)]:
+            rate = draw.choice([5, 50, 500, 2000, 10**5])
+            # It takes earlier days to tell one tap's night from a fault: two, if the night is silent.
+            has_night = rate < 100 or len(days) > 1
+            work = (
+                range(draw.randint(5, 9), draw.randint(18, 20))
+                if has_night and draw.random() < 0.6
+                else HOURS
+            )
+            night = draw.choice([3, 3, 60 if rate > 100 else 3, 0 if len(days) > 2 or rate < 100 else 3])
+            taps[tap] = [
+                [round(rate * draw.uniform(0.8, 1.2)) if h in work else draw.randint(0, night) for h in HOURS]
+                for _ in days
+            ]
+            start, today = draw.randint(work[0] + 8, work[-1]), taps[tap][-1]
+            if (event := draw.choice(["none", "flood", "fault"])) == "flood":
+                for hour in range(start - 4, start - draw.randint(1, 3)):
+                    today[hour] = 20_000 + 50 * rate
+            elif event == "fault" and rate > 100:
+                start = draw.randint(0, start) if len(days) > 1 else min(start, 19)
+                down, strays = range(start, min(start + draw.randint(1, 24), 23)), draw.choice([0, 3])
+                for hour in down:
+                    today[hour] = draw.randint(0, strays)
+                lost[tap] = [hour for hour in down if hour in work] if any(today) else list(HOURS)
+        store = Memory()
+        for at, day in enumerate(days):
+            own = {tap: TapHours(tuple(counts[at]), 1) for tap, counts in taps.items()}
+            # The cells are always the same, so that every earlier day is in the baseline.
+            store.publish(day, {hour: [ipv4_cells([1], 2, 1000)] for hour in HOURS}, own)
+        manifests = [store.manifest(day) for day in reversed(days)]
+        found = quiet_taps(manifests[0], manifests[1:], None, (), len(HOURS))
+        assert {each.address: each.hours for each in found} == {t: h for t, h in lost.items() if h}, taps

@@ -12,7 +12,15 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Words, packed
-from hypersum.analysis.hunt.ordinary import PROVING_HOURS, STRAY_SHARE, without_strays
+from hypersum.analysis.hunt.ordinary import (
+    PROVING_HOURS,
+    STRAY_SHARE,
+    TRICKLE_PACKETS,
+    tap_days,
+    tap_hour,
+    tap_profile,
+    without_strays,
+)
 from hypersum.analysis.hunt.signals import DAY_RATIO, MIN_PEERS, SLOW_DAYS, SUBNET, Marks, Rules
 from hypersum.analysis.rows import Rows
 from hypersum.analysis.selection import Lengths, hours_text
@@ -268,26 +276,33 @@ def quiet_taps(
 
     `earlier` are the baseline's days, and `latest` is the last earlier day, even if it is too small for that.
     """
-    usual = {tap: _busy_hour(seen.packets) for old in reversed(earlier) for tap, seen in old.taps.items()}
-    gone = {*usual, *latest.unsigned_taps} - {*latest.taps} if latest else set()
-    # The larger, since a dead tap's few packets would otherwise pass for its usual traffic.
-    usual |= {
-        tap: max(_busy_hour(own.packets), usual[tap])
-        if tap in usual
-        else _busy_hour(without_strays(own.packets))
-        for tap, own in manifest.taps.items()
-    }
-    names = sorted({*usual, *manifest.unsigned_taps})
+    known = {tap for old in earlier for tap in old.taps}
+    gone = {*known, *latest.unsigned_taps} - {*latest.taps} if latest else set()
+    names = sorted({*known, *manifest.taps, *manifest.unsigned_taps})
     busy = sorted(hour for hour in manifest.periods if hour != WHOLE_DAY)
     if not busy or not names:
         return
     seen = np.array(
         [manifest.taps[tap].packets if tap in manifest.taps else [0] * len(HOURS) for tap in names]
     )
-    rates = np.array([usual.get(tap, 0) for tap in names])[:, None]
+    pasts = [tap_days(tap, earlier) for tap in names]
+    if latest:  # It was dead then too, but for strays.
+        gone |= {
+            tap
+            for tap, past in zip(names, pasts, strict=True)
+            if tap in latest.taps
+            and max(latest.taps[tap].packets) < TRICKLE_PACKETS <= max(map(max, past), default=0)
+        }
+    rates = np.array(list(map(tap_profile, seen.tolist(), pasts)))
     # The median tap that was heard sets each hour's level, so a flood on one can't make the rest look quiet.
-    fallen = [_fallen(own, tap, earlier) for tap, own in zip(names, seen, strict=True)]
-    heard = [hour[hour > DEAD_SHARE] for hour in np.where(fallen, 0, seen / np.maximum(rates, 1)).T]
+    fallen = np.array(
+        [
+            _fallen(own, past if past and tap in earlier[0].taps else ())
+            for tap, own, past in zip(names, seen, pasts, strict=True)
+        ]
+    )
+    telling = np.where(fallen | (rates < QUIET_PACKETS), 0, seen / np.maximum(rates, 1))
+    heard = [hour[hour > DEAD_SHARE] for hour in telling.T]
     expected = rates * [min(np.median(shares), 1) if len(shares) else 1 for shares in heard]
     if earlier:  # An hour in which no tap was heard may be as it was the day before.
         for own, tap in zip(expected, names, strict=True):
@@ -297,7 +312,10 @@ def quiet_taps(
                 )
     # Without earlier days, a day that has ended may simply be short, and a few strays don't make it longer.
     real = _hours(np.array(without_strays(seen.sum(axis=0).tolist())) > 0)
-    busy = real if real and arrived == len(HOURS) and len(busy) - len(real) < PROVING_HOURS else busy
+    is_short = arrived == len(HOURS) and len(busy) - len(real) < PROVING_HOURS
+    # Nor does a night like the one with which it began.
+    if real and (is_short or sum(hour < real[0] for hour in busy) >= PROVING_HOURS):
+        busy = real
     first, last = (0, HOURS[-1]) if earlier else (busy[0], busy[-1])
     watched = np.isin(HOURS, range(first, min(arrived, last + 1)))
     quiet = (QUIET_RATIO * seen < expected) & (expected >= QUIET_PACKETS) & watched
@@ -323,20 +341,16 @@ def quiet_taps(
             )
 
 
-def _fallen(packets: Words, tap: str, earlier: Sequence[Manifest]) -> Marks:
+def _fallen(packets: Words, earlier: Sequence[Sequence[int]]) -> Marks:
     """Mark the hours far below both a tap's other hours and the same hours of its latest earlier day.
 
     A quiet night is like the night before, and a holiday's hours are like each other.
     """
-    if not earlier or tap not in earlier[0].taps:
-        return np.asarray(STRAY_SHARE * packets < _busy_hour(without_strays(packets.tolist())))
-    before = np.minimum(earlier[0].taps[tap].packets, _busy_hour(earlier[0].taps[tap].packets))
+    if not earlier:
+        return np.asarray(STRAY_SHARE * packets < tap_hour(packets.tolist()))
+    before = np.minimum(earlier[0], tap_hour(earlier[0], earlier[1:]))
     matched = np.sort(np.minimum(packets, before))[-PROVING_HOURS]
     return np.asarray(QUIET_RATIO * packets < np.minimum(before, matched))
-
-
-def _busy_hour(packets: Sequence[int]) -> float:
-    return float(np.median([count for count in packets if count] or [0]))
 
 
 def _before(values: Words) -> int:

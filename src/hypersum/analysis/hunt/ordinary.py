@@ -1,7 +1,10 @@
 """Which hours of a day can say what is usual: neither those of stray packets, nor only a flood's."""
 
 from collections.abc import Collection, Iterable, Sequence
-from statistics import median_high, median_low
+from statistics import median, median_high, median_low
+
+import numpy as np
+from numpy.typing import NDArray
 
 from hypersum.analysis.hunt.signals import HOUR_RATIO
 from hypersum.periods import HOURS, WHOLE_DAY
@@ -11,6 +14,8 @@ FULL_SHARE = 4  # An hour or an earlier day with under a quarter of the usual tr
 STRAY_SHARE = 32  # Far beyond a day's swing.
 STRAY_PACKETS = 100  # With no other day to go by, an hour with so many is traffic.
 PROVING_HOURS = 3  # So many show what a day is like. Fewer may be an event.
+EVENT_HOURS = 6  # On a small tap, so many hours of traffic may still be a flood.
+TRICKLE_PACKETS = 10  # In an hour. With more, the tap may be small and sound.
 
 
 def ordinary_hours(
@@ -24,6 +29,39 @@ def ordinary_hours(
     least = _above_strays(packets.values(), median_high(list(filter(None, medians)) or [0]))
     usual = median_low([count for count in packets.values() if count >= least] or [*packets.values()] or [0])
     return usual, tuple(hour for hour in sorted(packets) if packets[hour] * FULL_SHARE >= usual)
+
+
+def tap_hour(packets: Sequence[int], other_days: Sequence[Sequence[int]] = ()) -> float:
+    """Return a tap's ordinary hour: the median of its hours of traffic, unless they may be a flood."""
+    heard = [hour for hour in HOURS if packets[hour]]
+    large = [hour for hour in heard if packets[hour] >= STRAY_PACKETS]
+    small = [packets[hour] for hour in heard if hour not in large]
+    is_habit = any(day[hour] >= STRAY_PACKETS for day in other_days for hour in large)
+    has_died = (
+        bool(large) and heard.index(large[0]) < PROVING_HOURS and median(small or [0]) < TRICKLE_PACKETS
+    )
+    hours = large if len(large) > EVENT_HOURS or is_habit or has_died else heard
+    return median([packets[hour] for hour in hours] or [0])
+
+
+def tap_days(tap: str, earlier: Sequence[Manifest]) -> list[Sequence[int]]:
+    """Return a tap's hours on each earlier day. Days of nothing but strays count only if it has no other."""
+    days: list[Sequence[int]] = [old.taps[tap].packets for old in earlier if tap in old.taps]
+    return [day for day in days if max(day) >= STRAY_PACKETS or tap_hour(day) >= TRICKLE_PACKETS] or days
+
+
+def tap_profile(today: Sequence[int], earlier: Sequence[Sequence[int]]) -> NDArray[np.float64]:
+    """Return what a tap ordinarily hears in each hour. `earlier` are its days, the latest first."""
+    if not earlier:
+        return np.full(len(HOURS), float(tap_hour(today)))
+    rates = [tap_hour(day, [*earlier[:at], *earlier[at + 1 :]]) for at, day in enumerate(earlier)]
+    # It has grown only if most of its hours have more. Fewer may be a flood.
+    rate = float(max(rates[0], median(list(filter(None, today)) or [0])))
+    # One day's silence may have been a fault. Strays show that the tap was listening.
+    if len(earlier) == 1 and sum(0 < count < STRAY_PACKETS for count in earlier[0]) < PROVING_HOURS:
+        return np.full(len(HOURS), rate)
+    shares = (np.array(earlier) / np.maximum(rates, 1)[:, None]).max(axis=0)
+    return np.where(FULL_SHARE * shares < 1, rate * shares, rate)
 
 
 def without_strays(packets: Sequence[int]) -> list[int]:
