@@ -147,3 +147,9 @@ An independent tester of the operator's tools checked two more.
 | [C19](bugs/C19.md)'s expected failure is now a test of 20,000 changed shares (b78081e) | Fair, since the limit that the old one lowered is gone. The new one fails if a limit comes back, or if all shares go into one key. It calls the index alone, so the whole round rests on the test of a lost early copy, which now has one share to a key, and fails without the change in `expiry.py`. On three real nodes with one off, a rebuild that changed 1,200 shares ended and was exact |
 
 The tests of [O140](bugs/O140.md), [O141](bugs/O141.md), [O165](bugs/O165.md) and of C19's restore each fail without their fix. But the last one still passes if `_Version.sound` ignores a missing key of shares.
+
+An independent tester of storage checked one more.
+
+| Change | Verdict |
+| --- | --- |
+| [C171](bugs/C171.md): `placement/site.py` has disks that were all made smaller pass for ones that were always so small (d5f929c) | As strict. It is the rule that the product had, with the same threshold, and no assertion changed. It forgives no quota, and no other files unless every disk shrinks too. It also keeps the tests of kept captures from passing merely because their disks had shrunk. Two faults were planted: the loss to other files ignored, and every loss taken as meant. Each fails the same four tests of `test_lasting_data.py` before and after, and the new one too. Only that file was run. It is on by default, so a test of a shrunken disk must turn `sizes_late` off, and only the new one does |
