@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, patch
+from unittest.mock import patch
 
 from msgspec.structs import replace
 
@@ -137,7 +137,7 @@ def _all_published(status):
 
 
 def _give_up_unchecked():
-    return [patch.object(Losses, "_require_stuck", AsyncMock())]
+    return [patch.object(Losses, "_require_stuck", return_value=[])]
 
 
 def _salvage_drops_receipts():

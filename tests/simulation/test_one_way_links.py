@@ -65,7 +65,8 @@ def test_a_coordinator_that_most_nodes_cannot_work_with_is_replaced_for_good(fau
         }[fault]
         await until(lambda: coordinators(cluster).keys() - {first}, 40)
         await asyncio.wait_for(cluster.send(files[0]), 60)
-        second = coordinators(cluster)
+        second = {member: own for member, own in coordinators(cluster).items() if member != first}
+        await until(lambda: first not in coordinators(cluster), 1)  # It learns of that at its next commit.
         await asyncio.sleep(60)
         assert coordinators(cluster) == second and len(second) == 1 and not cluster.judge.broken
 

@@ -6,6 +6,7 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.client import health
+from hypersum.control.rounds import Rounds
 from hypersum.control.running import Runner
 from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.node.captures import Captures
@@ -120,6 +121,30 @@ def test_a_day_is_not_given_up_while_a_resend_is_healing_it():
             await cluster.send(FILES[-1])
             await is_refused(cluster, api.Delete(DAY, give_up=True), "may yet be published")
             await cluster.publish(api.Publish, DAY)
+        assert is_readable(cluster)
+
+    simulate(scenario(), 0)
+
+
+def test_a_day_is_not_given_up_if_a_resend_heals_it_while_the_nodes_are_asked_for_its_leaves():
+    may_count = Rounds.may_count
+
+    async def scenario():
+        async def overtaken(*arguments):
+            answer = await may_count(*arguments)
+            await cluster.send(files[0])
+            return answer
+
+        cluster = await striping(files := [file_of(0, start_s=0, packets=60, cells=5)])
+        with failing_rounds():
+            await send_and_lose(cluster, files[0])
+            cluster.lose_everywhere(".leaves-")
+        await cluster.ask(api.Publish(DAY))
+        await asyncio.sleep(40)
+        await cluster.ask(api.Delete(DAY, dry_run=True, give_up=True))
+        with failing_rounds(), patch.object(Rounds, "may_count", overtaken):
+            await is_refused(cluster, api.Delete(DAY, give_up=True), "nothing of .* is known to be lost")
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
         assert is_readable(cluster)
 
     simulate(scenario(), 0)

@@ -77,9 +77,10 @@ class Losses:
         day = self._day(call.day)
         if call.give_up and call.captures_only:
             raise HypersumError("a day is given up whole: leave out --captures")
-        if call.give_up:
-            await self._require_stuck(day)
-        elif _is_unfinished(day):
+        lacking = self._require_stuck(day) if call.give_up else []
+        if lacking and await self._rounds.may_count(day.day, lacking):
+            raise Busy(f"{day.day} may yet be published")
+        if not call.give_up and _is_unfinished(day):
             raise HypersumError(
                 f"{day.day} has captures that are not yet published: run `hypersum publish {day.day}` first, "
                 f"or `hypersum salvage {day.day}` if some are lost"
@@ -88,6 +89,9 @@ class Losses:
             await self._require_redundant(day)
         if not (call.captures_only or call.dry_run):
             await self._load_ledger(day)
+        # A file may have been sent again meanwhile, or a node come back. Neither changes the day's record.
+        if call.give_up and self._require_stuck(self._day(day.day)) != lacking:
+            raise Busy(f"{day.day} may yet be published")
         usage, captures = self._redundancy.usage(day), day.receipts - day.expired
         lacks_size = (captures and not usage.capture_bytes) or not (call.captures_only or usage.matrix_bytes)
         is_unmeasured = lacks_size and not self._redundancy.is_audited(day)
@@ -110,20 +114,21 @@ class Losses:
         if self._index.day(day.day) != day:
             raise Busy(f"{day.day} has changed while its receipts were read")
 
-    async def _require_stuck(self, day: Day) -> None:
+    def _require_stuck(self, day: Day) -> list[Receipt]:
+        """Return the receipts that it can't do without, if they are why."""
         name, loss = day.day, self._require_loss(day.day)
-        if not loss.receipts and _is_unfinished(day):
-            if not day.awaited:
-                raise HypersumError(f"{name} may yet be published: run `hypersum publish {name}` first")
-            if not (lacking := self._lacking(day, loss)):
-                raise Busy(f"{name} may yet be published")
-            if all(hopes := [self._silent_holders(receipt) for receipt in lacking]):
-                raise HypersumError(
-                    f"{name} may yet be published, since node {hopes[0][0]} has counted its lost captures: "
-                    "start that node, or `hypersum cluster drain` it if it is gone for good"
-                )
-            if await self._rounds.may_count(name, lacking) or self._index.day(name) != day:
-                raise Busy(f"{name} may yet be published")
+        if loss.receipts or not _is_unfinished(day):
+            return []
+        if not day.awaited:
+            raise HypersumError(f"{name} may yet be published: run `hypersum publish {name}` first")
+        if not (lacking := self._lacking(day, loss)):
+            raise Busy(f"{name} may yet be published")
+        if all(hopes := [self._silent_holders(receipt) for receipt in lacking]):
+            raise HypersumError(
+                f"{name} may yet be published, since node {hopes[0][0]} has counted its lost captures: "
+                "start that node, or `hypersum cluster drain` it if it is gone for good"
+            )
+        return lacking
 
     def _silent_holders(self, receipt: Receipt) -> list[str]:
         """Return the nodes with its leaves that are down, and not yet given up on."""
