@@ -17,6 +17,7 @@ from msgspec.structs import asdict, replace
 
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import Corrupt, InvariantError, NotFound
+from hypersum.periods import day_of
 from hypersum.plan import records, snapshot
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.ledger import Ledger
@@ -29,7 +30,7 @@ from hypersum.store.format1 import OldDay, OldManifest, OldReceipt, converted
 from hypersum.store.index import ARCHIVE_RECEIPTS
 from hypersum.work.comparing import compare
 from hypersum.work.gathering import CapturesMissing, gather
-from hypersum.work.pieces import Pieces
+from hypersum.work.pieces import Pieces, sums_before
 from hypersum.work.round import save_parts
 from hypersum.work.site import Site
 
@@ -232,7 +233,7 @@ async def _identified(
     taken = await _each_to_its_end(store.capture(olds[at]) for at in kept)
     segments = dict[int, Segment | None]()
     for at, outcome in zip(kept, taken, strict=True):
-        if outcome and olds[at].days and (strays := set(outcome.days) - {old.day, *olds[at].days}):
+        if outcome and (strays := await _strays(pieces, outcome, olds[at], old.day)):
             # No receipt would add those packets, so they stay where they were acknowledged.
             outcome = replace(outcome, refusal=outcome.refusal or f"it would date packets in {min(strays)}")
         segments[at] = outcome
@@ -258,6 +259,18 @@ async def _identified(
         keys[before.key] = segment.key
         ledger.append(replace(receipt, segment=segment))
     return ledger
+
+
+async def _strays(pieces: Pieces, segment: Segment, old: OldReceipt, day: str) -> set[str]:
+    """Return the days without a receipt of a capture that today's parser dates some of its own packets in.
+
+    Format 1 gave none to a day that had only skipped packets, since another receipt adds those.
+    """
+    days = set(segment.days) - {day, *old.days} if old.days else set[str]()
+    if not (days and old.census.skipped):
+        return days
+    skipped = await sums_before(pieces, segment, old.census.skipped)
+    return days & {day_of(h.epoch_hour) for h in segment.census.hours if h.packets > skipped[h.epoch_hour][0]}
 
 
 async def _uncounted(
