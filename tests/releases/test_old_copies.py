@@ -10,7 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from hypersum.capture.old_digest import digest_all
+from hypersum.capture.old_digest import digest_all, read_start
 from hypersum.capture.pieces import count_piece
 from hypersum.errors import Refused
 from hypersum.plan.ledger import Ledger
@@ -46,15 +46,18 @@ def segment_of(data, tap, name, old=None, skip=0):
 
 def shared(data, tap, form, packets=PACKETS):
     """Compare with the first 600 packets, as tap a sent them in some form."""
+    old = FORMS[form](packets[:600])
+    old = segment_of(old, "a", f"00.{form.partition('-')[0]}", OldDigest(*digest_all(io.BytesIO(old))))
+    return shared_with(old, data, tap)
 
+
+def shared_with(old, data, tap):
     async def read(_, reader):
         return reader(io.BytesIO(data))
 
     async def count(jobs, _):
         return [segment_of(data, tap, "new", skip=job.skip).pieces[0] for job in jobs]
 
-    old = FORMS[form](packets[:600])
-    old = segment_of(old, "a", f"00.{form.partition('-')[0]}", OldDigest(*digest_all(io.BytesIO(old))))
     pieces = SimpleNamespace(read=read, count=count)
     [fact] = asyncio.run(compare_with_old(pieces, segment_of(data, tap, "new"), [old], {}))
     return fact.shared
@@ -83,6 +86,29 @@ def test_the_file_itself_is_known_and_late_files_are_taken(form):
     assert shared(FORMS[form]([(PACKETS[0][0], other[0][1]), *other]), "b", form) == 0
     following = sorted((last_s + second - NOON, frame) for second, frame in [(NOON, other[0][1]), *other])
     assert shared(FORMS[form](following), "a", form) == 0
+
+
+def untimed_first():
+    ng = Ng(">")  # So that no copy has its bytes.
+    blocks = (ng.packet(second * 10**6, frame) for second, frame in PACKETS[1:600])
+    return ng.section() + ng.interface() + ng.simple(PACKETS[0][1]) + b"".join(blocks)
+
+
+@pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
+@pytest.mark.parametrize("is_copy_first", [False, True])
+@pytest.mark.parametrize("saved_as", ["pcap", "nsecpcap", "pcapng"])
+def test_a_conversion_is_refused_if_the_first_packet_has_no_time(saved_as, is_copy_first, tmp_path):
+    (path := tmp_path / "file").write_bytes(original := untimed_first())
+    copy = subprocess.check_output(["editcap", "-F", saved_as, path, "-"])
+    first, data = (copy, original) if is_copy_first else (original, copy)
+    old = segment_of(first, "a", "old", OldDigest(*digest_all(io.BytesIO(first))))
+    ledger = Ledger([Receipt(old.within(old.days[-1]), 0, 0, (), (), other_days=old.days[:-1])])
+    assert ledger.old_relatives(segment_of(data, "b", "new"), *read_start(io.BytesIO(data))) == [0]
+    with pytest.raises(Refused, match="it has, in another form, the first packet of old"):
+        shared_with(old, data, "b")
+    other = data.replace(PACKETS[0][1], PACKETS[0][1][::-1], 1)
+    related = ledger.old_relatives(segment_of(other, "b", "new"), *read_start(io.BytesIO(other)))
+    assert len(related) == (len(old.days) > 1)
 
 
 def test_the_next_boot_of_a_tap_whose_clock_starts_in_1970_is_taken():

@@ -14,7 +14,7 @@ from xxhash import xxh3_128, xxh3_128_digest
 from hypersum.capture.census import TRUSTING_RULE
 from hypersum.capture.compression import Chunk, Content, Stream
 from hypersum.capture.records import DETAIL, USUAL_SNAP_LENGTH, Bookmark, Records
-from hypersum.capture.window import Position, Window
+from hypersum.capture.window import UNTIMED, Position, Window
 
 _INTERFACES = 4
 _FILLER = re.compile(rb"(?:\xd4\xc3|\x4d\x3c)\xb2\xa1.{28}(?!\0{4})(....)\0{4}", re.DOTALL)  # No wire length.
@@ -60,21 +60,36 @@ def _head_of(stream: Stream) -> Head:
     return head
 
 
-def read_start(stream: Stream) -> tuple[bytes, int]:
-    """A receipt's `head`, and the first packet's second. They are empty and 0 if there is none."""
-    return (head := _head_of(stream)).digest, head.detail["second"].item()
+def _untimed_heads(head: Head) -> tuple[bytes, ...]:
+    """The first packet's as a simple packet block, if it has no time or the zero that a copy gives it."""
+    second, ticks, wire = head.detail[["second", "ticks", "wire"]].item()
+    if not head.found or not (second == UNTIMED or second == ticks == 0):
+        return ()
+    size = 16 + len(body := head.frame + bytes(-len(head.frame) % 4))
+    return tuple(xxh3_128_digest(struct.pack(f"{o}3I{len(body)}sI", 3, size, wire, body, size)) for o in "<>")
+
+
+def read_start(stream: Stream) -> tuple[bytes, int, tuple[bytes, ...]]:
+    """A receipt's `head`, the first packet's second, and the heads that it may have had without a time.
+
+    An untimed packet has second 0, as in a conversion. All are empty or 0 if there is no packet.
+    """
+    return (head := _head_of(stream)).digest, max(0, head.detail["second"].item()), _untimed_heads(head)
 
 
 def converted_heads(stream: Stream) -> set[bytes]:
     """The `head` of each pcap or pcapng file that a capture may have been converted from.
 
     A conversion may have dropped the nanoseconds, the interface's number and the flags, so each is tried.
+    It dates an untimed packet at zero, so each of those may have been the other.
     """
     frame = (head := _head_of(stream)).frame
     second, ticks, ticks_per_s, wire = head.detail[["second", "ticks", "ticks_per_s", "wire"]].item()
+    if second == UNTIMED:
+        second = ticks = 0
     if not head.found or not 0 <= second < 2**32:
         return set()
-    micros, lengths, heads = ticks * 10**6 // ticks_per_s, (len(frame), wire), set()
+    micros, lengths, heads = ticks * 10**6 // ticks_per_s, (len(frame), wire), {*_untimed_heads(head)}
     times = [(micros, 10**6), *((1000 * micros + nanos, 10**9) for nanos in range(1000))]
     for order in "<>":
         options = [b"", *(struct.pack(order + "HHII", 2, 4, flags, 0) for flags in range(3))]

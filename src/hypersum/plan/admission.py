@@ -28,7 +28,7 @@ MAX_FRAMING_BYTES = 2**22  # Enough for as many interfaces as a pcapng file may 
 class Offer(Struct, frozen=True):
     segment: Segment
     whole: Mapping[str, bool] = {}  # By upload: whether an equal segment was seen with all its copies.
-    old_start: tuple[bytes, int] | None = None  # If a day has asked: see `old_digest.read_start`.
+    old_start: tuple[bytes, int, tuple[bytes, ...]] | None = None  # If asked: see `old_digest.read_start`.
     restored: bool = False  # It was acknowledged once, so what has become of its other days is no matter.
 
     @property

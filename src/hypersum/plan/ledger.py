@@ -181,14 +181,16 @@ class Ledger:
         indexes = (self._indexes[key] for key, packets in facts if packets == parent.packets)
         return [index for index in indexes if self.receipts[index].segment.end > parent.packets]
 
-    def old_relatives(self, segment: Segment, head: bytes, second: int) -> list[int]:
-        """The same among those of format 1, for a first packet. A conversion keeps only its time."""
+    def old_relatives(
+        self, segment: Segment, head: bytes, second: int, untimed_heads: Collection[bytes] = ()
+    ) -> list[int]:
+        """The same among those of format 1, for a first packet. A conversion keeps only its time, if any."""
         olds = ((index, self.receipts[index]) for index in self.olds)
         return [
             index
             for index, old in olds
             if not _is_other_boot(segment, old)
-            if old.segment.head == head
+            if old.segment.head in (head, *untimed_heads)
             or old.other_days
             or any(hour.first_s <= second <= hour.last_s for hour in old.segment.census.hours)
         ]

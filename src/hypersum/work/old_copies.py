@@ -27,7 +27,7 @@ async def compare_with_old(
 ) -> list[Comparison]:
     if not olds:
         return []
-    (head, second), heads = (
+    (head, second, _), heads = (
         await pieces.read(segment, read_start),
         await pieces.read(segment, converted_heads),
     )
