@@ -84,4 +84,4 @@ async def _adopt_beginnings(segment: Segment, day: str, crew: Crew, index: DayIn
         if is_either_form and await crew.identities(segment, 0, [shared]) != [early.identity]:
             continue
         # It is equal to a receipt, so it isn't compared with those of format 1, and any `old_start` will do.
-        await index.offer(Offer(moved, whole={early.upload: False}, old_start=(b"", 0)))
+        await index.offer(Offer(moved, whole={early.upload: False}, old_start=(b"", 0, ())))
