@@ -319,7 +319,6 @@ def test_a_packet_with_an_impossible_time_counts_once_after_a_deletion():
     story(File(tap, 120, ("pcap",)), DAYS[0], File(tap, 120))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P133: later appends are no relatives")
 def test_a_cut_covers_later_appends_that_have_nothing_to_rewrite():
     async def scenario(days):
         tap, parent = Tap(impossible=range(7, 8)), None

@@ -133,13 +133,13 @@ class Ledger:
 
     def relatives(self, segment: Segment) -> list[int]:
         """Return the indexes of the receipts that may hold some of a segment's packets."""
-        going_on = self.going_on(segment.parent)
-        return [
-            index
-            for index, other in self._near_to(segment, going_on)
-            if segment.forms_like(other)
-            or (index in going_on if segment.parent else segment.may_be_form_of(other))
-        ]
+        near = self._near_to(segment, going_on := self.going_on(segment.parent))
+        if segment.parent:
+            return [at for at, one in near if segment.forms_like(one) or at in going_on]
+        like = {at: one for at, one in near if segment.forms_like(one) or segment.may_be_form_of(one)}
+        # An append's census doesn't show what the packets before it have to rewrite.
+        chains = {(one.head, one.start) for one in like.values()}
+        return [at for at, one in near if at in like or (one.parent and (one.head, one.start) in chains)]
 
     def beginning_of(self, segment: Segment) -> Segment | None:
         """Return one that is no append, and has the first packets of this one's capture."""
