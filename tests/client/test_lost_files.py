@@ -123,12 +123,14 @@ def test_a_number_that_dumpcaps_names_lack_holds_its_day_until_it_comes(spool, b
     assert signs_monday_off(spool)
 
 
+@pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("is_longer", [False, True])
-def test_a_compressed_copy_that_goes_unsent_holds_its_day_only_if_it_has_more(spool, is_longer):
+def test_a_compressed_copy_that_goes_unsent_holds_its_day_only_if_it_has_more(spool, is_longer, restarts):
     capture = Capture(start_s(MONDAY) + 300, seed=300)
     spool.add("east/b.pcap", capture.data(590))
     spool.wait()
-    spool.restart()
+    if restarts:
+        spool.restart()
     spool.up = False
     spool.add("east/b.pcap.gz", gzip.compress(capture.data(600 if is_longer else 590)))
     spool.wait()
