@@ -30,6 +30,7 @@ def test_rounds_keep_the_promises(first):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", range(0, 200, NODES))
 def test_whole_nodes_keep_the_promises(first):
     broken, summary = run("nodes", first, first + NODES)
@@ -38,6 +39,7 @@ def test_whole_nodes_keep_the_promises(first):
     assert met | {"stripes acknowledged", "files of several stripes"} <= summary["tally"].keys()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("tier", "first"), [("sets", 0), ("sets", NODES), ("live", 0), ("quick", 0)])
 def test_any_history_of_a_set_of_captures_gives_its_matrix(tier, first):
     broken, summary = run(tier, first, first + NODES)
@@ -46,6 +48,7 @@ def test_any_history_of_a_set_of_captures_gives_its_matrix(tier, first):
     assert {"publications", "days deleted", "restores", "crashes in a restore"} <= summary["tally"].keys()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("tier", "met"),
     [
