@@ -194,6 +194,8 @@ def judge(
                 added += [] if ledger.receipts[index].resent else [ledger.receipts[index]]
             elif index < day.expired or (equal.old and not (equal.stored or equal.path)):
                 pass  # Its bytes have been let go.
+            elif equal.old and is_counted and None in indexes:
+                pass  # Only its old leaves have the packets that are now dated in a day without a receipt.
             elif equal.upload not in offer.whole:
                 equals[equal.upload] = equal
             elif not offer.whole[equal.upload]:
