@@ -6,13 +6,15 @@ The coordinator decides what. The node decides how fast, so that a close hardly 
 import asyncio
 import logging
 import random
-from collections.abc import AsyncIterator, Awaitable, Callable
+from bisect import bisect_right
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import suppress
 from functools import partial
+from itertools import accumulate, islice
 from time import monotonic
 from typing import TypeVar
 
-from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node.storage import Storage
 from hypersum.plan.stored import Stripe
 from hypersum.protocol.repairs import ListSections, Remove, Repair, Stock, Survey, Want
@@ -25,6 +27,7 @@ log = logging.getLogger(__name__)
 SLOW_SHARE = 0.25  # Of the repair rate: what a move gets, and what a repair gets during a close.
 HOLD_BACK_S = 30.0  # The longest that one blob waits for a close to end.
 POLL_S = 0.2
+BATCH_BLOBS, BATCH_S = 16, 0.1  # At once: at most so many, and what the rate allows in so long.
 TRUST_CHECK_S = 3600.0
 SEEK_BYTES = 2**19  # What opening a blob counts as: about a seek of a hard disk.
 SCRUB_REST_S = 2.0
@@ -88,9 +91,9 @@ class Repairer:
     def _closing(self) -> bool:
         return bool(self._follower.heartbeat and self._follower.heartbeat.closing)
 
-    async def _hold_back(self) -> None:
+    async def _hold_back(self, is_pressing: Callable[[], bool] = lambda: False) -> None:
         give_up_s = monotonic() + HOLD_BACK_S
-        while self._closing and not self._urgent and monotonic() < give_up_s:
+        while self._closing and not self._urgent and not is_pressing() and monotonic() < give_up_s:
             await asyncio.sleep(POLL_S)
 
     async def run(self) -> None:
@@ -100,17 +103,33 @@ class Repairer:
                 self._wake.clear()
                 await self._wake.wait()
                 continue
-            want, started_s = next(iter(queue.values())), monotonic()
-            try:
-                size = await self._provide(want)
-                self._verified_s[want.blob] = monotonic()
-            except (HypersumError, OSError) as error:
-                size = 0  # The next audit asks again, if it is still wanted.
-                log.log(logging.WARNING if want.urgent else logging.DEBUG, "can't restore a copy: %s", error)
-            del queue[want.blob]
-            share = 1 if want.urgent and not self._closing else SLOW_SHARE
-            rate = share * self._storage.settings.repair_bytes_per_s
+            share = 1 if self._urgent and not self._closing else SLOW_SHARE
+            rate, started_s = share * self._storage.settings.repair_bytes_per_s, monotonic()
+            batch = self._batch(queue.values(), rate * BATCH_S)
+            size = sum(await asyncio.gather(*map(self._attempt, batch)))
+            for want in batch:
+                del queue[want.blob]
             await asyncio.sleep(started_s + size / rate - monotonic())
+
+    def _batch(self, wants: Iterable[Want], most_bytes: float) -> list[Want]:
+        """Return the next few. A small blob's time is nearly all waiting, so several share that."""
+        first = list(islice(wants, BATCH_BLOBS))
+        needs = list(accumulate(want.size + sum(want.stripe.sizes if want.stripe else ()) for want in first))
+        count = max(1, bisect_right(needs, most_bytes))
+        try:
+            self._storage.require_room(needs[count - 1])
+        except (DiskFull, OSError):  # Together they might all fail, where each would fit in turn.
+            count = 1
+        return first[:count]
+
+    async def _attempt(self, want: Want) -> int:
+        try:
+            size = await self._provide(want)
+        except (HypersumError, OSError) as error:
+            log.log(logging.WARNING if want.urgent else logging.DEBUG, "can't restore a copy: %s", error)
+            return 0  # The next audit asks again, if it is still wanted.
+        self._verified_s[want.blob] = monotonic()
+        return size
 
     async def _verify(self, blob: str) -> None:
         await asyncio.to_thread(self._blobs.verify, blob, from_disk=True)
@@ -142,19 +161,25 @@ class Repairer:
     async def scrub(self, damaged: Callable[[], int]) -> None:
         """Read every blob again, slowly. `damaged` counts what any of the node's processes has found.
 
-        Damage seldom comes alone, and a copy counts until it is read. So each find starts a quick pass.
+        Damage seldom comes alone, and a copy counts until it is read. So each find starts a quick pass,
+        which is as pressing as a repair, and waits for no close.
         """
-        settings, known = self._storage.settings, 0
+        settings, known, is_quick = self._storage.settings, 0, False
+
+        def is_pressing() -> bool:
+            return is_quick or damaged() != known
+
         while True:
             await asyncio.sleep(SCRUB_REST_S)
             is_quick, known = damaged() > known, damaged()
             rate = max(settings.scrub_bytes_per_s, is_quick * SLOW_SHARE * settings.repair_bytes_per_s)
-            began_s = monotonic()
+            began_s = read_s = monotonic()
             async for blob, size in self._shuffled():
-                await asyncio.sleep((SEEK_BYTES + size) / rate)
+                await asyncio.sleep(read_s + (SEEK_BYTES + size) / rate - monotonic())
+                await self._hold_back(is_pressing)
                 if not is_quick and damaged() != known:
                     break
-                await self._hold_back()
+                read_s = monotonic()
                 try:
                     await self._verify(blob)
                 except (Corrupt, OSError) as error:
