@@ -156,4 +156,9 @@ def as_pcapng(data):
 
 def spoil(capture):
     """Return the capture, then a record of impossible length, then more records."""
-    return capture.data + struct.pack("<IIII", 1, 0, 0xF000_0000, 0xF000_0000) + capture.data[24:]
+    data, end = capture.data, len(FILE_HEADER)
+    bad = struct.pack("<IIII", 1, 0, 0xF000_0000, 0xF000_0000)
+    while end + len(bad) <= len(data):
+        end += len(bad) + struct.unpack_from("<I", data, end + 8)[0]
+    # If it just completed a cut packet, the file would be sound.
+    return data + bad * (2 if end == len(data) + len(bad) else 1) + data[len(FILE_HEADER) :]
