@@ -1,0 +1,7 @@
+# T173: the files of a dumpcap that is started again stand for an earlier run's lost ones
+
+- **Found by** an independent tester of the taps. It is a variant of [T165](T165.md).
+- **How it showed:** rsync mirrored the ring of a real dumpcap, and missed file 2 while the link was down. The watcher named the number and held the day. dumpcap was then started again, on the next day. Once its new file 2 had come, the watcher signed the old day off with 1,500 of 2,000 packets.
+- **Cause:** `_Series.with_file` in `client/gaps.py` lets any file with a missing number fill a gap if it is no older than the file before the gap. It may be newer than the file after it.
+- **Fix:** None yet.
+- **Test:** `tests/finds/taps/t173_restarted_dumpcap_fills_an_old_gap.py`.
