@@ -153,3 +153,14 @@ An independent tester of storage checked one more.
 | Change | Verdict |
 | --- | --- |
 | [C171](bugs/C171.md): `placement/site.py` has disks that were all made smaller pass for ones that were always so small (d5f929c) | As strict. It is the rule that the product had, with the same threshold, and no assertion changed. It forgives no quota, and no other files unless every disk shrinks too. It also keeps the tests of kept captures from passing merely because their disks had shrunk. Two faults were planted: the loss to other files ignored, and every loss taken as meant. Each fails the same four tests of `test_lasting_data.py` before and after, and the new one too. Only that file was run. It is on by default, so a test of a shrunken disk must turn `sizes_late` off, and only the new one does |
+
+An independent tester of the readers checked three more.
+
+| Change | Verdict |
+| --- | --- |
+| [C174](bugs/C174.md): the planted `give-up-unchecked` returns no receipts (a347aa1) | As strict. It still takes out the whole judgement, now both times, and the search still catches it with "P1 … was given up" |
+| A deposed coordinator gets one more second to notice, in `test_one_way_links.py` (a347aa1) | Looser by that simulated second, and fair. The old bound was only the time that a send happened to take. One of the four faults needs 0.4 s, and the others none. There must still be exactly one successor when the send ends, the same one alone a minute later, and no broken promise |
+| [R173](bugs/R173.md): `test_forks.py` no longer has a fork wait for a thread in a library (a420801) | Fair, but it leaves gaps. The known issue covers SQLite, OpenSSL and imports, and the expected failure covers imports. Only R173's own file names the pipe of `subprocess`. Two things that are still claimed have no test now. One is that a child gets a new lock for a scan's cells ([R166](bugs/R166.md)): with a plain lock in `scan.py`, the whole file passes. The other is that ordinary questions import nothing late, which held for seven questions to a folder |
+
+With the source of aafba5c, the three cases of `test_a_thread_that_waits_holds_up_neither_other_threads_nor_a_fork` hang, and 17 of the 18 new cases of `test_dead_tap.py` fail.
+The other, a day of strays among an office's sound days (`days11`), passes there too, so it only guards the new rule. With 20 packets an hour for its strays, it is [R193](bugs/R193.md).
