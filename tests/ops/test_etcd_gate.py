@@ -92,6 +92,36 @@ def test_the_rest_start_if_the_first_cannot_elect_a_leader():
     assert set(starters(adverts, STUCK_S + 1)) == {2}
 
 
+def branched(revision, *branches):
+    return replace(at(revision), partial_starts=len(branches), branches=branches)
+
+
+def test_rival_histories_never_start_together():
+    ours, theirs = branched(9, "a"), branched(7, "b")
+    assert set(starters(waiting(ours, theirs, branched(5, "a")))) == {0, 2}
+    assert set(starters(waiting(branched(3, "b", "c"), ours, theirs))) == {0, 2}
+    assert set(starters(waiting(ours, theirs, at(3)))) == {0, 2}
+    for third in None, EMPTY:
+        assert not starters(waiting(ours, theirs, third), 1e9)
+    # One that stayed away is no rival, though its last commits may be lost ones.
+    assert set(starters(waiting(ours, at(3), None), ABSENT_S)) == {0, 1}
+    assert set(starters(waiting(ours, at(99), ours))) == {0, 2}
+
+
+def test_a_machine_that_was_replaced_counts_for_nothing():
+    def adverts(first, url, third):
+        *others, last = waiting(first, replace(at(50), peer_urls=("old",), listed_at=20), third)
+        return [*others, replace(last, peer_url=url)]
+
+    knows = replace(at(50), peer_urls=("new",), listed_at=40)
+    assert set(starters(adverts(knows, "old", at(30)), ABSENT_S)) == {0, 1}
+    assert not starters(adverts(knows, "old", at(30)))
+    assert not starters([a if i != 1 else None for i, a in enumerate(adverts(knows, "old", at(30)))], 1e9)
+    # A list from before the replacement says nothing against the new machine, nor against an empty folder.
+    assert set(starters(adverts(None, "new", at(30)), ABSENT_S)) == {1, 2}
+    assert set(starters(adverts(at(50), "new", EMPTY))) == {0, 1}
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="J4: with no workers, only the absent member could tell"
 )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import shutil
 import signal
 import socket
 import ssl
@@ -295,6 +296,33 @@ def test_a_member_that_holds_lost_commits_takes_the_majoritys_catalog(tmp_path):
         rig.start(2)
         assert await rig.read(2) == shorter
         await until(rig.disk(2).with_suffix(".discarded").exists)
+
+    under_writes(tmp_path, scenario)
+
+
+@pytest.mark.slow
+def test_two_majorities_that_each_went_on_alone_are_not_taken_for_one_history(tmp_path):
+    async def scenario(rig, writer):
+        rig.kill(0, 1, 2)
+        shutil.copytree(rig.disk(1), image := tmp_path / "image")
+        rig.start(1, 2)
+        await writer.more(50)
+        await writer.aclose()
+        rig.kill(1, 2)
+        shutil.rmtree(rig.disk(1))
+        image.rename(rig.disk(1))
+        rig.start(0, 1)
+        shorter = await rig.read(0)
+        assert len(shorter) < writer.acknowledged
+        rig.start(2)
+        assert await rig.read(2) == shorter
+        await until(rig.disk(2).with_suffix(".discarded").exists)
+        # One that took part keeps its folder.
+        await until(lambda: len({rig.progress(member).branches for member in range(3)}) == 1)
+        rig.kill(0)
+        (kept := rig.disk(0) / "kept").touch()
+        rig.start(0)
+        assert await rig.read(0) == shorter and kept.exists()
 
     under_writes(tmp_path, scenario)
 

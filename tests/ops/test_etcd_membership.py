@@ -138,6 +138,34 @@ def test_a_majority_restarts_though_one_has_the_old_address_of_the_other(tmp_pat
 
 
 @needs_etcd
+@pytest.mark.slow
+def test_a_replaced_machine_that_returns_after_a_power_cut_makes_no_majority(tmp_path):
+    async def scenario(rig, writer):
+        old = rig.config.control
+        await until(lambda: rig.progress(2).revision)
+        rig.kill(2)
+        image = rig.disk(2).rename(tmp_path / "image")
+        rig.configure(control=(*old[:2], new := new_control(2)))
+        rig.start(2)
+        await writer.check(rig)
+        await until(lambda: peer_url(new) in rig.progress(1).peer_urls)
+        rig.kill(1)
+        await writer.more()
+        rig.kill(0, 2)
+        shutil.rmtree(rig.disk(2))
+        image.rename(rig.disk(2))
+        rig.configure(control=old)
+        (tmp_path / "1.log").write_text("")
+        rig.start(1, 2)
+        await until(lambda: "etcd isn't started" in rig.log(1))
+        assert "neither old nor empty" in rig.log(1)
+        rig.start(0)
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
+
+
+@needs_etcd
 def test_a_replaced_machine_that_returns_takes_nothing_from_its_replacement(tmp_path):
     async def scenario(rig, writer):
         old = rig.config.control

@@ -53,6 +53,13 @@ def test_an_onlooker_calls_no_disk_old_once_a_majority_has_gone_back(third, part
     assert max(memory.seen) == 5
 
 
+def test_an_onlooker_tells_a_lagging_member_of_a_replacement():
+    knows = replace(at(9), peer_urls=("new",), listed_at=8)
+    lagging, old, _ = waiting(gate.reminded(at(3), seen_at(None, None, knows)), at(5), None)
+    assert not starters([lagging, replace(old, peer_url="old"), None], 1e9)
+    assert set(starters([lagging, replace(old, peer_url="new"), None], ABSENT_S)) == {0, 1}
+
+
 def test_a_majority_waits_for_workers_only_where_it_could_answer_nobody_without_them():
     adverts = waiting(at(3), replace(at(5), needs_workers=True), None)
     assert not starters(adverts, 1e9)

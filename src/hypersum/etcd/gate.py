@@ -10,8 +10,8 @@ may then lose commits. The nodes notice that, and halt the cluster until it is r
 a majority that could answer nobody without workers waits for those too.
 """
 
-from collections.abc import Sequence
-from itertools import zip_longest
+from collections.abc import Iterable, Sequence
+from itertools import compress, zip_longest
 from typing import Literal
 
 from msgspec import Struct
@@ -34,6 +34,9 @@ class Progress(Struct, frozen=True):
     voters: int = 0  # Up to the last in etcd's own list, if known. During a grow, its settings name fewer.
     needs_workers: bool = False  # There are some, and a majority's catalog isn't believed without them.
     peer_urls: tuple[str, ...] = ()  # By etcd's own list. After a replacement, its settings may be behind.
+    listed_at: int = 0  # That list is no older than this revision.
+    # A name for each of the partial starts, from the leader that followed. Rival histories may count alike.
+    branches: tuple[str, ...] = ()
 
 
 class Advert(Struct, frozen=True):
@@ -46,6 +49,7 @@ class Advert(Struct, frozen=True):
     invites: tuple[str, ...] = ()  # From a founder: the nonces of the waits that found with it.
     named: int = 0  # While it runs: how many members its settings name.
     has_workers: bool = False  # One has called since its wait began.
+    peer_url: str = ""  # Its own.
 
 
 class Reminder(Struct, frozen=True):
@@ -74,6 +78,9 @@ def cold_start(me: int, adverts: Sequence[Advert | None], waited_s: float) -> St
 
     `waited_s` is how long a majority has been present without a leader, and hasn't awaited workers.
     """
+    if me in (gone := replaced(adverts)):
+        return Wait("another machine has taken its place, so it can only join members that have a leader")
+    adverts = [None if i in gone else advert for i, advert in enumerate(adverts)]
     present, needed = present_in(adverts), majority(len(adverts))
     mine, everyone = present[me], len(present) == len(adverts)
     for advert in present.values():
@@ -83,13 +90,14 @@ def cold_start(me: int, adverts: Sequence[Advert | None], waited_s: float) -> St
         if me == 0 and all(advert.state == "waiting" for advert in present.values()):
             return Start(mine.nonce, tuple(advert.nonce for advert in present.values()))
         return Wait("the first control node is about to start a new catalog")
-    holders = _holders(present, needed)
-    if everyone and not holders:
+    founded = _holders(present, needed)
+    holders = _without_rivals(founded)
+    if everyone and len(holders) < needed:
         return Wait(
             "most control nodes have lost their etcd folders, and the rest may be behind;"
             " bring a folder back, or delete the remaining ones too and run `hypersum cluster restore`"
         )
-    sound = {i for i in holders if not _is_old(i, holders)}
+    sound = {i for i in holders if not _is_old(i, founded)}
     if not everyone:
         if len(sound) < needed:
             return Wait(
@@ -106,9 +114,12 @@ def cold_start(me: int, adverts: Sequence[Advert | None], waited_s: float) -> St
     if me not in (holders if everyone else sound):
         return Wait("its folder is old or empty, so it catches up once the others have a leader")
 
-    def rank(i: int) -> tuple[bool, bool, bool, int, int]:
-        advert = holders[i]
-        return advert.state == "running", i in sound, not advert.failed, advert.progress.revision, -i
+    branches = max(len(advert.progress.branches) for advert in holders.values())
+
+    def rank(i: int) -> tuple[bool, bool, bool, bool, int, int]:
+        advert, progress = holders[i], holders[i].progress
+        took_part = progress.partial_starts >= branches  # Or its last commits may be lost ones.
+        return advert.state == "running", i in sound, not advert.failed, took_part, progress.revision, -i
 
     if sum(rank(i) > rank(me) for i in holders) < needed or (me in sound and waited_s > STUCK_S):
         before = max(advert.progress.partial_starts for advert in holders.values())
@@ -118,6 +129,29 @@ def cold_start(me: int, adverts: Sequence[Advert | None], waited_s: float) -> St
 
 def present_in(adverts: Sequence[Advert | None]) -> dict[int, Advert]:
     return {i: advert for i, advert in enumerate(adverts) if advert and advert.state != "busy"}
+
+
+def replaced(adverts: Sequence[Advert | None]) -> set[int]:
+    """Return the members whose addresses etcd's list has lacked since their folders last served.
+
+    Their replacements have voted in their name, so their disks are old ones.
+    """
+    present = present_in(adverts)
+    return {
+        i
+        for i, advert in present.items()
+        for other in present.values()
+        if advert.peer_url
+        and other.progress.founding == advert.progress.founding
+        and other.progress.listed_at > advert.progress.revision > 0
+        and advert.peer_url not in other.progress.peer_urls
+    }
+
+
+def history(progresses: Iterable[Progress]) -> tuple[int, tuple[str, ...]]:
+    """Return the partial starts of members that run together, and their names."""
+    counts, names = zip(*((one.partial_starts, one.branches) for one in progresses), strict=True)
+    return max(counts), max(names, key=lambda branches: (len(branches), branches))
 
 
 def voters(me: int, adverts: Sequence[Advert | None]) -> int:
@@ -162,16 +196,20 @@ def remembered(memory: Progress, adverts: Sequence[Advert | None]) -> Progress:
         if other != era and eras.count(other) >= majority(len(served)):  # Their images are from before it.
             memory, era = Progress(other[0], partial_starts=other[1]), other
     seen = tuple(one.revision * ((one.founding, one.partial_starts) == era) for one in served)
+    last = max(compress(served, seen), key=lambda one: one.listed_at, default=memory)
+    latest = replace(memory, seen=seen, peer_urls=last.peer_urls, listed_at=last.listed_at)
     if sum(map(bool, seen)) >= majority(len(seen)):  # They are the catalog now, even if it has gone back.
         kept = zip_longest(seen, memory.seen, fillvalue=0)
-        return replace(memory, seen=tuple(now or min(before, max(seen)) for now, before in kept))
-    return reminded(memory, replace(memory, seen=seen))
+        return replace(latest, seen=tuple(now or min(before, max(seen)) for now, before in kept))
+    return reminded(memory, latest)
 
 
 def reminded(progress: Progress, memory: Progress) -> Progress:
     """Add what an onlooker has seen, unless that is of another founding, or from before a partial start."""
     if memory.founding != progress.founding or memory.partial_starts < progress.partial_starts:
         return progress
+    if memory.listed_at > progress.listed_at:
+        progress = replace(progress, peer_urls=memory.peer_urls, listed_at=memory.listed_at)
     return replace(progress, seen=tuple(map(max, zip_longest(progress.seen, memory.seen, fillvalue=0))))
 
 
@@ -183,6 +221,19 @@ def _holders(present: dict[int, Advert], needed: int) -> dict[int, Advert]:
         for i, advert in present.items()
         if advert.progress.founding and foundings.count(advert.progress.founding) >= needed
     }
+
+
+def _without_rivals(holders: dict[int, Advert]) -> dict[int, Advert]:
+    """Return the most members that are of one history. Raft takes rivals' logs for alike, by their terms."""
+
+    def line(tip: int) -> dict[int, Advert]:
+        names = holders[tip].progress.branches
+        return {i: a for i, a in holders.items() if a.progress.branches == names[: len(a.progress.branches)]}
+
+    def rank(tip: int) -> tuple[int, bool, int, int]:
+        return len(line(tip)), holders[tip].state == "running", holders[tip].progress.revision, -tip
+
+    return line(max(holders, key=rank)) if holders else {}
 
 
 def _is_old(member: int, holders: dict[int, Advert]) -> bool:

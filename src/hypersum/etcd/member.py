@@ -50,7 +50,18 @@ class Behind(Struct, frozen=True):
 
     founding: str
     partial_starts: int
+    branches: tuple[str, ...]
     peer_urls: dict[str, str]
+
+    def continues(self, progress: Progress) -> bool:
+        """Whether the folder is known to have been through the same partial starts, and no others."""
+        is_named = self.partial_starts == progress.partial_starts == len(self.branches)
+        return is_named and self.branches == progress.branches
+
+
+def _running(adverts: list[Advert | None], founding: str) -> list[Progress]:
+    """A member that waits may be of a rival history."""
+    return [a.progress for a in adverts if a and a.state == "running" and a.progress.founding == founding]
 
 
 def open_catalog(config: ClusterConfig, config_dir: Path, identity: Identity) -> Catalog:
@@ -82,6 +93,7 @@ class EtcdMember:
         if not self._named:
             return
         self._me = ids.index(node_id)
+        self._peer_url = etcd_process.peer_url(config.etcd_members[self._me])
         self._program = etcd_process.find_program(config, config_dir)
         etcd_process.command(self._program, etcd_process.flags(config, self._me, self._folder, identity))
         with contextlib.suppress(OSError):  # A node serves with a folder that can't be read, and says so.
@@ -90,6 +102,7 @@ class EtcdMember:
         self._adverts: list[Advert | None] = []  # The latest, since etcd was started.
         self._voters = 0  # By etcd's own list, once that has been read since it was started.
         self._peer_urls: tuple[str, ...] = ()  # The same.
+        self._listed_at = 0  # The same.
         self._failures = 0  # In a row.
         self._backoff_s = 0.0  # Grows with each failure, until etcd is found sound.
 
@@ -150,6 +163,7 @@ class EtcdMember:
             invites=start.invites,
             named=self._named,
             has_workers=self._has_workers,
+            peer_url=self._peer_url,
         )
         self._adverts, self._voters, self._peer_urls, self._needs_workers = [], 0, (), None
         log.info("starting etcd, %s", "behind a leader" if peer_urls else "cold")
@@ -168,9 +182,11 @@ class EtcdMember:
             progress = Progress(way.founding)
         # If the others went on without this member, its log may hold commits whose numbers they have
         # used again, which Raft can't mend. After failures, the folder and a new one are tried in turn.
-        elif isinstance(way, Behind) and (way.partial_starts > progress.partial_starts or self._failures % 2):
+        elif isinstance(way, Behind) and (not way.continues(progress) or self._failures % 2):
             etcd_folder.suspect(self._folder)
             progress = Progress(way.founding)
+        if isinstance(way, Behind):
+            progress = replace(progress, branches=way.branches)
         progress = replace(progress, partial_starts=max(progress.partial_starts, way.partial_starts))
         etcd_folder.write_progress(self._folder, progress)
         return progress
@@ -178,7 +194,7 @@ class EtcdMember:
     async def _pass_gate(self, progress: Progress) -> Start | Behind:
         members, self._at_gate, self._has_workers = self._members, progress, False
         members.moved.clear()
-        waiting = Advert("waiting", secrets.token_hex(8), progress, self._failures > 0)
+        waiting = Advert("waiting", secrets.token_hex(8), progress, self._failures > 0, peer_url=self._peer_url)
         # Each join moves the leadership, so a member that keeps failing would disturb the others.
         join_at = monotonic() + (self._backoff_s if self._failures else 0)
         excused_at, report_at = monotonic(), monotonic() + REPORT_EVERY_S
@@ -189,7 +205,7 @@ class EtcdMember:
                 adverts = await members.adverts(waiting, voters)
             # Asked last, so that a cold start doesn't meet a leader that remembers a longer log of ours.
             serving = await members.serving(members.other_addresses)
-            present = len(gate.present_in(adverts))
+            present = len(gate.present_in(adverts).keys() - gate.replaced(adverts))
             is_early = present < voters and gate.awaits_workers(self._me, adverts)
             if serving or present < gate.majority(voters) or is_early:
                 excused_at = monotonic()
@@ -217,13 +233,9 @@ class EtcdMember:
                 and advert.state == "running"
             ):
                 self._advert = Advert()  # No cold start may count on this member's staying out.
-                theirs = [
-                    a.progress for a in adverts if a and a.progress.founding == advert.progress.founding
-                ]
-                partial_starts = max(progress.partial_starts for progress in theirs)
-                return Behind(
-                    advert.progress.founding, partial_starts, await joining.prepare(self._members, via)
-                )
+                founding = advert.progress.founding
+                history = gate.history(_running(adverts, founding))
+                return Behind(founding, *history, await joining.prepare(self._members, via))
         raise Unavailable("their nodes don't answer")
 
     async def _keep_recording(self, ended: asyncio.Event, version: tuple[int, ...]) -> None:
@@ -240,15 +252,20 @@ class EtcdMember:
                 if a and a.progress.founding == saved.founding
             }
             seen |= {i: max(seen.get(i, 0), theirs.revision) for i, theirs in known.items()}
+            partial_starts, branches = gate.history([saved, *_running(self._adverts, saved.founding)])
+            if status.leader == status.header.member_id:
+                branches += (secrets.token_hex(4),) * (partial_starts - len(branches))
             progress = Progress(
                 saved.founding,
                 max(saved.revision, status.header.revision),
                 tuple(seen.get(i, 0) for i in range(self._named)),
-                max(each.partial_starts for each in (saved, *known.values())),
+                partial_starts,
                 version,
                 self._voters or saved.voters,
                 saved.needs_workers if self._needs_workers is None else self._needs_workers,
                 self._peer_urls or saved.peer_urls,
+                self._listed_at if self._peer_urls else saved.listed_at,
+                branches,
             )
             if progress != saved:
                 try:
@@ -267,11 +284,11 @@ class EtcdMember:
         new = any(a and a.state == "running" and not a.progress.revision for a in self._adverts[: self._me])
         return new and not (self._folder / "member" / "wal").exists()
 
-    async def _count_members(self) -> None:
+    async def _count_members(self, revision: int) -> None:
         """Remove a member that a grow added, once it is drained and off, and the grow has gone no further."""
         members, named = self._members, set(map(etcd_process.member_name, range(self._named)))
         listed = await members.listed(members.own_address)
-        self._peer_urls = tuple(sorted(member.peer_urls[0] for member in listed))
+        self._peer_urls, self._listed_at = tuple(sorted(member.peer_urls[0] for member in listed)), revision
         voters = [member.name for member in listed if not member.is_learner]
         # The gate asks the first so many, and a grow's second machine may get its vote before its first.
         places = (i + 1 for i in range(max(CONTROL_COUNTS)) if etcd_process.member_name(i) in voters)
@@ -332,7 +349,7 @@ class EtcdMember:
                     room_at = monotonic() + AGAIN_S
                 if self._named > 1 and led_at >= count_at:
                     count_at, self._needs_workers = led_at + COUNT_EVERY_S, self.needs_workers()
-                    await self._count_members()
+                    await self._count_members(status.header.revision)
                 if self._named > 1 and led_at >= audit_at:
                     audit_at = led_at + AGAIN_S
                     await upkeep.audit(members)
