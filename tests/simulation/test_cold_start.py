@@ -232,3 +232,25 @@ def test_a_node_that_joins_just_as_the_catalog_is_proven_is_waited_for():
         doubt.assert_not_called()
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("silent", [False, True])
+@pytest.mark.parametrize("restarted", [1, 2])
+def test_with_a_node_off_a_quick_restart_halts_only_if_no_standby_ran_throughout(restarted, silent):
+    async def scenario():
+        cluster = Cluster([], "abc", Settings())
+        await cluster.start_all()
+        first = await cluster.coordinator()
+        standby, off = (member for member in cluster.members if member != first)
+        cluster.host(off).kill(silent=silent)
+        await asyncio.sleep(5)
+        for member in (first, standby)[:restarted]:
+            cluster.host(member).kill(silent=False)
+        await asyncio.sleep(0.2)
+        for member in (first, standby)[:restarted]:
+            cluster.start(member)
+        await asyncio.sleep(10)
+        halted = (await cluster.ask(api.GetStatus())).halted
+        assert "not been heard" in halted if restarted == 2 else not halted
+
+    simulate(scenario(), 0)

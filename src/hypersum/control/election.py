@@ -7,6 +7,7 @@ Timing decides only who tries. The compare-and-swap on the head decides who may 
 import asyncio
 import logging
 import random
+from contextlib import suppress
 from time import monotonic
 from typing import Any, TypeVar, cast
 
@@ -20,14 +21,14 @@ from hypersum.control.proving import FOLLOWED_S, UNPROVEN
 from hypersum.control.recovery import Restored
 from hypersum.control.state import HALTED, LINEAGE, speaks_truly
 from hypersum.control.tables import MEMBERS
-from hypersum.errors import Unavailable
+from hypersum.errors import HypersumError, Unavailable
 from hypersum.node.joining import Crowd
 from hypersum.node.reach import reaches
 from hypersum.node.storage import Storage
 from hypersum.node.transport import as_error
 from hypersum.plan import records
 from hypersum.protocol.api import Call, Member
-from hypersum.protocol.messages import Join
+from hypersum.protocol.messages import GetView, Join
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store.catalog import HEAD, Catalog
 from hypersum.store.commits import Commits, Head, decode_head
@@ -41,6 +42,7 @@ POLL_S = 0.25
 TOLD_S = 1.1  # Since a heartbeat.
 STALE_S = 2.0  # Four missed commits.
 STRAINED_STALE_S = 5.0
+ASK_S = 1.0
 
 
 class Election:
@@ -51,6 +53,7 @@ class Election:
         self._restored: Restored | None = None
         self._me = storage.follower.me.id
         self._term_ended: asyncio.Future[None] | None = None
+        self._defer_until_s: float | None = None  # To a standby, after this node's own restart.
         self._crowd, self._canvassing = Crowd(), Canvassing(storage.follower)
 
     async def answer(self, call: Call[T]) -> T:
@@ -121,7 +124,10 @@ class Election:
                 reads = 0  # The coordinator couldn't commit either, and gets a moment to.
             else:
                 if head is None or self._is_own(last := decode_head(head)):
-                    return head
+                    if head is None or not await self._defers():
+                        return head
+                    await asyncio.sleep(POLL_S)
+                    continue
                 if last.term_id == canvassing.outvoted:
                     if vacant := await self._unseat(head):
                         return vacant
@@ -136,6 +142,26 @@ class Election:
                 if (reads := reads + 1) > 2 and monotonic() - changed_s > stale_s:
                     return head
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1))
+
+    async def _defers(self) -> bool:
+        """Whether to leave its own last term to a standby, as it does briefly after a restart.
+
+        It would have to prove the catalog, and may wait for a control node that is off to do so.
+        A standby that has run all along needs no proof.
+        """
+        follower = self._storage.follower
+
+        async def has_view(address: str) -> bool:
+            with suppress(HypersumError, TimeoutError):
+                async with asyncio.timeout(ASK_S):
+                    return bool(await follower.peers.call(address, GetView()))
+            return False
+
+        if self._defer_until_s is None:
+            others = [at for at in follower.control_addresses if at != follower.me.address]
+            running = [] if follower.view else await asyncio.gather(*map(has_view, others))
+            self._defer_until_s = monotonic() + STRAINED_STALE_S if any(running) and not all(running) else 0
+        return monotonic() < self._defer_until_s
 
     async def _unseat(self, head: bytes) -> bytes | None:
         """Stop a writer that is still at work, and return the new head, or None if it committed first.
