@@ -127,11 +127,11 @@ def test_a_publication_that_either_history_owed_is_made_after_the_restore(asker)
     simulate(scenario(), 0)
 
 
-async def deleted_in_both():
+async def deleted_in_both(first_tap="other"):
     """The side history deletes it twice, each time with a file of `TAP`. Returns the second one's life."""
     cluster, fork = await forked()
     await fork.true_history()
-    await publish(cluster, [File("other", FILES[0].packets)], DAY)
+    await publish(cluster, [File(first_tap, FILES[0].packets)], DAY)
     await cluster.ask(api.Delete(DAY))
     await fork.side_history()
     await asyncio.sleep(100)  # So that its commits are above any of the true history's.
@@ -154,6 +154,19 @@ def test_a_watcher_signs_no_day_off_whose_file_the_old_catalog_has_deleted_if_bo
             again = (await cluster.send(File(TAP, file.packets))).lives[DAY]
         assert again > life
         await cluster.ask(api.SignOff(TAP, DAY, since=again - 1, resent=2, resent_packets=10))
+
+    simulate(scenario(), 0)
+
+
+def test_the_files_that_one_history_deleted_do_not_make_up_for_one_that_the_other_did():
+    async def scenario():
+        cluster, _ = await deleted_in_both(TAP)
+        for file in FILES[1:3]:
+            life = (await cluster.send(File(TAP, file.packets))).lives[DAY]
+        with pytest.raises(NotFound, match="deleted"):
+            await cluster.ask(api.SignOff(TAP, DAY, since=life - 1, resent=2, resent_packets=10))
+        await cluster.send(File(TAP, FILES[0].packets))
+        await cluster.ask(api.SignOff(TAP, DAY, since=life - 1, resent=3, resent_packets=15))
 
     simulate(scenario(), 0)
 

@@ -290,7 +290,8 @@ def _with_deletions(day: Day, other: Day, doubts: Iterable[Doubt]) -> Day:
     lost = None
     if day.lost is not None and other.lost is not None:
         pairs = {tap: (day.lost.get(tap, own), own) for tap, own in (day.lost | other.lost).items()}
-        lost = {tap: (max(a[0], b[0]), max(a[1], b[1])) for tap, (a, b) in sorted(pairs.items())}
+        # Which files they took isn't known, so unless the counts agree, none is taken to be in both.
+        lost = {tap: a if a == b else (a[0] + b[0], a[1] + b[1]) for tap, (a, b) in sorted(pairs.items())}
     later = replace(day, deleted=max(day.deleted, other.deleted), lost=lost)
     is_lifted = any(doubt.covers(day) and not doubt.covers(later) for doubt in doubts)
     return replace(later, doubtful=day.doubtful or is_lifted)
