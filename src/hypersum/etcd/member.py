@@ -194,7 +194,9 @@ class EtcdMember:
     async def _pass_gate(self, progress: Progress) -> Start | Behind:
         members, self._at_gate, self._has_workers = self._members, progress, False
         members.moved.clear()
-        waiting = Advert("waiting", secrets.token_hex(8), progress, self._failures > 0, peer_url=self._peer_url)
+        waiting = Advert(
+            "waiting", secrets.token_hex(8), progress, self._failures > 0, peer_url=self._peer_url
+        )
         # Each join moves the leadership, so a member that keeps failing would disturb the others.
         join_at = monotonic() + (self._backoff_s if self._failures else 0)
         excused_at, report_at = monotonic(), monotonic() + REPORT_EVERY_S
