@@ -307,6 +307,7 @@ def test_two_majorities_that_each_went_on_alone_are_not_taken_for_one_history(tm
         shutil.copytree(rig.disk(1), image := tmp_path / "image")
         rig.start(1, 2)
         await writer.more(50)
+        await until(lambda: rig.progress(2).branches)
         await writer.aclose()
         rig.kill(1, 2)
         shutil.rmtree(rig.disk(1))
@@ -314,6 +315,7 @@ def test_two_majorities_that_each_went_on_alone_are_not_taken_for_one_history(tm
         rig.start(0, 1)
         shorter = await rig.read(0)
         assert len(shorter) < writer.acknowledged
+        await until(lambda: rig.progress(0).branches)
         rig.start(2)
         assert await rig.read(2) == shorter
         await until(rig.disk(2).with_suffix(".discarded").exists)

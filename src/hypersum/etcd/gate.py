@@ -10,7 +10,7 @@ may then lose commits. The nodes notice that, and halt the cluster until it is r
 a majority that could answer nobody without workers waits for those too.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from itertools import compress, zip_longest
 from typing import Literal
 
@@ -35,7 +35,7 @@ class Progress(Struct, frozen=True):
     needs_workers: bool = False  # There are some, and a majority's catalog isn't believed without them.
     peer_urls: tuple[str, ...] = ()  # By etcd's own list. After a replacement, its settings may be behind.
     listed_at: int = 0  # That list is no older than this revision.
-    # A name for each of the partial starts, from the leader that followed. Rival histories may count alike.
+    # A name for each of the partial starts, as etcd's log has it. Rival histories may count alike.
     branches: tuple[str, ...] = ()
 
 
@@ -146,12 +146,6 @@ def replaced(adverts: Sequence[Advert | None]) -> set[int]:
         and other.progress.listed_at > advert.progress.revision > 0
         and advert.peer_url not in other.progress.peer_urls
     }
-
-
-def history(progresses: Iterable[Progress]) -> tuple[int, tuple[str, ...]]:
-    """Return the partial starts of members that run together, and their names."""
-    counts, names = zip(*((one.partial_starts, one.branches) for one in progresses), strict=True)
-    return max(counts), max(names, key=lambda branches: (len(branches), branches))
 
 
 def voters(me: int, adverts: Sequence[Advert | None]) -> int:

@@ -103,6 +103,7 @@ class EtcdMember:
         self._voters = 0  # By etcd's own list, once that has been read since it was started.
         self._peer_urls: tuple[str, ...] = ()  # The same.
         self._listed_at = 0  # The same.
+        self._branches: tuple[str, ...] = ()  # Its folder's, and those that etcd has named since.
         self._failures = 0  # In a row.
         self._backoff_s = 0.0  # Grows with each failure, until etcd is found sound.
 
@@ -166,6 +167,7 @@ class EtcdMember:
             peer_url=self._peer_url,
         )
         self._adverts, self._voters, self._peer_urls, self._needs_workers = [], 0, (), None
+        self._branches = progress.branches
         log.info("starting etcd, %s", "behind a leader" if peer_urls else "cold")
         async with etcd_process.running(command, lock) as process, asyncio.TaskGroup() as group:
             ended = asyncio.Event()
@@ -236,8 +238,9 @@ class EtcdMember:
             ):
                 self._advert = Advert()  # No cold start may count on this member's staying out.
                 founding = advert.progress.founding
-                history = gate.history(_running(adverts, founding))
-                return Behind(founding, *history, await joining.prepare(self._members, via))
+                last = max(_running(adverts, founding), key=lambda p: (p.partial_starts, len(p.branches)))
+                peer_urls = await joining.prepare(self._members, via)
+                return Behind(founding, last.partial_starts, last.branches, peer_urls)
         raise Unavailable("their nodes don't answer")
 
     async def _keep_recording(self, ended: asyncio.Event, version: tuple[int, ...]) -> None:
@@ -254,20 +257,17 @@ class EtcdMember:
                 if a and a.progress.founding == saved.founding
             }
             seen |= {i: max(seen.get(i, 0), theirs.revision) for i, theirs in known.items()}
-            partial_starts, branches = gate.history([saved, *_running(self._adverts, saved.founding)])
-            if status.leader == status.header.member_id:
-                branches += (secrets.token_hex(4),) * (partial_starts - len(branches))
             progress = Progress(
                 saved.founding,
                 max(saved.revision, status.header.revision),
                 tuple(seen.get(i, 0) for i in range(self._named)),
-                partial_starts,
+                max(each.partial_starts for each in (saved, *_running(self._adverts, saved.founding))),
                 version,
                 self._voters or saved.voters,
                 saved.needs_workers if self._needs_workers is None else self._needs_workers,
                 self._peer_urls or saved.peer_urls,
                 self._listed_at if self._peer_urls else saved.listed_at,
-                branches,
+                self._branches,
             )
             if progress != saved:
                 try:
@@ -341,6 +341,9 @@ class EtcdMember:
                 if status.is_learner:
                     await joining.promote(members)
                     continue
+                with contextlib.suppress(Unavailable):  # As when it is over its quota.
+                    while (named := len(self._branches)) < self._advert.progress.partial_starts:
+                        self._branches += (await upkeep.branch_name(members, named),)
                 if self.waiting:
                     # A member answers a read only once it has applied all that was committed before.
                     await members.post(members.own_address, "kv/range", {"key": b"unused"}, EtcdReply)

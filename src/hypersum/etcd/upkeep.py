@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import secrets
 from collections.abc import Callable
 from time import monotonic
 
@@ -11,7 +12,7 @@ from msgspec import Struct
 
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.etcd.members import WRITE_S, Members, Status
-from hypersum.store.etcd import BARRIER, EtcdCatalog, EtcdReply, Json
+from hypersum.store.etcd import BARRIER, EtcdCatalog, EtcdReply, Json, Txn
 
 log = logging.getLogger(__name__)
 
@@ -71,6 +72,19 @@ async def until_stalled(members: Members, can_be_spared: Callable[[], bool]) -> 
             failing_s = 0
         except Unavailable:
             failing_s += min(monotonic() - began_at, PROBE_EVERY_S + WRITE_S)
+
+
+async def branch_name(members: Members, number: int) -> str:
+    """Return the name of that partial start. The first member to ask gives it one, outside the catalog."""
+    key = {"key": b"branch/%d" % number}
+    read = {"request_range": key}
+    request = {
+        "compare": [key | {"target": "CREATE", "create_revision": 0}],
+        "success": [{"request_put": key | {"value": secrets.token_bytes(4)}}, read],
+        "failure": [read],
+    }
+    reply = await members.post(members.own_address, "kv/txn", request, Txn, WRITE_S)
+    return reply.responses[-1].response_range.kvs[0].value.hex()
 
 
 def is_over_quota(status: Status) -> bool:
