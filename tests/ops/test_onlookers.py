@@ -87,7 +87,8 @@ def test_a_lagging_member_and_an_old_disk_wait_for_the_best_and_need_no_restore(
     lagging, old, best, *workers = cluster.nodes
     folder, image, memory = Path(old.dir, "etcd"), tmp_path / "image", Path(workers[0].dir, "etcd.seen")
     with connect(cluster) as client:
-        wait_for(lambda: recorded(folder).needs_workers, "it knows of the workers")
+        both = folder, Path(lagging.dir, "etcd")  # The image's record may be no newer than the other's.
+        wait_for(lambda: all(recorded(one).needs_workers for one in both), "they know of the workers")
         end(lagging)
         day.send(client)
         os.killpg(old.pid, signal.SIGSTOP)
