@@ -518,3 +518,19 @@ Both ran the `mixed` scenario on a machine that other work kept at a load averag
 | 7d21248 | 100 and 101 | 195 | **Failed.** Seed 100 took all its faults, and missed a publication that nobody had asked for: [J87](bugs/J87.md). Seed 101 was given up when a drain took over 180 s |
 
 During that drain the load average was about 96, and sound nodes were called down five times. The coordinator began to even out the disks 188 s after the drain began, which suggests that the moves were slow and not stuck. That wasn't traced further.
+
+## Two more tries
+
+Both ran `mixed` on saturated cores, and neither counts as the run that J45 asks for.
+
+| Commit | Seeds | Faults | Outcome |
+| --- | --- | --- | --- |
+| 6982bcb | 300 to 302, three at a time on ten cores | 80 in seed 301 | **Failed.** Seed 301 was given up, for [J89](bugs/J89.md), and its history had no wrong answer. The other seeds were stopped unjudged |
+| 012cf53 | 300 to 303 of eight planned, on 13 cores | 84, 66, 49 and 80 | **Failed.** Seed 302 missed a limit for redundancy with two nodes off, and seed 303 twice with a zone off: [J90](bugs/J90.md). Seed 302 was then given up after flipped bits: [J91](bugs/J91.md). The rest were stopped after that |
+
+In the second try, recoveries took about 10 s at first, and mostly 25 to 90 s once 4,000 blobs were kept. The worst that ended took 129 s. Those times include the probes of the disks, which also grow with the blobs.
+
+All four of its histories were judged, with the nodes' logs. Besides those misses, they have two kinds of violation.
+
+- **An unfinished run never lists its receipts or reads its days back at the end.** So the judge rejects what a day showed from its last listing on, or all of it if it had none. That covers up to the last four minutes of some days, which are therefore unchecked. Seeds 300, 301 and 303 had no other violation.
+- **In seed 302 a file that was sent as corrupt was acknowledged.** It was in fact sound: [J92](bugs/J92.md). The judge then found 268 violations in that day. Each count of the day's packets was over by just that file's 130, and the other differences weren't checked one by one.
