@@ -164,3 +164,9 @@ An independent tester of the readers checked three more.
 
 With the source of aafba5c, the three cases of `test_a_thread_that_waits_holds_up_neither_other_threads_nor_a_fork` hang, and 17 of the 18 new cases of `test_dead_tap.py` fail.
 The other, a day of strays among an office's sound days (`days11`), passes there too, so it only guards the new rule. With 20 packets an hour for its strays, it is [R193](bugs/R193.md).
+
+An independent tester of the taps checked the change that came with [T168](bugs/T168.md).
+
+| Change | Verdict |
+| --- | --- |
+| `test_a_time_from_before_a_files_first_packet_does_not_let_its_day_go` adds a corrected file before it expects the sign-off (df046f1) | Fair for `bad.pcap`, and a little weaker for `b.pcap.part`. The check that it is named for is unchanged: with `Unfinished.holds` made to trust such a time, both cases fail there. A refused file that is removed now holds its day, as the manual says, so `bad.pcap` needs the new line, and `test_a_refused_file_that_goes_holds_its_day_until_it_is_corrected` checks that rule. `b.pcap.part` passes without the line, and with it no longer shows that removing an abandoned partial copy is enough. The line should be for `bad.pcap` alone |

@@ -1,0 +1,7 @@
+# T174: two runs of dumpcap that are copied in without their times pass for a gap, and the day is held for good
+
+- **Found by** an independent tester of the taps. It follows from the fix of [T165](T165.md).
+- **How it showed:** A real dumpcap had been started twice, and `rsync -r` brought its six files over a slow link, in the order of their names. Every packet was acknowledged. The watcher said that "file number 00001 … was never seen", though it had sent both such files, and didn't sign the day off. It signs off with `rsync -rt`. No packet is lost.
+- **Cause:** `_Series.with_file` in `client/gaps.py` takes a file with the next number and a later modification time for the next of its run. So the first run's file 2 follows the second run's file 1. The second run's file 2 then passes for a third run, which lacks file 1. By reading, the same can follow from `gzip` of an earlier run's files, since its open output has the present time.
+- **Fix:** None yet.
+- **Test:** `tests/finds/taps/t174_two_dumpcap_runs_copied_without_times.py`.
