@@ -534,3 +534,5 @@ All four of its histories were judged, with the nodes' logs. Besides those misse
 
 - **An unfinished run never lists its receipts or reads its days back at the end.** So the judge rejects what a day showed from its last listing on, or all of it if it had none. That covers up to the last four minutes of some days, which are therefore unchecked. Seeds 300, 301 and 303 had no other violation.
 - **In seed 302 a file that was sent as corrupt was acknowledged.** It was in fact sound: [J92](bugs/J92.md). The judge then found 268 violations in that day. Each count of the day's packets was over by just that file's 130, and the other differences weren't checked one by one.
+
+With those three fixed, `--seed 302 --count 14` passed at 6368b82 on three cores, with 15 faults and a worst recovery of 22 s. It ended long before the point at which that seed had failed.
