@@ -170,3 +170,13 @@ An independent tester of the taps checked the change that came with [T168](bugs/
 | Change | Verdict |
 | --- | --- |
 | `test_a_time_from_before_a_files_first_packet_does_not_let_its_day_go` adds a corrected file before it expects the sign-off (df046f1) | Fair for `bad.pcap`, and a little weaker for `b.pcap.part`. The check that it is named for is unchanged: with `Unfinished.holds` made to trust such a time, both cases fail there. A refused file that is removed now holds its day, as the manual says, so `bad.pcap` needs the new line, and `test_a_refused_file_that_goes_holds_its_day_until_it_is_corrected` checks that rule. `b.pcap.part` passes without the line, and with it no longer shows that removing an abandoned partial copy is enough. The line should be for `bad.pcap` alone |
+
+An independent tester of captures checked three changes to `tests/client/test_copy_histories.py` (23c6cc5, 18b7824).
+
+| Change | Verdict |
+| --- | --- |
+| [P122](bugs/P122.md): the test of a cut expects "No cut" once the other file has gone | Fair. A cut now needs that file's last packets, the manual says so, and the kept case still demands `OUT 1-300`. A real cluster gave both answers. But the refusal's advice to "send that file again" doesn't help there: the file is a duplicate, its bytes stay gone, and the copy's last 100 packets are refused as before |
+| The random histories let a new boot be refused after appends, a deletion and an expiry | Wider than the manual, but no fault was found behind it. It excuses every tap and the deletion of any day, where only a boot in 1970 whose first day was deleted needs it. Narrowed to that, all 33 taps pass their 15 seeds, so it should be narrowed. With 100 seeds one history fails, with either condition and with no deletion: [P145](bugs/P145.md) |
+| [P123](bugs/P123.md): each deletion also takes the wrapped time's day, and 0.5.0 takes no file with an impossible time | Fair, as open cases that are listed. With 60 seeds, one of the three taps counts packets twice without the first change, and all three without the second. Each first failure is a case that P123 names. Only the first kind has an expected failure, so the one of 0.5.0 has no test |
+
+The random histories pass in spite of [P127](bugs/P127.md), which takes a copy, two particular deletions and appends across midnight.
