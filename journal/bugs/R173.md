@@ -7,4 +7,4 @@ Status: open in part. A child can still hang if it is forked while another threa
 - **Cause:** A child inherits the locks that other threads hold inside SQLite, OpenSSL and Python's imports. OpenSSL also takes one when a thread ends, after Python has let go of it. A child would likewise keep open the pipe on which `subprocess` waits.
 - **Fix:** A fork waits for threads that have used TLS and are ending, since every question to a cluster can leave such threads. Modules that ordinary questions need are imported when the store is opened. Neither makes a thread wait for another.
 - **Tried:** A fork waited for three global locks, which were held around imports, SQLite, each step of a handshake, the start of a process, and calls of other libraries. That alone still hung 2 children of 85, and with the wait for ending threads none of 1,634. But programs that never fork got a deadlock ([R167](R167.md)) and a stall ([R169](R169.md)), and their threads took turns. A fork lost Ctrl-C while it waited ([R166](R166.md)). Imports, SQLite and the start of a process wait for a disk or another process, so no lock around them is brief. The locks were taken out.
-- **Test:** In `tests/exports/test_forks.py`, `test_a_fork_waits_for_the_end_of_a_thread_that_has_used_tls` passes, and `test_a_child_that_is_forked_during_a_thread_s_import_gets_its_answer` is expected to fail. The hangs in SQLite and OpenSSL are races inside those libraries, and have no test.
+- **Test:** In `tests/exports/test_forks.py`, `test_a_fork_waits_for_the_end_of_a_thread_that_has_used_tls` and `test_ordinary_questions_to_an_open_store_import_nothing` pass, and `test_a_child_that_is_forked_during_a_thread_s_import_gets_its_answer` is expected to fail. The hangs in SQLite and OpenSSL are races inside those libraries, and have no test.

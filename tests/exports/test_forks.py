@@ -195,6 +195,59 @@ def test_a_thread_that_waits_holds_up_neither_other_threads_nor_a_fork(tmp_path,
     subprocess.run([sys.executable, "-c", UNHINDERED_SCRIPT, store, call], check=True, timeout=120)
 
 
+SCANNING_SCRIPT = f"""
+import os, signal, sys, threading
+import hypersum
+from hypersum.analysis import scan
+
+parent, inside, reduce = os.getpid(), threading.Event(), scan._reduce
+
+def slow(*arguments):
+    if os.getpid() == parent:
+        inside.set()
+        threading.Event().wait()
+    return reduce(*arguments)
+
+def ask():
+    return hypersum.open(sys.argv[1]).day("{DAY}")["10.0.0.7", :].sum()
+
+assert ask() == 107
+scan._reduce = slow
+threading.Thread(target=ask, daemon=True).start()
+assert inside.wait(120)
+if not (pid := os.fork()):
+    signal.alarm(60)
+    os._exit(ask() != 107)
+os._exit(os.waitpid(pid, 0)[1] != 0)
+"""
+
+
+def test_a_child_scans_though_a_thread_held_a_scan_s_cells(tmp_path):
+    command = [sys.executable, "-c", SCANNING_SCRIPT, publish(tmp_path, TRAFFIC)]
+    subprocess.run(command, check=True, timeout=300)
+
+
+QUESTIONS_SCRIPT = f"""
+import sys
+import hypersum
+
+store = hypersum.open(sys.argv[1])
+loaded = set(sys.modules)
+day = store.day("{DAY}")
+assert store.days() and day.nnz == len(day.to_dict()) == len(day.T.column_keys()) == 40
+assert day["10.0.0.7", :].sum() == 107 and (day + day.hour(1)).rollup(24).sum() == 2 * day.sum()
+day.sum(axis=1).top(), day.stats(), day.distributions(), day.host("10.0.0.1"), day.hunt()
+assert set(sys.modules) == loaded, set(sys.modules) - loaded
+"""
+
+
+@pytest.mark.parametrize("kind", ["folder", "cluster"])
+def test_ordinary_questions_to_an_open_store_import_nothing(kind, tmp_path, start_cluster):
+    """A child that was forked during such an import would wait for it for ever."""
+    store = store_of(kind, tmp_path, start_cluster)
+    subprocess.run([sys.executable, "-c", QUESTIONS_SCRIPT, store], check=True, timeout=300)
+
+
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="R173: the child inherits the lock of an import")
 def test_a_child_that_is_forked_during_a_thread_s_import_gets_its_answer(tmp_path):
     command = [sys.executable, "-c", IMPORTING_SCRIPT, publish(tmp_path, TRAFFIC), "pyarrow"]
