@@ -2,6 +2,7 @@
 
 import random
 from contextlib import closing
+from statistics import median
 
 import msgspec
 import pytest
@@ -78,11 +79,17 @@ def test_a_dead_tap_is_reported_until_the_baseline_has_no_day_of_it(tmp_path, pa
 
 SHORT, FULL = dict.fromkeys(range(9, 14), 200), dict.fromkeys(range(24), 200)
 SMALL, STRAYS = dict.fromkeys(range(8, 18), 50), dict.fromkeys(HOURS, 2)
+SUNDAY, STEADY = dict.fromkeys(HOURS, 20), dict.fromkeys(HOURS, 50)
+BACKUP, WORK = STEADY | {2: 20_000}, range(8, 18)
 
 
 def office(night, down=()):
     hours = dict.fromkeys(HOURS, night) | dict.fromkeys(range(8, 18), 2000)
     return {hour: count for hour, count in hours.items() if count and hour not in down}
+
+
+def beside_a_busy_tap(*days):
+    return [{"east": east, "west": dict.fromkeys(HOURS, 2000)} for east in days]
 
 
 @pytest.mark.parametrize(
@@ -102,6 +109,18 @@ def office(night, down=()):
         ([{"east": east, "west": FULL} for east in (office(2), STRAYS, office(2), office(2))], {}),
         ([{"east": east, "west": FULL} for east in (office(2), STRAYS, STRAYS)], {"east": range(8, 18)}),
         ([{"east": east, "west": FULL} for east in (STRAYS | {0: 200, 1: 200}, STRAYS)], {"east": range(2)}),
+        (beside_a_busy_tap(office(20), office(20), SUNDAY, office(20, WORK)), {"east": WORK}),
+        (beside_a_busy_tap(office(20), BACKUP, BACKUP, office(20, WORK)), {"east": [2, *WORK]}),
+        ([{"east": east} for east in (office(20), SUNDAY, office(20, WORK))], {"east": WORK}),
+        (beside_a_busy_tap(office(20), SUNDAY, office(20), office(20)), {}),
+        (beside_a_busy_tap(BACKUP, STEADY, BACKUP, BACKUP), {}),
+        (beside_a_busy_tap(BACKUP, STEADY), {}),
+        (beside_a_busy_tap(office(20), office(20) | {2: 20_000}, office(20)), {}),
+        (beside_a_busy_tap(STEADY, STEADY, dict.fromkeys(range(15), 2000)), {"east": range(15, 24)}),
+        (
+            [{"east": office(40), "west": FULL}, {"east": dict.fromkeys(HOURS, 40), "west": {0: 200}}],
+            {"west": range(1, 24)},
+        ),
     ],
 )
 def test_stray_packets_and_silent_nights_neither_make_nor_hide_a_quiet_tap(tmp_path, days, quiet):
@@ -145,11 +164,48 @@ def test_exactly_a_tap_s_lost_hours_are_quiet_among_strays_and_floods(seed):
                 for hour in down:
                     today[hour] = draw.randint(0, strays)
                 lost[tap] = [hour for hour in down if hour in work] if any(today) else list(HOURS)
-        store = Memory()
-        for at, day in enumerate(days):
-            own = {tap: TapHours(tuple(counts[at]), 1) for tap, counts in taps.items()}
-            # The cells are always the same, so that every earlier day is in the baseline.
-            store.publish(day, {hour: [ipv4_cells([1], 2, 1000)] for hour in HOURS}, own)
-        manifests = [store.manifest(day) for day in reversed(days)]
-        found = quiet_taps(manifests[0], manifests[1:], None, (), len(HOURS))
-        assert {each.address: each.hours for each in found} == {t: h for t, h in lost.items() if h}, taps
+        assert quiet_hours(days, taps) == {t: h for t, h in lost.items() if h}, taps
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_exactly_a_tap_s_lost_hours_are_quiet_after_weekends_and_backups(seed):
+    draw = random.Random(seed)
+    for _ in range(20):
+        days = [f"2020-03-0{n + 1}" for n in range(draw.randint(4, 8))]
+        taps, lost = {}, {}
+        for tap in "abcd"[: draw.randint(1, 4)]:
+            rate, night = draw.choice([50, 500, 2000, 10**5]), draw.choice([3, 20, 60])
+            work = draw.choice([HOURS, range(8, 18), range(9, 14)])
+            saturday, idle = draw.randrange(len(days) - 1), draw.choice([2, 20, 60, rate // 10, None])
+            weekend = {saturday, saturday + 1} - {len(days) - 1} if idle else ()
+            taps[tap] = own = [
+                [
+                    round(
+                        draw.uniform(0.8, 1.2) * (night if h not in work else idle if at in weekend else rate)
+                    )
+                    for h in HOURS
+                ]
+                for at in range(len(days))
+            ]
+            backup = range(start := draw.randint(1, 4), start + draw.randint(1, 3))
+            nights = draw.sample(range(len(days) - 1), draw.randrange(len(days)))
+            # Days of nothing but strays say nothing against a habit.
+            without = [day for at, day in enumerate(own[:-1]) if at not in nights]
+            is_habit = len(nights) > sum(max(day) >= 100 or median(day) >= 10 for day in without)
+            for at in nights + [-1] * (is_habit or draw.random() < 0.5):
+                own[at][backup.start : backup.stop] = [20_000 + 50 * rate] * len(backup)
+            if rate > 100 and draw.random() < 0.5:
+                down = range(start := draw.randint(7, 20), min(start + draw.randint(1, 24), 24))
+                own[-1][start : down.stop] = [draw.randint(0, 3) for _ in down]
+                lost[tap] = [hour for hour in down if hour in work]
+        assert quiet_hours(days, taps) == {t: h for t, h in lost.items() if h}, taps
+
+
+def quiet_hours(days, taps):
+    store = Memory()
+    for at, day in enumerate(days):
+        own = {tap: TapHours(tuple(counts[at]), 1) for tap, counts in taps.items()}
+        # The cells are always the same, so that every earlier day is in the baseline.
+        store.publish(day, {hour: [ipv4_cells([1], 2, 1000)] for hour in HOURS}, own)
+    today, *earlier = (store.manifest(day) for day in reversed(days))
+    return {each.address: each.hours for each in quiet_taps(today, earlier, None, (), len(HOURS))}

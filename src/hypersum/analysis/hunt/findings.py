@@ -19,9 +19,10 @@ from hypersum.analysis.hunt.ordinary import (
     tap_days,
     tap_hour,
     tap_profile,
+    tap_usual,
     without_strays,
 )
-from hypersum.analysis.hunt.signals import DAY_RATIO, MIN_PEERS, SLOW_DAYS, SUBNET, Marks, Rules
+from hypersum.analysis.hunt.signals import DAY_RATIO, MIN_PEERS, SLOW_DAYS, SUBNET, Floats, Marks, Rules
 from hypersum.analysis.rows import Rows
 from hypersum.analysis.selection import Lengths, hours_text
 from hypersum.matrix.keys import Section
@@ -294,22 +295,14 @@ def quiet_taps(
             and max(latest.taps[tap].packets) < TRICKLE_PACKETS <= max(map(max, past), default=0)
         }
     rates = np.array(list(map(tap_profile, seen.tolist(), pasts)))
+    usual = np.array(list(map(tap_usual, pasts)))
     # The median tap that was heard sets each hour's level, so a flood on one can't make the rest look quiet.
-    fallen = np.array(
-        [
-            _fallen(own, past if past and tap in earlier[0].taps else ())
-            for tap, own, past in zip(names, seen, pasts, strict=True)
-        ]
-    )
+    fallen = np.array(list(map(_fallen, seen, usual)))
     telling = np.where(fallen | (rates < QUIET_PACKETS), 0, seen / np.maximum(rates, 1))
     heard = [hour[hour > DEAD_SHARE] for hour in telling.T]
     expected = rates * [min(np.median(shares), 1) if len(shares) else 1 for shares in heard]
-    if earlier:  # An hour in which no tap was heard may be as it was the day before.
-        for own, tap in zip(expected, names, strict=True):
-            if tap in earlier[0].taps:
-                np.minimum(
-                    own, earlier[0].taps[tap].packets, out=own, where=[not len(shares) for shares in heard]
-                )
+    # Where no tap was heard, nothing speaks for a guess against a tap's earlier days.
+    expected = np.where(np.outer(list(map(bool, pasts)), [not len(own) for own in heard]), usual, expected)
     # Without earlier days, a day that has ended may simply be short, and a few strays don't make it longer.
     real = _hours(np.array(without_strays(seen.sum(axis=0).tolist())) > 0)
     is_short = arrived == len(HOURS) and len(busy) - len(real) < PROVING_HOURS
@@ -318,7 +311,7 @@ def quiet_taps(
         busy = real
     first, last = (0, HOURS[-1]) if earlier else (busy[0], busy[-1])
     watched = np.isin(HOURS, range(first, min(arrived, last + 1)))
-    quiet = (QUIET_RATIO * seen < expected) & (expected >= QUIET_PACKETS) & watched
+    quiet = (QUIET_RATIO * seen < expected) & (np.maximum(expected, usual) >= QUIET_PACKETS) & watched
     for tap, packets, due, marks in zip(names, seen, expected, quiet, strict=True):
         if not packets.any() and (tap in manifest.unsigned_taps or arrived == len(HOURS)):
             marks = watched
@@ -341,16 +334,15 @@ def quiet_taps(
             )
 
 
-def _fallen(packets: Words, earlier: Sequence[Sequence[int]]) -> Marks:
-    """Mark the hours far below both a tap's other hours and the same hours of its latest earlier day.
+def _fallen(packets: Words, usual: Floats) -> Marks:
+    """Mark the hours far below both a tap's other hours and the same hours of its earlier days.
 
-    A quiet night is like the night before, and a holiday's hours are like each other.
+    A quiet night is like the nights before, and a holiday's hours are like each other.
     """
-    if not earlier:
+    if not usual.any():
         return np.asarray(STRAY_SHARE * packets < tap_hour(packets.tolist()))
-    before = np.minimum(earlier[0], tap_hour(earlier[0], earlier[1:]))
-    matched = np.sort(np.minimum(packets, before))[-PROVING_HOURS]
-    return np.asarray(QUIET_RATIO * packets < np.minimum(before, matched))
+    matched = np.sort(np.minimum(packets, usual))[-PROVING_HOURS]
+    return np.asarray(QUIET_RATIO * packets < np.minimum(usual, matched))
 
 
 def _before(values: Words) -> int:

@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterable, Sequence
 from statistics import median, median_high, median_low
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from hypersum.analysis.hunt.signals import HOUR_RATIO
@@ -15,6 +16,7 @@ STRAY_SHARE = 32  # Far beyond a day's swing.
 STRAY_PACKETS = 100  # With no other day to go by, an hour with so many is traffic.
 PROVING_HOURS = 3  # So many show what a day is like. Fewer may be an event.
 EVENT_HOURS = 6  # On a small tap, so many hours of traffic may still be a flood.
+LASTING_HOURS = 4  # What is over sooner is a burst, such as a backup.
 TRICKLE_PACKETS = 10  # In an hour. With more, the tap may be small and sound.
 
 
@@ -31,16 +33,15 @@ def ordinary_hours(
     return usual, tuple(hour for hour in sorted(packets) if packets[hour] * FULL_SHARE >= usual)
 
 
-def tap_hour(packets: Sequence[int], other_days: Sequence[Sequence[int]] = ()) -> float:
+def tap_hour(packets: Sequence[int]) -> float:
     """Return a tap's ordinary hour: the median of its hours of traffic, unless they may be a flood."""
     heard = [hour for hour in HOURS if packets[hour]]
     large = [hour for hour in heard if packets[hour] >= STRAY_PACKETS]
     small = [packets[hour] for hour in heard if hour not in large]
-    is_habit = any(day[hour] >= STRAY_PACKETS for day in other_days for hour in large)
     has_died = (
         bool(large) and heard.index(large[0]) < PROVING_HOURS and median(small or [0]) < TRICKLE_PACKETS
     )
-    hours = large if len(large) > EVENT_HOURS or is_habit or has_died else heard
+    hours = large if len(large) > EVENT_HOURS or has_died else heard
     return median([packets[hour] for hour in hours] or [0])
 
 
@@ -50,24 +51,48 @@ def tap_days(tap: str, earlier: Sequence[Manifest]) -> list[Sequence[int]]:
     return [day for day in days if max(day) >= STRAY_PACKETS or tap_hour(day) >= TRICKLE_PACKETS] or days
 
 
+def tap_usual(earlier: Sequence[Sequence[int]]) -> NDArray[np.float64]:
+    """Return the median of each hour over the days on which a tap had lasting traffic in it.
+
+    An hour that never had any gets what most days had, so a burst counts only if it is a habit.
+    """
+    if not earlier:
+        return np.zeros(len(HOURS))
+    days = np.array(earlier, np.float64)
+    # One day shows no habit.
+    habits = np.minimum(days, tap_hour(earlier[0])) if len(days) == 1 else days
+    return np.array(
+        [
+            median_high([*lasting[lasting >= STRAY_PACKETS]] or [median_low(counts)])
+            for lasting, counts in zip(_without_bursts(days).T, habits.T, strict=True)
+        ]
+    )
+
+
 def tap_profile(today: Sequence[int], earlier: Sequence[Sequence[int]]) -> NDArray[np.float64]:
-    """Return what a tap ordinarily hears in each hour. `earlier` are its days, the latest first."""
+    """Return what a tap should hear in each hour: the usual, or a guess where its days say too little."""
     if not earlier:
         return np.full(len(HOURS), float(tap_hour(today)))
-    rates = [tap_hour(day, [*earlier[:at], *earlier[at + 1 :]]) for at, day in enumerate(earlier)]
-    # It has grown only if most of its hours have more. Fewer may be a flood.
-    rate = float(max(rates[0], median(list(filter(None, today)) or [0])))
+    usual = tap_usual(earlier)
+    if usual.max() < STRAY_PACKETS:  # It has grown only if most of its hours have more. Fewer may be a flood.
+        return np.maximum(usual, median(list(filter(None, today)) or [0]))
     # One day's silence may have been a fault. Strays show that the tap was listening.
     if len(earlier) == 1 and sum(0 < count < STRAY_PACKETS for count in earlier[0]) < PROVING_HOURS:
-        return np.full(len(HOURS), rate)
-    shares = (np.array(earlier) / np.maximum(rates, 1)[:, None]).max(axis=0)
-    return np.where(FULL_SHARE * shares < 1, rate * shares, rate)
+        return np.where(usual < STRAY_PACKETS, tap_hour(earlier[0]), usual)
+    return usual
 
 
 def without_strays(packets: Sequence[int]) -> list[int]:
     """Return each hour's packets, or 0 for an hour of strays, where no other day says what is usual."""
     least = _above_strays(list(filter(None, packets)), 0)
     return [count if count >= least else 0 for count in packets]
+
+
+def _without_bursts(days: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Lower each hour to the most that its day kept up for LASTING_HOURS around it."""
+    kept_up = sliding_window_view(days, LASTING_HOURS, axis=1).min(axis=2)
+    padded = np.pad(kept_up, [(0, 0), (LASTING_HOURS - 1, LASTING_HOURS - 1)])
+    return np.asarray(sliding_window_view(padded, LASTING_HOURS, axis=1).max(axis=2))
 
 
 def _above_strays(counts: Collection[int], typical: int) -> float:
