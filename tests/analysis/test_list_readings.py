@@ -6,6 +6,7 @@ from itertools import product
 import pytest
 
 from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.labels import Labels
 from hypersum.errors import HypersumError
 from tests.analysis.test_list_rules import selected
 from tests.analysis.test_lists import read
@@ -123,3 +124,131 @@ def test_an_extent_that_is_not_understood_is_refused(tmp_path, text):
 def test_a_later_remark_does_not_end_the_doubt_about_the_first():
     text = "# Name of site, Length, IP\nweb, 32, 10.0.1.7\n# Printers, desks, hosts\nlab, 24, 10.0.0.0\n"
     assert selected(text) is None
+
+
+HOSTS = [f"10.0.0.{n}" for n in range(1, 200, 7)]
+
+
+@pytest.mark.parametrize(
+    ("remark", "rests"),
+    [
+        ("One IP, CIDR, or range per line", [",ssh", ",22", ",443,tcp", "\t3"]),
+        ("Compiled from several sources, free to use", [",ssh", ",100", "\t3"]),
+        ("Compiled from several sources, last updated today", [",ssh", "\t3"]),
+        ("Takes IP, CIDR, range", [",ssh", ",ssh,tcp"]),
+        ("Scanners (e.g. 192.0.2.1), with their ports", [",ssh", ",22"]),
+        ("spam, phishing", [",ssh", ",250"]),
+        ("old.example.com,250", [",250"]),
+        ("Adresse,Dienst", [",ssh", ",443", ",3"]),
+    ],
+)
+def test_a_sentence_stops_no_ordinary_list(remark, rests):
+    for rest, at in product(rests, [0, 5]):
+        lines = [host + rest for host in HOSTS]
+        lines.insert(at, f"# {remark}")
+        assert selected("\n".join(lines)) == Addresses.parse(HOSTS), (rest, at)
+
+
+@pytest.mark.parametrize(
+    "about",
+    [
+        *({"range": span} for span in ("24h", "last 7 days", "2027-01-01/2027-01-02", ["1h", "24h"])),
+        {"types": ["ip", "cidr"], "count": 29},
+        {"types": [{"type": "ip"}, {"type": "cidr"}]},
+        {"sort": ["from", "to"], "total": 29, "server": {"name": "feed"}},
+    ],
+)
+def test_a_key_beside_the_entries_stops_no_ordinary_list(about):
+    for name, items in product(["ips", "data"], [HOSTS, [{"ip": host, "hits": 3} for host in HOSTS]]):
+        assert selected(json.dumps(about | {name: items})) == Addresses.parse(HOSTS), name
+
+
+@pytest.mark.parametrize(
+    ("text", "meant"),
+    [
+        ("# Name,Length,Network (e.g. 192.0.2.0)\noffice,24,10.0.0.0\n", NET),
+        ("# Name, Length, Network, e.g. 192.0.2.0\noffice,24,10.0.0.0\n", NET),
+        ("# Name;Laenge;Netz\noffice;24;10.0.0.0\n", NET),
+        ("# Name, Laenge, Netz\noffice, 24, 10.0.0.0\n", NET),
+        ("# Name, Length, or else Network\noffice, 24, 10.0.0.0\n", NET),
+        ("# Network, prefix length, or mask\n10.0.0.1, 24\n", NET),
+        ("# Name of site, IP, Range, Comment\nlab, 10.0.0.0, all\n", NET),
+        ("# Name of site, IP, Range, Comment\nlab, 10.0.0.10, Oct-50\n", "10.0.0.10-50"),
+        ("# Pool from this IP, Pool to this IP\n10.0.0.10, 50\n", "10.0.0.10-50"),
+        ("# From this address, up to this one\n10.0.0.10, 50\n", "10.0.0.10-50"),
+        ('{"ips": ["10.0.0.0"], "range": "0 to 255"}', NET),
+        ('{"ips": ["10.0.0.0"], "range": "all"}', NET),
+        ('{"ip": "10.0.0.0", "options": [["prefix_length", 24]]}', NET),
+        ('{"columns": ["ip", "cidr"], "data": [["10.0.0.0"], [24]]}', NET),
+        ('{"columns": ["cidr", "ip"], "data": [{"0": 24, "1": "10.0.0.0"}]}', NET),
+        ('{"columns": ["cidr", "ip", "note"], "data": [[24, "10.0.0.0"]]}', NET),
+    ],
+)
+def test_a_doubt_that_its_rows_bear_out_loses_nothing(text, meant):
+    assert selected(text) in (None, Addresses.parse([meant]))
+
+
+@pytest.mark.parametrize(
+    ("row", "meant"),
+    [
+        ({"ip_from": "10.0.0.5", "ip_to": "10.0.0.20"}, "10.0.0.5-20"),
+        ({"base": "10.0.0.0", "length": "24"}, NET),
+        ({"network": "10.0.0.0", "prefix_length": "24"}, NET),
+        ({"ip": "10.0.0.0", "netmask": "255.255.255.0"}, NET),
+    ],
+)
+def test_what_databases_export_loses_no_extent(row, meant):
+    documents = [{"Items": [{key: wrap(cell) for key, cell in row.items()}]} for wrap in WRAPS]
+    documents += [
+        {"Rows": [{"Data": [{"VarCharValue": cell} for cell in cells]} for cells in (row, row.values())]},
+        {"fields": [{"name": key} for key in row], "rows": [{"f": [{"v": cell} for cell in row.values()]}]},
+        {f"{key}s": [cell] for key, cell in row.items() if "ip_to" not in row},
+    ]
+    for text in map(json.dumps, filter(None, documents)):
+        assert selected(text) in (None, Addresses.parse([meant])), text
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        '[{"from": {"ip": "10.0.0.5"}, "to": {"ip": "10.0.0.20"}, "size": 60}]',
+        '{"ips": ["10.0.0.5"], "cidrs": ["10.0.0.20/32"], "version": 1}',
+        '{"types": ["ip", "cidr"], "ips": ["10.0.0.5", "10.0.0.20"]}',
+        '[{"cidr": "10.0.0.5/32", "dns": ["10.0.0.20"], "name": "lab"}]',
+    ],
+)
+def test_two_machines_in_json_stay_two(text):
+    assert selected(text) == Addresses.parse(["10.0.0.5", "10.0.0.20"])
+
+
+def labels(tmp_path, text):
+    (path := tmp_path / "names.csv").write_text(text)
+    return [*map(Labels([path]).of, ["10.0.0.1", "10.0.0.2"])]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "#,IP,Name,Owner\n1,10.0.0.1,web,ops\n#,IP,Owner,Name\n1,10.0.0.2,sales,db\n",
+        "#,IP,Name,Owner\n1,10.0.0.1,web,ops\n#,IP,Team,Host\n1,10.0.0.2,sales,db\n",
+        "#fields\tip\tname\tteam\n10.0.0.1\tweb\tops\n#fields\tip\tteam\tname\n10.0.0.2\tsales\tdb\n",
+        "IP Name Team\n10.0.0.1 web ops\n# IP  Team  Name\n10.0.0.2 sales db\n",
+    ],
+)
+def test_a_joined_table_takes_no_label_from_another_column(tmp_path, text):
+    with pytest.raises(HypersumError, match="line 3: this remark may be headings"):
+        labels(tmp_path, text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "#,IP,Name,Owner\n1,10.0.0.1,web,ops\n#,IP,Name,Team\n1,10.0.0.2,db,sales\n",
+        "# IP, Name, Location\n10.0.0.1, web, attic\n10.0.0.2, db, cellar\n",
+        "IP,Name,Owner\n10.0.0.1,web,ops\n# Hosts, printers\n10.0.0.2,db,sales\n",
+        "IP,Name,Owner\n10.0.0.1,web,ops\n#unknown,mail,ops\n10.0.0.2,db,sales\n",
+        "# One IP, CIDR, or range per line\n10.0.0.1,web\n10.0.0.2,db\n",
+    ],
+)
+def test_labels_with_one_meaning_are_read(tmp_path, text):
+    assert labels(tmp_path, text) == ["web", "db"]

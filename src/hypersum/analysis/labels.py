@@ -1,12 +1,12 @@
 """Names for addresses, from tables of prefixes and from MaxMind-format databases. Thread-safe."""
 
-import re
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
+from hypersum.analysis.lists.headings import LABELS
 from hypersum.analysis.lists.reader import Table
 from hypersum.analysis.notation import (
     V4,
@@ -21,9 +21,6 @@ from hypersum.errors import HypersumError
 # The fields of a report that hold an address, and those that their labels get.
 LABEL_FIELDS = {"address": "label", "src": "src_label", "dst": "dst_label", "peer": "peer_label"}
 
-_NAMES = ("name", "label", "description", "org", "owner")
-# A heading such as `Site name` serves if none is exactly one of those. `org_id` and `geoname_id` don't.
-_LIKE_NAME = re.compile(r"(?:label|name|descr?|description|org|organi[sz]ation|owner)\Z", re.IGNORECASE)
 _MAXMIND_MARK = b"\xab\xcd\xefMaxMind.com"
 _MAXMIND_TAIL_BYTES = 128 << 10  # The format puts its mark within this much of the end.
 
@@ -79,14 +76,12 @@ class Labels:
 
 class _Prefixes:
     def __init__(self, path: Path) -> None:
-        table = Table.open(str(path), of_text=_NAMES)
-        others, heading = table.columns.others, table.grid.heading
+        table = Table.open(str(path), of_text=LABELS)
+        others, named = table.columns.others, table.label_column(table.grid)
         if table.columns.width and not others:
             raise HypersumError(
                 f"{path}: labels need a prefix and a name on each line, as in 10.1.0.0/16,lab"
             )
-        named = [at for at in others if heading(at).lower() in _NAMES][:1]
-        named = named or [at for at in others if _LIKE_NAME.search(heading(at))][:1]
         if table.grid.is_spaced and named == [len(table.grid.header) - 1]:  # A name may have spaces.
             named = [at for at in others if at >= named[0]]
         names: dict[tuple[int, int], dict[int, str]] = {}

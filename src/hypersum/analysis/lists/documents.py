@@ -3,20 +3,23 @@
 import json
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from functools import lru_cache
-from itertools import chain, filterfalse, starmap
+from itertools import chain, filterfalse, product, starmap
 from typing import Any
 
 from hypersum.analysis.lists.grid import Document, Grid, Row
 from hypersum.analysis.lists.headings import (
+    are_from_and_to,
     is_extent,
     is_length,
+    is_note,
     is_of_addresses,
     is_of_any_address,
     is_span,
     may_be_first,
     may_be_last,
+    may_be_length,
     may_be_size,
     may_head_entries,
 )
@@ -38,6 +41,11 @@ Record = dict[str | int, str]  # A number is a place in an array.
 
 MAX_ARRAY_NAMES = 256  # Each makes every row longer.
 _OF_HEADINGS = re.compile(r"(?:column_?)?name|key|field|label|title|text", re.IGNORECASE).fullmatch
+_NUMBERS = re.compile(r"\W*[0-9](?:[\W0-9]|to)*").fullmatch
+_OF_TIME = re.compile(
+    r"[0-9](?:[smhdwy]|min|hr)\b|minute|hour|day|week|month|year|time|20[0-9]{2}-", re.IGNORECASE
+).search
+_PLACE = re.compile(r"[a-z_]*[0-9]+|[a-z]", re.IGNORECASE).fullmatch  # A key that only numbers a cell.
 _TOO_DEEP = "the JSON is nested too deeply"
 # It starts as an address does, and doesn't end as a host's name does.
 _NEARLY = re.compile(
@@ -54,6 +62,7 @@ class Json(Grid):
     def __init__(self, text: str) -> None:
         self._text, self._arrays = text, set[str]()
         self._extents = dict[str, None]()  # The keys and headings that mean one, wherever they stand.
+        self._headings = dict[int, list[str]]()  # The same in arrays of mere words, by the array's width.
         names, self._of_addresses = dict[str | int, None](), set[str | int]()
         for record in chain.from_iterable(starmap(self._all_records, self._documents())):
             if own := [name for name, value in record.items() if _is_meant_as_address(name, value)]:
@@ -65,6 +74,9 @@ class Json(Grid):
                     for key, cell in record.items()
                     if LIKE_LENGTH(cell) and is_length(str(key))
                 }
+        rows = (row for _, document in self._documents() for row in _arrays_in(document))
+        if self._headings and any(_is_row(row, self._headings) for row in rows):
+            self._extents |= dict.fromkeys(chain(*self._headings.values()))
         self.loose_extent = next((name for name in self._extents if name not in names), "")
         if not names and "".join(text.split()) != "[]":
             raise Unreadable("this JSON holds no address")
@@ -120,7 +132,7 @@ class Json(Grid):
                     yield entry | _scalars(own.items()) | entry  # It comes first, as in a table.
             yield record
             nested = {key: item for key, item in value.items() if isinstance(item, list | dict)}
-            others = {k: text for k, text in record.items() if nested and not starts_with_address(text)}
+            others = {k: text for k, text in record.items() if nested and _may_hold_for_others(str(k), text)}
             for key, item in nested.items():
                 if isinstance(item, dict) and starts_with_address(key):  # Its plain values came with its key.
                     item = {
@@ -128,14 +140,14 @@ class Json(Grid):
                     }
                 yield from self._records(item, key, others)
         elif isinstance(value, list):
-            self._extents |= dict.fromkeys(_headings_of_extents(value))
+            self._note_headings(value)
             if len(value) == 2 and isinstance(value[0], str) and starts_with_address(value[0]):
                 value = _pair(name, *value)
             for item in value:
                 if isinstance(item, list):
                     if len(item) == 2:
                         _require_no_range(name, *item)
-                    self._extents |= dict.fromkeys(_headings_of_extents(item))
+                    self._note_headings(item)
                     yield _scalars(enumerate(item)) | _extents_in(around, name)
                     item = [inner for inner in item if isinstance(inner, list | dict)]
                 yield from self._records(item, name, around)
@@ -143,6 +155,36 @@ class Json(Grid):
             if len(self._arrays) < MAX_ARRAY_NAMES:
                 self._arrays.add(name)
             yield {**around, name if name in self._arrays else "address": text}
+
+    def _note_headings(self, items: list[Any]) -> None:
+        if names := _headings_of_extents(items):
+            if any(map(_is_numeric, items)):  # It has their values too.
+                self._extents |= dict.fromkeys(names)
+            else:
+                self._headings[len(items)] = [*dict.fromkeys(self._headings.get(len(items), []) + names)]
+
+
+def _arrays_in(document: Any) -> Iterator[list[Any]]:
+    left = [document]
+    while left:
+        if isinstance(value := left.pop(), list | dict):
+            items = [*value.values()] if isinstance(value, dict) else value
+            if isinstance(value, list) or all(map(_PLACE, value)):
+                yield items
+            left += items
+
+
+def _is_row(items: list[Any], headings: dict[int, list[str]]) -> bool:
+    """Whether headings may be about it: it has an address, and their width or a cell that is a number."""
+    cells = [item for item in items if not _has_entry(_leaves(item))]
+    if not cells:  # A plain array of addresses, unless they are the ends of a range.
+        return any(map(may_be_last, headings.get(len(items), ())))
+    return len(cells) < len(items) and (len(items) in headings or any(map(_is_numeric, cells)))
+
+
+def _is_numeric(value: Any) -> bool:
+    texts = [*map(str, _leaves(value))]
+    return not _has_entry(texts) and any(_NUMBERS(text) or LIKE_LENGTH(text) for text in texts)
 
 
 def _texts(document: Any) -> Iterator[tuple[str, str]]:
@@ -196,16 +238,29 @@ def _extents_in(record: Record, name: str) -> Record:
     return {key: text for key, text in record.items() if holds(str(key))}
 
 
+def _may_hold_for_others(key: str, text: str) -> bool:
+    """An address doesn't, nor does a `range` of time, as in `24h`."""
+    return not (starts_with_address(text) or (_OF_TIME(text) and is_span(key)))
+
+
 def _headings_of_extents(items: list[Any]) -> list[str]:
     """An array may head the rows of others, or pair names with values."""
     if not 1 < len(items) <= MAX_ARRAY_NAMES or _has_entry(items):
         return []
     objects = (item for item in items if isinstance(item, dict) and not _has_entry(item.values()))
-    named = (text for item in objects for key, text in item.items() if _OF_HEADINGS(key))
+    named = (text for item in objects for key, text in item.items() if len(item) == 1 or _OF_HEADINGS(key))
     names = [name for name in chain(items, named) if isinstance(name, str)]
-    extents = [*filter(_is_of_extent, names)]
+    extents = [*filter(_is_of_extent, names), *_ends_among(names)]
     is_table = extents and any(may_head_entries(name) and [name] != extents for name in names)
-    return extents if is_table else [*filter(is_length, extents)]
+    if is_table or (any(map(may_be_length, extents)) and not any(map(_is_numeric, items))):
+        return extents
+    return [*filter(is_length, extents)]
+
+
+def _ends_among(names: Collection[str]) -> list[str]:
+    """Return each `from` and its `to`."""
+    firsts = [name for name in names if "from" in name.lower()]
+    return [end for pair in product(firsts, names) if are_from_and_to(*pair) for end in pair]
 
 
 def _has_entry(values: Iterable[Any]) -> bool:
@@ -224,7 +279,12 @@ def _leaves(value: Any) -> Iterator[Any]:
 
 def _with_extents(value: dict[str, Any]) -> dict[str, Any]:
     """Bring what stands under the key of an extent into its row, however it is wrapped."""
-    for key in [key for key, item in value.items() if isinstance(item, list | dict)]:
+    wrapped = [key for key, item in value.items() if isinstance(item, list | dict)]
+    own = _ends_among(wrapped)
+    if any(_is_of_extent(key) and _is_numeric(value[key]) for key in wrapped):
+        own += [key for key in wrapped if not mentions_address(key)]
+    value = value | {key: _unwrapped(value[key]) for key in own} if own else value
+    for key in [key for key in wrapped if isinstance(value[key], list | dict)]:
         if _is_of_extent(key):
             texts = [*dict.fromkeys(map(str, _leaves(value[key])))]
             if not any(_is_entry(text) and not is_mask(text) for text in texts):
@@ -237,6 +297,19 @@ def _with_extents(value: dict[str, Any]) -> dict[str, Any]:
     raised = firsts + lasts
     ends = {f"{key}_{name}": item for key in raised for name, item in value[key].items()}
     return ends | {key: item for key, item in value.items() if key not in raised}
+
+
+def _unwrapped(value: Any) -> Any:
+    """Return the address that has no name of its own, and at most a type beside it. Or else all of it."""
+    inner = value
+    while isinstance(inner, list | dict) and 0 < len(inner) <= 1 + isinstance(inner, dict):
+        if isinstance(inner, dict):
+            if any(is_of_addresses(key) or mentions_address(key) or is_note(key) for key in inner):
+                break
+            inner = [item for key, item in inner.items() if key != "type"]
+        if len(inner) == 1:
+            inner = inner[0]
+    return inner if _has_entry([inner]) else value
 
 
 def _pair(name: str, address: str, other: Any) -> list[Any]:

@@ -101,8 +101,8 @@ class Text(Grid):
         for number, cells in self if remarks else ():
             while remarks and remarks[-1][0] < number and cells[1:] and any(map(starts_with_address, cells)):
                 line, text = remarks.pop()
-                if (remark := Remark(text, self._separator, cells)).may_be_headings():
-                    doubted.setdefault(len(rows), {})[tuple(remark.names)] = line
+                if names := Remark(text, self._separator, cells).doubted_names():
+                    doubted.setdefault(len(rows), {})[names] = line
             if doubted:
                 rows.append((number, cells))
             elif not remarks:
@@ -122,7 +122,8 @@ class Text(Grid):
                 )
         has_others = any(len(cells) >= len(first) and cell_at(cells, at) for _, _, cells in titles)
         for number, line in islice(reversed(self._remarks.items()), MAX_TITLES if first[1:] else 0):
-            if (remark := Remark(line, self._separator, first)).is_headings(column, has_others=has_others):
+            remark = Remark(line, self._separator, first)
+            if remark.is_headings(column, has_others=has_others, has_labels=self._has_labels):
                 names = remark.names + [""] * (len(first) - len(remark.names))
                 titles = sorted([*titles, (number, "  ".join(names), names)])
                 break

@@ -39,6 +39,7 @@ _CALLER, _CALLED = (
     "src|source|client|local|(?:id)?orig|sa?",
     "dst|dest|destination|server|remote|(?:id)?resp|da?",
 )
+LABELS = ("name", "label", "description", "org", "owner")
 _NETWORK = r"(?:(?:sub)?net(?:work)?|prefix|cidr|route|(?:net)?block)s?"
 
 
@@ -175,12 +176,13 @@ def is_from(heading: str) -> bool:
 
 
 def is_length(heading: str) -> bool:
-    return _says(heading, f"(?:prefix|pfx|cidr|(?:gen|wildcard)?mask|wildcard|plen|slash)+(?:{_LENGTH})?")
+    kind = "prefix|pfx|cidr|(?:gen|wildcard)?masks?|wildcard|plen|slash"
+    return _says(heading, f"(?:{kind})+(?:(?:{_LENGTH})s?)?")
 
 
 def may_be_length(heading: str) -> bool:
     """A packet has a length too."""
-    return _says(heading, f"{_LENGTH}|subnet")
+    return _says(heading, f"{_LENGTH}|lengths|subnet")
 
 
 def may_be_size(heading: str) -> bool:
@@ -210,6 +212,11 @@ def is_of_fractions(heading: str) -> bool:
 def is_count(heading: str) -> bool:
     """Its numbers are no lengths, but it doesn't say what they count."""
     return bool(re.fullmatch(f"(?:{_COUNT})s?", _words(heading)))
+
+
+def is_label(heading: str) -> bool:
+    """Its last word says so, as in `Site name`. `org_id` and `geoname_id` don't."""
+    return bool(re.search(r"(?:label|name|descr?|description|org|organi[sz]ation|owner)\Z", heading.lower()))
 
 
 def is_router(heading: str) -> bool:

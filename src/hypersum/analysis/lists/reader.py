@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Collection, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from itertools import chain, pairwise, takewhile
 from operator import itemgetter
 from pathlib import Path
@@ -36,6 +36,7 @@ MAX_LIST_BYTES = 128 << 20  # A feed of a million rows.
 
 _JSON = re.compile(r'((?:\s*+(?:#|//)[^\r\n]*+)*+)\s*(?:\{|\[\s*[\]\["{])')
 _INVISIBLE = re.compile("[\u200b-\u200f\u202a-\u202e\u2060\ufeff]")
+_NUMBER = re.compile(r"\b[0-9]").search
 _SURE_MASK = re.compile(r"255\.[0-9]+\.[0-9]+\.[0-9]+|0\.[0-9]+\.[0-9]+\.(?:3|7|15|31|63|127|255)").fullmatch
 
 
@@ -119,20 +120,42 @@ class Table:
 
     def _require_one_reading(self) -> None:
         """A remark that may be headings must make no difference."""
-        numeric = sum(
-            bool(own.addresses or own.numbers or own.lengths) for own in self.columns.tallies.values()
-        )
+        tallies = self.columns.tallies.values()
+        numeric = sum(bool(own.addresses or own.numbers or own.lengths) for own in tallies)
         # Between spaces any sentence has cells, so some other column must be able to give an extent.
-        for line, rows in self.grid.other_readings() if numeric > self.grid.is_spaced else ():
-            with suppress(HypersumError):
-                other = {entry for entry, _ in Table(rows, self._name, self._column, self._of_text)}
-                if other == {entry for _, cells in rows for entry in self._entries(cells)}:
-                    continue
-            raise Unreadable(
-                "this remark may be headings, which would change what is selected: "
-                "write it without its mark at the top of a file of its own rows, or else drop it",
-                line,
-            )
+        may_differ, has_label = numeric > self.grid.is_spaced, bool(self.label_column(self.grid))
+        for line, rows in self.grid.other_readings() if may_differ or has_label else ():
+            if (has_label and self._moves_label(rows)) or (may_differ and self._moves_entries(rows, numeric)):
+                raise Unreadable(
+                    "this remark may be headings, which would change how its rows are read: "
+                    "write it without its mark at the top of a file of its own rows, or else drop it",
+                    line,
+                )
+
+    def _moves_entries(self, rows: Grid, numeric: int) -> bool:
+        own = {entry for _, cells in rows for entry in self._entries(cells)}
+        try:
+            return own != {entry for entry, _ in Table(rows, self._name, self._column, self._of_text)}
+        except HypersumError:  # It says nothing if mere words stand beside addresses that start no network.
+            texts = (cell_at(cells, at) for _, cells in rows for at in self.columns.others)
+            has_number = numeric > 1 or any(map(_NUMBER, texts))
+            return has_number or any(first == last and not first[-1] for first, last in own)
+
+    def _moves_label(self, rows: Grid) -> bool:
+        [own] = self.label_column(self.grid)
+        if (name := self.grid.heading(own)) in rows.header:
+            return rows.header.index(name) != own
+        if named := self.label_column(rows):
+            return named != [own]
+        is_table = any(headings.is_of_addresses(rows.heading(at)) for at in self.columns.read)
+        is_table &= len(rows.header) == len(next(iter(rows))[1])
+        return is_table and len(self.columns.others) > 1 and not rows.is_spaced
+
+    def label_column(self, grid: Grid) -> list[int]:
+        """Return the one that the grid's headings name as that of labels, if any."""
+        others = self.columns.others if self._of_text else []
+        named = [at for at in others if grid.heading(at).lower() in self._of_text]
+        return (named or [at for at in others if headings.is_label(grid.heading(at))])[:1]
 
     def _entries(self, cells: list[str]) -> Iterable[Range]:
         read = self.columns.read
