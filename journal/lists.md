@@ -44,7 +44,8 @@ Of 80,000 generated tables and documents, 23,000 were read, and none of those lo
 
 Each guess at whether a `#` line is headings caused the next bug (R142, R160, R161, R164, R165). Now `remarks` takes one for the headings only if no sentence looks like it:
 it has Zeek's mark or a cell `#`, or it is as wide as the row and has no space after its separators, has only known headings, or has the chosen column.
-Any other that hints at headings, wherever it stands, is tried as the headings of its rows. Unless they select the same either way, the list is refused.
+Any other that hints at headings, wherever it stands, is tried as the headings of its rows. Unless they select the same either way, with the same column of labels, the list is refused.
+A refusal under such headings counts only if the rows have a number or an address that ends in .0, since nothing else could have an extent ([R197](bugs/R197.md)).
 
 | Option | Why not |
 | --- | --- |
