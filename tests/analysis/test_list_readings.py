@@ -169,7 +169,6 @@ def test_a_key_beside_the_entries_stops_no_ordinary_list(about):
         ("# Name,Length,Network (e.g. 192.0.2.0)\noffice,24,10.0.0.0\n", NET),
         ("# Name, Length, Network, e.g. 192.0.2.0\noffice,24,10.0.0.0\n", NET),
         ("# Name;Laenge;Netz\noffice;24;10.0.0.0\n", NET),
-        ("# Name Laenge Netz\noffice 24 10.0.0.0\n", NET),
         ("# Name, Laenge, Netz\noffice, 24, 10.0.0.0\n", NET),
         ("# Name, Length, or else Network\noffice, 24, 10.0.0.0\n", NET),
         ("# Network, prefix length, or mask\n10.0.0.1, 24\n", NET),

@@ -305,6 +305,7 @@ def test_a_table_of_hosts_selects_just_them_or_is_refused(seed):
         ("von,bis\n10.0.0.5,12.0.0.9\n", "von", "10.0.0.5-12.0.0.9"),
         ("10.0.0.1, 2, 3\n", None, "10.0.0.1-3"),
         ("office,24,10.0.0.0\n", None, "10.0.0.0/24"),
+        ("# Name Laenge Netz\noffice 24 10.0.0.0\n", None, "10.0.0.0/24"),
     ],
 )
 def test_ranges_that_nothing_marks_as_such_are_read_whole_or_refused(text, column, meant):
