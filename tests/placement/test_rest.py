@@ -43,7 +43,6 @@ def damage_captures(machine):
                 machine.host.node.blobs.verify(name)
 
 
-@pytest.mark.xfail(strict=True, raises=Restless, reason="C144: slots go to nodes that are stuck with them")
 def test_slots_come_to_rest_after_two_disks_are_damaged(tmp_path):
     async def scenario(site):
         machines = await stocked(site, "abc" * 4, [-1], [2 * STRIPED] * 32)

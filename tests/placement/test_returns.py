@@ -13,6 +13,7 @@ import pytest
 from hypersum.protocol import api
 from tests.placement.disks import at_risk, promised, until, until_exact
 from tests.placement.site import STRIPED, capture, day_after, run
+from tests.placement.test_rest import until_at_rest
 from tests.placement.test_room import expired, fill_to, stocked
 
 FIRST, LAST = map(int, os.environ.get("RETURN_SEEDS", "0-2").split("-"))
@@ -57,6 +58,7 @@ async def leave_and_return(site, zones, share, absence):
         return await site.health() or vacant or status.upkeep.moving_bytes
 
     await until(unsettled, 240)
+    await until_at_rest(site, rest_s=15)
     await until_exact(site, counts=({3}, {1} if len(zones) > 5 else set()))
     await site.send(capture(day_after(0), 0))
     assert not await expired(site)

@@ -38,8 +38,12 @@ class Space:
 
     used: int
     capacity: int  # What its blobs may grow to.
-    room: int  # What it can take now, and still accept uploads.
-    is_short: bool = False  # It is full, or too nearly so for the copies that it has been told to make.
+    room: int  # What it can take once its surplus copies are gone, and still accept uploads.
+    ready: int = 0  # What it can take as it is, after the copies that it has been told to make.
+
+    @property
+    def is_short(self) -> bool:
+        return self.ready <= 0
 
 
 class _Table:
@@ -50,6 +54,7 @@ class _Table:
         self.sizes = {group: dict(by_node) for group, by_node in sizes.items()}
         self.used = {node: disk.used for node, disk in disks.items()}
         self.set_aside = Counter[str]()  # For standing in.
+        self.gained = Counter[str]()  # Unlike `used`, it counts on no slot's data having left.
         self.share = inf  # The bytes of slots that one node should take, since it repairs one blob at a time.
         self.mean = sum(self.used.values()) / max(1, sum(disk.capacity for disk in disks.values()))
         self.groups_of = {node: dict.fromkeys(layout.groups_of(node)) for node in disks}
@@ -78,8 +83,11 @@ class _Table:
     def size(self, group: str, node: str) -> int:
         return self.sizes.get(group, {}).get(node, 0)
 
-    def has_room(self, node: str, size: int) -> bool:
-        return self.used[node] - self.disks[node].used + self.set_aside[node] + size <= self.disks[node].room
+    def has_room(self, node: str, size: int, *, now: bool = False) -> bool:
+        disk, size = self.disks[node], size + self.set_aside[node]
+        return (
+            self.gained[node] + size < disk.ready if now else self.used[node] - disk.used + size <= disk.room
+        )
 
     def is_thin(self, nodes: Iterable[str]) -> bool:
         """Whether these are too few for a stripe, though the cluster has enough."""
@@ -126,13 +134,13 @@ class _Table:
         best = max(sorted(kin), key=lambda node: self.kinship(node, name), default="")
         return best if best and self.kinship(best, name) > 0.5 else ""
 
-    def pick(self, staying: Sequence[str], size: int = 0, *, crowding: bool = True) -> str:
+    def pick(self, staying: Sequence[str], size: int = 0, *, crowding: bool = True, now: bool = False) -> str:
         """Return the emptiest node with room that may join these. A full zone is the last resort."""
         zones = self.zones(staying)
         for most in (0 if len(zones) < COPIES else -1), self.zone_cap - 1, GROUP_SLOTS if crowding else -1:
             busy = ""
             for node in self.emptiest([zone for zone in self._orders if zones[zone] <= most]):
-                if node not in staying and self.has_room(node, size):
+                if node not in staying and self.has_room(node, size, now=now):
                     if self.has_time(node, size):
                         return node
                     busy = busy or node
@@ -147,6 +155,7 @@ class _Table:
             self.used[node] += size if joins else -size
             if joins:
                 self.groups_of[node][group] = None
+                self.gained[node] += size
             else:
                 del self.groups_of[node][group]
             insort(order, self._key(node))
@@ -219,47 +228,67 @@ def mended(
     sizes: Sizes,
     keeping: Collection[str],
     stuck: Collection[tuple[str, str]] = (),
+    vacated: Collection[tuple[str, str]] = (),
 ) -> Plan:
     """Mend the groups in `sizes`. Only nodes in `keeping` may keep slots, and only `disks` take them.
 
     A (group, node) in `stuck` lacks room for copies that belong there. A slot that no node can take
-    is left vacant, and the group's other slots stand in for it.
+    is left vacant, and the group's other slots stand in for it. Those in `vacated` have had that done.
+
+    Moves for lack of room come to an end. They go only to nodes that have the room now, and crowd no zone.
+    A node vacates a group once, and that group then counts on no room that is yet to be freed.
     """
+    cramped = {name for name, _ in vacated}
     table, lost = _Table(layout, disks, sizes), Counter[str]()
     for by_node in sizes.values():
         lost.update({node: size for node, size in by_node.items() if node not in keeping})
     if lost:
         table.share = max(max(lost.values()) / REPAIRERS, 2 * lost.total() / max(1, len(disks)))
     for name in sorted(sizes, key=lambda name: -max(sizes[name].values(), default=0)):
-        nodes = layout.groups[name].nodes
+        nodes, now = layout.groups[name].nodes, name in cramped
         for index in (index for index, node in enumerate(nodes) if not node):
             size = sum(sizes[name].values()) // len(nodes)
-            if node := _filler(table, [n for n in table.group(name).nodes if n in keeping], size):
+            if node := _filler(table, [n for n in table.group(name).nodes if n in keeping], size, now=now):
                 table.sizes[name][""] = size
                 table.assign(name, {index: node})
         is_refilled = name in table.changed  # Its next audit may find room enough.
         for index, node in ((index, node) for index, node in enumerate(nodes) if node):
-            others = [other for other in table.group(name).nodes if other != node]
-            staying, size = [other for other in others if other in keeping], table.size(name, node)
-            if node in keeping and (is_refilled or (name, node) not in stuck):
-                crowded = table.zones(staying)[table.zone(node)] >= table.zone_cap
-                if crowded and (better := table.pick([*staying, node], size, crowding=False)):
-                    table.assign(name, {index: better})
-            elif better := table.successor(name, node, staying, size) or table.pick(
-                [*others, node] if node in keeping else staying, size
-            ):
+            staying = [other for other in table.group(name).nodes if other != node and other in keeping]
+            size = table.size(name, node)
+            if node not in keeping:
+                better = table.successor(name, node, staying, size) or table.pick(staying, size)
                 table.assign(name, {index: better})
-            elif node not in keeping or _hand_out(table, name, node, staying):
+            elif is_refilled or (name, node) not in stuck:
+                crowded = table.zones(staying)[table.zone(node)] >= table.zone_cap
+                if crowded and (better := table.pick([*staying, node], size, crowding=False, now=now)):
+                    table.assign(name, {index: better})
+            elif better := _relief(table, node, staying, size):
+                table.assign(name, {index: better})
+            elif (name, node) not in vacated and _hand_out(table, name, node, staying):
                 table.assign(name, {index: ""})
         yield table.changed
 
 
-def _filler(table: _Table, staying: Sequence[str], size: int) -> str:
+def _relief(table: _Table, node: str, staying: Sequence[str], size: int) -> str:
+    """Return a node that has room now for a stuck one's slot, and leaves the zones as far apart."""
+    zones, own = table.zones(staying), table.zone(node)
+    is_last = not zones[own] and len(zones) < COPIES
+
+    def is_apart(other: str) -> bool:
+        if (zone := table.zone(other)) == own or zones[zone] <= zones[own] < table.zone_cap:
+            return True
+        return zones[zone] < table.zone_cap and not is_last and not table.is_thin([*staying, other])
+
+    fitting = (n for n in table.emptiest() if n not in (*staying, node) and table.has_room(n, size, now=True))
+    return next(filter(is_apart, fitting), "")
+
+
+def _filler(table: _Table, staying: Sequence[str], size: int, *, now: bool = False) -> str:
     """Return a node for a vacant slot. A thin group that fills a disk takes even one without room.
 
     It then needs half as much, and nothing else would ever give the others their room back.
     """
-    if node := table.pick(staying, size):
+    if node := table.pick(staying, size, now=now, crowding=not now):
         return node
     if not table.is_thin(staying) or not any(n in table.disks and table.disks[n].is_short for n in staying):
         return ""
@@ -274,7 +303,7 @@ def _hand_out(table: _Table, name: str, node: str, staying: Sequence[str]) -> bo
     if is_thin := table.is_thin(staying):
         size += sum(table.sizes[name].values())
     share = 1 + size // max(1, len(others))
-    roomy = [other for other in others if not table.disks[other].is_short and table.has_room(other, share)]
+    roomy = [other for other in others if table.has_room(other, share, now=True)]
     is_enough = roomy == others if is_thin else not table.is_thin(roomy)
     if can := is_enough and table.layout.is_safe([table.layout.members[other] for other in roomy]):
         table.set_aside.update(dict.fromkeys(roomy, share))

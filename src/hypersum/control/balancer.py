@@ -43,6 +43,9 @@ class Balancer:
         # Nodes have been added, so even a small difference is worth evening out.
         self._growing = not term.state.groups or any(group.leaving for group in term.state.groups.values())
         self._spread = inf
+        self._vacated = set[
+            tuple[str, str]
+        ]()  # Each group and node, for lack of room, until the group is whole.
 
     async def run(self) -> None:
         while True:
@@ -56,15 +59,17 @@ class Balancer:
     def _disks(self) -> dict[str, Space]:
         """Return those that may take slots, as they will be when each holds just what its slots call for."""
         state, shift, inflow = self._state, Counter[str](), Counter[str]()
+        working = 0  # A node that has no more than this left may be stuck.
         for trouble in self._redundancy.troubles.values():
             shift.update(trouble.shift)
             inflow.update(trouble.inflow)
+            working = max([working, *trouble.needs.values()])
         return {
             m.id: Space(
                 used=r.used_bytes + shift[m.id],
                 capacity=r.used_bytes + r.free_bytes,
                 room=r.spare_bytes - shift[m.id],
-                is_short=r.spare_bytes <= inflow[m.id],
+                ready=r.spare_bytes - inflow[m.id] - working,
             )
             for m in state.layout.ring
             if (r := state.reports.get(m.id)) and m.id not in state.down and not r.failing
@@ -99,7 +104,12 @@ class Balancer:
 
     async def _mend(self) -> None:
         state, layout = self._state, self._state.layout
-        stuck = self._stuck()
+        stuck, troubles = set[tuple[str, str]](), self._redundancy.troubles
+        if self._redundancy.is_current:  # Until then, the room that the last moves will take isn't known.
+            stuck = self._stuck()
+            self._vacated = {
+                (g, n) for g, n in self._vacated if g in troubles or "" in layout.groups[g].nodes
+            }
         seen = layout, frozenset(state.full), frozenset(state.down), len(state.reports), stuck
         if seen == self._mended and monotonic() < self._mended_s + state.settings.audit_every_s:
             return
@@ -111,9 +121,10 @@ class Balancer:
         } & layout.groups.keys()
         if names and disks:
             sizes = await self._sizes(layout, names)
-            await self._apply(
-                layout, balance.mended(layout, disks, sizes, keeping, stuck), "to keep them safe"
-            )
+            plan = balance.mended(layout, disks, sizes, keeping, stuck, self._vacated)
+            await self._apply(layout, plan, "to keep them safe")
+            after = {name: state.groups[name].nodes for name in names}
+            self._vacated |= {(g, n) for g, n in stuck if g in after and "" in after[g] and n not in after[g]}
 
     def _must_wait(self, nodes: Collection[str]) -> bool:
         """Appends go to the less busy machines on purpose, and stop going to fuller disks by themselves.
