@@ -66,8 +66,8 @@ def fault(term: Term, redundancy: Redundancy) -> str:
 
 def is_cut_down(state: State) -> bool:
     """Whether an operator has taken machines that stripes need for good. Only then is a thin one normal."""
-    layout, drained = state.layout, [m for m in state.members.values() if m.state == "draining"]
-    return layout.can_code((*layout.ring, *drained)) and not layout.can_code(layout.ring)
+    layout = state.layout
+    return layout.can_code((*layout.ring, *state.taken_away)) and not layout.can_code(layout.ring)
 
 
 def _will_shrink(state: State, trouble: Trouble) -> bool:

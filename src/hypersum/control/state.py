@@ -103,6 +103,10 @@ class State:
         return self._tables.honoured
 
     @property
+    def taken_away(self) -> list[api.Member]:
+        return self._tables.taken_away
+
+    @property
     def listed_taps(self) -> list[str]:
         return sorted(tap.name for tap in self.taps.values() if tap.listed)
 

@@ -25,6 +25,7 @@ T = TypeVar("T")
 MEMBERS, GROUPS, TOKENS, TAPS = "member/", "group/", "token/", "tap/"
 TAPS_SET = "tap-set/"  # When each tap was last listed or retired, which only a restore reads.
 REVOKED = "revoked/"  # Before the digest of each token that ever was, so that nothing can bring it back.
+REPLACED = "state/replaced"  # Drained nodes that stripes have done without, or whose place another took.
 TAP_HEARD_S = 30  # A tap's liveness is written to the catalog at most this often.
 ROTATION_GAP_S = 60  # A new file's beginning is no append. One that follows this soon keeps its tap live.
 
@@ -57,6 +58,7 @@ class Tables:
         self.grants = {grant.token.name: grant for grant in under(entries, TOKENS, Grant)}
         self._revoked = {key for key in entries if key.startswith(REVOKED)}
         self.taps = {tap.name: tap for tap in under(entries, TAPS, api.Tap)}
+        (self._replaced,) = under(entries, REPLACED, frozenset[str]) or [frozenset[str]()]
         self._places = {p: m.id for m in self.members.values() if not m.drained for p in _places(m)}
         # Each heartbeat commits at least once and makes at most one view, so no earlier one is this high.
         self._term_id, self._number = start.term_id, start.commit + 1
@@ -94,9 +96,23 @@ class Tables:
         found = (self.members[node] for node in sorted(others))
         return [old for old in found if not old.drained and set(_places(old)) & set(_places(member))]
 
+    @property
+    def taken_away(self) -> list[api.Member]:
+        """The nodes that an operator has drained, and that the cluster may lack."""
+        return [m for m in self.members.values() if m.state == "draining" and m.id not in self._replaced]
+
+    def _put_replaced(self, nodes: frozenset[str]) -> Iterator[Effect]:
+        if nodes != self._replaced:
+            self._replaced = nodes
+            yield Stage({REPLACED: sorted(nodes)})
+
     def put_member(self, member: api.Member) -> Iterator[Effect]:
         before = self.members.get(member.id)
         if not before or replace(member, changed=before.changed) != before:
+            if (gone := self.taken_away) and self.layout.can_code(self.layout.ring):
+                yield from self._put_replaced(self._replaced.union(one.id for one in gone))
+            if member.state != "draining":
+                yield from self._put_replaced(self._replaced - {member.id})
             self.members[member.id] = member = replace(member, changed=self._number)
             self._view = self._layout = None
             self._places |= dict.fromkeys(() if member.drained else _places(member), member.id)
@@ -119,6 +135,7 @@ class Tables:
                 nodes = tuple(new if node == old else node for node in group.nodes)
                 yield from self.put_group(replace(group, nodes=nodes))
         yield from self.put_member(replace(self.members[old], state="draining", drained=True))
+        yield from self._put_replaced(self._replaced | {old})
 
     def on_drain(self, node: str) -> Iterator[Effect]:
         staying = sum(member.state == "in" and member.id != node for member in self.members.values())
