@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from hypersum.client import unfinished, watch
 from hypersum.client.sending import Sender, send
 from hypersum.client.tapfiles import IDLE_S, RETRY_S
 from hypersum.client.upload import lack_of_room
@@ -121,6 +122,93 @@ def test_a_number_that_dumpcaps_names_lack_holds_its_day_until_it_comes(spool, b
     assert not signs_monday_off(spool) and f"file number {missing:05}," in spool.notes[-1]
     add(missing, 20)
     assert signs_monday_off(spool)
+
+
+def add_numbered(spool, number, local_time, second=None):
+    data = capture_at(MONDAY, second or 0)
+    spool.add(f"east/ring_{number:05}_20270104{local_time}.pcap", data if second else data[:24])
+
+
+@pytest.mark.parametrize("second", [30, None])
+def test_dumpcaps_numbers_have_no_gap_when_summer_time_ends(spool, second):
+    add_numbered(spool, 7, "025000", 10)
+    add_numbered(spool, 8, "025500")
+    spool.wait()
+    add_numbered(spool, 8, "025500", 20)
+    add_numbered(spool, 9, "020000", second)
+    spool.wait()
+    add_numbered(spool, 10, "020500", 40)
+    spool.wait()
+    add_numbered(spool, 11, "030000", 50)
+    assert signs_monday_off(spool), spool.notes
+
+
+def test_a_number_that_is_missing_in_the_repeated_hour_holds_its_day_until_it_comes(spool):
+    add_numbered(spool, 7, "025500", 10)
+    spool.wait()
+    add_numbered(spool, 9, "020500", 30)
+    assert not signs_monday_off(spool)
+    add_numbered(spool, 8, "020000", 20)
+    assert signs_monday_off(spool)
+
+
+def test_a_stray_first_packet_hides_no_later_gap(spool):
+    for number, second in (1, 10), (2, 9000), (4, 40):
+        add_numbered(spool, number, f"00000{number}", second)
+        spool.wait()
+    assert not signs_monday_off(spool) and "file number 00003," in spool.notes[-1]
+
+
+@pytest.mark.parametrize("second", [50, None])
+def test_a_later_run_of_dumpcap_fills_no_gap_of_an_earlier_one(spool, second):
+    for file in (1, "000010", 10), (3, "000030", 30), (1, "000040", 40), (2, "000050", second):
+        add_numbered(spool, *file)
+        spool.wait()
+    assert not signs_monday_off(spool) and "file number 00002," in spool.notes[-1]
+
+
+def test_two_runs_of_dumpcap_that_come_in_the_order_of_their_names_have_no_gap(spool):
+    for number in 1, 2, 3:
+        for second in 10 + number, 20 + number:
+            add_numbered(spool, number, f"0000{second}", second)
+            spool.wait()
+    assert signs_monday_off(spool), spool.notes
+
+
+def step_with_a_pause_after_the_listing(spool, monkeypatch, meanwhile):
+    def survey(*arguments):
+        found = unfinished.survey(*arguments)
+        meanwhile()
+        return found
+
+    with monkeypatch.context() as patch:
+        patch.setattr(watch, "survey", survey)
+        spool.watcher.step()
+
+
+@pytest.mark.parametrize("packets", [0, 300])
+def test_a_ring_that_turns_inside_a_scan_holds_its_day(spool, monkeypatch, packets):
+    def turn():
+        file.close()
+        (spool.folder / "east/b.pcap").unlink()
+        spool.now_s += 12  # Later files have come and gone.
+
+    with spool.open("east/b.pcap", Capture(start_s(MONDAY) + 300, seed=300).data(packets)) as file:
+        os.utime(file.fileno(), (start_s(TUESDAY) - 1,) * 2)
+        spool.wait()
+        step_with_a_pause_after_the_listing(spool, monkeypatch, turn)
+    assert not signs_monday_off(spool) and "wasn't looking" in spool.notes[-1]
+
+
+def test_a_file_that_is_filled_inside_a_scan_and_then_compressed_holds_nothing(spool, monkeypatch):
+    path, data = spool.folder / "east/b.pcap", capture_at(MONDAY, 300)
+    spool.add("east/b.pcap", b"")
+    spool.up = False
+    step_with_a_pause_after_the_listing(spool, monkeypatch, lambda: path.write_bytes(data))
+    spool.add("east/b.pcap.gz", gzip.compress(data))
+    path.unlink()
+    spool.up = True
+    assert signs_monday_off(spool), spool.notes
 
 
 @pytest.mark.parametrize("restarts", [False, True])

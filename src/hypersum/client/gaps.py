@@ -7,6 +7,7 @@ import os
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from functools import cmp_to_key
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from hypersum.paths import real_path
 
 _NUMBERED = re.compile(r"_(\d{5})_(\d{14})(?!\d)")
 _NUMBERS = 100_000  # Then they begin again at 0.
+_HOUR = 10_000  # Between two names' times of one day, read as numbers.
 
 
 class _Place(Struct, frozen=True, order=True):
@@ -27,6 +29,22 @@ class _Place(Struct, frozen=True, order=True):
     modified_ns: int
     day: str
     path: bytes
+    first_us: int = 0  # Its first packet's time. An empty file may have that of the file before it.
+
+    def follows(self, other: "_Place") -> bool:
+        """Two of three decide: summer time ends, a packet's time may be a stray, and numbers begin again."""
+        by_name = (self.time, self.number) > (other.time, other.number)
+        if self.first_us and other.first_us:
+            by_packet = (self.first_us, self.number) > (other.first_us, other.number)
+            return by_name + by_packet + (self.number > other.number) >= 2
+        return self._ends_summer_time(other) or (by_name and not other._ends_summer_time(self))
+
+    def is_next_to(self, other: "_Place") -> bool:
+        return self.number == (other.number + 1) % _NUMBERS
+
+    def _ends_summer_time(self, other: "_Place") -> bool:
+        is_set_back = 0 < int(other.time) - int(self.time) <= _HOUR
+        return is_set_back and self.is_next_to(other) and self.modified_ns >= other.modified_ns
 
 
 class _Gap(Struct, frozen=True):
@@ -44,16 +62,26 @@ class _Series(Struct, frozen=True):
     def with_file(self, place: _Place, today: str) -> "_Series":
         last = self.last
         for gap in self.gaps:
-            if gap.first <= place.number <= gap.last and gap.after.time <= place.time:
+            if (
+                gap.first <= place.number <= gap.last
+                and place.follows(gap.after)
+                and gap.before.follows(place)
+            ):
                 rest = replace(gap, last=place.number - 1), replace(gap, first=place.number + 1)
                 return _Series(last, _unfilled(*(one for one in self.gaps if one is not gap), *rest))
-        if place.number == (last.number + 1) % _NUMBERS and place.modified_ns >= last.modified_ns:
-            return _Series(place, self.gaps)
-        if (place.time, place.number) <= (last.time, last.number):
+        if (place.time, place.number) == (last.time, last.number):
+            return _Series(replace(last, first_us=place.first_us or last.first_us), self.gaps)
+        if not place.follows(last):
             return self
+        if place.is_next_to(last):
+            return _Series(replace(place, first_us=place.first_us or last.first_us), self.gaps)
         # A dumpcap that is started again begins at 1.
         first = last.number + 1 if place.number > last.number else 1
         return _Series(place, _unfilled(*self.gaps, _Gap(first, place.number - 1, last, place, today)))
+
+
+def _compare(one: _Place, other: _Place) -> int:
+    return one.follows(other) - other.follows(one)
 
 
 def _unfilled(*gaps: _Gap) -> tuple[_Gap, ...]:
@@ -70,13 +98,16 @@ class Gaps:
         for sight in sights:
             if name := _NUMBERED.search(sight.path.name):
                 path, modified_ns = real_path(sight.path.parent) / sight.path.name, sight.stamp.modified_ns
-                place = _Place(name[2], int(name[1]), modified_ns, sight.day(now_s), os.fsencode(path))
+                place = _Place(
+                    name[2], int(name[1]), modified_ns, sight.day(now_s), os.fsencode(path), sight.key[1]
+                )
                 writer = sight.key[0], os.fsencode(writer_of(path))
                 if writer in self._series or not is_elsewhere(sight):
                     found[writer].append(place)
         for writer, places in found.items():
-            series = self._series.get(writer) or _Series(max(places))
-            for place in sorted(places):
+            ordered = sorted(sorted(places), key=cmp_to_key(_compare))
+            series = self._series.get(writer) or _Series(ordered[-1])
+            for place in ordered:
                 series = series.with_file(place, day_at(now_s))
             self._series.put(writer, series)
 

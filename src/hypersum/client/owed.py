@@ -42,6 +42,8 @@ class Copy(Struct, frozen=True):
         return self.modified_ns == other.modified_ns and is_telling
 
     def covers(self, other: "Copy") -> bool:
+        if not other.size:  # Its size was taken just before its first packets came.
+            return True
         if self.length and other.length:
             return self.length >= other.length
         return self.size >= other.size if self.codec == other.codec else self.is_dated_as(other)
@@ -88,7 +90,7 @@ class Owed:
         }
         self._keys: set[CaptureKey] = set()  # At the last look.
         self._paths: set[Path] = set()
-        self._looked_s: float | None = None
+        self._looked_s: float | None = None  # When it began.
 
     def recall(self, tap: str, path: Path, stamp: Stamp) -> Sight:
         """Meet a file that was sent before this start, and read it only if the notes lack its length."""
@@ -181,8 +183,8 @@ class Owed:
             self._sent.put(key, sent | {copy.codec: copy})
         self._debts.put(key, left)
 
-    def look(self, sights: list[Sight], now_s: float) -> None:
-        """Note what has gone, given all that is there."""
+    def look(self, sights: list[Sight], began_s: float, now_s: float) -> None:
+        """Note what has gone, given all that was there at some time since `began_s`."""
         was_blind = self._looked_s is None or abs(now_s - self._looked_s) > BLIND_S
         keys, copies = {sight.key for sight in sights}, {(sight.key, sight.stamp.inode) for sight in sights}
 
@@ -209,7 +211,7 @@ class Owed:
         for key, debts in list(self._debts.items()):
             left = {inode: what_is_left(key, inode, debt) for inode, debt in debts.items()}
             self._debts.put(key, {inode: debt for inode, debt in left.items() if debt})
-        self._keys, self._paths, self._looked_s = keys, {sight.path for sight in sights}, now_s
+        self._keys, self._paths, self._looked_s = keys, {sight.path for sight in sights}, began_s
         if (surplus := len(self._sent) - len(keys) - KEPT_CAPTURES) > 0:
             for key in list(islice((key for key in self._sent if key not in keys), surplus)):
                 self._sent.put(key, None)

@@ -166,7 +166,7 @@ class Watcher:
         self._stepped_s, self._ticked_s = now_s, ticked_s
 
     def _scan(self) -> None:
-        self._changes = tapfiles.changes_of(self._following.folders)
+        began_s, self._changes = self._clock(), tapfiles.changes_of(self._following.folders)
         present = list(filter(os.path.isdir, self._folders))
         captures, skipped = find_captures(present)
         stamps, self._unfinished = survey(captures, dict(skipped), self._sender.tap_of)
@@ -198,15 +198,15 @@ class Watcher:
             self._log.keep_only(self._files)
         asked = {path: file for path, file in self._files.items() if not file.closed}
         self._ask_writers(list(asked))
-        self._note_debts(met, asked.values())
+        self._note_debts(met, asked.values(), began_s)
 
-    def _note_debts(self, met: Iterable[_File], changed: Iterable[_File]) -> None:
+    def _note_debts(self, met: Iterable[_File], changed: Iterable[_File], began_s: float) -> None:
         now_s, removed = self._clock(), list(self._by_hand.news())
         self._gaps.note((sight for sight, _ in removed), now_s, is_elsewhere=lambda _: True)
         for sight, length in removed:
             self._owed.settle_removed(sight, length)
         self._gaps.note((file.sight for file in met), now_s, is_elsewhere=self._owed.knows)
-        self._owed.look([file.sight for file in self._files.values()], now_s)
+        self._owed.look([file.sight for file in self._files.values()], began_s, now_s)
         for file in sorted(changed, key=lambda file: file.sight.codec):  # A compressor's input comes first.
             if file.state == "new":
                 self._owed.note(file.sight, now_s, is_open=not file.closed)
