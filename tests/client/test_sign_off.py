@@ -370,7 +370,8 @@ def test_a_time_from_before_a_files_first_packet_does_not_let_its_day_go(tmp_pat
     spool.wait(1000)
     assert spool.signed == []
     (spool.folder / name).unlink()
-    spool.add("corrected.pcap", Traffic(MONDAY).pcap())
+    if name == "bad.pcap":  # Only a refused file is owed.
+        spool.add("corrected.pcap", Traffic(MONDAY).pcap())
     spool.wait()
     assert spool.signed == [("east", MONDAY)]
 
