@@ -4,6 +4,7 @@ import random
 import re
 import shutil
 from collections import Counter
+from contextlib import suppress
 from functools import cache
 from itertools import pairwise
 from typing import NamedTuple
@@ -142,7 +143,8 @@ async def history(days, tap, rng, story):
             story.append((*file[1:], is_old))
             story.append(refusal := await refusal_of(days, file, TRUSTING_RULE if is_old else COUNTING_RULE))
             # Only a file's own receipt has a hash of its first frames, and not those of its appends.
-            lacks_frames = days.has_old or ("append" in kinds[:step] and not is_whole)
+            lacks_beginning = 0 in tap.unset and UNTIMED_DAY in story
+            lacks_frames = days.has_old or ("append" in kinds[:step] and lacks_beginning)
             if boot not in boots and not (days.gone and (file.end < 100 or lacks_frames)):
                 assert not refusal, "a sound file is refused"
             assert not (is_whole and "a day has been deleted since:" in refusal)
@@ -290,6 +292,45 @@ def test_a_copy_is_told_from_appends_that_have_gone_wherever_it_parts(untimed, d
             await days.forget(deleted)
         days.gone |= set(days.files)
         assert await refusal_of(days, File(tap, forms=("pcap",)))
+
+    with_days(scenario)
+
+
+def test_the_next_boot_is_taken_though_it_greets_as_appends_that_have_gone():
+    async def scenario(days):
+        tap, parent = Tap(unset=range(30)), None
+        for first, end in pairwise((0, 110, 150, COUNT)):
+            parent = await days.send(data_of(File(tap, end), first), parent)
+        days.gone |= set(days.files)
+        assert not await refusal_of(days, File(tap, boot=1))
+        await check_once(days, 2, tap)
+
+    with_days(scenario)
+
+
+def test_a_file_that_came_as_appends_is_a_duplicate_though_a_longer_one_has_gone():
+    async def scenario(days):
+        parent = await days.send(data_of(File(tap := Tap(), 120)))
+        await days.send(data_of(File(tap, 150), 120), parent)
+        await days.send(data_of(File(tap, 170)))
+        days.gone |= set(days.files)
+        assert not await refusal_of(days, File(tap, 150))
+        assert days.total == 170
+        await check_once(days, 1, tap)
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("untimed", [55, 135])
+def test_an_append_does_not_go_on_into_a_day_that_has_a_dated_copy(untimed):
+    async def scenario(days):
+        await days.send(data_of(File(tap := Tap(untimed=range(untimed, untimed + 1)), forms=("pcap",))))
+        for day in UNTIMED_DAY, DAYS[0]:
+            await days.forget(day)
+        parent = await days.send(data_of(File(tap, 150)))
+        with suppress(ChainEnded):
+            await days.send(data_of(File(tap), 150), parent)
+        await check_once(days, 1, tap)
 
     with_days(scenario)
 

@@ -5,12 +5,12 @@ happen with nothing in between, so two versions of a growing file are compared e
 together.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.capture.census import HourCount
+from hypersum.capture.census import SHARED_START, HourCount
 from hypersum.capture.cutting import MAX_DAYS
 from hypersum.errors import ChainEnded, Refused
 from hypersum.plan.dated_copies import find_clash, holds
@@ -21,6 +21,7 @@ from hypersum.plan.receipt import UNTIMED_DAY, Ack, Parent, Receipt, Segment
 from hypersum.plan.stored import Piece
 
 _AFRESH = "send the file again from its beginning"
+MISDATED = "it would date packets in"  # How the `refusal` of such a capture of format 1 begins.
 MAX_DIGEST_BYTES = 32
 MAX_FRAMING_BYTES = 2**22  # Enough for as many interfaces as a pcapng file may have.
 
@@ -130,6 +131,18 @@ def _is_counted(segment: Segment, ledgers: Sequence[Ledger], equals: Sequence[in
     return packets >= segment.end - segment.first
 
 
+def _require_only_new(segment: Segment, adding: int, ledgers: Iterable[Ledger]) -> None:
+    """A day without a receipt of its beginning would add a packet that format 1 has dated in another."""
+    shared = {fact.other: fact.shared for fact in segment.comparisons}
+    olds = (ledger.receipts[index].segment for ledger in ledgers for index in ledger.olds)
+    old = max((one for one in olds if shared.get(one.key) == one.end), key=lambda one: one.end, default=None)
+    if old and old.end >= SHARED_START and adding > segment.end - old.end:
+        raise Refused(
+            f"its first {old.end:,} packets are those of {old.name} (receipt {old.id}), and an earlier "
+            f"release has dated some in another day. Send just the rest, from `editcap IN OUT 1-{old.end}`"
+        )
+
+
 def _uncompared(offer: Offer, ledger: Ledger) -> list[int]:
     """Return the indexes of the relatives that it has yet to be compared with."""
     compared = {fact.other for fact in offer.segment.comparisons}
@@ -194,8 +207,8 @@ def judge(
                 added += [] if ledger.receipts[index].resent else [ledger.receipts[index]]
             elif index < day.expired or (equal.old and not (equal.stored or equal.path)):
                 pass  # Its bytes have been let go.
-            elif equal.old and is_counted and None in indexes:
-                pass  # Only its old leaves have the packets that are now dated in a day without a receipt.
+            elif equal.old and is_counted and (None in indexes or equal.refusal.startswith(MISDATED)):
+                pass  # Only its old leaves have the packets that are now dated in another day.
             elif equal.upload not in offer.whole:
                 equals[equal.upload] = equal
             elif not offer.whole[equal.upload]:
@@ -221,6 +234,8 @@ def judge(
         return Decision(replace(verdict, recounts=tuple(sorted(recounts))))
     if clash and not (is_counted or offer.restored):
         raise clash.refusal(segment)
+    if not (offer.restored or any(day.deleted for day, _, _ in days.values())):
+        _require_only_new(segment, sum(one.packets for one in receipts.values()), ledgers.values())
     overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)
     lives = ((name, day.deleted) for name, (day, _, _) in days.items() if day.deleted)
     ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps, lives)

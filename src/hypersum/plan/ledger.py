@@ -153,6 +153,17 @@ class Ledger:
         """
         own = next(filter(None, (ledger.beginning_of(append) for ledger in earlier)), append)
 
+        chain = (ledger.receipts[at].segment for ledger in earlier for at in ledger.family(append.head))
+        was_untimed = any(one.start == append.start and one.has_untimed(append.first) for one in chain)
+
+        def may_be_form(other: Segment) -> bool:
+            """The append's census doesn't show an untimed packet before it, where a copy has parted."""
+            if not append.forms_like(other):
+                return was_untimed or append.may_be_form_of(other)
+            ends = other.identity, *dict(other.parent.days if other.parent else ()).values()
+            met = (ledger.ending_with(other.head, identity) for ledger in earlier for identity in ends)
+            return was_untimed and not any(met)
+
         def is_distinct(other: Segment) -> bool:
             theirs = next(filter(None, (ledger.beginning_of(other) for ledger in earlier)), None)
             if theirs and not own.forms_like(theirs):
@@ -160,11 +171,7 @@ class Ledger:
             return len({own.census.start_frames, other.census.start_frames} - {0}) > 1
 
         near = self._near_to(append, (index for head in own.other_heads for index in self.family(head)))
-        return [
-            other
-            for _, other in near
-            if append.may_be_form_of(other) and not append.forms_like(other) and not is_distinct(other)
-        ]
+        return [other for _, other in near if may_be_form(other) and not is_distinct(other)]
 
     def _near_to(self, segment: Segment, further: Iterable[int] = ()) -> list[tuple[int, Segment]]:
         """Return those with a head like its own, and these further ones, if their ranges meet its range."""
@@ -217,6 +224,8 @@ class Ledger:
             )
 
         first = segment.first
+        if segment.refusal and not segment.comparisons:
+            first = segment.pieces[0].skip  # Format 1 has the packets before that in other days.
         for key, packets, end in ends(shared):
             if packets >= min(SHARED_START, segment.end) or (packets == end and not is_continued(key, end)):
                 first = max(first, packets)

@@ -67,6 +67,9 @@ async def compare(
         try:
             facts.append(await _compare(pieces, own, other))
         except NotFound as error:
+            if fact := _known_to_hold(other, segment, kept):
+                facts.append(fact)
+                continue
             # So short a file is either a beginning of the other, or counts whole.
             advice = f". If it is another capture, {SHIFT}" if segment.end < SHARED_START else ""
             raise Refused(
@@ -74,6 +77,16 @@ async def compare(
                 f"with: if it is an early copy of that file, it has been counted already{advice}"
             ) from error
     return facts
+
+
+def _known_to_hold(other: Segment, segment: Segment, relatives: Sequence[Segment]) -> Comparison | None:
+    """Return that the other has all its packets, if an append that ends just as it does has shown that."""
+    for twin in (one for one in relatives if one.identity == segment.identity):
+        for one, key in (other, twin.key), (twin, other.key):
+            for fact in one.comparisons:
+                if (fact.other, fact.shared, fact.rewritten) == (key, segment.end, False):
+                    return Comparison(other.key, segment.end)
+    return None
 
 
 async def _compare(pieces: Pieces, own: _Identities, other: Segment) -> Comparison:

@@ -17,8 +17,9 @@ from msgspec.structs import asdict, replace
 
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import Corrupt, InvariantError, NotFound
-from hypersum.periods import day_of
+from hypersum.periods import DAY_S, day_of
 from hypersum.plan import records, snapshot
+from hypersum.plan.admission import MISDATED
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Page, Part, ReceiptList
@@ -235,7 +236,10 @@ async def _identified(
     for at, outcome in zip(kept, taken, strict=True):
         if outcome and (strays := await _strays(pieces, outcome, olds[at], old.day)):
             # No receipt would add those packets, so they stay where they were acknowledged.
-            outcome = replace(outcome, refusal=outcome.refusal or f"it would date packets in {min(strays)}")
+            outcome = replace(outcome, refusal=outcome.refusal or f"{MISDATED} {min(strays)}")
+        elif outcome and _crosses_otherwise(outcome, old, olds[: at + 1]):
+            # Its other day may not be counted again, so no packet may move between the two.
+            outcome = replace(outcome, refusal=outcome.refusal or f"{MISDATED} another day")
         segments[at] = outcome
     ledger, keys = Ledger(), dict[str, str]()
     for index, receipt in enumerate(converted(old, olds)):
@@ -271,6 +275,23 @@ async def _strays(pieces: Pieces, segment: Segment, old: OldReceipt, day: str) -
         return days
     skipped = await sums_before(pieces, segment, old.census.skipped)
     return days & {day_of(h.epoch_hour) for h in segment.census.hours if h.packets > skipped[h.epoch_hour][0]}
+
+
+def _crosses_otherwise(segment: Segment, day: OldDay, olds: Sequence[OldReceipt]) -> bool:
+    """Whether the day had another number of the last receipt's packets than today's parser gives it.
+
+    Format 1 didn't carry a fraction of one whole second into the second, which matters just at midnight.
+    """
+    own = olds[-1].census
+    if not any(hour.first_s % DAY_S == 0 for hour in segment.census.hours[1:]) or segment.end != own.packets:
+        return False
+    if own.skipped == own.packets or (own.skipped and day.deleted):
+        return False  # The day's receipts don't show how many that was.
+    before, end = 0, own.packets
+    for census in (one.census for one in reversed(olds)):
+        if census.head == own.head and census.skipped < census.packets <= end:
+            before, end = before + sum(hour.packets for hour in census.hours), census.skipped
+    return before != sum(hour.packets for hour in segment.census.hours if day_of(hour.epoch_hour) == day.day)
 
 
 async def _uncounted(

@@ -47,7 +47,7 @@ async def require_distinct(
                 if fork:
                     last = await _samples(pieces, segment, max(segment.first, fork - 1), fork + 1)
                     forms += [(other, False)] * _may_part_at(fork, segment, last, other)
-                else:
+                elif not _begins_otherwise(segment, other, compared):
                     forms += [(other, False)] * _may_be_form(segment, ours, other)
     if forms:
         beginnings = {(one.head, one.start) for one, _ in forms}
@@ -70,6 +70,14 @@ async def _samples(pieces: Pieces, segment: Segment, first: int, end: int) -> li
         await pieces.identities(segment, 0, ())
     carry = first_carry(segment.parent, segment.census.rule)
     return await pieces.read(segment, partial(read_samples, carry=carry, first=first, end=end))
+
+
+def _begins_otherwise(segment: Segment, append: Segment, compared: Collection[Segment]) -> bool:
+    """Whether the capture that an append continues has other first frames, which no rewriting explains."""
+    if not (append.parent and segment.start and (ours := segment.census.start_frames)):
+        return False
+    firsts = (one for one in compared if not one.parent and one.start == append.start)
+    return any(one.census.start_frames not in (0, ours) for one in firsts)
 
 
 def _may_be_form(segment: Segment, start: Sequence[Sample], gone: Segment) -> bool:
