@@ -176,7 +176,7 @@ An independent tester of captures checked three changes to `tests/client/test_co
 | Change | Verdict |
 | --- | --- |
 | [P122](bugs/P122.md): the test of a cut expects "No cut" once the other file has gone | Fair. A cut now needs that file's last packets, the manual says so, and the kept case still demands `OUT 1-300`. A real cluster gave both answers. But the refusal's advice to "send that file again" doesn't help there: the file is a duplicate, its bytes stay gone, and the copy's last 100 packets are refused as before |
-| The random histories let a new boot be refused after appends, a deletion and an expiry | Wider than the manual, but no fault was found behind it. It excuses every tap and the deletion of any day, where only a boot in 1970 whose first day was deleted needs it. Narrowed to that, all 33 taps pass their 15 seeds, so it should be narrowed. With 100 seeds one history fails, with either condition and with no deletion: [P145](bugs/P145.md) |
+| The random histories let a new boot be refused after appends, a deletion and an expiry | Wider than the manual, but no fault was found behind it. It excuses every tap and the deletion of any day, where only a boot in 1970 whose first day was deleted needs it. Narrowed to that, all 33 taps pass their 15 seeds, so it has been narrowed. With 100 seeds one history failed, with either condition and with no deletion: [P145](bugs/P145.md) |
 | [P123](bugs/P123.md): each deletion also takes the wrapped time's day, and 0.5.0 takes no file with an impossible time | Fair, as open cases that are listed. With 60 seeds, one of the three taps counts packets twice without the first change, and all three without the second. Each first failure is a case that P123 names. Only the first kind has an expected failure, so the one of 0.5.0 has no test |
 
-The random histories pass in spite of [P127](bugs/P127.md), which takes a copy, two particular deletions and appends across midnight.
+The random histories passed in spite of [P127](bugs/P127.md), which takes a copy, two particular deletions and appends across midnight.
