@@ -180,3 +180,13 @@ An independent tester of captures checked three changes to `tests/client/test_co
 | [P123](bugs/P123.md): each deletion also takes the wrapped time's day, and 0.5.0 takes no file with an impossible time | Fair, as open cases that are listed. With 60 seeds, one of the three taps counts packets twice without the first change, and all three without the second. Each first failure is a case that P123 names. Only the first kind has an expected failure, so the one of 0.5.0 has no test |
 
 The random histories passed in spite of [P127](bugs/P127.md), which takes a copy, two particular deletions and appends across midnight.
+
+An independent reviewer checked two more.
+
+| Change | Verdict |
+| --- | --- |
+| [J92](bugs/J92.md): `spoil` appends its impossible header twice if the first would complete a cut packet (6368b82) | As strict. Of 356 files, with three kinds of last packet cut at every byte, only the six that lacked exactly 16 bytes changed. The others have the same bytes as before. In the old form of those six, `tcpdump` and the product both read 81 packets and no impossible header. They were sound but cut short, since the appended records end with the same cut, so `tcpdump` still exits 1, with "truncated dump file". The product rightly takes such files. It refuses all 356 in the new form. Seed 302 wasn't run again |
+| The test of a lagging member and an old disk, in `test_onlookers.py`, waits until both members have recorded that they need workers (815a6f5) | Fair. No assertion changed, and it still fails with `awaits_workers` made to say no. The wait steps around a narrow gap in [J4](bugs/J4.md)'s fix, which J4 doesn't name. The gate believes only the folder with the highest revision, and the first one at a tie, while each member looks at the workers every 2 s. So if the lagging member stops within about 2 s of the cluster's coming to need workers, and the image is no newer, the two don't wait for workers. The gate's function shows that, and it wasn't tried on real nodes. The cost is J4's needless halt. Believing any folder with the highest revision would settle the tie |
+
+[O146](bugs/O146.md)'s names of partial starts were tried once on three real nodes, after 0.5.0 had made a partial start that one member missed.
+The cluster came through the upgrade, partial starts of the two other pairs, a kill of all nodes, a restart of each in turn and a clean restart, with no operator and an exact matrix.
