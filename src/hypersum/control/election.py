@@ -57,7 +57,7 @@ class Election:
         self._crowd, self._canvassing = Crowd(), Canvassing(storage.follower)
 
     async def answer(self, call: Call[T]) -> T:
-        if not self.coordinator or not self._term_ended:
+        if not self.coordinator or not self._term_ended or self._is_unfit():  # It is about to resign.
             reason = f"node {self._me} is not the coordinator"
             if isinstance(call, Join):
                 refusal = self._crowd.refuse(call.member.id, reason, monotonic())
