@@ -7,4 +7,5 @@
 - **Cause:** `_strays` in `work/migrating.py` looks only for days without a receipt. If both days have one, the first keeps its published matrix while the second gets today's count. In the other case the second day has no receipt to compare the grown file with, and `_is_counted` in `plan/admission.py` covers only a file that has no new packets.
 - **Fix:** A capture that crosses midnight keeps its old counts in each day that today's parser would give another number of its packets (`_crosses_otherwise`), so no packet moves. A re-send doesn't replace its leaves, and a round adds them with their old skip if the packets before it are all in other days. A grown file that would add more than its new packets is refused, with the cut that leaves those (`_require_only_new`).
 - **Cost:** Readers of kept captures leave such a file out, and the migration doesn't mend other miscounts in its days. The grown file needs that cut, if 0.4.0 had taken it only up to the packet in question. Neither check is made where a deletion has left the receipts unable to tell: for a grown file if one of its days has been deleted, and for a second length that 0.4.0 took into a day that had been.
+- **Suspected:** If 0.4.0 took such a file at several lengths, and its packets are out of order across midnight, that day's rounds may fail for lack of a copy. That was found by reading, and not tried.
 - **Test:** `tests/releases/test_misdated.py`, on a cluster that 0.4.0 wrote.
