@@ -3,16 +3,14 @@
 `0.4.0-edges.tar.xz` was written by running this file at commit ded6683, and is never written again.
 """
 
-import contextlib
 import struct
-import sys
-import tempfile
 import time
 from pathlib import Path
 
 from hypersum.periods import start_s
 from tests.capture import forms
 from tests.client.commands import Traffic, run, write
+from tests.releases.archives import write_from_new_folder
 from tests.releases.history import archive_cluster, start_old_cluster
 
 BEFORE, AFTER, EARLY, LARGE, LATE, AMBIGUOUS = (f"2026-12-0{number}" for number in range(1, 7))
@@ -54,6 +52,4 @@ def write_archive(out):
 
 
 if __name__ == "__main__":
-    target = Path(sys.argv[1]).absolute()
-    with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
-        write_archive(target)
+    write_from_new_folder(write_archive)

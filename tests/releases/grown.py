@@ -3,13 +3,11 @@
 `0.4.0-grown.tar.xz` was written by running this file at commit ded6683, and is never written again.
 """
 
-import contextlib
-import sys
-import tempfile
 import time
 from pathlib import Path
 
 from tests.client.commands import Traffic, run, write
+from tests.releases.archives import write_from_new_folder
 from tests.releases.history import archive_cluster, start_old_cluster
 
 DAY, NODES = "2026-11-01", 3
@@ -30,6 +28,4 @@ def write_archive(out):
 
 
 if __name__ == "__main__":
-    target = Path(sys.argv[1]).absolute()
-    with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
-        write_archive(target)
+    write_from_new_folder(write_archive)

@@ -5,9 +5,7 @@
 
 import contextlib
 import shutil
-import sys
 import tarfile
-import tempfile
 import time
 from pathlib import Path
 
@@ -16,6 +14,7 @@ import numpy as np
 from hypersum.periods import start_s
 from tests.capture import forms
 from tests.client.commands import Traffic, run, write
+from tests.releases.archives import write_from_new_folder
 
 EXPIRED, MISCOUNTED, UNPUBLISHED, NEXT, DELETED = (f"2027-01-0{number}" for number in range(1, 6))
 NODES = 6
@@ -86,6 +85,4 @@ def archive_cluster(out, nodes, *more):
 
 
 if __name__ == "__main__":
-    target = Path(sys.argv[1]).absolute()
-    with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
-        write_archive(target)
+    write_from_new_folder(write_archive)

@@ -4,14 +4,12 @@ That release gave the later sending no receipt in a day to which it added nothin
 `0.4.0-midnights.tar.xz` was written by running this file at commit ded6683, and is never written again.
 """
 
-import contextlib
-import sys
-import tempfile
 from pathlib import Path
 
 from hypersum.periods import start_s
 from tests.capture import forms
 from tests.client.commands import Traffic, run, write
+from tests.releases.archives import write_from_new_folder
 from tests.releases.history import archive_cluster, start_old_cluster
 
 BOOT, BEFORE, AFTER, NODES = "1970-01-01", "2026-11-01", "2026-11-02", 3
@@ -37,6 +35,4 @@ def write_archive(out):
 
 
 if __name__ == "__main__":
-    target = Path(sys.argv[1]).absolute()
-    with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
-        write_archive(target)
+    write_from_new_folder(write_archive)

@@ -4,7 +4,6 @@
 commits ded6683 and a2e73b1, and are never written again. Each has the captures, and `acks.json`.
 """
 
-import contextlib
 import gzip
 import importlib.util
 import json
@@ -13,13 +12,13 @@ import struct
 import subprocess
 import sys
 import tarfile
-import tempfile
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from tests.capture import forms, wire
 from tests.capture.forms import MACS, NOON
+from tests.releases.archives import write_from_new_folder
 
 DAY, NEXT_DAY, NODES = "2027-01-04", "2027-01-05", 6
 SOUND = "a/mpls.pcap"  # Release 0.5.0 found no addresses in it.
@@ -93,6 +92,4 @@ def write_archive(out):
 
 
 if __name__ == "__main__":
-    target = Path(sys.argv[1]).absolute()
-    with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
-        write_archive(target)
+    write_from_new_folder(write_archive)
