@@ -21,7 +21,6 @@ from hypersum.plan.receipt import UNTIMED_DAY, Ack, Parent, Receipt, Segment
 from hypersum.plan.stored import Piece
 
 _AFRESH = "send the file again from its beginning"
-MISDATED = "it would date packets in"  # How the `refusal` of such a capture of format 1 begins.
 MAX_DIGEST_BYTES = 32
 MAX_FRAMING_BYTES = 2**22  # Enough for as many interfaces as a pcapng file may have.
 
@@ -207,7 +206,7 @@ def judge(
                 added += [] if ledger.receipts[index].resent else [ledger.receipts[index]]
             elif index < day.expired or (equal.old and not (equal.stored or equal.path)):
                 pass  # Its bytes have been let go.
-            elif equal.old and is_counted and (None in indexes or equal.refusal.startswith(MISDATED)):
+            elif equal.old and is_counted and (None in indexes or equal.is_misdated):
                 pass  # Only its old leaves have the packets that are now dated in another day.
             elif equal.upload not in offer.whole:
                 equals[equal.upload] = equal

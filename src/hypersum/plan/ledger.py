@@ -9,7 +9,7 @@ rule's. So nothing is ever subtracted, and a round may choose the order that nee
 
 from bisect import insort
 from collections import defaultdict
-from collections.abc import Collection, Container, Iterable, Mapping, Sequence
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping, Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
@@ -141,37 +141,16 @@ class Ledger:
         chains = {(one.head, one.start) for one in like.values()}
         return [at for at, one in near if at in like or (one.parent and (one.head, one.start) in chains)]
 
-    def beginning_of(self, segment: Segment) -> Segment | None:
-        """Return one that is no append, and has the first packets of this one's capture."""
-        family = (self.receipts[index].segment for index in self.family(segment.head))
-        return next((one for one in family if not one.parent and one.start == segment.start), None)
-
     def unlike_forms(self, append: Segment, earlier: Sequence["Ledger"]) -> list[Segment]:
         """Return those that may have its packets in a form that no identity of either foresees.
 
-        `earlier` are the days of the packets before it. Two beginnings in one day have been told apart.
+        `earlier` are the days of the packets before it.
         """
-        own = next(filter(None, (ledger.beginning_of(append) for ledger in earlier)), append)
-
-        chain = (ledger.receipts[at].segment for ledger in earlier for at in ledger.family(append.head))
-        was_untimed = any(one.start == append.start and one.has_untimed(append.first) for one in chain)
-
-        def may_be_form(other: Segment) -> bool:
-            """The append's census doesn't show an untimed packet before it, where a copy has parted."""
-            if not append.forms_like(other):
-                return was_untimed or append.may_be_form_of(other)
-            ends = other.identity, *dict(other.parent.days if other.parent else ()).values()
-            met = (ledger.ending_with(other.head, identity) for ledger in earlier for identity in ends)
-            return was_untimed and not any(met)
-
-        def is_distinct(other: Segment) -> bool:
-            theirs = next(filter(None, (ledger.beginning_of(other) for ledger in earlier)), None)
-            if theirs and not own.forms_like(theirs):
-                return True
-            return len({own.census.start_frames, other.census.start_frames} - {0}) > 1
-
+        chain = list(_chain(append, earlier))
+        own, was_untimed = _beginning(chain) or append, any(one.has_untimed(append.first) for one in chain)
         near = self._near_to(append, (index for head in own.other_heads for index in self.family(head)))
-        return [other for _, other in near if may_be_form(other) and not is_distinct(other)]
+        alike = (other for _, other in near if _may_be_form(append, other, earlier, was_untimed=was_untimed))
+        return [other for other in alike if not _is_distinct(own, other, earlier)]
 
     def _near_to(self, segment: Segment, further: Iterable[int] = ()) -> list[tuple[int, Segment]]:
         """Return those with a head like its own, and these further ones, if their ranges meet its range."""
@@ -277,3 +256,29 @@ class Ledger:
         for name in takewhile(lambda _: len(found) < MAX_OVERLAPS, names):
             found[name] = None
         return tuple(found)
+
+
+def _chain(segment: Segment, ledgers: Iterable[Ledger]) -> Iterator[Segment]:
+    """Yield the files and appends in these days whose captures begin as this one's does."""
+    family = (ledger.receipts[at].segment for ledger in ledgers for at in ledger.family(segment.head))
+    return (one for one in family if one.start == segment.start)
+
+
+def _beginning(chain: Iterable[Segment]) -> Segment | None:
+    return next((one for one in chain if not one.parent), None)
+
+
+def _may_be_form(append: Segment, other: Segment, earlier: Sequence[Ledger], *, was_untimed: bool) -> bool:
+    """The append's census doesn't show an untimed packet before it, where a copy has parted."""
+    if not append.forms_like(other):
+        return was_untimed or append.may_be_form_of(other)
+    ends = other.identity, *dict(other.parent.days if other.parent else ()).values()
+    met = (ledger.ending_with(other.head, identity) for ledger in earlier for identity in ends)
+    return was_untimed and not any(met)
+
+
+def _is_distinct(beginning: Segment, other: Segment, earlier: Sequence[Ledger]) -> bool:
+    """Two beginnings in one day have been told apart, and no rewriting changes their first frames."""
+    if (theirs := _beginning(_chain(other, earlier))) and not beginning.forms_like(theirs):
+        return True
+    return len({beginning.census.start_frames, other.census.start_frames} - {0}) > 1

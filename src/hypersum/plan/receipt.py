@@ -15,6 +15,7 @@ from hypersum.periods import day_of
 from hypersum.plan.stored import PackedPieces, Piece, Stored, join_hours, pack, unpack
 
 UNTIMED_DAY = "1970-01-01"  # Where `editcap` dates the packets that have no time.
+_MISDATED = "it would date packets in"  # Stored in a `refusal`, so its words are part of the format.
 
 
 class Comparison(Struct, frozen=True, array_like=True, gc=False):
@@ -61,14 +62,21 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     trimmed: tuple[Piece, ...] = ()  # Pieces counted again with a skip, so that a close needn't.
     old: OldDigest | None = None
     refusal: str = ""  # Why today's parser can't read a capture of format 1. Its old leaves stand for it.
+    in_longer: bool = False  # Its `path` is that of a longer capture, in any form, that begins with it.
+    other_forms: tuple[str, ...] = ()  # The keys of its other originals and copies by `editcap`, as seen.
 
     @property
     def is_readable(self) -> bool:
         """Whether it is kept, and can be counted again."""
         return bool(self.stored or self.path) and not self.refusal
 
-    in_longer: bool = False  # Its `path` is that of a longer capture, in any form, that begins with it.
-    other_forms: tuple[str, ...] = ()  # The keys of its other originals and copies by `editcap`, as seen.
+    @property
+    def is_misdated(self) -> bool:
+        """Whether format 1 has some of its packets in another day than today's parser would."""
+        return self.refusal.startswith(_MISDATED)
+
+    def as_misdated(self, where: str) -> "Segment":
+        return replace(self, refusal=self.refusal or f"{_MISDATED} {where}")
 
     @property
     def pieces(self) -> tuple[Piece, ...]:

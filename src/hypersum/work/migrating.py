@@ -19,7 +19,6 @@ from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import Corrupt, InvariantError, NotFound
 from hypersum.periods import DAY_S, day_of
 from hypersum.plan import records, snapshot
-from hypersum.plan.admission import MISDATED
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Page, Part, ReceiptList
@@ -236,10 +235,10 @@ async def _identified(
     for at, outcome in zip(kept, taken, strict=True):
         if outcome and (strays := await _strays(pieces, outcome, olds[at], old.day)):
             # No receipt would add those packets, so they stay where they were acknowledged.
-            outcome = replace(outcome, refusal=outcome.refusal or f"{MISDATED} {min(strays)}")
+            outcome = outcome.as_misdated(min(strays))
         elif outcome and _crosses_otherwise(outcome, old, olds[: at + 1]):
             # Its other day may not be counted again, so no packet may move between the two.
-            outcome = replace(outcome, refusal=outcome.refusal or f"{MISDATED} another day")
+            outcome = outcome.as_misdated("another day")
         segments[at] = outcome
     ledger, keys = Ledger(), dict[str, str]()
     for index, receipt in enumerate(converted(old, olds)):
