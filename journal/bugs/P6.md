@@ -10,7 +10,7 @@ Status: open in part. `test_decimal_copies_of_two_generations_count_once`, in `t
   A copy of a copy, or one of a file that was sent as appends or to 0.5.0, is [known by its packets](../rewritten-copies.md) and refused. If the other capture has gone, [a hash of its first frames](P111.md) stands in for them.
 - **Not covered:**
   - Two generations of a file in binary times that have both been saved in decimal times. Neither shows that it was ever binary, and they are byte for byte what two taps a microsecond apart would write. A ninth generation likewise passes for a tap with a steady delay.
-  - The same if one is still binary, but 0.5.0 took it. Its receipt doesn't say so, and finding out would mean reading every tap's file of that second for each late upload.
+  - The same if one is still binary, but 0.5.0 took it. Its receipt doesn't say so. Listing the heads within 8 µs for every capture was tried, and that copy then counts once. But an ordinary pcap of a second tap, 3 to 5 µs behind one whose capture had gone, was refused, so the change was dropped. Limiting it to kept captures of 0.5.0 would need a new field of 17 heads in every census.
   - A copy as pcap that shows nothing of what was rewritten, if its original has gone and 0.5.0 took it. Neither file then has a sign, as in the first case.
 - **Cost:** Such packets are hashed three times, and pcapng in binary times leaves the quick loop. A census has the new fields `rewritten`, `rewritten_head` and `near_heads`.
 - **Test:** `tests/build/test_copies.py`, and `tests/client/test_rewritten_copies.py`, which sends twelve kinds of original in random forms, lengths and orders.

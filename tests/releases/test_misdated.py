@@ -1,5 +1,6 @@
 """A capture of format 1 keeps its old counts if a packet is now dated in another day."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from hypersum.errors import Refused
 from hypersum.protocol import api
 from tests.releases.misdated import DAYS, capture
+from tests.releases.redated import EXPIRED, REFILLED, UNORDERED, UNPUBLISHED
 from tests.releases.simulated import OldCluster
 from tests.releases.spoiled import DAY, NODES
 from tests.releases.test_edges import folder, send  # noqa: F401
@@ -29,15 +31,19 @@ def test_a_resend_that_replaces_lost_bytes_loses_no_packet_in_a_rebuild():
     simulate(scenario(), 0)
 
 
-async def upgraded():
-    cluster = OldCluster("0.4.0-misdated", "abc")
+async def upgraded(archive="misdated"):
+    cluster = OldCluster(f"0.4.0-{archive}", "abc")
     cluster.start_some(range(3))
     await cluster.migrated()
     return cluster
 
 
-async def packets(cluster, request):
-    return [(await cluster.reach(request(day))).included_packets for day in DAYS]
+async def packets(cluster, request, days=DAYS):
+    return [(await cluster.reach(request(day))).included_packets for day in days]
+
+
+async def delete(cluster, day):
+    await cluster.ask(api.Delete(day))
 
 
 def test_a_packet_that_was_dated_before_midnight_stays_there_as_its_file_grows():
@@ -60,5 +66,53 @@ def test_a_file_does_not_bring_such_a_packet_into_a_day_without_its_receipt():
             await send(cluster, "grown.pcap", grown := capture("short", 300))
         await send(cluster, "rest.pcap", capture("short", 0) + grown[len(capture("short", 121)) :])
         assert await packets(cluster, api.Rebuild) == [3 * 121, 2 * 79 + 179]
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("history", [UNORDERED, UNPUBLISHED], ids=["published", "unpublished"])
+def test_a_day_adds_the_old_leaves_of_a_length_that_follows_one_without_a_receipt_there(history):
+    async def scenario():
+        cluster = await upgraded("redated")
+        assert await packets(cluster, api.Publish, history.days) == [141, 59]
+        assert (await send(cluster, "grown.pcap", history.capture(300))).new_packets == 100
+        assert await packets(cluster, api.Rebuild, history.days) == [141, 159]
+
+    simulate(scenario(), 0)
+
+
+def test_such_a_packet_stays_out_of_a_day_that_had_been_deleted_before_its_file_came():
+    async def scenario():
+        cluster = await upgraded("redated")
+        assert await packets(cluster, api.Rebuild, REFILLED.days) == [151, 49]
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("deleted", [0, 1])
+@pytest.mark.parametrize("lengths", [(200, 200), (200, 300), (300, 300)])
+def test_such_a_file_fills_both_its_days_again_but_not_just_one(lengths, deleted):
+    async def scenario():
+        cluster, (before, after) = await upgraded("redated"), map(UNORDERED.capture, lengths)
+        await send(cluster, "before.pcap", before)
+        await packets(cluster, api.Publish, UNORDERED.days)
+        await delete(cluster, UNORDERED.days[deleted])
+        with pytest.raises(Refused, match=f"first delete {UNORDERED.days[1 - deleted]} too"):
+            await send(cluster, "after.pcap", after)
+        await delete(cluster, UNORDERED.days[1 - deleted])
+        await send(cluster, "after.pcap", after)
+        assert await packets(cluster, api.Publish, UNORDERED.days) == [140, lengths[1] - 140]
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P129: the migration couldn't read the file")
+def test_such_a_packet_counts_once_after_a_deletion_if_its_file_expired_before_the_upgrade():
+    async def scenario():
+        cluster = await upgraded("redated")
+        await delete(cluster, EXPIRED.days[1])
+        with suppress(Refused):
+            await send(cluster, "again.pcap", EXPIRED.capture(200))
+        assert sum([(await cluster.ask(api.GetDay(day))).packets for day in EXPIRED.days]) <= 200
 
     simulate(scenario(), 0)

@@ -142,6 +142,23 @@ def _require_only_new(segment: Segment, adding: int, ledgers: Iterable[Ledger]) 
         )
 
 
+def _require_same_dating(segment: Segment, first: int, ledger: Ledger, equal: int | None) -> None:
+    """A day that has been deleted is about to take its packets from `first` on, as they are dated today.
+
+    If this ledger keeps a misdated capture of them, a packet would then be in both days, or in neither.
+    """
+    shared = {fact.other: fact.shared for fact in segment.comparisons}
+    if equal is not None:  # It isn't compared with a day that has it.
+        shared.update(ledger.shared_with(ledger.receipts[equal].segment.key))
+    for old in (ledger.receipts[index].segment for index in ledger.olds):
+        if old.is_misdated and shared.get(old.key, 0) > first:
+            raise Refused(
+                f"it has the packets of {old.name} (receipt {old.id}), of which an earlier release has dated "
+                f"some in another day, and one of its days has been deleted since. To count it again, first "
+                f"delete {old.days[0]} too, if you have all the files to fill that again"
+            )
+
+
 def _uncompared(offer: Offer, ledger: Ledger) -> list[int]:
     """Return the indexes of the relatives that it has yet to be compared with."""
     compared = {fact.other for fact in offer.segment.comparisons}
@@ -235,6 +252,10 @@ def judge(
         raise clash.refusal(segment)
     if not (offer.restored or any(day.deleted for day, _, _ in days.values())):
         _require_only_new(segment, sum(one.packets for one in receipts.values()), ledgers.values())
+    refills = [one.first for name, one in receipts.items() if one.packets and days[name][0].deleted]
+    if refills and not offer.restored:
+        for ledger, index in zip(ledgers.values(), indexes, strict=True):
+            _require_same_dating(segment, min(refills), ledger, index)
     overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)
     lives = ((name, day.deleted) for name, (day, _, _) in days.items() if day.deleted)
     ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps, lives)

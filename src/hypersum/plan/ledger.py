@@ -203,8 +203,8 @@ class Ledger:
             )
 
         first = segment.first
-        if segment.refusal and not segment.comparisons:
-            first = segment.pieces[0].skip  # Format 1 has the packets before that in other days.
+        if segment.refusal and not any(self.index_of(fact.other) in waiting for fact in segment.comparisons):
+            first = segment.pieces[0].skip  # Format 1 has the packets before that in those, or in other days.
         for key, packets, end in ends(shared):
             if packets >= min(SHARED_START, segment.end) or (packets == end and not is_continued(key, end)):
                 first = max(first, packets)

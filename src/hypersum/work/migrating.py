@@ -236,7 +236,7 @@ async def _identified(
         if outcome and (strays := await _strays(pieces, outcome, olds[at], old.day)):
             # No receipt would add those packets, so they stay where they were acknowledged.
             outcome = outcome.as_misdated(min(strays))
-        elif outcome and _crosses_otherwise(outcome, old, olds[: at + 1]):
+        elif outcome and _crosses_otherwise(outcome, old.day, olds[: at + 1]):
             # Its other day may not be counted again, so no packet may move between the two.
             outcome = outcome.as_misdated("another day")
         segments[at] = outcome
@@ -276,7 +276,7 @@ async def _strays(pieces: Pieces, segment: Segment, old: OldReceipt, day: str) -
     return days & {day_of(h.epoch_hour) for h in segment.census.hours if h.packets > skipped[h.epoch_hour][0]}
 
 
-def _crosses_otherwise(segment: Segment, day: OldDay, olds: Sequence[OldReceipt]) -> bool:
+def _crosses_otherwise(segment: Segment, day: str, olds: Sequence[OldReceipt]) -> bool:
     """Whether the day had another number of the last receipt's packets than today's parser gives it.
 
     Format 1 didn't carry a fraction of one whole second into the second, which matters just at midnight.
@@ -284,13 +284,13 @@ def _crosses_otherwise(segment: Segment, day: OldDay, olds: Sequence[OldReceipt]
     own = olds[-1].census
     if not any(hour.first_s % DAY_S == 0 for hour in segment.census.hours[1:]) or segment.end != own.packets:
         return False
-    if own.skipped == own.packets or (own.skipped and day.deleted):
+    if own.skipped == own.packets:
         return False  # The day's receipts don't show how many that was.
     before, end = 0, own.packets
     for census in (one.census for one in reversed(olds)):
         if census.head == own.head and census.skipped < census.packets <= end:
             before, end = before + sum(hour.packets for hour in census.hours), census.skipped
-    return before != sum(hour.packets for hour in segment.census.hours if day_of(hour.epoch_hour) == day.day)
+    return before != sum(hour.packets for hour in segment.census.hours if day_of(hour.epoch_hour) == day)
 
 
 async def _uncounted(
