@@ -5,7 +5,7 @@ happen with nothing in between, so two versions of a growing file are compared e
 together.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -105,11 +105,25 @@ def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
         for other in (ledger.receipts[index].segment for index in ledger.going_on(parent)):
             if other.key in unlike:
                 raise ChainEnded(f"{other.name} has this append's packets in another form: {_AFRESH}")
-    # The capture's beginning has been judged only against the days that it is in.
-    new_days = () if offer.restored else {*offer.segment.days, *offer.copy_days} - ends.keys()
-    for ledger in (ledgers[name] for name in new_days if name in ledgers):
-        if others := ledger.unlike_forms(offer.segment, [ledgers[name] for name in ends]):
-            raise ChainEnded(f"{others[0].name} may have this append's packets in another form: {_AFRESH}")
+    if not offer.restored and (form := next(_other_forms(offer, ledgers), None)):
+        raise ChainEnded(f"{form.name} may have this append's packets in another form: {_AFRESH}")
+
+
+def _other_forms(offer: Offer, ledgers: Mapping[str, Ledger]) -> Iterator[Segment]:
+    """Yield those that may have an append's packets, though no comparison would show it."""
+    append, earlier = offer.segment, [ledgers[name] for name in offer.chain_days]
+    own = {name: ledgers[name] for name in (*append.days, *offer.copy_days) if name in ledgers}
+    for name, ledger in own.items():
+        if name in offer.chain_days:
+            yield from ledger.appends_of_copies(append, earlier)
+        else:  # The capture's beginning has been judged only against the days that it is in.
+            yield from ledger.unlike_forms(append, earlier)
+    # A copy has dated an untimed packet anew, so it may have no day in common with its original.
+    for ledger in (ledgers[name] for name in offer.chain_days if name not in own):
+        for other in (ledger.receipts[index].segment for index in ledger.relatives(append)):
+            is_dated = append.is_dated_1970 or other.has_untimed(append.end)
+            if is_dated and not any(holds(one, other) for one in own.values()):
+                yield other
 
 
 def _equal(offer: Offer, day: Day, ledger: Ledger, shared: Mapping[str, int]) -> int | None:

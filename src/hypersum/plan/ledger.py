@@ -147,10 +147,32 @@ class Ledger:
         `earlier` are the days of the packets before it.
         """
         chain = list(_chain(append, earlier))
-        own, was_untimed = _beginning(chain) or append, any(one.has_untimed(append.first) for one in chain)
-        near = self._near_to(append, (index for head in own.other_heads for index in self.family(head)))
-        alike = (other for _, other in near if _may_be_form(append, other, earlier, was_untimed=was_untimed))
+        own = _beginning(chain) or append
+        is_dated = any(one.has_untimed(append.end) or one.is_dated_1970 for one in (*chain, append))
+        near = self._near_forms(append, own)
+        alike = (other for other in near if _may_be_form(append, other, earlier, is_dated=is_dated))
         return [other for other in alike if not _is_distinct(own, other, earlier)]
+
+    def appends_of_copies(self, append: Segment, earlier: Sequence["Ledger"]) -> list[Segment]:
+        """Return those in its range that continue another form of its capture, in a day of its parent."""
+        chain = list(_chain(append, earlier))
+        own = _beginning(chain) or append
+        has_untimed = any(one.has_untimed(append.end) for one in (*chain, append))
+        parted = {fact.other for fact in append.comparisons if not fact.shared}
+        found = []
+        for other in self._near_forms(append, own):
+            if not other.parent:
+                continue
+            if append.forms_like(other):  # The append at which a dated copy parts may have gone with 1970.
+                is_form = has_untimed and other.key in parted and UNTIMED_DAY in dict(other.parent.days)
+            else:  # Only beginnings know their identities in another form.
+                is_form = bool((theirs := _beginning(_chain(other, earlier))) and own.forms_like(theirs))
+            found += [other] * is_form
+        return found
+
+    def _near_forms(self, append: Segment, beginning: Segment) -> list[Segment]:
+        further = (index for head in beginning.other_heads for index in self.family(head))
+        return [other for _, other in self._near_to(append, further)]
 
     def _near_to(self, segment: Segment, further: Iterable[int] = ()) -> list[tuple[int, Segment]]:
         """Return those with a head like its own, and these further ones, if their ranges meet its range."""
@@ -268,13 +290,13 @@ def _beginning(chain: Iterable[Segment]) -> Segment | None:
     return next((one for one in chain if not one.parent), None)
 
 
-def _may_be_form(append: Segment, other: Segment, earlier: Sequence[Ledger], *, was_untimed: bool) -> bool:
-    """The append's census doesn't show an untimed packet before it, where a copy has parted."""
+def _may_be_form(append: Segment, other: Segment, earlier: Sequence[Ledger], *, is_dated: bool) -> bool:
+    """Its chain `is_dated` if it has a packet that `editcap` dates 1970, or may have. A copy parts there."""
     if not append.forms_like(other):
-        return was_untimed or append.may_be_form_of(other)
+        return is_dated or append.may_be_form_of(other)
     ends = other.identity, *dict(other.parent.days if other.parent else ()).values()
     met = (ledger.ending_with(other.head, identity) for ledger in earlier for identity in ends)
-    return was_untimed and not any(met)
+    return is_dated and not any(met)
 
 
 def _is_distinct(beginning: Segment, other: Segment, earlier: Sequence[Ledger]) -> bool:

@@ -67,7 +67,7 @@ async def compare(
         try:
             facts.append(await _compare(pieces, own, other))
         except NotFound as error:
-            if fact := _known_to_hold(other, segment, kept):
+            if fact := await _inferred(own, other, kept):
                 facts.append(fact)
                 continue
             # So short a file is either a beginning of the other, or counts whole.
@@ -79,13 +79,17 @@ async def compare(
     return facts
 
 
-def _known_to_hold(other: Segment, segment: Segment, relatives: Sequence[Segment]) -> Comparison | None:
-    """Return that the other has all its packets, if an append that ends just as it does has shown that."""
-    for twin in (one for one in relatives if one.identity == segment.identity):
-        for one, key in (other, twin.key), (twin, other.key):
-            for fact in one.comparisons:
-                if (fact.other, fact.shared, fact.rewritten) == (key, segment.end, False):
-                    return Comparison(other.key, segment.end)
+async def _inferred(own: _Identities, other: Segment, relatives: Sequence[Segment]) -> Comparison | None:
+    """Return what the other shares with it, if a stored comparison with one of its beginnings shows that."""
+    segment = own.segment
+    has_one_form = not (segment.has_rewritten_copy or other.has_rewritten_copy)
+    for part in relatives:
+        if part.end > segment.end or await own.after([part.end]) != [part.identity]:
+            continue
+        for one, key in (other, part.key), (part, other.key):
+            for fact in (fact for fact in one.comparisons if fact.other == key and not fact.rewritten):
+                if fact.shared == segment.end or (has_one_form and segment.first < fact.shared < part.end):
+                    return Comparison(other.key, fact.shared)
     return None
 
 

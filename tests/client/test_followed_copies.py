@@ -1,0 +1,141 @@
+"""Files that watchers follow side by side, in any forms, count once."""
+
+import random
+import shutil
+import struct
+from functools import cache
+
+import pytest
+
+from hypersum.errors import ChainEnded, Refused
+from hypersum.plan.receipt import UNTIMED_DAY
+from tests.client.copies import DAYS, with_days
+from tests.client.test_copy_histories import COUNT, File, Tap, check_once, data_of, refusal_of
+
+pytestmark = pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
+
+SEEDS = 20  # For each kind of tap.
+ENDS = 110, 130, 150, 151, 181, 182, 190, 250, COUNT  # Midnight is after about 181.
+
+
+@cache
+def offsets(file):
+    """Where each packet's record begins, and where the last one ends."""
+    data, found = data_of(file), []
+    at = 24 if (is_pcap := file.forms[-1:] == ("pcap",)) else 0
+    while at < len(data):
+        kind, size, captured = struct.unpack_from("<III", data, at)
+        found += [at] * (is_pcap or kind in (3, 6))
+        at += 16 + captured if is_pcap else size
+    return [*found, at]
+
+
+class Watcher:
+    def __init__(self, days, file):
+        self.days, self.file, self.parent, self.restarts = days, file, None, 0
+
+    async def follow(self, *ends):
+        for end in ends:
+            data, at = data_of(self.file), offsets(self.file)
+            first = self.parent.packets if self.parent else 0
+            parent, self.parent = self.parent, None
+            try:
+                self.parent = await self.days.send(data[: at[0]] + data[at[first] : at[end]], parent)
+            except ChainEnded:
+                self.restarts += 1
+                await self.follow(end)
+            except Refused:
+                pass
+            else:
+                assert await self.days.packets() >= self.file.frames(end), "it lacks acknowledged packets"
+            await check_once(self.days, 1, self.file.tap)
+
+
+def story(*steps):
+    """A step is a day to delete, or a file with the ends of its parts."""
+
+    async def scenario(days):
+        for step in steps:
+            await (days.forget(step) if isinstance(step, str) else Watcher(days, step[0]).follow(*step[1:]))
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("parts", [(110, 170), (130, 170), (110, 130, 170)])
+def test_binary_times_and_their_copy_count_once(parts, order):
+    first, second = (File(Tap(20)), File(Tap(20), forms=("pcapng",)))[::order]
+    story((first, 130, 170), (second, *parts))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_an_untimed_packet_does_not_hide_appends_whose_first_day_has_been_deleted(order):
+    tap = Tap(untimed=range(135, 136))
+    first, second = (File(tap), File(tap, forms=("pcap",)))[::order]
+    story((first, 150, COUNT), DAYS[0], UNTIMED_DAY, (second, 110, COUNT))
+
+
+@pytest.mark.parametrize("parts", [(151,), (150, 151)])
+@pytest.mark.parametrize("tap", [Tap(untimed=range(150, 151)), Tap(impossible=range(150, 151))])
+def test_an_append_that_has_only_a_dated_packet_counts_once(tap, parts):
+    story((File(tap), *parts), (File(tap, forms=("pcap",)), 150, 151))
+
+
+@pytest.mark.parametrize("parts", [(110, 170), (110, 151, 170)])
+def test_a_dated_copys_appends_are_met_though_the_one_in_1970_has_been_deleted(parts):
+    tap = Tap(untimed=range(150, 151))
+    story((File(tap, forms=("pcap",)), 150, 151, 170), UNTIMED_DAY, (File(tap), *parts))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P123: a wrapped time's day is unknown")
+def test_an_original_is_told_from_an_append_that_has_only_its_wrapped_packet():
+    tap = Tap(impossible=range(150, 151))
+    story((File(tap, forms=("pcap",)), 150, 151), (File(tap), 170))
+
+
+@pytest.mark.parametrize("parts", [(110, COUNT), (250, COUNT), (110, 300, COUNT)])
+def test_a_followed_file_is_a_duplicate_though_one_that_parts_from_it_has_gone(parts):
+    async def scenario(days):
+        await days.send(data_of(File(Tap(), fork=250)))
+        await Watcher(days, File(Tap())).follow(*parts)
+        days.gone |= set(days.files)
+        assert not await refusal_of(days, File(Tap()))
+        await check_once(days, 1, Tap())
+        assert days.total == 2 * COUNT - 250
+
+    with_days(scenario)
+
+
+TAPS = [Tap(), Tap(20), Tap(unset=range(30)), Tap(20, untimed=range(135, 136))]
+TAPS += [Tap(untimed=range(n, n + 1)) for n in (55, 135, 150, 181, 189)]
+TAPS += [Tap(unset=range(30), untimed=range(150, COUNT, 100)), Tap(impossible=range(140, 141))]
+
+
+@pytest.mark.parametrize("tap", TAPS, ids=lambda tap: "-".join(map(str, tap)))
+def test_any_two_watchers_count_each_packet_once(tap):
+    async def scenario(days):
+        rng, is_whole = random.Random(f"{seed} {tap}"), True
+        forms = rng.choices([(), (), ("pcap",), ("pcapng",), ("pcapng", "pcapng")], k=2)
+        watchers = [Watcher(days, File(tap, forms=one)) for one in forms]
+        ends = [sorted(rng.sample(ENDS, rng.randint(1, 4))) for _ in watchers]
+        turns = [at for at in (0, 1) for _ in ends[at]]
+        if rng.random() < 0.5:
+            rng.shuffle(turns)
+        steps.append(forms)
+        for at in turns:
+            steps.append((at, end := ends[at].pop(0)))
+            await watchers[at].follow(end)
+            if rng.random() < 0.25 and not tap.impossible:  # See P123.
+                steps.append(day := rng.choice([UNTIMED_DAY, *DAYS]))
+                await days.forget(day)
+                is_whole = False
+        if is_whole and forms[0] == forms[1]:
+            assert not any(one.restarts for one in watchers), "a sound chain ends"
+
+    for seed in range(SEEDS):
+        steps = []
+        try:
+            with_days(scenario)
+        except AssertionError as error:
+            error.add_note(f"seed {seed}: {steps}")
+            raise
