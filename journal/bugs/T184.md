@@ -1,11 +1,16 @@
 # T184: on an NFS server, `--remove-sent` removes a file that a tap is still writing
 
-Status: open in part. An export that `/var/lib/nfs/etab` doesn't show is not noticed. That has no test, since one machine can't show it: it takes a real NFS server and a client with a kernel of its own.
+Status: open in part. A server that leaves the watcher no sign of the export is not noticed. `test_no_packet_is_lost_under_a_server_that_leaves_no_sign` is expected to fail.
 
-- **Found by** an independent tester of the taps, by reading. It was repeated only with a stand-in for the server's table of exports, and not with a real NFS server.
-- **How it showed:** A file that no local process had open was removed a second after its last change, and its day was signed off. A tap that writes over NFSv3 keeps no file open on the server, so its later packets would go nowhere.
-- **Cause:** A lease knows only of files that are open on this machine.
-- **Fix:** In a folder that `/var/lib/nfs/etab` exports for writing, a lease doesn't show that a file is closed (`has_any_writer` in `capture/writers.py`). The file is treated as it is on the NFS client: it is sent and kept, and holds its day until its writer has rotated.
-- **Cost:** `--remove-sent` removes nothing in such a folder, even if only NFSv4 or a local writer uses it, and says so. The table doesn't show a server that runs outside the kernel, nor the host's exports to a watcher in a container.
+- **Found by** an independent tester of the taps, by reading. It was repeated with Linux 6.1's NFS server and client, in User-mode Linux.
+- **How it showed:** tcpdump wrote over NFSv3, and the watcher ran on the server without its `/var/lib/nfs`, as in a container. It removed the file at 150 packets, and the next 100 went nowhere. tcpdump reported nothing.
+- **Cause:** A lease knows only of files that are open on this machine, and a tap that writes over NFSv3 keeps none open on the server.
+- **Fix:** In a folder that may be exported for writing, a lease doesn't show that a file is closed (`capture/nfs.py`). The file is treated as it is on the NFS client: it is sent and kept, and holds its day until its writer has rotated.
+  The exports are those of `/var/lib/nfs/etab` and `/etc/exports` ([T210](T210.md)). If these have none and a server runs all the same, every folder counts.
+  The kernel's server shows by its threads in `/proc/net/rpc/nfsd`, which other network namespaces see too, or else by the users of its module. Any other shows by listening on port 2049. The same run then kept all 250 packets.
+- **Cost:** `--remove-sent` removes nothing in such a folder, even if only NFSv4 or a local writer uses it, and says so. Nor does it in any container whose host serves NFS, or beside a server that runs with no exports.
+- **Still open:** A server outside the kernel that has another port or network namespace. A second server beside one that has exports, or tables that have another machine's or container's paths. A watcher that starts before a server whose tables it can't see.
+- **Why no fix is left:** Such a server opens the file for a write and closes it again. Between writes, the file and the kernel's state are those of a finished file, and a tap may be silent for any time. Only never removing a file would be safe.
+  Keeping each writer's newest file would leave every file of a copier whose names have no timestamp, and still fail for [T190](T190.md)'s names. Holding a removed file open would keep its room.
 - **Other writers that close and reopen:** One that opens its file again by name makes a new file with no header. That is refused and kept, and holds its day, so no packet is destroyed.
-- **Test:** `test_a_file_that_an_nfs_client_may_be_writing_is_kept_and_holds_its_day`, in `tests/client/test_removal.py`.
+- **Test:** `tests/client/test_nfs_server.py`. The module's count stands in on older kernels, and no such kernel was run. Nor was a real server outside the kernel.

@@ -57,3 +57,9 @@ def for_sqlite(path: Path) -> Path:
     if folder != (taken := folder.resolve()) and not (taken.exists() and taken.samefile(folder)):
         raise OSError(errno.EXDEV, "SQLite can't open a file in a container from outside: run this inside")
     return path
+
+
+def unescaped_path(text: str) -> Path:
+    """Tables of mounts and exports write a space and its like in octal."""
+    raw = re.sub(rb"\\([0-3][0-7]{2})", lambda code: bytes([int(code[1], 8)]), os.fsencode(text))
+    return Path(os.fsdecode(raw))

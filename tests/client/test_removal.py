@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 
-from hypersum.capture import writers
 from hypersum.client import sending, tapfiles
 from hypersum.client.cluster import Cluster
 from hypersum.client.sent_log import SentLog
@@ -220,35 +219,3 @@ def test_what_rsync_appends_to_a_removed_file_is_sent_without_another_run(tap):
     append_after_removal(tap.folder / "a.pcap", capture.data(), len(capture.data(200)))
     tap.wait(10, steps=10)
     assert tap.link.call(api.GetDay(tap.day)).packets == 600
-
-
-@pytest.mark.parametrize(
-    ("folder", "access", "is_kept"), [("a spool", "rw", True), ("a spool", "ro", False), ("a", "rw", False)]
-)
-def test_a_file_that_an_nfs_client_may_be_writing_is_kept_and_holds_its_day(
-    tmp_path, monkeypatch, folder, access, is_kept
-):
-    spool, exported = test_watch.Tap(tmp_path / "a spool"), str(tmp_path / folder).replace(" ", r"\040")
-    table = write(tmp_path / "etab", f"{exported}\t10.0.0.0/8({access},sync,root_squash)\n".encode())
-    monkeypatch.setattr(writers, "EXPORTS", table, raising=False)
-    spool.restart(remove_sent=True)
-    spool.add("east/a.pcap", Traffic(MONDAY).pcap())
-    for _ in range(3):
-        spool.wait(2 * tapfiles.IDLE_S)
-    assert spool.sent and (spool.folder / "east/a.pcap").exists() == is_kept == (not spool.signed)
-
-
-@pytest.mark.parametrize(
-    ("exported", "is_kept"), [("/export", True), ("/export/in", True), ("/other", False)]
-)
-def test_an_export_through_a_bind_mount_is_known(tmp_path, monkeypatch, exported, is_kept):
-    path = write(tmp_path / "a spool/a.pcap", Traffic(MONDAY).pcap())
-    with path.open("rb") as file:
-        mount_id = Path(f"/proc/self/fdinfo/{file.fileno()}").read_text().split("mnt_id:")[1].split()[0]
-    mounts = f"{mount_id} 1 8:1 / / rw - ext4 disk rw\n"
-    mounts += f"0 1 8:1 {tmp_path}/a\\040spool /export/in rw - ext4 disk rw\n"
-    monkeypatch.setattr(writers, "MOUNTS", write(tmp_path / "mountinfo", mounts.encode()))
-    monkeypatch.setattr(
-        writers, "EXPORTS", write(tmp_path / "etab", f"{exported}\t*(rw,crossmnt)\n".encode())
-    )
-    assert tapfiles.is_being_written(path) is (None if is_kept else False)

@@ -8,7 +8,6 @@ import ctypes
 import errno
 import fcntl
 import os
-import re
 import signal
 import time
 from collections.abc import Iterator
@@ -17,7 +16,9 @@ from enum import Enum, auto
 from pathlib import Path
 from typing import NamedTuple
 
+from hypersum.capture import nfs
 from hypersum.errors import HypersumError
+from hypersum.paths import unescaped_path
 
 # A lease knows only of writers that come through the same kernel inode. On NFS, SMB and FUSE, others may not.
 LOCAL_FILE_SYSTEMS = {
@@ -26,7 +27,6 @@ LOCAL_FILE_SYSTEMS = {
 }
 MOUNTS = Path("/proc/self/mountinfo")
 PROCESSES = Path("/proc")
-EXPORTS = Path("/var/lib/nfs/etab")
 HEAD_BYTES = 4096  # They hold timestamps, so another capture has others.
 STILL_S = 2.0  # A busy writer writes again within this time.
 _PCAP_HEADER_BYTES = 24
@@ -52,17 +52,12 @@ class _Mount(NamedTuple):
     @classmethod
     def parse(cls, line: str) -> "_Mount":
         mount_id, _, device, root, point, _ = line.split(" ", 5)
-        return cls(mount_id, device, _unescaped(root), _unescaped(point), line.partition(" - ")[2].split()[0])
+        kind = line.partition(" - ")[2].split()[0]
+        return cls(mount_id, device, unescaped_path(root), unescaped_path(point), kind)
 
 
 def _lines(table: Path) -> list[str]:
     return list(filter(None, os.fsdecode(table.read_bytes()).split("\n")))
-
-
-def _unescaped(path: str) -> Path:
-    return Path(
-        os.fsdecode(re.sub(rb"\\([0-3][0-7]{2})", lambda code: bytes([int(code[1], 8)]), os.fsencode(path)))
-    )
 
 
 def is_local(descriptor: int) -> bool:
@@ -116,11 +111,7 @@ def has_any_writer(descriptor: int) -> bool | None:
 
 
 def _is_exported(descriptor: int) -> bool:
-    try:
-        lines = _lines(EXPORTS)
-    except OSError:
-        return False
-    folders = [_unescaped(found[1]) for line in lines if (found := re.match(r"(\S+)\s.*[(,]rw[,)]", line))]
+    folders = nfs.SERVER.folders()
     return bool(folders) and any(
         path.is_relative_to(one) for path in _paths_to(descriptor) for one in folders
     )

@@ -303,7 +303,7 @@ def _closed(path: Path) -> tuple[Stamp, bytes] | None:
             raise HypersumError(
                 f"{path}: sent, but not removed, since there is no telling whether it is still being "
                 "written: run as the file's owner (see tcpdump -Z), on a local file system "
-                "that isn't exported for writing over NFS"
+                "that isn't exported for writing over NFS, and not beside an NFS server that shows no exports"
             )
         head = file.read(HEAD_BYTES)
         return None if writing else (Stamp.of(os.fstat(file.fileno())), head)
