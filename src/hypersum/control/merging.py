@@ -276,23 +276,22 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         withdrawal_ids=tuple(dict.fromkeys(pair for v in alive + told for pair in v.day.withdrawal_ids)),
         doubtful=any(version.day.doubtful for version in alive + anew),
     )
-    for version in versions:
-        if version.has_deleted(base) and base.has_deleted(version):
-            day = _with_deletions(day, version.day, under(base.history.entries, DOUBT, Doubt))
+    if rivals := [v.day for v in versions if v.has_deleted(base) and base.has_deleted(v)]:
+        day = _with_deletions(day, rivals, under(base.history.entries, DOUBT, Doubt))
     record, old = layout.split(day)
     written = {layout.day_key(day.day): record, **layout.shelves(day.day, old)}
     merged = {key: value for key, value in merged.items() if not key.startswith(layout.SHELVES)}
     return merged | {key: records.encode(value) for key, value in written.items()}
 
 
-def _with_deletions(day: Day, other: Day, doubts: Iterable[Doubt]) -> Day:
-    """Both have deleted it since they parted. No tap may sign it off without the files that either took."""
-    lost = None
-    if day.lost is not None and other.lost is not None:
-        pairs = {tap: (day.lost.get(tap, own), own) for tap, own in (day.lost | other.lost).items()}
-        # Which files they took isn't known, so unless the counts agree, none is taken to be in both.
-        lost = {tap: a if a == b else (a[0] + b[0], a[1] + b[1]) for tap, (a, b) in sorted(pairs.items())}
-    later = replace(day, deleted=max(day.deleted, other.deleted), lost=lost)
+def _with_deletions(day: Day, others: Sequence[Day], doubts: Iterable[Doubt]) -> Day:
+    """All have deleted it since they parted. No tap may sign it off without the files that any took."""
+    lost, days = None, (day, *others)
+    if len(known := [one.lost for one in days if one.lost is not None]) == len(days):
+        # Which files they took isn't known, so unless two counts agree, none is taken to be in both.
+        counts = {tap: {one[tap] for one in known if tap in one} for tap in sorted(set().union(*known))}
+        lost = {tap: (sum(one[0] for one in own), sum(one[1] for one in own)) for tap, own in counts.items()}
+    later = replace(day, deleted=max(one.deleted for one in days), lost=lost)
     is_lifted = any(doubt.covers(day) and not doubt.covers(later) for doubt in doubts)
     return replace(later, doubtful=day.doubtful or is_lifted)
 

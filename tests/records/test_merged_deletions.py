@@ -1,0 +1,30 @@
+"""A restore finds three histories, which have each deleted a day since they parted."""
+
+from itertools import permutations
+
+import pytest
+
+from hypersum.control.histories import History, Past
+from hypersum.control.merging import merge
+from hypersum.plan import records
+from hypersum.plan.day import Day
+from hypersum.protocol.witness import Lineage, Witness
+from hypersum.store import layout
+
+DAY = "2027-01-04"
+
+
+def history(number, lost):
+    day = Day(DAY, deleted=20 + number, lost={"east": lost})
+    past = Past(Lineage((Witness("shared", 10),)), Witness(f"term {number}", 30))
+    return History({layout.day_key(DAY): records.encode(day)}, past)
+
+
+@pytest.mark.parametrize(
+    ("losses", "total"),
+    [([(1, 5), (2, 10), (2, 10)], (3, 15)), ([(1, 5), (2, 10), (3, 15)], (6, 30)), ([(1, 5)] * 3, (1, 5))],
+)
+def test_each_count_of_deleted_files_is_added_once_in_any_order(losses, total):
+    for order in permutations(losses):
+        merged = merge([history(number, lost) for number, lost in enumerate(order)], 100)
+        assert layout.days(merged)[DAY].lost == {"east": total}
