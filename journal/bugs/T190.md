@@ -9,4 +9,6 @@ Status: open, where a writer's number looks like a time or a rotator's counter. 
 - **Options that failed:** Taking numbers for counters unless they looked like a writer's let `port-1.pcap` and `port-2.pcap` pass for one writer's, and so did any nine writers with a file each. A writer that has been silent for a day may not have stopped. Never signing off without the kernel's word is safe, but would leave every day of such a tap to `send --done`.
 - **Cost:** A stopped writer's last file holds the sign-offs until it is moved away. So does each file of a writer whose names have only a bare number, such as `23.pcap`. The watcher names the file after five minutes.
 - **Still open:** `20270104-01.pcap` beside `20270105-02.pcap` has the names, bytes and times of one writer that puts the hour in its names, so no rule can tell that these are two ports. The same goes for writers that are told apart only by six digits or more, or by a number straight after `.pcap`.
+- **Why no fix is left:** The NFS client sees only names, bytes and times, and tcpdump takes no lock. Reading two digits after a date as a writer's number would make each hourly `%Y%m%d-%H` file wait for the next day's of that hour, so every such day would be published before its sign-off.
+  Two writers' files may overlap in time, but so do the modification times of one writer's copies, and a quiet port's file may overlap none. That sign would hold sound days for good, and still miss this case.
 - **Test:** `tests/client/test_shared_folder.py`, whose case `20270104-01.pcap` is expected to fail.

@@ -4,11 +4,12 @@
 
 import gzip
 import os
+import random
 from pathlib import Path
 
 import pytest
 
-from hypersum.client import unfinished, watch
+from hypersum.client import gaps, unfinished, watch
 from hypersum.client.sending import Sender, send
 from hypersum.client.tapfiles import IDLE_S, RETRY_S
 from hypersum.client.upload import lack_of_room
@@ -96,6 +97,17 @@ def test_a_ring_that_turns_while_the_watcher_is_held_up_holds_its_day(spool, pac
     assert sum("wasn't looking" in note for note in spool.notes) == is_blind
 
 
+def test_a_file_that_gets_the_inode_of_a_missed_one_does_not_stand_for_it(spool, tmp_path):
+    with spool.open("east/b.pcap", b"") as file:
+        os.utime(file.fileno(), (start_s(TUESDAY) - 1,) * 2)
+        spool.wait()
+    (spool.folder / "east/b.pcap").rename(inode := tmp_path / "inode")
+    spool.restart()
+    spool.wait()
+    write(inode, capture_at(TUESDAY, 1)).rename(spool.folder / "east/other.pcap")
+    assert not signs_monday_off(spool) and "wasn't looking" in spool.notes[-1]
+
+
 def test_a_file_that_goes_while_its_upload_waits_holds_its_day(spool, monkeypatch):
     upload = spool.upload
 
@@ -124,12 +136,19 @@ def test_a_number_that_dumpcaps_names_lack_holds_its_day_until_it_comes(spool, b
     assert signs_monday_off(spool)
 
 
+@pytest.fixture(params=[1, gaps.LOOSE_FILES])
+def loose_files(request, monkeypatch):
+    """With one, files are joined into stretches at once, as a long-running watcher's earlier files are."""
+    monkeypatch.setattr(gaps, "LOOSE_FILES", request.param)
+
+
 def add_numbered(spool, number, local_time, second=None):
     data = capture_at(MONDAY, second or 0)
     spool.add(f"east/ring_{number:05}_20270104{local_time}.pcap", data if second else data[:24])
 
 
 @pytest.mark.parametrize("second", [30, None])
+@pytest.mark.usefixtures("loose_files")
 def test_dumpcaps_numbers_have_no_gap_when_summer_time_ends(spool, second):
     add_numbered(spool, 7, "025000", 10)
     add_numbered(spool, 8, "025500")
@@ -160,6 +179,7 @@ def test_a_stray_first_packet_hides_no_later_gap(spool):
 
 
 @pytest.mark.parametrize("second", [50, None])
+@pytest.mark.usefixtures("loose_files")
 def test_a_later_run_of_dumpcap_fills_no_gap_of_an_earlier_one(spool, second):
     for file in (1, "000010", 10), (3, "000030", 30), (1, "000040", 40), (2, "000050", second):
         add_numbered(spool, *file)
@@ -167,11 +187,110 @@ def test_a_later_run_of_dumpcap_fills_no_gap_of_an_earlier_one(spool, second):
     assert not signs_monday_off(spool) and "file number 00002," in spool.notes[-1]
 
 
+@pytest.mark.usefixtures("loose_files")
 def test_two_runs_of_dumpcap_that_come_in_the_order_of_their_names_have_no_gap(spool):
     for number in 1, 2, 3:
         for second in 10 + number, 20 + number:
             add_numbered(spool, number, f"0000{second}", second)
             spool.wait()
+    assert signs_monday_off(spool), spool.notes
+
+
+@pytest.mark.parametrize("has_packets", [False, True])
+@pytest.mark.parametrize("restart", [3, 6, 7, 9])  # The clock is set back before the file at 7.
+@pytest.mark.usefixtures("loose_files")
+def test_a_dumpcap_that_is_started_again_in_the_repeated_hour_has_no_gap(spool, has_packets, restart):
+    spool.now_s -= 3600  # An empty file's day is that of its last change.
+    times = [f"02{minute}000" for minute in range(6)] * 2 + ["030000", "031000"]
+    for index, time in enumerate(["015000", *times]):
+        number = index + 1 - restart * (index >= restart)
+        add_numbered(spool, number, time, (10 + index) * has_packets)
+        spool.wait()
+    spool.now_s += 3600
+    assert signs_monday_off(spool), spool.notes
+
+
+@pytest.mark.usefixtures("loose_files")
+@pytest.mark.parametrize("missing", [None, 3])
+@pytest.mark.parametrize("numbers", [(1, 2, 3, 1, 4, 2), (1, 2, 3, 1, 4, 2, 5, 3, 4, 5, 6)])
+def test_a_run_that_overlaps_the_next_has_a_gap_only_if_it_lacks_a_file(spool, numbers, missing):
+    for second, number in enumerate(numbers, 11):
+        if (number, second) != (missing, 13):
+            add_numbered(spool, number, f"0000{second}", second)
+            spool.wait()
+    assert signs_monday_off(spool) == (not missing), spool.notes
+
+
+def test_two_runs_of_empty_files_that_come_in_the_order_of_their_names_have_no_gap(spool):
+    spool.now_s -= 3600  # An empty file's day is that of its last change.
+    for number in 1, 2, 3:
+        for second in 10 + number, 20 + number:
+            add_numbered(spool, number, f"0000{second}")
+            spool.wait()
+    spool.now_s += 3600
+    assert signs_monday_off(spool), spool.notes
+
+
+@pytest.mark.parametrize("old", [(3, 4), (4, 5)])
+@pytest.mark.usefixtures("loose_files")
+def test_a_gap_is_found_though_the_next_runs_files_come_first(spool, old):
+    for number, second in (1, 11), (1, 21), (2, 22), *((number, 10 + number) for number in old):
+        add_numbered(spool, number, f"0000{second}", second)
+        spool.wait()
+    spool.restart()
+    assert not signs_monday_off(spool) and f"file number {old[0] - 1:05}," in spool.notes[-1]
+    for number in range(2, old[0]):
+        add_numbered(spool, number, f"0000{10 + number}", 10 + number)
+    assert signs_monday_off(spool), spool.notes
+
+
+@pytest.mark.parametrize("missing", [None, 4, 5])
+@pytest.mark.parametrize(
+    "hours",
+    [(14, 15, 14, 15, 16, 17), (10, 23, 11, 12, 13, 14), (22, 23, 11, 12, 13, 14), (13, 14, 11, 12, 14, 15)],
+)
+@pytest.mark.usefixtures("loose_files")
+def test_dumpcaps_numbers_count_on_after_its_clock_is_set_back(spool, hours, missing):
+    for number, hour in enumerate(hours, 1):
+        if number != missing:
+            add_numbered(spool, number, f"{hour}000{number}", hour * 3600 + number)
+            spool.wait()
+    assert signs_monday_off(spool) == (not missing), spool.notes
+    assert not missing or f"file number {missing:05}," in spool.notes[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T201: they pass for an earlier run's files")
+def test_a_gap_is_found_just_where_the_clock_is_set_back_to_before_the_first_file(spool):
+    for number, hour in (1, 22), (3, 11), (4, 12):
+        add_numbered(spool, number, f"{hour}0000", hour * 3600)
+        spool.wait()
+    assert not signs_monday_off(spool)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T172: the two runs' names are interleaved")
+def test_a_gap_is_found_in_the_repeated_hour_though_dumpcap_is_started_again_in_it(spool):
+    files = (1, "015000"), (3, "024000"), (1, "025000"), (2, "020000")
+    for second, file in enumerate(files, 10):
+        add_numbered(spool, *file, second)
+        spool.wait()
+    assert not signs_monday_off(spool)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_whole_runs_have_no_gap_in_any_order_and_one_that_lacks_a_file_has(spool, seed):
+    rng, runs = random.Random(seed), [range(1, 6), range(1, 4), range(1, 7)]
+    files = [(number, 10 * run + number) for run, numbers in enumerate(runs, 1) for number in numbers]
+    first, *rest = files
+    missing = rng.choice([file for file in rest if (file[0] + 1, file[1] + 1) in files])
+    rest.remove(missing)
+    # Some come twice, and some are from before the first.
+    rest += [*rng.sample(rest, 4), (700, 3), (702, 5)]
+    for number, second in first, *rng.sample(rest, len(rest)):
+        add_numbered(spool, number, f"0000{second:02}", second)
+        spool.wait()
+    spool.restart()  # It has named each gap once, even those that have since been filled.
+    assert not signs_monday_off(spool) and f"file number {missing[0]:05}," in spool.notes[-1]
+    add_numbered(spool, missing[0], f"0000{missing[1]}", missing[1])
     assert signs_monday_off(spool), spool.notes
 
 
@@ -262,6 +381,27 @@ def test_a_refused_file_that_goes_holds_its_day_until_it_is_corrected(spool):
     assert not signs_monday_off(spool)
     spool.add("east/corrected.pcap", data)
     assert signs_monday_off(spool)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_a_refused_file_without_a_first_packet_holds_its_day_until_it_is_corrected(
+    spool, is_overwritten, restarts
+):
+    spool.add("east/b.pcap", b"\x94" + (data := capture_at(MONDAY, 300))[1:])
+    spool.wait()
+    if restarts:
+        spool.up = False
+        spool.restart()
+        spool.wait()
+    if is_overwritten:
+        spool.add("east/b.pcap", capture_at(TUESDAY, 600))
+    else:
+        (spool.folder / "east/b.pcap").unlink()
+    spool.up = True
+    assert not signs_monday_off(spool) and "b.pcap was removed or overwritten" in spool.notes[-1]
+    spool.add("east/b.pcap.gz", gzip.compress(data))
+    assert signs_monday_off(spool), spool.notes
 
 
 @pytest.mark.parametrize("is_compressed", [False, True])

@@ -11,6 +11,7 @@ from contextlib import closing, nullcontext
 import pytest
 from msgspec.structs import replace
 
+from hypersum.capture import writers
 from hypersum.client import sent_log, tapfiles
 from hypersum.client.sending import Sender, send
 from hypersum.periods import DAY_S, start_s
@@ -413,7 +414,13 @@ def test_a_file_that_is_sent_again_as_it_grows_counts_as_one(tap):
 
 
 @pytest.mark.parametrize("followed", [False, True])
-def test_a_finished_file_that_arrives_compressed_beside_its_early_copy_holds_its_day(tap, followed):
+def test_a_finished_file_that_arrives_compressed_beside_its_early_copy_holds_its_day(
+    tap, tmp_path, monkeypatch, followed
+):
+    # Each of its hundreds of steps looks for the writer, which is this process, among all that are shown.
+    (shown := tmp_path / "proc").mkdir()
+    (shown / str(os.getpid())).symlink_to("/proc/self")
+    monkeypatch.setattr(writers, "PROCESSES", shown)
     tap.remove_sent, capture = False, Capture(tap.noon_s)
     tap.restart()
     tap.follow(capture, [200]) if followed else write(tap.folder / "a.pcap", capture.data(200))

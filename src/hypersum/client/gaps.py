@@ -1,5 +1,7 @@
 """Files that a watcher never saw, but whose numbers are missing among dumpcap's names. They hold their days.
 
+It notes each stretch of files whose numbers and times rise without a break, in whatever order they come.
+A stretch has a gap before it unless dumpcap was started there, or its clock was set back there.
 It counts from the newest file that it first found, since the ones before may have been sent by other means.
 """
 
@@ -19,8 +21,13 @@ from hypersum.client.tapfiles import day_at
 from hypersum.paths import real_path
 
 _NUMBERED = re.compile(r"_(\d{5})_(\d{14})(?!\d)")
-_NUMBERS = 100_000  # Then they begin again at 0.
-_HOUR = 10_000  # Between two names' times of one day, read as numbers.
+_FIRST = 1  # A dumpcap begins here. After 99,999 it goes on with 0.
+# The latest files are kept apart, since one that comes late can show two of them to be of different runs.
+LOOSE_FILES = 200
+_RECENT_STRETCHES = 20  # A file continues none that ended before so many others.
+
+_Writer = tuple[str, bytes]  # Its tap, and what its paths have in common.
+_Name = tuple[str, int]  # A file's time and number.
 
 
 class _Place(Struct, frozen=True, order=True):
@@ -29,72 +36,141 @@ class _Place(Struct, frozen=True, order=True):
     modified_ns: int
     day: str
     path: bytes
-    first_us: int = 0  # Its first packet's time. An empty file may have that of the file before it.
+    first_us: int = 0  # Its first packet's time, if it has one.
+
+    @property
+    def name(self) -> _Name:
+        return self.time, self.number
 
     def follows(self, other: "_Place") -> bool:
         """Two of three decide: summer time ends, a packet's time may be a stray, and numbers begin again."""
-        by_name = (self.time, self.number) > (other.time, other.number)
+        by_name = self.name > other.name
         if self.first_us and other.first_us:
             by_packet = (self.first_us, self.number) > (other.first_us, other.number)
             return by_name + by_packet + (self.number > other.number) >= 2
-        return self._ends_summer_time(other) or (by_name and not other._ends_summer_time(self))
+        return by_name
 
-    def is_next_to(self, other: "_Place") -> bool:
-        return self.number == (other.number + 1) % _NUMBERS
+    def surely_follows(self, other: "_Place") -> bool:
+        if self.first_us and other.first_us:
+            return self.name > other.name and self.first_us >= other.first_us
+        return self.name > other.name and self.modified_ns >= other.modified_ns
 
-    def _ends_summer_time(self, other: "_Place") -> bool:
-        is_set_back = 0 < int(other.time) - int(self.time) <= _HOUR
-        return is_set_back and self.is_next_to(other) and self.modified_ns >= other.modified_ns
+    def nearness(self, other: "_Place") -> tuple[bool, int, _Name]:
+        """Of the files that may be the one before it, that one has the highest."""
+        return self.surely_follows(other), other.first_us * 1000 or other.modified_ns, other.name
+
+    def seen_as(self, other: "_Place") -> "_Place":
+        return replace(other, first_us=other.first_us or self.first_us) if other.name == self.name else self
 
 
-class _Gap(Struct, frozen=True):
-    first: int
-    last: int
-    after: _Place
-    before: _Place
+class _Stretch(Struct, frozen=True):
+    first: _Place
+    last: _Place
     found_on: str
 
+    def spans(self, place: _Place) -> bool:
+        first, last = self.first, self.last
+        return first.number < place.number < last.number and first.time <= place.time <= last.time
 
-class _Series(Struct, frozen=True):
-    last: _Place
-    gaps: tuple[_Gap, ...] = ()
 
-    def with_file(self, place: _Place, today: str) -> "_Series":
-        last = self.last
-        for gap in self.gaps:
-            if (
-                gap.first <= place.number <= gap.last
-                and place.follows(gap.after)
-                and gap.before.follows(place)
-            ):
-                rest = replace(gap, last=place.number - 1), replace(gap, first=place.number + 1)
-                return _Series(last, _unfilled(*(one for one in self.gaps if one is not gap), *rest))
-        if (place.time, place.number) == (last.time, last.number):
-            return _Series(replace(last, first_us=place.first_us or last.first_us), self.gaps)
-        if not place.follows(last):
-            return self
-        if place.is_next_to(last):
-            return _Series(replace(place, first_us=place.first_us or last.first_us), self.gaps)
-        # A dumpcap that is started again begins at 1.
-        first = last.number + 1 if place.number > last.number else 1
-        return _Series(place, _unfilled(*self.gaps, _Gap(first, place.number - 1, last, place, today)))
+class _Series:
+    """One writer's stretches."""
+
+    def __init__(self, stretches: Iterable[_Stretch], files: Iterable[_Stretch]) -> None:
+        """Each of the `files` is a stretch of one."""
+        files, known = sorted(files, key=lambda file: file.first), sorted(stretches, key=lambda one: one.last)
+        ended = sum(one.last.time < files[0].first.time for one in known) if files else 0
+        self.stretches = known[(past := max(0, ended - _RECENT_STRETCHES)) :]
+        for file in files:
+            self._add(file)
+        self.stretches += known[:past]
+
+    def _add(self, file: _Stretch) -> None:
+        place, known = file.first, self.stretches
+        for index, one in enumerate(known):
+            if place.name in (one.first.name, one.last.name):
+                known[index] = replace(one, first=one.first.seen_as(place), last=one.last.seen_as(place))
+                return
+        earlier = (one for one in known if self._adjoins(one, place))
+        before = max(earlier, key=lambda one: place.nearness(one.last), default=file)
+        later = (one for one in known if self._adjoins(replace(before, last=place), one.first))
+        after = min(later, key=lambda one: one.first, default=file)
+        if before is not after or not any(self._has(one, place) for one in known):
+            joined = _Stretch(before.first, after.last, min(before.found_on, file.found_on, after.found_on))
+            self.stretches = [*(one for one in known if one is not before and one is not after), joined]
+
+    def _adjoins(self, stretch: _Stretch, place: _Place) -> bool:
+        """If one of its numbers has come again between them, they are of different runs."""
+        first, last = stretch.first, stretch.last
+        if place.number != last.number + 1 or place.time < last.time:
+            return False
+        again = (one.first for one in self.stretches if first.number <= one.first.number <= last.number)
+        return not any(start.surely_follows(last) and place.surely_follows(start) for start in again)
+
+    def _has(self, stretch: _Stretch, place: _Place) -> bool:
+        """Once a clock has been set back, a later run's file may have a time that an earlier run spans."""
+        return stretch.spans(place) and not any(
+            one.first.follows(stretch.first)
+            and one.last.number < place.number
+            and place.surely_follows(one.last)
+            for one in self.stretches
+        )
+
+    def after_gaps(self, start: _Place) -> Iterator[_Stretch]:
+        """Yield the stretches after `start` that lack the file before their first."""
+        ending = defaultdict[int, list[_Stretch]](list)
+        for stretch in self.stretches:
+            ending[stretch.last.number].append(stretch)
+        earlier, before, was_counted = None, None, False
+        for stretch in sorted(self.stretches, key=lambda stretch: stretch.first):
+            first = stretch.first
+            # Then it may be of the same run as the stretch before it in time.
+            goes_on = before is not None and before.last.number < first.number
+            origins = [one for one in ending[first.number - 1] if _is_set_back(one, first, goes_on=goes_on)]
+            # Or its run went on after the next had started, whose own files lie on both sides of it.
+            overlaps = (
+                earlier
+                and before
+                and earlier in ending[first.number - 1]
+                and before.last.surely_follows(first)
+            )
+            has_start = start.name in (first.name, stretch.last.name) or stretch.spans(start)
+            is_counted = first.follows(start) or (was_counted and goes_on and not has_start)
+            if is_counted and first.number > _FIRST and not (origins or overlaps):
+                yield stretch
+            earlier, before = before, stretch
+            was_counted = is_counted or any(not start.follows(one.last) for one in origins)
+
+    def first_day_of_gap(self, first: _Place) -> str:
+        earlier = (one.last for one in self.stretches if first.follows(one.last))
+        return min(first.day, max(earlier, default=first).day)
+
+
+def _is_set_back(stretch: _Stretch, place: _Place, *, goes_on: bool) -> bool:
+    """Return whether a file with the next number but an earlier name came after a stretch's last file."""
+    last = stretch.last
+    if place.time >= last.time:
+        return False
+    if place.follows(last):  # Summer time has ended.
+        return True
+    is_before_the_run = stretch.first.number == _FIRST and stretch.first.follows(place)
+    may_be_of_an_earlier_run = goes_on and is_before_the_run and place.first_us and last.first_us
+    return place.modified_ns >= last.modified_ns and not may_be_of_an_earlier_run
 
 
 def _compare(one: _Place, other: _Place) -> int:
     return one.follows(other) - other.follows(one)
 
 
-def _unfilled(*gaps: _Gap) -> tuple[_Gap, ...]:
-    return tuple(gap for gap in gaps if gap.first <= gap.last)
-
-
 class Gaps:
     def __init__(self, log: SentLog) -> None:
-        self._series = Table(log, "series", tuple[str, bytes], _Series)  # By tap and writer.
+        self._starts = Table(log, "starts", tuple[str, bytes], _Place)  # By writer, where it counts from.
+        self._joined = Table(log, "stretches", tuple[str, bytes], tuple[_Stretch, ...])
+        self._loose = Table(log, "numbered", tuple[tuple[str, bytes], tuple[str, int]], _Stretch)
 
     def note(self, sights: Iterable[Sight], now_s: float, is_elsewhere: Callable[[Sight], bool]) -> None:
         """Note files that are new or have changed. One that belongs to a series elsewhere begins none."""
-        found = defaultdict[tuple[str, bytes], list[_Place]](list)
+        found = defaultdict[_Writer, list[_Place]](list)
         for sight in sights:
             if name := _NUMBERED.search(sight.path.name):
                 path, modified_ns = real_path(sight.path.parent) / sight.path.name, sight.stamp.modified_ns
@@ -102,20 +178,30 @@ class Gaps:
                     name[2], int(name[1]), modified_ns, sight.day(now_s), os.fsencode(path), sight.key[1]
                 )
                 writer = sight.key[0], os.fsencode(writer_of(path))
-                if writer in self._series or not is_elsewhere(sight):
+                if writer in self._starts or not is_elsewhere(sight):
                     found[writer].append(place)
         for writer, places in found.items():
             ordered = sorted(sorted(places), key=cmp_to_key(_compare))
-            series = self._series.get(writer) or _Series(ordered[-1])
-            for place in ordered:
-                series = series.with_file(place, day_at(now_s))
-            self._series.put(writer, series)
+            start = self._starts.get(writer)
+            for place in ordered if start else ordered[-1:]:
+                self._starts.put(writer, start := (start or place).seen_as(place))
+                file = self._loose.get((writer, place.name)) or _Stretch(place, place, day_at(now_s))
+                seen = file.first.seen_as(place)
+                self._loose.put((writer, place.name), replace(file, first=seen, last=seen))
+            if earliest := self._loose_files(writer)[:-LOOSE_FILES]:
+                self._joined.put(writer, tuple(_Series(self._joined.get(writer, ()), earliest).stretches))
+                for file in earliest:
+                    self._loose.put((writer, file.first.name), None)
+
+    def _loose_files(self, writer: _Writer) -> list[_Stretch]:
+        return [self._loose[key] for key in sorted(key for key in self._loose if key[0] == writer)]
 
     def lost(self, tap: str, day: str) -> Iterator[str]:
-        for (other, _), series in self._series.items():
-            for gap in series.gaps:
-                if other == tap and min(gap.after.day, gap.before.day) <= day <= gap.found_on:
+        for writer in (writer for writer in self._starts if writer[0] == tap):
+            series = _Series(self._joined.get(writer, ()), self._loose_files(writer))
+            for stretch in series.after_gaps(self._starts[writer]):
+                if day <= stretch.found_on and series.first_day_of_gap(stretch.first) <= day:
                     yield (
-                        f"file number {gap.first:05}, which came before "
-                        f"{os.fsdecode(gap.before.path)}, was never seen"
+                        f"file number {stretch.first.number - 1:05}, which came before "
+                        f"{os.fsdecode(stretch.first.path)}, was never seen"
                     )

@@ -21,7 +21,7 @@ from hypersum.capture.compression import MAGIC_BYTES, Content, codec_of
 from hypersum.capture.files import uncompressed_name
 from hypersum.client.sent_log import SentLog, Table
 from hypersum.client.series import writer_of
-from hypersum.client.tapfiles import Stamp, day_at, first_time_us
+from hypersum.client.tapfiles import Stamp, day_at, first_time_us, is_set_aside
 from hypersum.errors import HypersumError
 
 KEPT_CAPTURES = 10_000  # Sent ones that have left the folder.
@@ -58,6 +58,10 @@ class Debt(Struct, frozen=True):
     hides_others: bool = False  # Then only its return settles it.
     is_refused: bool = False  # Then a corrected copy settles it, even a shorter one.
 
+    def is_unreadable(self, key: CaptureKey) -> bool:
+        """Whether it was refused when closed, and has no first packet to be known by."""
+        return self.is_refused and not (key[1] or self.is_open)
+
 
 class Sight(NamedTuple):
     """A file as one look found it."""
@@ -89,7 +93,7 @@ class Owed:
             for copy in copies.values()
         }
         self._keys: set[CaptureKey] = set()  # At the last look.
-        self._paths: set[Path] = set()
+        self._paths: dict[Path, Sight] = {}
         self._looked_s: float | None = None  # When it began.
 
     def recall(self, tap: str, path: Path, stamp: Stamp) -> Sight:
@@ -106,6 +110,8 @@ class Owed:
         if sight.codec and is_open and key[1] and (key in self._sent or debts.keys() - {inode}):
             return  # A compressor is at work. Its file is measured once it is whole.
         copy = self._copy_of(sight, may_read=bool(key[1]) and not is_open)
+        if (earlier := debts.get(inode)) and earlier.is_unreadable(key) and not earlier.gone_on:
+            return  # It is met again, unchanged.
         if earlier := debts.pop(inode, None):
             # An open file that shrinks may only have given back reserved room.
             is_cut = not earlier.is_open and not copy.covers(earlier.copy)
@@ -147,7 +153,13 @@ class Owed:
         return any(sent.covers(copy) for sent in self._sent.get(key, {}).values())
 
     def note_refusal(self, sight: Sight) -> None:
-        if debt := (debts := self._debts.get(sight.key, {})).get(sight.stamp.inode):
+        debt = (debts := self._debts.get(sight.key, {})).get(sight.stamp.inode)
+        if not (debt or sight.key[1] or is_set_aside(sight.path)) and _is_in_place(sight):
+            # Nothing shows how early its packets are.
+            debt = Debt(os.fsencode(sight.path), self._copy_of(sight, may_read=False), False, since="")
+            if any(_corrects(one, debt) for one in self._paths.values()):
+                return
+        if debt:
             self._debts.put(sight.key, debts | {sight.stamp.inode: replace(debt, is_refused=True)})
 
     def settle(self, sight: Sight, *, cut_short: bool = False) -> None:
@@ -194,6 +206,8 @@ class Owed:
             return {writer_of(one.path): one.key for one in sorted(sights) if one.key in self._keys}
 
         def what_is_left(key: CaptureKey, inode: int, debt: Debt) -> Debt | None:
+            if debt.is_unreadable(key):
+                return _what_is_left_of_unreadable(inode, debt, sights, now_s)
             if not key[1] and (found := next((one for one in sights if _is_it(one, inode, debt)), None)):
                 if (found.key, found.stamp.inode) != (key, inode):
                     return None
@@ -211,7 +225,7 @@ class Owed:
         for key, debts in list(self._debts.items()):
             left = {inode: what_is_left(key, inode, debt) for inode, debt in debts.items()}
             self._debts.put(key, {inode: debt for inode, debt in left.items() if debt})
-        self._keys, self._paths, self._looked_s = keys, {sight.path for sight in sights}, began_s
+        self._keys, self._paths, self._looked_s = keys, {sight.path: sight for sight in sights}, began_s
         if (surplus := len(self._sent) - len(keys) - KEPT_CAPTURES) > 0:
             for key in list(islice((key for key in self._sent if key not in keys), surplus)):
                 self._sent.put(key, None)
@@ -235,9 +249,29 @@ def _path_of(debt: Debt) -> Path:
 def _is_it(sight: Sight, inode: int, debt: Debt) -> bool:
     """Know a file that had no packet by its name, or by its inode, which a ring's next file may get too."""
     path = _path_of(debt)
-    is_renamed = sight.stamp.inode == inode and writer_of(sight.path).name != writer_of(path).name
+    has_inode = sight.stamp.inode == inode and not debt.gone_on  # Once it has gone, any file may get that.
+    is_renamed = has_inode and writer_of(sight.path).name != writer_of(path).name
     named = sight.path.absolute()
     return is_renamed or path.absolute() in (named, uncompressed_name(named))
+
+
+def _corrects(sight: Sight, debt: Debt) -> bool:
+    """A ring's next file of that name begins after the last one was written."""
+    is_early = 0 < sight.key[1] * 1000 <= debt.copy.modified_ns
+    return is_early and _plain(sight.path) == _plain(_path_of(debt))
+
+
+def _plain(path: Path) -> Path:
+    return (uncompressed_name(path) or path).absolute()
+
+
+def _what_is_left_of_unreadable(inode: int, debt: Debt, sights: list[Sight], now_s: float) -> Debt | None:
+    """A corrected copy is owed in its place."""
+    if any(_corrects(one, debt) for one in sights):
+        return None
+    if any(one.stamp[:3] == (inode, debt.copy.size, debt.copy.modified_ns) for one in sights):
+        return replace(debt, gone_on="")
+    return replace(debt, gone_on=debt.gone_on or day_at(min(debt.copy.modified_ns / 1e9, now_s)))
 
 
 def _is_in_place(sight: Sight) -> bool:

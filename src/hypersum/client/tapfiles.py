@@ -249,11 +249,15 @@ def set_aside_if_holed(path: Path, refused: Stamp) -> str | None:
     """
     with suppress(OSError, HypersumError):
         stamp, head = _closed(path) or (None, b"")
-        if stamp != refused or any(head[:HOLE_BYTES]) or re.match(r"holed-\d+-", path.name):
+        if stamp != refused or any(head[:HOLE_BYTES]) or is_set_aside(path):
             return None
         path.rename(aside := next(name for name in _holed_names(path) if not os.path.lexists(name)))
         return f"{path}: it begins with zeros, so it is renamed to {aside.name} until it has been copied anew"
     return None
+
+
+def is_set_aside(path: Path) -> bool:
+    return bool(re.match(r"holed-\d+-", path.name))
 
 
 def _holed_names(path: Path) -> Iterator[Path]:
