@@ -329,6 +329,23 @@ def test_a_chain_that_keeps_ending_at_one_place_starts_ever_more_rarely(tap, mon
     assert tap.cells() == capture.cells()
 
 
+def test_a_chain_that_was_ended_for_hours_goes_on_within_minutes_once_it_may(tap, monkeypatch):
+    def refusing(*arguments, parent=None, **options):
+        if parent:
+            raise ChainEnded("it may be a copy")
+        return upload(*arguments, **options)
+
+    upload, capture = tap.link.upload, Capture(tap.noon_s)
+    monkeypatch.setattr(tap.link, "upload", refusing)
+    monkeypatch.setattr(chain, "READ_BYTES", 1000)
+    monkeypatch.setattr(chain, "APPEND_CONTENT_BYTES", 1)
+    tap.follow(capture, [600])
+    tap.wait(4500, steps=100)
+    monkeypatch.setattr(tap.link, "upload", upload)
+    tap.wait(600, steps=200)
+    assert tap.cells() == capture.cells()
+
+
 def test_an_append_to_nothing_is_refused_with_its_own_error(tap):
     data = Capture(tap.noon_s).data()
     parent = Parent(b"h" * 16, b"s" * 16, 100, b"i" * 16, tap.noon_s, ((tap.day, b"i" * 16),))

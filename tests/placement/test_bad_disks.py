@@ -336,6 +336,21 @@ def test_health_says_no_copy_was_read_later_than_it_was(tmp_path, scrub_bytes_pe
     run(scenario, tmp_path, scrub_bytes_per_s=scrub_bytes_per_s)
 
 
+@pytest.mark.parametrize("call", ["folders", "inventory", "is_sound"])
+def test_a_scrub_that_lacks_descriptors_does_not_claim_to_have_read_the_copies(tmp_path, call):
+    async def scenario(site):
+        *_, machine = await site.found("aaa")
+        await site.fill([0], sizes=[20])
+        await asyncio.sleep(30)
+        with patch.object(Blobs, call, side_effect=OSError(errno.EMFILE, "")):
+            await asyncio.sleep(60)
+            assert machine.host.node.report().unread_s >= 60
+        await asyncio.sleep(30)
+        assert machine.host.node.report().unread_s < 30
+
+    run(scenario, tmp_path)
+
+
 def test_a_copy_that_has_been_cut_short_is_made_again_without_a_scrub(tmp_path):
     async def scenario(site):
         *_, bad = await site.found("aaa")

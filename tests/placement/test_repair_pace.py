@@ -72,6 +72,16 @@ def test_closes_that_never_end_hide_no_damage_after_a_find(tmp_path):
     run(scenario, tmp_path)
 
 
+def test_closes_that_never_end_do_not_slow_the_scrub(tmp_path):
+    async def scenario(site):
+        machine, _ = await stocked(site)
+        with patch.object(Rounds, "closing", True):
+            await asyncio.sleep(3 * (pass_s := len(machine.blobs()) * SEEK_BYTES / 10**6))
+            assert machine.host.node.report().unread_s < 2.5 * pass_s
+
+    run(scenario, tmp_path, scrub_bytes_per_s=10**6)
+
+
 def test_the_pass_after_a_find_counts_its_reads_towards_its_rate(tmp_path):
     async def scenario(site):
         machine, blobs = await stocked(site)

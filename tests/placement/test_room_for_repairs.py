@@ -1,14 +1,17 @@
 """Repairs on full disks cost no capture that could stay, and leave a way to make room."""
 
 import asyncio
+import math
+from unittest.mock import patch
 
 import pytest
 
 from hypersum.errors import Corrupt
 from hypersum.protocol import api
-from tests.placement.disks import until_safe
+from hypersum.protocol.repairs import Repair, Want
+from tests.placement.disks import kept_captures, until_safe
 from tests.placement.site import capture, day_after, run
-from tests.placement.test_room import expired, fill_evenly, fill_to, stocked
+from tests.placement.test_room import expired, fill_evenly, fill_to, leave_spare, stocked
 
 
 def test_the_damaged_copies_of_one_disk_cost_no_capture(tmp_path):
@@ -27,6 +30,50 @@ def test_the_damaged_copies_of_one_disk_cost_no_capture(tmp_path):
         await site.send(capture(day_after(0), 0))
 
     run(scenario, tmp_path)
+
+
+def test_damaged_copies_that_leave_no_room_for_their_repair_cost_no_capture(tmp_path):
+    async def scenario(site):
+        *_, bad = machines = await site.found("aaa")
+        with patch("hypersum.protocol.cutting.PIECE_BYTES", 2**22):  # Each file is one piece.
+            await site.fill(range(-4, 0), [10_000])
+        await asyncio.sleep(60)
+        leave_spare(20_000, machines)
+        for name, path in bad.blobs().items():
+            if ".piece-" in name:
+                path.write_bytes(path.read_bytes()[::-1])
+                with pytest.raises(Corrupt):
+                    bad.host.node.blobs.verify(name)
+        await asyncio.sleep(30)
+        await site.send(capture(day_after(0), 0, 500))
+        await asyncio.sleep(120)
+        assert await expired(site) == [day_after(-4)]
+        await until_safe(site)
+
+    run(scenario, tmp_path)
+
+
+def test_full_disks_that_all_misread_a_capture_for_a_while_keep_it(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.send(capture(day_after(0), 0, 5000))
+        await asyncio.sleep(30)
+        leave_spare(-1000, machines)
+        before, nodes = kept_captures(site), tuple(machine.id for machine in machines)
+        checks = Repair(tuple(Want(blob, 1, nodes, False) for blob in before))  # As before a surplus goes.
+
+        def misread(payload, from_disk):
+            return ".piece-" not in payload._file.name
+
+        with patch("hypersum.store.blobs.matches_trailer", misread):
+            await asyncio.gather(*(site.on(m, m.host.node.repairer.on_repair(checks)) for m in machines))
+            await asyncio.sleep(60)
+        assert before and not kept_captures(site)
+        for machine in machines:
+            machine.host.node.blobs.empty_quarantine(math.inf)
+        assert kept_captures(site) == before
+
+    run(scenario, tmp_path, scrub_bytes_per_s=1)
 
 
 async def crowded_without_a_node(site, old_days, new_days, packets):

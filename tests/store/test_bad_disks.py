@@ -7,7 +7,9 @@ import os
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -169,6 +171,19 @@ def test_a_sound_blob_that_was_misread_comes_back_from_the_quarantine(blobs, mon
             blobs.verify(NAME)
     blobs.empty_quarantine(math.inf)
     assert blobs.is_sound(NAME) and blobs.inventory(DAY) == {NAME: blobs.used_bytes}
+
+
+def test_a_quarantined_blob_is_not_deleted_for_lack_of_a_descriptor_to_read_it(blobs, monkeypatch):
+    blobs.put(NAME, b"cells")
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", lambda _, size, __: bytes(size))
+        with pytest.raises(Corrupt):
+            blobs.verify(NAME)
+        patch.setattr(blobs, "_open", Mock(side_effect=OSError(errno.EMFILE, "no descriptors")))
+        with suppress(OSError):
+            blobs.empty_quarantine(math.inf)
+    blobs.empty_quarantine(math.inf)
+    assert blobs.is_sound(NAME)
 
 
 def test_a_process_without_descriptors_blames_no_blob(blobs, monkeypatch):

@@ -166,8 +166,8 @@ def health(store: Store, as_json: Json = False) -> None:
     else:
         print("\n".join(printable(f"{r.level.name.lower()}: {r.message}") for r in reasons) or "ok")
         if level == Severity.OK:
-            read = f"each was read within {duration_text(unread_s)}" if unread_s else "some are not yet read"
-            note(f"copies are counted by name and size, and {read}")
+            within = unread_s and f"each was written or read within about {duration_text(unread_s)}"
+            note(f"copies are counted by name and size, and {within or 'some are not yet read'}")
         if live := [f"{tap.name} {lags[tap.name]:.0f} s" for tap in taps if tap.live]:
             note(f"lag: {', '.join(live)}")
     raise typer.Exit(level.value)

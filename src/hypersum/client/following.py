@@ -285,7 +285,7 @@ class Following:
             # A chain that gets no further than the last one may never do so. Closing the file ends the wait.
             reached = mark.parent.packets if mark else 0
             is_stuck = isinstance(error, ChainEnded) and reached <= track.ended_at
-            track.stuck_s = (2 * track.stuck_s or APPEND_S) if is_stuck else 0
+            track.stuck_s = min(2 * track.stuck_s or APPEND_S, IDLE_S) if is_stuck else 0
             track.ended_at = max(reached, track.ended_at) if isinstance(error, ChainEnded) else -1
             track.chain.restart()
             track.unanswered, track.due_s, self.is_busy = None, self._clock() + track.stuck_s, True

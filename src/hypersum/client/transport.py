@@ -95,7 +95,8 @@ class Transport:
         per_process(self, Transport._start_pool)
 
     def _start_pool(self) -> None:
-        self.link, self.leasing = Link(len(os.sched_getaffinity(0))), threading.Lock()
+        self.link = Link(len(os.sched_getaffinity(0)))
+        self.leasing, self.renewing = threading.Lock(), threading.Lock()
         self.unanswered: Unreachable | None = None  # The latest call for a lease that no node answered.
         self._idle: defaultdict[str, deque[HTTPSConnection]] = defaultdict(deque)
 

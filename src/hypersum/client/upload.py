@@ -270,10 +270,12 @@ class Upload:
 
     def lease(self, call: OpenUpload) -> Lease:
         with ExitStack() as stack:
-            # One file asks at a time, so that a sender needs one connection, and a control node only once.
+            # One file asks at a time, so that a sender needs few connections, and a control node only once.
+            # Begun files have their own queue, since a new one may be waiting for the room that they hold.
+            turn = self.transport.renewing if call.ticket else self.transport.leasing
             unanswered = self.transport.unanswered
-            if self.transport.leasing.acquire(timeout=self._left_s()):
-                stack.callback(self.transport.leasing.release)
+            if turn.acquire(timeout=self._left_s()):
+                stack.callback(turn.release)
             # So those who waited share its failure, or each would wait as long again.
             if self.transport.unanswered is not unanswered and not call.ticket:
                 raise Unreachable(str(self.transport.unanswered))

@@ -25,12 +25,17 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 SLOW_SHARE = 0.25  # Of the repair rate: what a move gets, and what a repair gets during a close.
-HOLD_BACK_S = 30.0  # The longest that one blob waits for a close to end.
+HOLD_BACK_S = 30.0  # The longest that a move waits for a close to end.
 POLL_S = 0.2
 BATCH_BLOBS, BATCH_S = 16, 0.1  # At once: at most so many, and what the rate allows in so long.
 TRUST_CHECK_S = 3600.0
 SEEK_BYTES = 2**19  # What opening a blob counts as: about a seek of a hard disk.
 SCRUB_REST_S = 2.0
+
+
+def _room_for(want: Want) -> int:
+    """A shard that is worked out takes room for the others meanwhile."""
+    return want.size + sum(want.stripe.sizes if want.stripe else ())
 
 
 class Repairer:
@@ -42,6 +47,7 @@ class Repairer:
         self._verified_s: dict[str, float] = {}
         self._ticket = ""
         self._scrubbed_s: float | None = None  # When the last whole pass over the disk began.
+        self._has_skipped = False  # The present pass has left out some copy that may still count.
         self._wake, self._surveying = asyncio.Event(), asyncio.Lock()
 
     @property
@@ -91,9 +97,9 @@ class Repairer:
     def _closing(self) -> bool:
         return bool(self._follower.heartbeat and self._follower.heartbeat.closing)
 
-    async def _hold_back(self, is_pressing: Callable[[], bool] = lambda: False) -> None:
+    async def _hold_back(self) -> None:
         give_up_s = monotonic() + HOLD_BACK_S
-        while self._closing and not self._urgent and not is_pressing() and monotonic() < give_up_s:
+        while self._closing and not self._urgent and monotonic() < give_up_s:
             await asyncio.sleep(POLL_S)
 
     async def run(self) -> None:
@@ -114,7 +120,7 @@ class Repairer:
     def _batch(self, wants: Iterable[Want], most_bytes: float) -> list[Want]:
         """Return the next few. A small blob's time is nearly all waiting, so several share that."""
         first = list(islice(wants, BATCH_BLOBS))
-        needs = list(accumulate(want.size + sum(want.stripe.sizes if want.stripe else ()) for want in first))
+        needs = list(accumulate(map(_room_for, first)))
         count = max(1, bisect_right(needs, most_bytes))
         try:
             self._storage.require_room(needs[count - 1])
@@ -134,11 +140,23 @@ class Repairer:
     async def _verify(self, blob: str) -> None:
         await asyncio.to_thread(self._blobs.verify, blob, from_disk=True)
 
+    async def _make_way(self, want: Want) -> None:
+        """Have a damaged copy give its room to the new one, if the disk has too little for both.
+
+        It can't be the last if the audit has missed it here, and so has found the blob readable without it.
+        """
+        try:
+            self._storage.require_room(_room_for(want))
+        except DiskFull:
+            if self._follower.me.id not in want.sources:
+                await asyncio.to_thread(self._blobs.release, want.blob)
+
     async def _provide(self, want: Want) -> int:
         """Return how many bytes that took."""
         try:
             await self._verify(want.blob)
         except (NotFound, Corrupt):
+            await self._make_way(want)
             repair: Purpose = "matrix" if want.makes_room else "repair"
             purpose: Purpose = repair if want.urgent else "spare"
             self._storage.require_room(want.size, purpose)
@@ -161,22 +179,18 @@ class Repairer:
     async def scrub(self, damaged: Callable[[], int]) -> None:
         """Read every blob again, slowly. `damaged` counts what any of the node's processes has found.
 
-        Damage seldom comes alone, and a copy counts until it is read. So each find starts a quick pass,
-        which is as pressing as a repair, and waits for no close.
+        Damage seldom comes alone, and a copy counts until it is read. So each find starts a quick pass.
+        No pass waits for a close, since closes may follow each other without end.
         """
-        settings, known, is_quick = self._storage.settings, 0, False
-
-        def is_pressing() -> bool:
-            return is_quick or damaged() != known
-
+        settings, known = self._storage.settings, 0
         while True:
             await asyncio.sleep(SCRUB_REST_S)
             is_quick, known = damaged() > known, damaged()
             rate = max(settings.scrub_bytes_per_s, is_quick * SLOW_SHARE * settings.repair_bytes_per_s)
             began_s = read_s = monotonic()
+            self._has_skipped = False
             async for blob, size in self._shuffled():
                 await asyncio.sleep(read_s + (SEEK_BYTES + size) / rate - monotonic())
-                await self._hold_back(is_pressing)
                 if not is_quick and damaged() != known:
                     break
                 read_s = monotonic()
@@ -184,10 +198,12 @@ class Repairer:
                     await self._verify(blob)
                 except (Corrupt, OSError) as error:
                     log.warning("%s", error)
+                    self._has_skipped |= isinstance(error, OSError)
                 except NotFound:
                     pass
             else:
-                self._scrubbed_s = began_s
+                if not self._has_skipped:
+                    self._scrubbed_s = began_s
 
     async def _shuffled(self) -> AsyncIterator[tuple[str, int]]:
         """Yield each blob with its size, starting anywhere so that restarts don't starve the last ones."""
@@ -203,4 +219,5 @@ class Repairer:
             return await asyncio.to_thread(listing)
         except OSError as error:
             log.warning("%s", error)
+            self._has_skipped = True
             return nothing

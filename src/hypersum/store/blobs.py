@@ -300,7 +300,7 @@ class Blobs:
         self._condemn(name)
         with suppress(OSError), self.calls:  # The disk may be read-only or full.
             (self.root / "quarantine").mkdir(exist_ok=True)
-            self._remove(name, self.root / "quarantine" / name.replace("/", "_"))
+            self._remove(name, self._in_quarantine(name))
         raise Corrupt(f"{name} fails its checksum, and has been quarantined")
 
     def _condemn(self, name: str) -> None:
@@ -342,6 +342,9 @@ class Blobs:
                 draft.try_in(folder)
             self._refusing.discard(folder)
 
+    def _in_quarantine(self, name: str) -> Path:
+        return self.root / "quarantine" / name.replace("/", "_")
+
     def _quarantined(self) -> dict[Path, os.stat_result]:
         found = {}
         with self.calls:
@@ -352,26 +355,36 @@ class Blobs:
         return found
 
     def empty_quarantine(self, before_s: float) -> None:
-        """Delete those from before a time, and those that a new copy has replaced, which would count twice.
+        """Release those from before a time, and those that a new copy has replaced and that count twice."""
+        for path, status in self._quarantined().items():
+            if self._is_back(name := path.name.replace("_", "/", 1)) or status.st_ctime < before_s:
+                self.release(name)
+
+    def _is_back(self, name: str) -> bool:
+        with self.calls:
+            return os.path.isfile(self.root / "blobs" / name) and name not in self.condemned  # noqa: PTH113
+
+    def release(self, name: str) -> None:
+        """Delete a blob's quarantined copy, if it has one.
 
         One that is sound after all goes back, since only its read was damaged and it may be the last.
         """
-        for path, status in self._quarantined().items():
-            name, sound = path.name.replace("_", "/", 1), False
-            with self.calls:
-                is_back = os.path.isfile(self.root / "blobs" / name) and name not in self.condemned  # noqa: PTH113
-            if not is_back:
-                if status.st_ctime >= before_s:
-                    continue
-                with suppress(OSError), self._open(path) as payload:
+        path, sound = self._in_quarantine(name), False
+        if not self._is_back(name):
+            try:
+                with self._open(path) as payload:
                     sound = matches_trailer(payload, from_disk=True)
-            with self.calls:
-                if sound and NAME.fullmatch(name) and not self.path(name).exists():
-                    self.make_folder(self.path(name).parent)
-                    path.replace(self.path(name))
-                else:
-                    path.unlink()
-                    self._account(-status.st_size)
+            except OSError as error:
+                if error.errno in PROCESS_ERRORS:
+                    raise
+        with self.calls, suppress(FileNotFoundError):
+            if sound and NAME.fullmatch(name) and not self.path(name).exists():
+                self.make_folder(self.path(name).parent)
+                path.replace(self.path(name))
+            else:
+                size = path.stat().st_size
+                path.unlink()
+                self._account(-size)
 
     def folders(self) -> list[str]:
         """Return those that hold anything, or can't be listed and so may."""
