@@ -6,7 +6,7 @@ A cluster lacks room when its uploads have stopped, and no odd machine is the ca
 What goes is the shortest run of oldest days that makes room ([C31](bugs/C31.md), `control/crowding.py`).
 
 Only lasting data counts, and only against the most room that each disk has been known to have (`control/capacities.py`).
-Garbage, surplus copies, unfinished files and readers' scratch are taken off first, and a thin stripe's copies keep every capture ([C142](bugs/C142.md)). A disk that has lost room keeps every capture, whatever the other disks are like.
+Garbage, surplus copies, unfinished files and readers' scratch are taken off first, and a thin stripe's copies keep every capture ([C142](bugs/C142.md)). Surplus copies that wait for a move without room are lasting ([C180](bugs/C180.md)). A disk that has lost room keeps every capture, whatever the other disks are like.
 Other files may take a fifth of that room, since logs and the catalog grow too, and a cluster that had to fill the very last of it would never make room.
 A quarantined copy counts as lasting, since it may be sound and the last, and goes as soon as a new copy has taken its place ([C160](bugs/C160.md)), or needs its room ([C190](bugs/C190.md)).
 A day's captures wait for its matrix's copies, so a part of the reserve is kept for the oldest such matrix alone ([C161](bugs/C161.md), [C162](bugs/C162.md)).

@@ -1,7 +1,5 @@
 # C180: after two nodes have been away, a nearly full cluster makes no room, and takes no file for good
 
-Status: open. Rank 2.
-
 - **Found by** an independent tester of the cluster's core.
 - **Promise:** A cluster that is out of room lets its oldest published captures go, and a wait for surplus copies "ends by itself" (docs/placement.md, OPS-8).
 - **How it showed:** Seven nodes in three zones were 77% full of published days. Two were off until they were given up on, and came back with their disks. From then on `health` said "ok", with 20 to 50 MB "left to move, for about 2 s", and that never changed. When uploads had filled the disks, they were refused for the 150 s that the test went on, with every node up. `health` said that no capture goes early since "garbage goes first". It showed in four of seven runs, with quotas of 60 MB. Larger disks were not tried. No data was lost.
@@ -9,5 +7,8 @@ Status: open. Rank 2.
 - **Cause:** There are two steps.
   1. `_filler` (`control/balance.py`) gives the node that returns first the first vacant slot, which may have been the other's. The two then swap their shards. A stripe isn't safe with two shards on one node, so neither may delete its old shard before the other has it, and both fill up half way. `_relief` finds no node outside the group, and since the fix of [C144](C144.md) nothing moves a slot on.
   2. `Audit._mend` (`control/audit.py`) adds each copy beyond the number of homes to `Trouble.extra`, even one that `_staying` keeps because the stripe needs it. `RoomMaker._brief_garbage` takes those bytes for garbage, so `would_make_room` holds for ever. In one run, 9 MB on the two nodes were counted so. This sum came with the fix of [C142](C142.md).
-- **Fix:** None yet. The smallest is to leave out of `extra` the copies that must stay while an absent copy has no room, as `_will_shrink` judges that. A node that returns should also get back the vacant slot whose data it has, so that nothing needs to move.
-- **Test:** `tests/finds/core/c180_copies_that_cannot_go_stop_uploads.py`. A run may miss it.
+- **Fix:** Surplus copies count as lasting while none can go and no absent copy has room, even with the garbage gone (`are_stalled` in `control/crowding.py`). Room is then made as usual, and the swap goes on in it.
+  The tester's script then passed in eight runs of eight. It had failed in one of three just before.
+- **What is left:** The first step. A swap can still stall on nearly full disks until room is made, and `health` gives it a time that is too short. The data has its full redundancy meanwhile.
+- **Cost:** The room that a stalled swap holds can cost published captures, as the manual says of a move that has no room.
+- **Test:** `test_room_is_made_though_a_swap_of_slots_has_stalled_half_way`, in `tests/placement/test_room_for_repairs.py`.

@@ -5,12 +5,14 @@ import math
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
-from hypersum.errors import Corrupt
+from hypersum.control import events
+from hypersum.errors import Corrupt, DiskFull
 from hypersum.protocol import api
 from hypersum.protocol.repairs import Repair, Want
 from tests.placement.disks import kept_captures, until_safe
-from tests.placement.site import capture, day_after, run
+from tests.placement.site import STRIPED, capture, day_after, run
 from tests.placement.test_room import expired, fill_evenly, fill_to, leave_spare, stocked
 
 
@@ -114,3 +116,25 @@ def test_room_is_made_though_the_only_published_matrix_has_no_room_for_its_copie
             raise StillFull
 
     run(scenario, tmp_path, keep_snapshots_s=1)
+
+
+def test_room_is_made_though_a_swap_of_slots_has_stalled_half_way(tmp_path):
+    async def scenario(site):
+        machines = await stocked(site, "aaaaaa", range(-4, 0), [STRIPED * 3])
+        await asyncio.sleep(60)
+        term = (await site.coordinator()).host.node.election.coordinator.term
+        groups, swap = dict(term.state.groups), {"4": "5", "5": "4"}
+        swapped = {n: replace(g, nodes=tuple(swap.get(x, x) for x in g.nodes)) for n, g in groups.items()}
+        with patch.object(machines[5].host.node.repairer, "_provide", side_effect=DiskFull("not yet")):
+            term.handle(events.SlotsPlanned(swapped, groups, "to even out disks"))
+            await asyncio.sleep(60)
+            # Uploads need a third node with room, and node 5 only seems about to delete half its shards.
+            for machine in machines:
+                fill_to(0.78 if machine.id in "01" else 0.86, [machine])
+            await asyncio.sleep(3)
+        await asyncio.sleep(120)
+        assert day_after(-4) in (gone := await expired(site)) and day_after(-1) not in gone
+        await site.send(capture(day_after(0), 0))
+        await until_safe(site)
+
+    run(scenario, tmp_path)

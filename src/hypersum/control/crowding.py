@@ -76,6 +76,15 @@ def _will_shrink(state: State, trouble: Trouble) -> bool:
     return bool(trouble.surplus and trouble.orders) and fits
 
 
+def are_stalled(state: State, troubles: Collection[Trouble], freed: Mapping[str, float]) -> bool:
+    """Whether all surplus copies are needed until others are made, for which no node will have room."""
+    needs = [need for trouble in troubles for need in trouble.needs.items()]
+    if not needs or any(trouble.shedding for trouble in troubles):
+        return False
+    then = volumes.after(state.reports, freed)
+    return all(node in then and then[node].spare_bytes <= size for node, size in needs)
+
+
 def would_make_room(
     state: State, freed: Mapping[str, float], file: AskForRoom | None = None, away: Collection[str] = ()
 ) -> bool:

@@ -50,7 +50,8 @@ class RoomMaker:
     @property
     def _brief_garbage(self) -> Counter[str]:
         sizes = self.litter + Counter(volumes.passing(self._state.reports))
-        sizes.update(self._redundancy.extra_bytes)
+        if not crowding.are_stalled(self._state, self._redundancy.troubles.values(), sizes):
+            sizes.update(self._redundancy.extra_bytes)
         return sizes
 
     @property
