@@ -2,7 +2,7 @@
 
 - **Found by** an independent tester of the cluster's core.
 - **Promise:** A cluster that is out of room lets its oldest published captures go, and a wait for surplus copies "ends by itself" (docs/placement.md, OPS-8).
-- **How it showed:** Seven nodes in three zones were 77% full of published days. Two were off until they were given up on, and came back with their disks. From then on `health` said "ok", with 20 to 50 MB "left to move, for about 2 s", and that never changed. When uploads had filled the disks, they were refused for the 150 s that the test went on, with every node up. `health` said that no capture goes early since "garbage goes first". It showed in four of seven runs, with quotas of 60 MB. Larger disks were not tried. No data was lost.
+- **How it showed:** Seven nodes in three zones were 77% full of published days. Two were off until they were given up on, and came back with their disks. From then on `health` said "ok", with 20 to 50 MB "left to move, for about 2 s", and that never changed. When uploads had filled the disks, they were refused for the 150 s that the test went on, with every node up. `health` said that no capture goes early since "garbage goes first". It showed in four of seven runs, with quotas of 60 MB. It also showed in one of two runs with one zone of two nodes off. Two runs with 240 MB did not end in time. No data was lost.
   It also showed once with no node given up on: uploads filled the disks during a swap "to even out disks", and one shard of 1.3 MB was then on two nodes. So it may need no fault at all, though four runs of plain sending, which made room about 30 times, didn't show it. With no node given up on, and no file sent while copies were moving, room was made.
 - **Cause:** There are two steps.
   1. `_filler` (`control/balance.py`) gives the node that returns first the first vacant slot, which may have been the other's. The two then swap their shards. A stripe isn't safe with two shards on one node, so neither may delete its old shard before the other has it, and both fill up half way. `_relief` finds no node outside the group, and since the fix of [C144](C144.md) nothing moves a slot on.
