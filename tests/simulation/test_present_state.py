@@ -1,6 +1,7 @@
 """Versions, deletions and `health` rest on what the nodes have now, and not on an earlier finding."""
 
 import asyncio
+from itertools import cycle, islice
 from unittest.mock import patch
 
 import pytest
@@ -59,9 +60,11 @@ def is_readable(cluster):
 
 
 async def is_refused(cluster, call, text):
-    for _ in range(10):
+    """Ask each living node in turn. A dead one's silence would pass for a refusal, and hide the reason."""
+    living = [member for member in cluster.members if not cluster.host(member).process.dead]
+    for member in islice(cycle(living), 10):
         with pytest.raises(HypersumError) as refusal:
-            await cluster.ask_once(call)
+            await cluster.ask_once(call, through=member)
         await asyncio.sleep(1)
     refusal.match(text)
 

@@ -67,8 +67,8 @@ class Cluster:
                 return await self.ask_once(call)
             await asyncio.sleep(0.5)
 
-    async def ask_once(self, call):
-        host = self.host(random.choice(self.members))
+    async def ask_once(self, call, through=None):
+        host = self.host(through or random.choice(self.members))
         if host.process.dead or host.process.paused:
             raise Unavailable("no answer")
         return await self.on(host, host.node.follower.ask(call, patience_s=2))
