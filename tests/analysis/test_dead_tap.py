@@ -81,6 +81,7 @@ SHORT, FULL = dict.fromkeys(range(9, 14), 200), dict.fromkeys(range(24), 200)
 SMALL, STRAYS = dict.fromkeys(range(8, 18), 50), dict.fromkeys(HOURS, 2)
 SUNDAY, STEADY = dict.fromkeys(HOURS, 20), dict.fromkeys(HOURS, 50)
 BACKUP, WORK = STEADY | {2: 20_000}, range(8, 18)
+GROWN = dict.fromkeys(range(20), 2000)
 
 
 def office(night, down=()):
@@ -117,6 +118,11 @@ def beside_a_busy_tap(*days):
         (beside_a_busy_tap(BACKUP, STEADY), {}),
         (beside_a_busy_tap(office(20), office(20) | {2: 20_000}, office(20)), {}),
         (beside_a_busy_tap(STEADY, STEADY, dict.fromkeys(range(15), 2000)), {"east": range(15, 24)}),
+        (beside_a_busy_tap(BACKUP, BACKUP, GROWN | {2: 20_000}), {"east": range(20, 24)}),
+        (beside_a_busy_tap(office(20), office(20), GROWN), {"east": range(20, 24)}),
+        *((beside_a_busy_tap(office(n), office(n), office(n) | GROWN), {}) for n in (0, 20)),
+        (beside_a_busy_tap(office(2), office(2), GROWN), {}),
+        (beside_a_busy_tap(office(20), office(20), office(20, range(20, 24)) | {2: 20_000}), {}),
         (
             [{"east": office(40), "west": FULL}, {"east": dict.fromkeys(HOURS, 40), "west": {0: 200}}],
             {"west": range(1, 24)},

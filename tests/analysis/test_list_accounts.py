@@ -61,6 +61,7 @@ def test_a_hash_that_may_be_a_cell_hides_no_address(tmp_path, data):
         *((f"{names}10.0.0.0,255.255.255.0\n10.1.0.0,\n", "") for names in ("", "ip,mask\n")),
         *((f"network,mask\n10.0.0.0,24\n{row}\n", "") for row in ("10.1.0.64,", "10.1.0.0")),
         ("ip,mask\n10.1.0.0,\n", ""),
+        *((f"name,{name},mask\nlab,10.1.0.128,\n", "") for name in ("network", "Subnet")),
         ("first,last\n10.0.0.0,10.0.0.255\n10.1.0.0,\n", ""),
         *((f"ip,{name}\n10.0.0.0,24\n", "") for name in ("Subnet Mask ID", "Prefix ID")),
         ("from,to,byte limit\n10.0.0.5,10.0.0.99,100\n", ":from"),

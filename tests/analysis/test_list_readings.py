@@ -252,3 +252,33 @@ def test_a_joined_table_takes_no_label_from_another_column(tmp_path, text):
 )
 def test_labels_with_one_meaning_are_read(tmp_path, text):
     assert labels(tmp_path, text) == ["web", "db"]
+
+
+EUI, DIGEST = "00:12:4b:00:1c:a1:b2:c3", "d4:1d:8c:d9:8f:00:b2:04:e9:80:09:98:ec:f8:42:7e"
+
+
+@pytest.mark.parametrize("cell", [EUI, DIGEST, DIGEST.upper()])
+@pytest.mark.parametrize("name", ["MAC Address", "fingerprint", "ssl_sha1"])
+def test_bytes_under_the_heading_of_a_fingerprint_or_a_mac_are_no_address(name, cell):
+    texts = f"ip,{name}\n10.0.0.7,{cell}\n", f"{name},ip,owner\n{cell},10.0.0.7,ann\n"
+    for text in *texts, json.dumps([{"ip": "10.0.0.7", name: cell}]):
+        assert selected(text) == Addresses.parse(["10.0.0.7"]), text
+
+
+def test_such_a_heading_hides_no_address_and_such_bytes_stop_a_list_elsewhere():
+    assert selected("ip,mac\n10.0.0.7,2001:db8::7\n") == Addresses.parse(["10.0.0.7", "2001:db8::7"])
+    assert selected(f"ip,peer\n10.0.0.7,{DIGEST}\n") is None  # SNMP prints IPv6 so.
+
+
+@pytest.mark.parametrize("count", [2, 4, 24, 29])
+@pytest.mark.parametrize("key", ["size", "length"])
+def test_the_size_of_an_array_of_hosts_is_not_their_extent(key, count):
+    hosts = [f"10.0.0.{8 + n}" for n in range(count)]
+    assert selected(json.dumps({key: count, "ips": hosts})) == Addresses.parse(hosts)
+
+
+def test_a_size_that_may_be_an_extent_is_not_taken_for_the_array_s():
+    starts = [f"10.0.{n}.0" for n in range(24)]
+    assert selected(json.dumps({"size": 24, "ips": starts})) == Addresses.parse([f"{n}/24" for n in starts])
+    assert selected('{"size": 29, "ips": ["10.0.0.8", "10.0.0.9"]}') is None
+    assert selected('{"size": 2, "start_ips": ["10.0.0.5", "10.0.1.5"]}') is None

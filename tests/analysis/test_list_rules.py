@@ -297,15 +297,45 @@ def test_a_table_of_hosts_selects_just_them_or_is_refused(seed):
     assert taken > 200
 
 
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("office,24,10.0.0.0\n", "line 1: .*column 2 may be prefix lengths"),
+        ("32,10.0.0.5\n25,10.0.1.128\n", "line 2: .*column 1 may be prefix lengths"),
+        ("# Name Laenge Netz\noffice 24 10.0.0.0\n", "line 2: .*column 2 may be prefix lengths"),
+        ("10.0.0.1, 2, 3\n", "line 1: .*may be last octets"),
+        ("10.0.0.1 5 9\n10.0.1.7 11\n10.0.2.9\n", "line 1: .*may be last octets"),
+    ],
+)
+def test_a_length_before_its_address_or_a_run_of_last_octets_is_refused(tmp_path, text, message):
+    with pytest.raises(HypersumError, match=message):
+        read(tmp_path, text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "     24 10.0.0.1\n      3 10.0.0.8\n",
+        "1,10.0.0.1\n2,10.0.0.8\n",
+        "hits,ip\n1,10.0.0.1\n29,10.0.0.8\n",
+        *(f"10.0.0.1,{rest}\n10.0.0.8,{rest}\n" for rest in ("80", "80,443", "80,22", "9,9", "9,web,20")),
+        "10.0.0.1,2,3\n10.0.0.8,2,3\n",
+        "ip,hits,days\n10.0.0.1,2,3\n10.0.0.8,9,10\n",
+    ],
+)
+def test_counts_and_ports_around_an_address_are_passed_over(text):
+    assert selected(text) == Addresses.parse(["10.0.0.1", "10.0.0.8"])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="R131: they look like hits, or like links")
 @pytest.mark.parametrize(
     ("text", "column", "meant"),
     [
         ("ip,count\n10.0.0.5,7\n10.0.1.9,12\n", None, "10.0.0.5-11 10.0.1.9-20"),
         ("von,bis\n10.0.0.5,12.0.0.9\n", "von", "10.0.0.5-12.0.0.9"),
-        ("10.0.0.1, 2, 3\n", None, "10.0.0.1-3"),
-        ("office,24,10.0.0.0\n", None, "10.0.0.0/24"),
-        ("# Name Laenge Netz\noffice 24 10.0.0.0\n", None, "10.0.0.0/24"),
+        ("IP,Name,Bis\n10.0.0.5,lab,20\n", None, "10.0.0.5-20"),
+        ("10.0.0.5,20\n", None, "10.0.0.5-20"),
+        ("10.0.0.5 fino 20\n", None, "10.0.0.5-20"),
     ],
 )
 def test_ranges_that_nothing_marks_as_such_are_read_whole_or_refused(text, column, meant):

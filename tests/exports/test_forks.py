@@ -256,6 +256,46 @@ def test_a_child_that_is_forked_during_a_thread_s_import_gets_its_answer(tmp_pat
     done.check_returncode()
 
 
+PIPE_SCRIPT = f"""
+import os, subprocess, sys, threading
+import hypersum
+
+store, inside, release = hypersum.open(sys.argv[1]), threading.Event(), threading.Event()
+
+def start(*arguments, real=subprocess._fork_exec):
+    inside.set()
+    release.wait()
+    return real(*arguments)
+
+def ask():
+    answers.append(store.day("{DAY}")["10.0.0.7", :].sum())
+
+answers, subprocess._fork_exec = [], start
+store._source._here.acquire()  # As when scans queue, so that a worker is started.
+(thread := threading.Thread(target=ask)).start()
+assert inside.wait(120)
+done, end = os.pipe()
+if not (pid := os.fork()):
+    os.close(end)
+    os.read(done, 1)
+    os._exit(0)
+release.set()
+thread.join(10)
+has_waited = thread.is_alive()
+os.close(end)
+thread.join()
+assert os.waitpid(pid, 0)[1] == 0 and answers == [107]
+print("waited" * has_waited)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="R173: the child keeps a pipe of `subprocess`")
+def test_a_thread_that_starts_a_worker_does_not_wait_for_a_child_that_is_forked_meanwhile(tmp_path):
+    command = [sys.executable, "-c", PIPE_SCRIPT, publish(tmp_path, TRAFFIC)]
+    if "waited" in subprocess.run(command, check=True, timeout=300, stdout=subprocess.PIPE, text=True).stdout:
+        raise TimeoutError("the thread waits until the child ends")
+
+
 STARTING_SCRIPT = f"""
 import sys, threading
 from concurrent.futures import ThreadPoolExecutor

@@ -74,12 +74,16 @@ def tap_profile(today: Sequence[int], earlier: Sequence[Sequence[int]]) -> NDArr
     if not earlier:
         return np.full(len(HOURS), float(tap_hour(today)))
     usual = tap_usual(earlier)
-    if usual.max() < STRAY_PACKETS:  # It has grown only if most of its hours have more. Fewer may be a flood.
-        return np.maximum(usual, median(list(filter(None, today)) or [0]))
+    idle, seen = usual < STRAY_PACKETS, np.array(today)
+    # It has grown only if most of its idle hours have more. Fewer may be a flood.
+    grown = np.maximum(usual, float(median([*seen[idle & (seen > 0)]] or [0])))
+    if idle.all():
+        return grown
     # One day's silence may have been a fault. Strays show that the tap was listening.
     if len(earlier) == 1 and sum(0 < count < STRAY_PACKETS for count in earlier[0]) < PROVING_HOURS:
-        return np.where(usual < STRAY_PACKETS, tap_hour(earlier[0]), usual)
-    return usual
+        return np.where(idle, tap_hour(earlier[0]), usual)
+    # A night's flood leaves the other idle hours as they were, so only those that lost their trickle count.
+    return np.where(idle & (usual >= TRICKLE_PACKETS) & (FULL_SHARE * seen < usual), grown, usual)
 
 
 def without_strays(packets: Sequence[int]) -> list[int]:

@@ -41,6 +41,7 @@ Record = dict[str | int, str]  # A number is a place in an array.
 
 MAX_ARRAY_NAMES = 256  # Each makes every row longer.
 _OF_HEADINGS = re.compile(r"(?:column_?)?name|key|field|label|title|text", re.IGNORECASE).fullmatch
+_OF_HOSTS = re.compile(r"ips|(?:ip_?)?addresses|hosts", re.IGNORECASE).fullmatch
 _NUMBERS = re.compile(r"\W*[0-9](?:[\W0-9]|to)*").fullmatch
 _OF_TIME = re.compile(
     r"[0-9](?:[smhdwy]|min|hr)\b|minute|hour|day|week|month|year|time|20[0-9]{2}-", re.IGNORECASE
@@ -138,7 +139,8 @@ class Json(Grid):
                     item = {
                         k: v for k, v in item.items() if isinstance(v, list | dict) or starts_with_address(k)
                     }
-                yield from self._records(item, key, others)
+                inherited = {k: text for k, text in others.items() if not _counts(str(k), text, key, item)}
+                yield from self._records(item, key, inherited)
         elif isinstance(value, list):
             self._note_headings(value)
             if len(value) == 2 and isinstance(value[0], str) and starts_with_address(value[0]):
@@ -241,6 +243,14 @@ def _extents_in(record: Record, name: str) -> Record:
 def _may_hold_for_others(key: str, text: str) -> bool:
     """An address doesn't, nor does a `range` of time, as in `24h`."""
     return not (starts_with_address(text) or (_OF_TIME(text) and is_span(key)))
+
+
+def _counts(key: str, text: str, name: str, value: Any) -> bool:
+    """Whether it says how many hosts an array has. An odd address shows that they start no networks."""
+    if key.lower() not in ("size", "length") or not isinstance(value, list) or text != str(len(value)):
+        return False
+    hosts = (host_of(item) for item in value if isinstance(item, str))
+    return bool(_OF_HOSTS(name)) and any(host[-1] % 2 for host in hosts if host)
 
 
 def _headings_of_extents(items: list[Any]) -> list[str]:

@@ -144,6 +144,12 @@ def is_note(heading: str) -> bool:
     return bool(re.search(rf"\b(?:{_NOTE})s?$", _words(heading)))
 
 
+def is_of_bytes(heading: str) -> bool:
+    """Whether a word of it says that pairs of hex digits are no IPv6 address under it."""
+    kinds = r"mac|eui(?:64)?|ww[np]n?|duid|serial|(?:finger|thumb)print|fp|hash|digest|md5|sha[0-9]*"
+    return bool(re.search(rf"\b(?:{kinds})s?\b", _words(heading)))
+
+
 def mentions_networks(heading: str) -> bool:
     return bool(re.search(rf"\b{_NETWORK}\b", _words(heading)))
 

@@ -83,7 +83,27 @@ def among(table: Tallied, others: Collection[int], read: list[int], *, is_headed
         for at, fit in fits.items() if host else ():
             if (cell := cell_at(cells, at)) and not (NOTHING(cell) and headings.is_span(table.heading(at))):
                 fit.add(cell, host, number)
-    return found + [at for at, fit in fits.items() if _are_lengths(table, at, fit, min(read), is_headed)]
+    found += [at for at, fit in fits.items() if _are_lengths(table, at, fit, min(read), is_headed)]
+    if fits and not any(table.grid.header):
+        _require_no_run(table, fits, min(read))
+    return found
+
+
+def _require_no_run(table: Tallied, fits: dict[int, _Fit], address_at: int) -> None:
+    """Two numbers that rise from each address may name more hosts, as in `192.0.2.1, 2, 3`."""
+    second, line = address_at + 2, 0
+    for number, cells in table.grid if {address_at + 1, second} <= fits.keys() else ():
+        if (host := host_of(cell_at(cells, address_at))) and cell_at(cells, second):
+            low, high = (WHOLE_NUMBER(cells[at]) for at in (address_at + 1, second))
+            if not (low and high and len(host) == V4 and host[-1] < int(low[1]) < int(high[1]) <= 255):
+                return
+            line = line or number
+    if line:
+        raise Unreadable(
+            "the numbers after the address may be last octets: write each address whole, "
+            "or give the columns headings such as address,hits,port",
+            line,
+        )
 
 
 def _are_lengths(table: Tallied, at: int, fit: _Fit, address_at: int, is_headed: bool) -> bool:
@@ -95,7 +115,9 @@ def _are_lengths(table: Tallied, at: int, fit: _Fit, address_at: int, is_headed:
     sizes = fit.sizes if is_size or do_all_fit else fit.large
     if is_likely and fit.networks == fit.rows > sizes * is_size:
         return True
-    may_be_lengths = fit.line and (is_size or ((at > address_at or heading) and not is_count))
+    # `uniq -c` puts a count before the address, so a nameless number there must fit in every row.
+    is_weighed = at > address_at or heading or fit.networks == fit.rows - fit.words
+    may_be_lengths = fit.line and (is_size or (is_weighed and not is_count))
     lengths = fit.lengths if is_likely else fit.networks if may_be_lengths else 0
     # Under a heading, words show that it isn't one of numbers. Otherwise they are other hosts' names.
     rows = fit.rows + (fit.words if is_headed and heading and not is_likely else -fit.words)

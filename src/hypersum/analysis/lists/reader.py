@@ -95,7 +95,8 @@ class Table:
         columns = self.columns
         is_plain = len(columns.read) < 2 and not (columns.lengths or columns.lasts or self._is_chosen)
         place = max(columns.read, default=0)
-        is_plain &= set(self._accounts.open) <= {place} and not self.grid.loose_extent
+        is_plain &= set(self._accounts.open) <= {place}
+        is_plain &= not (self.grid.loose_extent or columns.has_extents(place))
         with self._naming_the_line():
             for number, cells in self.grid:
                 if is_plain:

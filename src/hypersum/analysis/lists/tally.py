@@ -6,6 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from hypersum.analysis.lists.grid import Grid
+from hypersum.analysis.lists.headings import is_of_bytes
 from hypersum.analysis.lists.words import (
     DHCP_HOSTS,
     ENDINGS,
@@ -23,6 +24,7 @@ from hypersum.analysis.notation import Unreadable, parse_range
 
 LISTED_COLUMNS = 8
 _PLAIN = re.compile(r"(?!0|255)[0-9]{1,3}(?:\.[0-9]{1,3}){3}(?<!\.0)").fullmatch  # No mask.
+_BYTES = re.compile(r"[0-9a-fA-F]{2}(?::[0-9a-fA-F]{2}){6,}").fullmatch  # Long enough to look like IPv6.
 
 
 @dataclass
@@ -69,10 +71,13 @@ class Tallied:
         self.grid, self.heading = grid, grid.heading
         self.tallies = defaultdict[int, Tally](Tally)
         self.line = self.width = 0  # Of the first row, and of the widest.
+        of_bytes = {at for at, name in enumerate(grid.header) if is_of_bytes(name)}
         for number, cells in grid:
             self.line, self.width = self.line or number, max(self.width, len(cells))
             for at, cell in enumerate(cells) if len(cells) > 1 else ():  # A lone cell is read as it is.
-                if cell:
+                if at in of_bytes and _BYTES(cell):
+                    self.tallies[at].filled += 1
+                elif cell:
                     self.tallies[at].add(cell, number)
 
     def names(self, *columns: int) -> str:
