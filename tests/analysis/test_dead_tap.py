@@ -13,6 +13,7 @@ from hypersum.analysis.hunt.follow import Follower
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
+from hypersum.analysis.view import View
 from hypersum.build import build
 from hypersum.errors import NotFound
 from hypersum.periods import HOURS, start_s
@@ -107,7 +108,7 @@ def beside_a_busy_tap(*days):
         ([{"east": SMALL | {12: 20_000}}], {}),
         ([{"east": SMALL | {12: 20_000}, "west": FULL}], {}),
         ([{"east": office(0), "west": FULL}] * 3, {}),
-        ([{"east": east, "west": FULL} for east in (office(2), STRAYS, office(2), office(2))], {}),
+        (beside_a_busy_tap(BACKUP, STRAYS, STRAYS, BACKUP, STEADY), {"east": [2]}),
         ([{"east": east, "west": FULL} for east in (office(2), STRAYS, STRAYS)], {"east": range(8, 18)}),
         ([{"east": east, "west": FULL} for east in (STRAYS | {0: 200, 1: 200}, STRAYS)], {"east": range(2)}),
         (beside_a_busy_tap(office(20), office(20), SUNDAY, office(20, WORK)), {"east": WORK}),
@@ -215,3 +216,42 @@ def quiet_hours(days, taps):
         store.publish(day, {hour: [ipv4_cells([1], 2, 1000)] for hour in HOURS}, own)
     today, *earlier = (store.manifest(day) for day in reversed(days))
     return {each.address: each.hours for each in quiet_taps(today, earlier, None, (), len(HOURS))}
+
+
+def hunt_of_offices(tmp_path, earlier, today):
+    """Three days are alike. Each key is a tap, with a subnet of its own."""
+    names = [f"2020-03-0{n + 1}" for n in range(4)]
+    for day, taps in zip(names, [earlier] * 3 + [today], strict=True):
+        for tap, hours in taps.items():
+            link = f"10.0.{ord(tap[0])}.1", f"10.1.{ord(tap[0])}.1"
+            write_captures(tmp_path / "in", {(day, hour): {link: n} for hour, n in hours.items()}, tap)
+    build([tmp_path / "in"], store := tmp_path / "store", jobs=1)
+    notes = []
+    found = hunt(View.open(open_source(store), Selection((names[-1],))), on_baseline=notes.append)
+    return {(each.kind, each.address) for each in found}, "too little" in " ".join(notes)
+
+
+@pytest.mark.parametrize(
+    ("today", "finding"),
+    [
+        ({"east": office(50) | dict.fromkeys(range(18, 21), 2000)}, ("quiet-tap", "west")),
+        ({"east": office(50) | dict.fromkeys(range(4), 40_000)}, ("quiet-tap", "west")),
+        (
+            {"east": office(50), "west": office(50), "new": dict.fromkeys(HOURS, 500)},
+            ("change", "10.1.110.0/24"),
+        ),
+    ],
+)
+def test_long_nights_keep_like_days_in_the_baseline(tmp_path, today, finding):
+    found, has_dropped = hunt_of_offices(tmp_path, {"east": office(50), "west": office(50)}, today)
+    assert finding in found and not has_dropped
+
+
+def test_a_subnet_s_fall_is_found_though_the_nights_have_become_the_majority(tmp_path):
+    long = office(50) | dict.fromkeys(range(18, 21), 2000)
+    found, _ = hunt_of_offices(tmp_path, {"east": long, "west": long}, {"east": office(50), "west": STEADY})
+    assert ("change", "10.1.119.0/24") in found
+
+
+def test_days_of_strays_are_no_baseline_though_their_nights_are_like_the_day_s(tmp_path):
+    assert hunt_of_offices(tmp_path, {"east": STRAYS}, {"east": office(2) | GROWN})[1]

@@ -202,6 +202,10 @@ def test_a_folder_that_is_built_again_with_as_many_packets_is_another_day(browse
         wait_for(browser, "#version.unfinished", "version 1, deleted")
         browser.execute_script("getSelection().empty()")
         wait_for(browser, ".fan-out", "10.2.2.2")
+        (tap / "b.pcap").write_bytes(pcap([(start_s(MONDAY) + 9, "10.3.3.3", "10.9.9.9", 2)]))
+        build([tap], tmp_path / "store", jobs=1)
+        wait_for(browser, ".caveat a", "Version 2")
+        assert "has been deleted" in "".join(texts(browser, ".caveat"))
 
 
 @pytest.fixture

@@ -8,10 +8,12 @@ import msgspec
 
 from hypersum.analysis.lists.headings import LABELS
 from hypersum.analysis.lists.reader import Table
+from hypersum.analysis.lists.words import words_in
 from hypersum.analysis.notation import (
     V4,
     Unreadable,
     address_text,
+    is_like_address,
     parse_range,
     prefix_length,
     prefixes,
@@ -87,6 +89,8 @@ class _Prefixes:
         names: dict[tuple[int, int], dict[int, str]] = {}
         for (first, last), cells in table:
             words = (cells[at].strip() for at in named or others if at < len(cells))
+            if len(cells) == 1:  # Its separator is not the file's.
+                words = (word for word in words_in(cells[0]) if not is_like_address(word))
             name = " ".join(filter(None, words))
             for address, bits in prefixes(first, last) if name else ():
                 known = names.setdefault((len(address), bits), {})

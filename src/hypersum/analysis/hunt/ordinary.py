@@ -1,6 +1,7 @@
 """Which hours of a day can say what is usual: neither those of stray packets, nor only a flood's."""
 
 from collections.abc import Collection, Iterable, Sequence
+from math import inf
 from statistics import median, median_high, median_low
 
 import numpy as np
@@ -31,6 +32,23 @@ def ordinary_hours(
     least = _above_strays(packets.values(), median_high(list(filter(None, medians)) or [0]))
     usual = median_low([count for count in packets.values() if count >= least] or [*packets.values()] or [0])
     return usual, tuple(hour for hour in sorted(packets) if packets[hour] * FULL_SHARE >= usual)
+
+
+def day_growth(estimate: float, manifest: Manifest, earlier: Manifest, before: int) -> float:
+    """Return a day's traffic over an earlier day's. `estimate` comes from their ordinary hours.
+
+    An ordinary hour jumps from the night's to the day's when the busy hours become the majority,
+    so the estimate is kept within what the days share, hour by hour.
+    """
+    now, then = ([own.get(hour, 0) for hour in HOURS] for own in map(_by_hour, (manifest, earlier)))
+    if not (shared := sum(map(min, now, then))):
+        return estimate
+    growth = min(max(estimate, shared / sum(then)), sum(now) / shared)
+    if growth <= FULL_SHARE:
+        return growth
+    # A flood raises both figures, but leaves most hours of traffic as they were.
+    ratios = [now[h] / then[h] if then[h] else inf for h in HOURS[:before] if now[h] >= STRAY_PACKETS]
+    return min(growth, max(median_high(ratios or [growth]), 1))
 
 
 def tap_hour(packets: Sequence[int]) -> float:

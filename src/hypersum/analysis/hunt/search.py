@@ -16,7 +16,7 @@ from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.carpets import Carpet, explained, find_carpets
 from hypersum.analysis.hunt.findings import Finding, Judge, quiet_taps
 from hypersum.analysis.hunt.history import History
-from hypersum.analysis.hunt.ordinary import FULL_SHARE, ordinary_hours
+from hypersum.analysis.hunt.ordinary import FULL_SHARE, day_growth, ordinary_hours
 from hypersum.analysis.hunt.signals import (
     MAX_CANDIDATES,
     MIN_PEERS,
@@ -139,7 +139,12 @@ def _hunt_day(
         for hour, full in [ordinary_hours(past.manifests[old], [own for own in days if own.day != old])]
     }
     volume = usual_hour * len(full_hours)
-    comparable = [old for old in reversed(volumes) if volumes[old] * FULL_SHARE >= max(volume, 1)]
+    growth = {
+        old: day_growth(volume / volumes[old], manifest, past.manifests[old], before=newest)
+        for old in reversed(volumes)
+        if volumes[old]
+    }
+    comparable = [old for old in growth if growth[old] <= FULL_SHARE]
     on_baseline(
         f"{day}: compared hour with hour, and with {', '.join(sorted(comparable)) or 'no earlier day'}"
     )
@@ -162,7 +167,7 @@ def _hunt_day(
         min_packets=max(MIN_PACKETS, int(MIN_SHARE * usual_hour)),
         # About one false alarm a day if every cell of an hour were a candidate. Few are.
         beacon_chance=1 / min(max(fewest_cells, 10**5), 10**8),
-        growth=tuple(volume / volumes[old] for old in comparable),
+        growth=tuple(growth[old] for old in comparable),
         arrived=arrived,
     )
     history = History(view, [past.where(days=(old,)) for old in comparable])

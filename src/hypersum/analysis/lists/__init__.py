@@ -4,5 +4,5 @@ A list selects every address that it names, or stops with the line and the cause
 its column is. Where none does, every row has a say, and a column that may have two meanings is refused.
 
 text -> `grid` or `documents` (rows) -> `tally` -> `columns`, with `ranges` and `lengths` -> `reader`,
-whose entries `accounts` compares with what was written
+whose rows `layout` checks, and whose entries `accounts` compares with what was written
 """

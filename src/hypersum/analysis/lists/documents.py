@@ -5,12 +5,13 @@ import re
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 from functools import lru_cache
-from itertools import chain, filterfalse, product, starmap
+from itertools import chain, combinations, filterfalse, product, starmap
 from typing import Any
 
 from hypersum.analysis.lists.grid import Document, Grid, Row
 from hypersum.analysis.lists.headings import (
     are_from_and_to,
+    are_two_sides,
     is_extent,
     is_length,
     is_note,
@@ -40,6 +41,8 @@ from hypersum.analysis.notation import Unreadable, is_like_address
 Record = dict[str | int, str]  # A number is a place in an array.
 
 MAX_ARRAY_NAMES = 256  # Each makes every row longer.
+MAX_SIDES = 8  # More objects with the same key are a table's rows, by their names.
+_OF_TYPE = re.compile(r"[vSN]|(?:\w*V|(?:\w+_)?v)alue").fullmatch
 _OF_HEADINGS = re.compile(r"(?:column_?)?name|key|field|label|title|text", re.IGNORECASE).fullmatch
 _OF_HOSTS = re.compile(r"ips|(?:ip_?)?addresses|hosts", re.IGNORECASE).fullmatch
 _NUMBERS = re.compile(r"\W*[0-9](?:[\W0-9]|to)*").fullmatch
@@ -60,8 +63,8 @@ class Json(Grid):
 
     has_arrays = True
 
-    def __init__(self, text: str) -> None:
-        self._text, self._arrays = text, set[str]()
+    def __init__(self, text: str, column: str | None) -> None:
+        self._text, self._column, self._arrays = text, column, set[str]()
         self._extents = dict[str, None]()  # The keys and headings that mean one, wherever they stand.
         self._headings = dict[int, list[str]]()  # The same in arrays of mere words, by the array's width.
         names, self._of_addresses = dict[str | int, None](), set[str | int]()
@@ -123,6 +126,8 @@ class Json(Grid):
     def _records(self, value: Any, name: str, around: Record) -> Iterator[Record]:
         """A string in an array goes by the array's name, and has the other values of the object around it."""
         if isinstance(value, dict):
+            if self._column is not None:
+                _require_one_place(value, self._column)
             value = _with_extents(value)
             record = _extents_in(around, name) | _scalars(value.items())
             for key, item in value.items():
@@ -147,6 +152,7 @@ class Json(Grid):
                 value = _pair(name, *value)
             for item in value:
                 if isinstance(item, list):
+                    item = [*map(_bare_cell, item)]
                     if len(item) == 2:
                         _require_no_range(name, *item)
                     self._note_headings(item)
@@ -164,6 +170,29 @@ class Json(Grid):
                 self._extents |= dict.fromkeys(names)
             else:
                 self._headings[len(items)] = [*dict.fromkeys(self._headings.get(len(items), []) + names)]
+
+
+def _require_one_place(value: dict[str, Any], key: str) -> None:
+    """An object's inner objects may have the chosen key for other machines. Those in arrays are rows."""
+    inner = {name: item[key] for name, item in value.items() if isinstance(item, dict) and key in item}
+    inner = {name: text for name, text in inner.items() if _has_entry([text])}
+    places = [name for name, text in inner.items() if _has_entry([value.get(key)]) and text != value[key]]
+    if len(inner) <= MAX_SIDES and not places:
+        places = [name for pair in combinations(inner, 2) if are_two_sides(*pair) for name in pair]
+    if places:
+        raise Unreadable(
+            f"{key[:40]!r} has another address under {places[0][:40]!r}: "
+            "keep only the one that is meant, as with jq, or rename the other"
+        )
+
+
+def _bare_cell(cell: Any) -> Any:
+    """A database may wrap each cell of a row in an object that only names its type."""
+    if isinstance(cell, dict) and len(cell) == 1:
+        [(key, value)] = cell.items()
+        if _OF_TYPE(key) and type(value) in (str, int, float):
+            return value
+    return cell
 
 
 def _arrays_in(document: Any) -> Iterator[list[Any]]:

@@ -122,6 +122,11 @@ def are_unrelated(first: str, last: str) -> bool:
     """Whether they say that a row's two addresses are two machines."""
     if any(_says(heading, _ROUTER) or _NO_RANGE(heading) for heading in (first, last)):
         return True
+    return are_two_sides(first, last)
+
+
+def are_two_sides(first: str, last: str) -> bool:
+    """Whether they are those of a link, as `src` and `dst` are."""
     return any(_says(a, _CALLER, "h") and _says(b, _CALLED, "h") for a, b in permutations((first, last)))
 
 

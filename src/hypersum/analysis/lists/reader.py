@@ -13,6 +13,7 @@ from hypersum.analysis.lists.accounts import Accounts
 from hypersum.analysis.lists.columns import Columns
 from hypersum.analysis.lists.documents import Json
 from hypersum.analysis.lists.grid import Grid, Text, cell_at
+from hypersum.analysis.lists.layout import FIELD_CELLS, Alignment, Fields
 from hypersum.analysis.lists.ranges import MAY_BE_RANGE
 from hypersum.analysis.lists.words import (
     BARE,
@@ -97,8 +98,14 @@ class Table:
         place = max(columns.read, default=0)
         is_plain &= set(self._accounts.open) <= {place}
         is_plain &= not (self.grid.loose_extent or columns.has_extents(place))
+        alignment, fields = self._alignment(), Fields() if place or self.grid.has_arrays else None
         with self._naming_the_line():
             for number, cells in self.grid:
+                self._line = number
+                if alignment:
+                    alignment.require(cells)
+                if fields and 1 < len(cells) <= FIELD_CELLS:
+                    fields.require_entry(cells)
                 if is_plain:
                     try:  # Most rows have one IPv4 address, and a list can have a million.
                         address = inet_pton(AF_INET, cells[place])
@@ -108,7 +115,6 @@ class Table:
                         if address[-1]:  # Or else it may lack its mask.
                             yield (address, address), cells
                             continue
-                self._line = number
                 for entry in self._entries(cells):
                     if (key := self.grid.loose_extent) and entry[0] == entry[1]:
                         raise Unreadable(
@@ -118,6 +124,13 @@ class Table:
                     yield entry, cells
             self._accounts.settle_rest()
             self._require_one_reading()
+
+    def _alignment(self) -> Alignment | None:
+        if not isinstance(grid := self.grid, Text):
+            return None
+        chosen = self.columns.chosen if self._column in grid.header else None
+        alignment = Alignment(grid, chosen, next(iter(self.label_column(grid)), None))
+        return alignment if alignment.matters else None
 
     def _require_one_reading(self) -> None:
         """A remark that may be headings must make no difference."""
@@ -221,7 +234,7 @@ def _grid_of(text: str, column: str | None, *, has_labels: bool) -> Grid:
     text = text if text.isascii() else _INVISIBLE.sub("", text)
     if not (before := _JSON.match(text)):
         return Text(text, column, has_labels)
-    return Json("\n" * before[1].count("\n") + text[before.end(1) :] if before[1] else text)
+    return Json("\n" * before[1].count("\n") + text[before.end(1) :] if before[1] else text, column)
 
 
 def _address_words(cell: str) -> list[str]:

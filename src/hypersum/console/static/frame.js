@@ -63,14 +63,16 @@ export class Frame {
     this.#picker.replaceChildren(...dayOptions(days, state.day));
     this.#nav.replaceChildren(...Object.entries(TABS).map(([view, label]) =>
       h("a", { href: href({ view, ...scope(state), ...(view === "filling" && { version: null }) }), "aria-current": state.view === view && "page" }, label)));
-    this.#notices.replaceChildren(...notices.filter(({ deleted, newer }) => deleted || newer).map((each) => notice(state, each)));
+    this.#notices.replaceChildren(...notices.flatMap((each) => noticesOf(state, each)));
   }
 }
 
-function notice(state, { field, day, deleted, newer }) {
-  if (deleted) return h("p", { class: "caveat" }, `${day} has been deleted since this page was opened.`);
-  return h("p", { class: "caveat" },
-    h("a", { href: href({ ...state, [field]: newer }) }, `Version ${newer}`), ` of ${day} is newer than this.`);
+function noticesOf(state, { field, day, deleted, newer }) {
+  return [
+    deleted && h("p", { class: "caveat" }, `${day} has been deleted since this page was opened.`),
+    newer && h("p", { class: "caveat" },
+      h("a", { href: href({ ...state, [field]: newer }) }, `Version ${newer}`), ` of ${day} is newer than this.`),
+  ].filter(Boolean);
 }
 
 export function signInForm(error, signIn) {
