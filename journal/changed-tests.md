@@ -163,7 +163,8 @@ An independent tester of the readers checked three more.
 | [R173](bugs/R173.md): `test_forks.py` no longer has a fork wait for a thread in a library (a420801) | Fair, but it leaves gaps. The known issue covers SQLite, OpenSSL and imports, and the expected failure covers imports. Only R173's own file names the pipe of `subprocess`. Two things that are still claimed have no test now. One is that a child gets a new lock for a scan's cells ([R166](bugs/R166.md)): with a plain lock in `scan.py`, the whole file passes. The other is that ordinary questions import nothing late, which held for seven questions to a folder |
 
 With the source of aafba5c, the three cases of `test_a_thread_that_waits_holds_up_neither_other_threads_nor_a_fork` hang, and 17 of the 18 new cases of `test_dead_tap.py` fail.
-The other, a day of strays among an office's sound days (`days11`), passes there too, so it only guards the new rule. With 20 packets an hour for its strays, it is [R193](bugs/R193.md).
+The other, a day of strays among an office's sound days (`days11`), passes there too, and with 20 packets an hour for its strays it is a case of [R193](bugs/R193.md).
+So another has taken its place: a backup that is missing after two days of strays. It fails if `tap_days` keeps such days.
 
 An independent tester of the taps checked the change that came with [T168](bugs/T168.md).
 

@@ -23,7 +23,7 @@ The reader once refused only under headings that it knew to be dangerous, such a
 Now a column beside the addresses is weighed by its values unless its whole heading is known to be harmless, and the choice of a column excuses nothing. A missing word can then cause a needless refusal, which names the way on.
 
 Refusing every unknown column was the other option, but it would stop nearly every inventory. So values that look harmless still pass: a range under unknown headings that is larger than a /8 and no whole block,
-or a count of addresses that is no network's size.
+or a count of addresses that is no network's size. [R131](bugs/R131.md) lists them, and what refusing them would cost.
 
 ## One last rule
 

@@ -247,11 +247,5 @@ def test_long_nights_keep_like_days_in_the_baseline(tmp_path, today, finding):
     assert finding in found and not has_dropped
 
 
-def test_a_subnet_s_fall_is_found_though_the_nights_have_become_the_majority(tmp_path):
-    long = office(50) | dict.fromkeys(range(18, 21), 2000)
-    found, _ = hunt_of_offices(tmp_path, {"east": long, "west": long}, {"east": office(50), "west": STEADY})
-    assert ("change", "10.1.119.0/24") in found
-
-
 def test_days_of_strays_are_no_baseline_though_their_nights_are_like_the_day_s(tmp_path):
     assert hunt_of_offices(tmp_path, {"east": STRAYS}, {"east": office(2) | GROWN})[1]

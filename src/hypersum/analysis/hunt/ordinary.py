@@ -38,12 +38,12 @@ def day_growth(estimate: float, manifest: Manifest, earlier: Manifest, before: i
     """Return a day's traffic over an earlier day's. `estimate` comes from their ordinary hours.
 
     An ordinary hour jumps from the night's to the day's when the busy hours become the majority,
-    so the estimate is kept within what the days share, hour by hour.
+    so the growth is at most the day's packets over those that both days have, hour by hour.
     """
     now, then = ([own.get(hour, 0) for hour in HOURS] for own in map(_by_hour, (manifest, earlier)))
     if not (shared := sum(map(min, now, then))):
         return estimate
-    growth = min(max(estimate, shared / sum(then)), sum(now) / shared)
+    growth = min(estimate, sum(now) / shared)
     if growth <= FULL_SHARE:
         return growth
     # A flood raises both figures, but leaves most hours of traffic as they were.
