@@ -192,4 +192,4 @@ An independent reviewer checked two more.
 [O146](bugs/O146.md)'s names of partial starts were tried once on three real nodes, after 0.5.0 had made a partial start that one member missed.
 The cluster came through the upgrade, partial starts of the two other pairs, a kill of all nodes, a restart of each in turn and a clean restart, with no operator and an exact matrix.
 
-A refusal in `simulation/test_present_state.py` was asked for through a random node, and only the last reason was compared. With one node killed on purpose, a sixth of all schedules ended on its silence, and the fix of [C191](bugs/C191.md) shifted seed 0 to such a schedule. It now asks each living node in turn, with the same seed, count and pace.
+A refusal in `simulation/test_present_state.py` was asked for through a random node, and only the last reason was compared. With one node killed on purpose, a sixth of all schedules ended on its silence, and the latest fixes of storage shifted seed 0 to such a schedule. It now asks each living node in turn, with the same seed, count and pace.

@@ -102,7 +102,7 @@ A seed fixes the sequence of faults, not their timing. A zone, or all nodes at o
     python -m tests.faults clients --store client.toml --seconds 300 --out DIR     # while something else breaks the cluster
     python -m tests.faults peak DAY1 DAY2 --store client.toml --seconds 300 --out DIR  # beside it, on each tap's machine
 
-Eight clusters take about 20 minutes on a busy 32-core machine. Fourteen at once, on 32 busy cores, injected fewer faults a minute than eight.
+With `--clusters 8 --parallel 4 --count 125`, a run takes about 50 minutes on 22 cores that have no other work. Busier cores inject fewer faults a minute, and miss the limits for repairs.
 
 ## Where the checker was wrong, or blind
 

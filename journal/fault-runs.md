@@ -536,3 +536,15 @@ All four of its histories were judged, with the nodes' logs. Besides those misse
 - **In seed 302 a file that was sent as corrupt was acknowledged.** It was in fact sound: [J92](bugs/J92.md). The judge then found 268 violations in that day. Each count of the day's packets was over by just that file's 130, and the other differences weren't checked one by one.
 
 With those three fixed, `--seed 302 --count 14` passed at 6368b82 on three cores, with 15 faults and a worst recovery of 22 s. It ended long before the point at which that seed had failed.
+
+## 1,000 faults on 0.6.0
+
+`python -m tests.faults local --out DIR --seed 300 --clusters 8 --parallel 4 --count 125` ran once at 57bde9b, for 51 minutes, with its disks in memory.
+It had the seeds and limits of the last try, and the fixes of J90 to J92. It also had 22 cores to itself, where that try had 13 that were saturated, so it doesn't show which of the two made the difference.
+
+| Commit | Seeds | Faults | Uploads, reads of cells, versions | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| 57bde9b | 300 to 307 | 1,003 | 75,982, 15,356, 7,000 | 10.1 s, 89.3 s | Passed |
+
+The faults were 190 kills, 60 kills inside a system call, 193 pauses, 179 partitions (74 one-way), 42 wrong clocks, 17 orderly stops, and 95 empty, 67 old, 45 full or nearly full, 38 slow, 17 failing and 60 bit-flipped disks.
+496 hit a control node, 306 came during a recovery, 96 took three machines and 21 took all nine.
