@@ -1,11 +1,13 @@
-"""O173: a member that missed a partial start takes part in the next, and the members' copies then differ.
+"""O173: a member that missed a partial start starts cold beside those that made it, and their copies differ.
 
-Of five control nodes, two lag, and one goes back to an image. Those three serve. After a power cut, one of
-them starts with the two that hold the lost commits, and later the rest return. One restore should mend that.
-With --control, all five start together after the power cut.
+Of five control nodes, two lag, and one goes back to an image. Those three serve. After a power cut all five
+start together, and one restore should mend that. With --partial, three of them start 35 s before the rest.
+With --control there is no power cut, and the two that hold the lost commits join the others.
 """
 
+import json
 import signal
+import sys
 import time
 
 from lib import CONTROL, Captures, Site, main, say, until
@@ -17,6 +19,10 @@ def pause(site, nodes, seconds):
     site.signal(nodes, signal.SIGSTOP)
     time.sleep(seconds)
     site.signal(nodes, signal.SIGCONT)
+
+
+def revision(site, node):
+    return json.loads((site.folder(node) / "etcd" / "progress").read_bytes()[8:])["revision"]
 
 
 def case(root):
@@ -33,15 +39,17 @@ def case(root):
     site.start(LAGGING + IMAGED)
     until(site.serving, 90, "the old catalog to serve")
     site.must("send", captures.make(DAY, start_s=7200))
-    site.stop(kill=True)
     if not CONTROL:
+        site.stop(kill=True)
+    if "--partial" in sys.argv:
         site.start(LAGGING[:1] + NEWEST)
         time.sleep(35)
     site.start([node for node in site.nodes if node not in site.processes])
     until(site.halted, 120, "the halt")
     time.sleep(15)
     site.must("cluster", "restore")
-    say("after the restore:", site.health(), "and then", site.run("cluster", "wait", "--timeout", 30).stderr)
+    say("after the restore:", site.health())
+    say("etcd's revisions:", [revision(site, node) for node in site.nodes])
     troubles = []
     for node in site.nodes:
         pause(site, [node], 8)
