@@ -5,7 +5,17 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from hypersum.etcd.gate import ABSENT_S, STUCK_S, Advert, Progress, Start, Wait, cold_start, majority
+from hypersum.etcd.gate import (
+    ABSENT_S,
+    STUCK_S,
+    Advert,
+    Progress,
+    Start,
+    Wait,
+    cold_start,
+    is_outvoted,
+    majority,
+)
 
 EMPTY = Progress()
 
@@ -106,6 +116,37 @@ def test_rival_histories_never_start_together():
     # One that stayed away is no rival, though its last commits may be lost ones.
     assert set(starters(waiting(ours, at(3), None), ABSENT_S)) == {0, 1}
     assert set(starters(waiting(ours, at(99), ours))) == {0, 2}
+
+
+def test_a_member_with_commits_that_a_partial_start_went_on_without_is_a_rival():
+    went_on, lost = branched(25, "a@20"), at(40, seen=(10, 40, 40, 40, 10))
+    disks = went_on, lost, lost, went_on, went_on  # The fourth was on an old image then.
+    assert set(starters(waiting(*disks), 1e9)) == {0, 3, 4}
+    for present in itertools.chain(*(itertools.combinations(range(5), count) for count in (3, 4))):
+        adverts = waiting(*(disk if i in present else None for i, disk in enumerate(disks)))
+        assert set(starters(adverts, 1e9)) == ({0, 3, 4} if {0, 3, 4} <= set(present) else set())
+    # One that only stayed away makes a majority, as does one that took part and hadn't noted the name.
+    for other in at(19), replace(at(22), partial_starts=1):
+        assert set(starters(waiting(went_on, other, None), ABSENT_S)) == {0, 1}
+    assert not starters(waiting(went_on, at(20), None), 1e9)
+    later = branched(60, "a@20", "b@50")
+    assert set(starters(waiting(later, branched(49, "a@20"), None), ABSENT_S)) == {0, 1}
+    assert not starters(waiting(later, branched(50, "a@20"), None), 1e9)
+
+
+def test_a_running_member_gives_way_only_to_a_majority_of_a_rival_history():
+    def gives_way(own, *others):
+        adverts = [one and Advert("running", progress=one) for one in (own, *others)]
+        return is_outvoted(own, adverts, len(adverts))
+
+    went_on = branched(25, "a@20")
+    for rival in at(20), branched(25, "b@20"), branched(25, "a@21"), branched(60, "b@20", "c@50"):
+        assert gives_way(rival, went_on, went_on)
+        assert not gives_way(rival, went_on, None)
+        assert not gives_way(rival, went_on, went_on, None, None)
+        assert not gives_way(replace(rival, founding="another"), went_on, went_on)
+    for same in at(19), replace(at(25), partial_starts=1), went_on, branched(60, "a@20", "b@50"):
+        assert not gives_way(same, went_on, went_on)
 
 
 def test_a_machine_that_was_replaced_counts_for_nothing():

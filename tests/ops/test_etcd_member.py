@@ -13,6 +13,7 @@ import pytest
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.etcd.folder import PROGRESS_FILE, read_progress
 from hypersum.etcd.gate import ABSENT_S
+from hypersum.etcd.member import REPORT_EVERY_S
 from hypersum.store.etcd import FIRST_PAGE_KEYS, EtcdCatalog
 from tests.ops.etcd_rig import Writer, needs_etcd, new_control, under_writes, until
 
@@ -325,6 +326,49 @@ def test_two_majorities_that_each_went_on_alone_are_not_taken_for_one_history(tm
         (kept := rig.disk(0) / "kept").touch()
         rig.start(0)
         assert await rig.read(0) == shorter and kept.exists()
+
+    under_writes(tmp_path, scenario)
+
+
+async def go_on_without_commits(rig, writer, stop_their_holder):
+    """Members 0 and 1 make a partial start without commits that member 2 holds. Returns their catalog."""
+    rig.kill(0)
+    await writer.more()
+    rig.copy_disk(1)
+    await writer.more(50)
+    lost = writer.acknowledged
+    await until(lambda: rig.progress(2).revision >= lost)
+    await writer.aclose()
+    stop_their_holder()
+    rig.kill(1)
+    rig.spoil(1, "old")
+    rig.start(0, 1)
+    await until(lambda: rig.progress(0).branches and rig.progress(1).branches)
+    return await rig.read(0)
+
+
+@pytest.mark.slow
+def test_a_member_that_holds_lost_commits_makes_no_majority_with_one_that_went_on_without_them(tmp_path):
+    async def scenario(rig, writer):
+        shorter = await go_on_without_commits(rig, writer, lambda: rig.kill(2))
+        rig.kill(0, 1)
+        before, reports = len(rig.log(2)), ABSENT_S / REPORT_EVERY_S
+        rig.start(0, 2)
+        await until(lambda: rig.log(2)[before:].count("neither old nor empty") > reports)
+        rig.start(1)
+        assert [await rig.read(member) for member in range(3)] == [shorter] * 3
+        await until(rig.disk(2).with_suffix(".discarded").exists)
+
+    under_writes(tmp_path, scenario)
+
+
+@pytest.mark.slow
+def test_a_member_that_holds_lost_commits_and_was_only_paused_takes_the_majoritys_catalog(tmp_path):
+    async def scenario(rig, writer):
+        shorter = await go_on_without_commits(rig, writer, lambda: rig.signal(2, signal.SIGSTOP))
+        rig.signal(2, signal.SIGCONT)
+        await until(rig.disk(2).with_suffix(".discarded").exists)
+        assert await rig.read(2) == shorter
 
     under_writes(tmp_path, scenario)
 

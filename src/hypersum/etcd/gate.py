@@ -10,6 +10,7 @@ may then lose commits. The nodes notice that, and halt the cluster until it is r
 a majority that could answer nobody without workers waits for those too.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 from itertools import compress, zip_longest
 from typing import Literal
@@ -36,6 +37,7 @@ class Progress(Struct, frozen=True):
     peer_urls: tuple[str, ...] = ()  # By etcd's own list. After a replacement, its settings may be behind.
     listed_at: int = 0  # That list is no older than this revision.
     # A name for each of the partial starts, as etcd's log has it. Rival histories may count alike.
+    # After an @, each has the revision at which it was given.
     branches: tuple[str, ...] = ()
 
 
@@ -148,6 +150,16 @@ def replaced(adverts: Sequence[Advert | None]) -> set[int]:
     }
 
 
+def is_outvoted(own: Progress, adverts: Sequence[Advert | None], members: int) -> bool:
+    """Whether a majority runs on a rival history. A member that was only cut off hasn't come to the gate."""
+    running = (a.progress for a in adverts if a and a.state == "running")
+    lines = Counter(one.branches for one in running if one.founding == own.founding)
+    return any(
+        count >= majority(members) and names != own.branches[: len(names)] and not _leads_to(own, names)
+        for names, count in lines.items()
+    )
+
+
 def voters(me: int, adverts: Sequence[Advert | None]) -> int:
     """Return how many members count: those that the settings name, or more if the newest folder has more."""
     return max(len(adverts), _newest(me, adverts).voters)
@@ -222,7 +234,7 @@ def _without_rivals(holders: dict[int, Advert]) -> dict[int, Advert]:
 
     def line(tip: int) -> dict[int, Advert]:
         names = holders[tip].progress.branches
-        return {i: a for i, a in holders.items() if a.progress.branches == names[: len(a.progress.branches)]}
+        return {i: a for i, a in holders.items() if _leads_to(a.progress, names)}
 
     def rank(tip: int) -> tuple[int, bool, int, int]:
         return len(line(tip)), holders[tip].state == "running", holders[tip].progress.revision, -tip
@@ -230,7 +242,22 @@ def _without_rivals(holders: dict[int, Advert]) -> dict[int, Advert]:
     return line(max(holders, key=rank)) if holders else {}
 
 
+def _leads_to(progress: Progress, names: tuple[str, ...]) -> bool:
+    """Whether the folder may hold a beginning of the history with these partial starts.
+
+    A partial start is named after all the commits that it has kept. So a folder that missed it, and yet has
+    reached the revision of that name, holds lost ones.
+    """
+    missed = (name.partition("@")[2] for name in names[progress.partial_starts :])
+    has_lost = any(at and progress.revision >= int(at) for at in missed)
+    return progress.branches == names[: len(progress.branches)] and not has_lost
+
+
 def _is_old(member: int, holders: dict[int, Advert]) -> bool:
-    """Whether a member remembers, or has been reminded, that this one was further on than its disk is."""
-    known = (seen for advert in holders.values() for seen in advert.progress.seen[member : member + 1])
-    return max(known, default=0) > holders[member].progress.revision
+    """Whether a member remembers, or has been reminded, that this one was further on than its disk is.
+
+    What was seen before a partial start in which it took part says nothing of its disk since.
+    """
+    own = holders[member].progress
+    others = (a.progress for a in holders.values() if a.progress.partial_starts >= len(own.branches))
+    return max((seen for one in others for seen in one.seen[member : member + 1]), default=0) > own.revision

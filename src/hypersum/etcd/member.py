@@ -318,7 +318,11 @@ class EtcdMember:
             if stalled.done():
                 log.warning("etcd leads but commits nothing, and gives way: check this machine's network")
                 return ""
-            self._adverts = await members.adverts(self._advert)
+            adverts = await members.adverts(self._advert)
+            if gate.is_outvoted(self._advert.progress, adverts, self.count):
+                log.warning("the other members have gone on without this one, so etcd fetches a new copy")
+                return ""
+            self._adverts = adverts
             status = await members.status(members.own_address)
             if not (status and status.leader):
                 self.waiting = True

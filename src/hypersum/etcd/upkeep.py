@@ -84,7 +84,8 @@ async def branch_name(members: Members, number: int) -> str:
         "failure": [read],
     }
     reply = await members.post(members.own_address, "kv/txn", request, Txn, WRITE_S)
-    return reply.responses[-1].response_range.kvs[0].value.hex()
+    [name] = reply.responses[-1].response_range.kvs
+    return f"{name.value.hex()}@{name.create_revision}"
 
 
 def is_over_quota(status: Status) -> bool:

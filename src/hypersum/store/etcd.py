@@ -81,6 +81,7 @@ class EtcdReply(Struct):
 class Pair(Struct):
     key: bytes
     value: bytes = b""
+    create_revision: int = 0
 
 
 class Range(Struct):
