@@ -139,6 +139,29 @@ def test_a_majority_restarts_though_one_has_the_old_address_of_the_other(tmp_pat
 
 @needs_etcd
 @pytest.mark.slow
+def test_a_member_that_missed_a_replacement_makes_a_majority_with_the_new_machine(tmp_path):
+    async def scenario(rig, writer):
+        old = rig.config.control
+        await until(lambda: rig.progress(0).peer_urls)
+        rig.kill(0, 2)
+        rig.spoil(2, "empty")
+        rig.configure(control=(new := (*old[:2], new_control(2), *old[3:])))
+        rig.start(2)
+        await writer.check(rig)
+        await until(lambda: all(peer_url(new[2]) in rig.progress(member).peer_urls for member in (2, 3)))
+        rig.kill(*rig.pids)
+        for member, control in (0, old), (3, old), (2, new):
+            (count := tmp_path / f"count-{member}").unlink()
+            rig.configure(control=control)
+            rig.start(member)
+            await until(count.exists)
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario, members=5)
+
+
+@needs_etcd
+@pytest.mark.slow
 def test_a_replaced_machine_that_returns_after_a_power_cut_makes_no_majority(tmp_path):
     async def scenario(rig, writer):
         old = rig.config.control

@@ -22,9 +22,9 @@ def history(number, lost):
 
 @pytest.mark.parametrize(
     ("losses", "total"),
-    [([(1, 5), (2, 10), (2, 10)], (3, 15)), ([(1, 5), (2, 10), (3, 15)], (6, 30)), ([(1, 5)] * 3, (1, 5))],
+    [([(1, 5), (2, 10), (2, 10)], (5, 25)), ([(1, 5), (2, 10), (3, 15)], (6, 30)), ([(1, 5)] * 3, (3, 15))],
 )
-def test_each_count_of_deleted_files_is_added_once_in_any_order(losses, total):
+def test_each_historys_count_of_deleted_files_is_added_once_in_any_order(losses, total):
     for order in permutations(losses):
         merged = merge([history(number, lost) for number, lost in enumerate(order)], 100)
         assert layout.days(merged)[DAY].lost == {"east": total}

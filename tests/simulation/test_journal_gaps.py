@@ -1,6 +1,7 @@
 """A high commit of one history says nothing of how much of another's journal has been found."""
 
 import asyncio
+from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
@@ -156,13 +157,18 @@ def test_an_old_catalogs_checkpoint_leaves_the_journal_that_the_lost_history_res
     simulate(scenario(), 0)
 
 
-def test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_nodes_know():
+@pytest.mark.parametrize("were_drained", [False, True], ids=["new", "drained before"])
+def test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_nodes_know(were_drained):
     async def scenario():
         cluster = Restored(FILES, "abc" * 3, Settings(audit_every_s=1, give_up_node_s=60), piece_bytes=1024)
         cluster.judge.require = lambda *_: None
         old, new = cluster.members[:5], cluster.members[5:]
-        cluster.members = old
+        cluster.members = old + new * were_drained
         await cluster.start_all()
+        for member in new * were_drained:
+            while not await cluster.ask(api.Drain(member.id)):
+                await asyncio.sleep(1)
+            await stop(cluster, [member], 5)
         await publish(cluster, FILES[:1], DAY)
         await asyncio.sleep(6)
         go_back = image_of(cluster, *old)
@@ -181,5 +187,34 @@ def test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_n
         await cluster.ask(api.Restore())
         assert await packets(cluster) == 30
         assert not (await cluster.ask(api.GetDay(DAY))).doubtful
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("is_up", [True, False])
+def test_a_node_that_only_the_old_catalog_knew_is_no_bad_disk_of_the_lost_history(is_up):
+    async def scenario():
+        cluster = Restored(FILES, "abcabc", Settings(audit_every_s=1, give_up_node_s=10**6), piece_bytes=1024)
+        cluster.judge.require = lambda *_: None
+        control, workers, added = cluster.members[:3], cluster.members[3:5], cluster.members[5:]
+        cluster.members = control + workers
+        await cluster.start_all()
+        await asyncio.sleep(6)
+        await stop(cluster, control[2:], 0)
+        go_back = image_of(cluster, *control[:2])
+        await asyncio.sleep(20)
+        await cluster.send(FILES[0])
+        await stop(cluster, control[:2] + workers, 5)
+        go_back()
+        await start(cluster, control, 30)
+        cluster.members = control + workers + added
+        await start(cluster, added, 20)
+        await cluster.send(FILES[1])
+        await stop(cluster, added * (not is_up), 5)
+        await start(cluster, workers)
+        with nullcontext() if is_up else pytest.raises(HypersumError, match="start them"):
+            await cluster.ask(api.Restore())
+            assert await packets(cluster) == 10
+            assert not (await cluster.ask(api.GetDay(DAY))).doubtful
 
     simulate(scenario(), 0)

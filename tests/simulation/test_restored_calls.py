@@ -1,6 +1,7 @@
 """A call that spans the loss of a catalog. No record says what became of its tries, so it is refused."""
 
 import asyncio
+from contextlib import nullcontext
 
 import pytest
 
@@ -167,6 +168,28 @@ def test_the_files_that_one_history_deleted_do_not_make_up_for_one_that_the_othe
             await cluster.ask(api.SignOff(TAP, DAY, since=life - 1, resent=2, resent_packets=10))
         await cluster.send(File(TAP, FILES[0].packets))
         await cluster.ask(api.SignOff(TAP, DAY, since=life - 1, resent=3, resent_packets=15))
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("is_shared", [False, True], ids=["two files", "one from before they part"])
+def test_equal_counts_of_deleted_files_are_the_same_files_only_if_both_histories_began_with_them(is_shared):
+    async def scenario():
+        cluster, fork = await forked()
+        by_hand, watched = (File(TAP, file.packets) for file in FILES[:2])
+        await fork.true_history([watched] * is_shared)
+        if not is_shared:
+            await publish(cluster, [by_hand], DAY)
+        await cluster.ask(api.Delete(DAY))
+        await fork.side_history()
+        await publish(cluster, [watched], DAY)
+        await cluster.ask(api.Delete(DAY))
+        await sent_and_signed(cluster, watched)
+        await fork.restore()
+        assert (await cluster.ask(api.GetDay(DAY))).signed_off == (TAP,) * is_shared
+        await cluster.ask(api.WithdrawSignOff(TAP, DAY))
+        with nullcontext() if is_shared else pytest.raises(NotFound, match="deleted"):
+            await cluster.ask(api.SignOff(TAP, DAY, resent=1, resent_packets=5))
 
     simulate(scenario(), 0)
 

@@ -244,8 +244,9 @@ class Coordinator:
         )
 
     async def _join(self, call: Join) -> Refusal | None:
-        """An old catalog keeps no journal for a node that it has never known, so that needs a checkpoint."""
-        is_new, refusal = call.member.id not in self.state.members, await self.heartbeats.join(call)
+        """An old catalog keeps no journal for an unknown or drained node, so that needs a checkpoint."""
+        known = self.state.members.get(call.member.id)
+        is_new, refusal = not known or known.drained, await self.heartbeats.join(call)
         if is_new and not refusal and self.journal.written:
             self.journal.mend()
         return refusal

@@ -18,11 +18,12 @@ from hypersum.control.spared import spared_entries
 from hypersum.control.tables import GROUPS, TAPS, TAPS_SET, TOKENS, under
 from hypersum.plan import records
 from hypersum.plan.day import Day, Snapshot
-from hypersum.plan.receipt import Segment
+from hypersum.plan.receipt import Receipt, Segment
 from hypersum.protocol.api import Group, Tap
 from hypersum.protocol.witness import Witness
 from hypersum.store import layout
 from hypersum.store.blob_names import epoch_of, owner_of
+from hypersum.store.index import lost_with
 
 OF_DAYS = (layout.DAYS, layout.RECEIPTS, layout.RESENT, layout.SHELVES)
 OUTDATED = (OLD, UNHEARD)  # What another history has of these, a whole first one has done with.
@@ -46,6 +47,14 @@ class _Version:
         """All the histories have had its first so many receipts."""
         common = _day_in(self.common, self.name)
         return common.receipts if common.deleted == self.day.deleted else 0
+
+    @cached_property
+    def common_loss(self) -> Mapping[str, tuple[int, int]]:
+        """By tap, the files and packets that each history's deletion of the day is known to have taken."""
+        common = _day_in(self.common, self.name)
+        keys = (layout.receipt_key(self.name, at + 1) for at in range(common.archived, common.receipts))
+        receipts = [records.decode(self.common[key], Receipt) for key in keys if key in self.common]
+        return lost_with(common.lost or {}, receipts)
 
     @cached_property
     def is_unchanged(self) -> bool:
@@ -137,8 +146,8 @@ class _Version:
         """Whether its sign-off rests on no file that only the base has deleted."""
         if not base.has_deleted(self):
             return True
-        own, theirs = self.day.lost, base.day.lost
-        is_alike = own is not None and theirs is not None and own.get(tap) == theirs.get(tap)
+        losses, shared = (self.day.lost, base.day.lost), self.common_loss.get(tap)
+        is_alike = all(lost is not None and lost.get(tap) == shared for lost in losses)
         return is_alike and self.has_started_anew(base)
 
     def expired_of(self, publication: Snapshot, other: "_Version") -> int:
@@ -277,20 +286,25 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         doubtful=any(version.day.doubtful for version in alive + anew),
     )
     if rivals := [v.day for v in versions if v.has_deleted(base) and base.has_deleted(v)]:
-        day = _with_deletions(day, rivals, under(base.history.entries, DOUBT, Doubt))
+        day = _with_deletions(day, rivals, base.common_loss, under(base.history.entries, DOUBT, Doubt))
     record, old = layout.split(day)
     written = {layout.day_key(day.day): record, **layout.shelves(day.day, old)}
     merged = {key: value for key, value in merged.items() if not key.startswith(layout.SHELVES)}
     return merged | {key: records.encode(value) for key, value in written.items()}
 
 
-def _with_deletions(day: Day, others: Sequence[Day], doubts: Iterable[Doubt]) -> Day:
+def _with_deletions(
+    day: Day, others: Sequence[Day], shared: Mapping[str, tuple[int, int]], doubts: Iterable[Doubt]
+) -> Day:
     """All have deleted it since they parted. No tap may sign it off without the files that any took."""
     lost, days = None, (day, *others)
     if len(known := [one.lost for one in days if one.lost is not None]) == len(days):
-        # Which files they took isn't known, so unless two counts agree, none is taken to be in both.
-        counts = {tap: {one[tap] for one in known if tap in one} for tap in sorted(set().union(*known))}
-        lost = {tap: (sum(one[0] for one in own), sum(one[1] for one in own)) for tap, own in counts.items()}
+        # Which files they took isn't known, so only counts of just the `shared` ones are of the same.
+        lost = {}
+        for tap in sorted(set().union(*known)):
+            counts = [one[tap] for one in known if tap in one]
+            counts = [one for one in counts if one != shared.get(tap)] or counts[:1]
+            lost[tap] = sum(files for files, _ in counts), sum(packets for _, packets in counts)
     later = replace(day, deleted=max(one.deleted for one in days), lost=lost)
     is_lifted = any(doubt.covers(day) and not doubt.covers(later) for doubt in doubts)
     return replace(later, doubtful=day.doubtful or is_lifted)

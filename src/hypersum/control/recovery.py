@@ -167,11 +167,18 @@ async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Fin
     unread = (ref for blob, ref in listing.found.items() if blob not in read)
     mute = {node for ref in unread if witness_of(ref.blob).commit > reached for node in ref.holders}
     recorded = {m.id: m for kind in (OLD + MEMBERS, MEMBERS) for m in under(entries, kind, api.Member)}
+    answered = (listing.answered & folders.answered) - mute
+    if not (gap or old or found[0].is_present):
+        # One that is here, and has only ever been in the present catalog, had none of the lost journal.
+        strangers = answered - ahead.keys()
+        for history in (history for history in found if not history.is_present):
+            strangers = {node for node in strangers if MEMBERS + node not in history.entries}
+        recorded = {node: member for node, member in recorded.items() if node not in strangers}
     absent = absence(
         () if rivals and not ahead else ({**state.members, **recorded} if gap or old else recorded).values(),
         all_recorded=not (gap or old),
         joined=state.members,
-        answered=(listing.answered & folders.answered) - mute,
+        answered=answered,
         ahead=ahead,
         unaware=state.unaware,
         quorum=term.follower.quorum,

@@ -219,6 +219,13 @@ def reminded(progress: Progress, memory: Progress) -> Progress:
     return replace(progress, seen=tuple(map(max, zip_longest(progress.seen, memory.seen, fillvalue=0))))
 
 
+def with_newest_list(progress: Progress, adverts: Sequence[Advert | None]) -> Progress:
+    """Take etcd's list from another member, which may know of a replacement that this one has missed."""
+    for advert in present_in(adverts).values():
+        progress = reminded(progress, replace(advert.progress, seen=()))
+    return progress
+
+
 def _holders(present: dict[int, Advert], needed: int) -> dict[int, Advert]:
     """Return the members whose folders are of the founding that a majority has, if one has."""
     foundings = [advert.progress.founding for advert in present.values()]

@@ -207,6 +207,7 @@ class EtcdMember:
             adverts = named = await members.adverts(waiting)
             if (voters := gate.voters(self._me, named)) > self._named:
                 adverts = await members.adverts(waiting, voters)
+            self._at_gate = gate.with_newest_list(self._at_gate, adverts)
             # Asked last, so that a cold start doesn't meet a leader that remembers a longer log of ours.
             serving = await members.serving(members.other_addresses)
             present = len(gate.present_in(adverts).keys() - gate.replaced(adverts))

@@ -250,7 +250,7 @@ class DayIndex:
         """Leave the tombstone, the last version's number and, if its ledger is loaded, each tap's loss."""
         before, lost = self.day(name), None
         if (ledger := self.loaded(name)) and (before.lost is not None or not before.deleted):
-            lost = _lost_with(before.lost or {}, ledger.receipts)
+            lost = lost_with(before.lost or {}, ledger.receipts)
         epoch = max(self.commits.head.commit + 1, before.deleted) + 1  # Above that of each of its receipts.
         day = self.days[name] = Day(name, last_version=before.last_version, deleted=epoch, lost=lost)
         self.edits[name] += 1
@@ -260,7 +260,7 @@ class DayIndex:
         self._stage([day], {}, prefixes)
 
 
-def _lost_with(before: dict[str, tuple[int, int]], receipts: Sequence[Receipt]) -> dict[str, tuple[int, int]]:
+def lost_with(before: dict[str, tuple[int, int]], receipts: Sequence[Receipt]) -> dict[str, tuple[int, int]]:
     """A file is known by its first packet, and is as long as its longest receipt."""
     segments = sorted((one.segment for one in receipts if one is not VOID), key=lambda segment: segment.end)
     lost = dict(before)
