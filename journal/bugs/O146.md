@@ -10,5 +10,5 @@
   Each partial start gets a random name, on which the members agree through a key in etcd. A member keeps its folder at a join only if it has the same count and names. Members with different names never start cold together, and one that missed a partial start ranks behind those that took part.
   At first the leader gave the name, and adverts spread it. But a leader that is stopped hands over, so two named one start, and the members waited as rivals for good.
 - **Cost:** A member fetches a new copy if it stopped within a second of a partial start. So does one whose cluster made a partial start under 0.5.0, until an upgraded member has named that. Two rivals with no third folder wait for an operator.
-- **Not covered:** Names tell rivals apart only when a member starts. They don't show whether a member that missed a partial start holds lost commits, and it still starts if the majority needs it.
+- **Variant:** A member that missed a partial start, and holds lost commits, is [O173](O173.md).
 - **Test:** `test_a_replaced_machine_that_returns_after_a_power_cut_makes_no_majority` in `tests/ops/test_etcd_membership.py`, `test_two_majorities_that_each_went_on_alone_are_not_taken_for_one_history` in `tests/ops/test_etcd_member.py`, and the gate's cases in `test_etcd_gate.py` and `test_onlookers.py`. The tester's scripts pass.

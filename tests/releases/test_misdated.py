@@ -4,6 +4,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.errors import Refused
 from hypersum.protocol import api
@@ -59,9 +60,13 @@ def test_a_packet_that_was_dated_before_midnight_stays_there_as_its_file_grows()
     simulate(scenario(), 0)
 
 
-def test_a_file_does_not_bring_such_a_packet_into_a_day_without_its_receipt():
+@pytest.mark.parametrize("tombstone", [0, 2], ids=["never deleted", "deleted before the file came"])
+def test_a_file_does_not_bring_such_a_packet_into_a_day_without_its_receipt(tombstone):
     async def scenario():
         cluster = await upgraded()
+        for host in map(cluster.host, cluster.members):
+            if coordinator := host.node.election.coordinator:
+                coordinator.index.put(replace(coordinator.index.day(DAYS[0]), deleted=tombstone))
         with pytest.raises(Refused, match="OUT 1-121`"):
             await send(cluster, "grown.pcap", grown := capture("short", 300))
         await send(cluster, "rest.pcap", capture("short", 0) + grown[len(capture("short", 121)) :])

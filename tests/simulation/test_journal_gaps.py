@@ -10,6 +10,7 @@ from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store.blob_names import JOURNAL
+from hypersum.store.journal import Journal
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.restores import Restored
 from tests.simulation.test_absent_witnesses import lose_catalog, override, start
@@ -157,8 +158,13 @@ def test_an_old_catalogs_checkpoint_leaves_the_journal_that_the_lost_history_res
     simulate(scenario(), 0)
 
 
-@pytest.mark.parametrize("were_drained", [False, True], ids=["new", "drained before"])
-def test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_nodes_know(were_drained):
+LOST_TOO_SOON = pytest.mark.xfail(strict=True, raises=HypersumError, reason="O130: it has no checkpoint yet")
+
+
+@pytest.mark.parametrize("case", ["new", "drained", pytest.param("new, and too soon", marks=LOST_TOO_SOON)])
+def test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_nodes_know(case):
+    were_drained = case == "drained"
+
     async def scenario():
         cluster = Restored(FILES, "abc" * 3, Settings(audit_every_s=1, give_up_node_s=60), piece_bytes=1024)
         cluster.judge.require = lambda *_: None
@@ -174,9 +180,11 @@ def test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_n
         go_back = image_of(cluster, *old)
         await stop(cluster, old[1:], 10)  # So that each later blob of the journal has a copy on a new node.
         cluster.members = old + new
-        await start(cluster, new, 20)
-        await cluster.send(FILES[1])
-        await stop(cluster, [old[0], *new], 5)
+        unfinished = patch.object(Journal, "_checkpoint", lambda *_: asyncio.Future())
+        with unfinished if "too soon" in case else nullcontext():
+            await start(cluster, new, 20)
+            await cluster.send(FILES[1])
+            await stop(cluster, [old[0], *new], 5)
         go_back()
         await start(cluster, old)
         with patch("hypersum.store.journal.MAX_BATCHES", 3):

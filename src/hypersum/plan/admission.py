@@ -144,12 +144,22 @@ def _is_counted(segment: Segment, ledgers: Sequence[Ledger], equals: Sequence[in
     return packets >= segment.end - segment.first
 
 
-def _require_only_new(segment: Segment, adding: int, ledgers: Iterable[Ledger]) -> None:
-    """A day without a receipt of its beginning would add a packet that format 1 has dated in another."""
+def _require_only_new(
+    segment: Segment, adding: Iterable[tuple[Day, Receipt]], ledgers: Iterable[Ledger]
+) -> None:
+    """A day without a receipt of its beginning would add a packet that format 1 has dated in another.
+
+    Only one that has been deleted rightly takes earlier packets again.
+    """
     shared = {fact.other: fact.shared for fact in segment.comparisons}
     olds = (ledger.receipts[index].segment for ledger in ledgers for index in ledger.olds)
     old = max((one for one in olds if shared.get(one.key) == one.end), key=lambda one: one.end, default=None)
-    if old and old.end >= SHARED_START and adding > segment.end - old.end:
+    if not old or old.end < SHARED_START:
+        return
+    if (
+        sum(one.packets for day, one in adding if one.first >= old.end or not day.deleted)
+        > segment.end - old.end
+    ):
         raise Refused(
             f"its first {old.end:,} packets are those of {old.name} (receipt {old.id}), and an earlier "
             f"release has dated some in another day. Send just the rest, from `editcap IN OUT 1-{old.end}`"
@@ -264,8 +274,8 @@ def judge(
         return Decision(replace(verdict, recounts=tuple(sorted(recounts))))
     if clash and not (is_counted or offer.restored):
         raise clash.refusal(segment)
-    if not (offer.restored or any(day.deleted for day, _, _ in days.values())):
-        _require_only_new(segment, sum(one.packets for one in receipts.values()), ledgers.values())
+    if not offer.restored:
+        _require_only_new(segment, ((days[name][0], one) for name, one in receipts.items()), ledgers.values())
     refills = [one.first for name, one in receipts.items() if one.packets and days[name][0].deleted]
     if refills and not offer.restored:
         for ledger, index in zip(ledgers.values(), indexes, strict=True):
