@@ -170,9 +170,8 @@ async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Fin
     answered = (listing.answered & folders.answered) - mute
     if not (gap or old or found[0].is_present):
         # One that is here, and has only ever been in the present catalog, had none of the lost journal.
-        strangers = answered - ahead.keys()
-        for history in (history for history in found if not history.is_present):
-            strangers = {node for node in strangers if MEMBERS + node not in history.entries}
+        lost = {m.id for one in found if not one.is_present for m in under(one.entries, MEMBERS, api.Member)}
+        strangers = answered - ahead.keys() - lost
         recorded = {node: member for node, member in recorded.items() if node not in strangers}
     absent = absence(
         () if rivals and not ahead else ({**state.members, **recorded} if gap or old else recorded).values(),
