@@ -5,6 +5,7 @@ from contextlib import closing
 from statistics import median
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -123,6 +124,8 @@ def beside_a_busy_tap(*days):
         (beside_a_busy_tap(office(20), office(20), GROWN), {"east": range(20, 24)}),
         *((beside_a_busy_tap(office(n), office(n), office(n) | GROWN), {}) for n in (0, 20)),
         (beside_a_busy_tap(office(2), office(2), GROWN), {}),
+        (beside_a_busy_tap(office(20), office(20), office(0) | {18: 2000}), {}),
+        (beside_a_busy_tap(*[SUNDAY | GROWN] * 2, dict.fromkeys(range(23), 2000)), {}),
         (beside_a_busy_tap(office(20), office(20), office(20, range(20, 24)) | {2: 20_000}), {}),
         (
             [{"east": office(40), "west": FULL}, {"east": dict.fromkeys(HOURS, 40), "west": {0: 200}}],
@@ -245,6 +248,26 @@ def hunt_of_offices(tmp_path, earlier, today):
 def test_long_nights_keep_like_days_in_the_baseline(tmp_path, today, finding):
     found, has_dropped = hunt_of_offices(tmp_path, {"east": office(50), "west": office(50)}, today)
     assert finding in found and not has_dropped
+
+
+@pytest.mark.parametrize("has_lost", [False, True])
+def test_a_weekend_is_no_baseline_for_a_short_working_day(has_lost):
+    """A sound Wednesday in a store that began on Saturday, or a Monday that lacks one office's traffic."""
+    busy = [*[(13, 13)] * 5, (0, 0), (0, 0), (11, 0)] if has_lost else [(n, n) for n in (0, 0, 13, 13, 11)]
+    store, hosts = Memory(), np.arange(50)
+    for at, offices in enumerate(busy, 1):
+        hours = {
+            hour: [
+                ipv4_cells(site + hosts, site + hosts, 100 if 8 <= hour < 8 + length else 3)
+                for site, length in zip((0x0A000100, 0x0A000200), offices, strict=True)
+            ]
+            for hour in HOURS
+        }
+        store.publish(day := f"2020-03-0{at}", hours)
+    changes = [each for each in hunt(View.open(store, Selection((day,)))) if each.kind == "change"]
+    assert {(each.address, each.recurring) for each in changes} == (
+        {("10.0.2.0/24", False)} if has_lost else set()
+    )
 
 
 def test_days_of_strays_are_no_baseline_though_their_nights_are_like_the_day_s(tmp_path):

@@ -26,6 +26,8 @@ def label(tmp_path, text):
         ("time\t\tsrc\t\tdst\n10:00:00\t10.0.0.1\t10.0.1.7\n", ":src"),
         ("time\tsrc\tdst\n10:00\t\t10.0.1.7\t10.0.0.1\n", ":dst"),
         ("rule  src       dst\nweb   10.0.1.8  10.0.0.1\n      192.0.2.7  10.0.0.2\n", ":src"),
+        ("rule  src        dst       gateway\n      192.0.2.2  10.0.0.2  10.0.1.2\n", ":dst"),
+        ("src        dst       gateway\n192.0.2.2            10.0.1.2\n", ":dst"),
     ],
 )
 def test_a_row_that_may_have_moved_under_its_headings_is_refused(tmp_path, text, column):
@@ -46,6 +48,14 @@ def test_a_row_that_may_have_moved_under_its_headings_is_refused(tmp_path, text,
         ("src,dst\n0,192.0.2.7,10.0.0.1\n", "3"),
         ("ip,hits\n0,10.0.0.1,5\n", None),
         ("name network prefix_length note\nlab 10.0.0.1 32 on loan\n", None),
+        ("src       dst        note\n10.0.0.1 10.0.1.2    slow  scan\n", "src"),
+        ("src                dst\n10.0.0.1 10.0.1.2  slow\n", "src"),
+        ("prot opt source    destination\ntcp  --  10.0.0.1  0.0.0.0/0    tcp dpt:22\n", "source"),
+        ("No.   Source    Destination Info\n    1 10.0.0.1  192.0.2.1   Standard query\n", "Source"),
+        ("Source Indicator Last_Update\nabuse 10.0.0.1 2027-01-04 10:00\n", None),
+        ("host,target,vendor\na,10.0.0.1,Cisco, Inc\n", None),
+        ("IP\t\tName\n10.0.0.1\tlab\n", "IP"),
+        ("src  dst  packets\n10.0.1.7  10.0.0.1  5\n", "dst"),
     ],
 )
 def test_a_row_whose_cell_is_sure_is_read_whatever_its_width(text, column):
@@ -60,6 +70,9 @@ def test_a_row_whose_cell_is_sure_is_read_whatever_its_width(text, column):
         "prefix name vlan\n10.0.0.0/24 Guest network 100\n",
         "prefix\t\tname\towner\n10.0.0.0/24\tlab\tBob\n",
         "prefix\tname\towner\n10.0.0.1\t\tlab\tBob\n10.0.1.0/24\tweb\tAnn\n",
+        "prefix       name           vlan\n10.0.0.1/32  Guest network\n",
+        "prefix       site   name\n10.0.0.1/32         Guest network\n",
+        "prefix       site   name\n10.0.0.1/32  Paris Guest  network\n",
     ],
 )
 def test_a_label_that_may_be_another_column_s_is_refused(tmp_path, text):
@@ -76,15 +89,25 @@ def test_a_label_that_may_be_another_column_s_is_refused(tmp_path, text):
         "prefix,name,note\n10.0.0.0/24,Guest network,slow, then fast\n",
         "127.0.0.1\tlocalhost\n10.0.0.1 Guest network\n10.0.0.2 printer\n",
         "prefix,name\n10.0.1.0/24,web\n10.0.2.0/24,mail\n10.0.0.0/24;Guest network\n",
+        "IP        Description\n10.0.0.1 Guest  network\n",
+        "IP                 Description\n10.0.0.1 Guest network\n",
+        "prefix       name           hosts\n10.0.0.0/24  Guest network      7\n",
     ],
 )
 def test_a_label_is_whole_however_its_line_is_spaced(tmp_path, text):
     assert label(tmp_path, text) == "Guest network"
 
 
+def test_a_label_that_is_lined_up_under_its_heading_may_have_text_after_it(tmp_path):
+    text = "IPAddress Name  Description\n--------- ----  -----------\n10.0.0.1  nas   File server\n"
+    assert label(tmp_path, text) == "nas"
+
+
 @pytest.mark.parametrize(
     "document",
     [
+        {"src_endpoint": {"ip": "10.0.0.1"}, "dst_endpoint": {"ip": "10.0.1.7"}},
+        {"attacker": {"ip": "10.0.0.1"}, "victim": {"ip": "10.0.1.7"}},
         {"ip": "10.0.0.1", "flow": {"ip": "10.0.1.7"}},
         {"events": [{"source": {"ip": "10.0.0.1"}, "destination": {"ip": "10.0.1.7"}}]},
     ],
@@ -100,6 +123,7 @@ def test_a_chosen_key_that_names_both_ends_is_refused(tmp_path, document):
         {"web": {"ip": "10.0.0.1"}, "db": {"ip": "10.0.0.2"}},
         {"ip": "10.0.0.1", "guests": [{"ip": "10.0.0.2"}]},
         [{"ip": "10.0.0.1", "flow": {"ip": "10.0.0.1"}}, {"ip": "10.0.0.2"}],
+        [{"ip": "10.0.0.1", "flow": {"ip": "10.0.0.1:443"}}, {"ip": "10.0.0.2"}],
     ],
 )
 def test_a_chosen_key_is_read_in_every_row(document):
@@ -112,6 +136,9 @@ def test_a_chosen_key_is_read_in_every_row(document):
         "StartRange : 10.0.0.5\nEndRange   : 10.0.0.50\n",
         "first = 10.0.0.5\nlast  = 10.0.0.50\n",
         "Start Address,10.0.0.5\nEnd Address,10.0.0.50\n",
+        "end: 10.0.0.50\nstart: 10.0.0.5\n",
+        "setting,address\ndhcp_start,10.0.0.5\ndhcp_end,10.0.0.50\n",
+        '[{"field": "end_ip", "value": "10.0.0.50"}, {"field": "start_ip", "value": "10.0.0.5"}]',
         "network: 10.0.0.0\nnetmask: 255.255.255.0\n",
         '[[{"field": "start_ip", "value": "10.0.0.5"}, {"field": "end_ip", "value": "10.0.0.50"}]]',
         '[{"value": "10.0.0.5", "field": "start_ip"}, {"value": "10.0.0.50", "field": "end_ip"}]',
@@ -123,7 +150,13 @@ def test_a_record_with_a_field_on_each_line_is_refused(tmp_path, text):
 
 
 @pytest.mark.parametrize(
-    "text", ["low,10.0.0.5\nhigh,10.0.0.9\n", "start,10.0.0.5\nstop,10.0.0.5\nstart,10.0.0.9\n"]
+    "text",
+    [
+        "low,10.0.0.5\nhigh,10.0.0.9\n",
+        "start,10.0.0.5\nstop,10.0.0.5\nstart,10.0.0.9\n",
+        "username,framedipaddress,acctstatustype\nann,10.0.0.5,Start\nbob,10.0.0.9,Stop\n",
+        '{"ip": "10.0.0.5", "event": "Start"}\n{"ip": "10.0.0.9", "event": "Stop"}\n',
+    ],
 )
 def test_severities_and_events_are_no_ends(text):
     assert selected(text) == Addresses.parse(["10.0.0.5", "10.0.0.9"])
@@ -134,4 +167,6 @@ def test_severities_and_events_are_no_ends(text):
 def test_wrapped_cells_are_read_as_bare_ones(key, second):
     row = ["10.0.0.0", second]
     wrapped, bare = (json.dumps({"records": [own]}) for own in ([{key: cell} for cell in row], row))
+    for name in "f", "Data":
+        assert selected(json.dumps({"rows": [{name: [{key: cell} for cell in row]}]})) == selected(bare)
     assert selected(wrapped) == selected(bare) == (None if second == 24 else Addresses.parse(["10.0.0.0/24"]))

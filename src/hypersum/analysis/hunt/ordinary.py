@@ -34,7 +34,7 @@ def ordinary_hours(
     return usual, tuple(hour for hour in sorted(packets) if packets[hour] * FULL_SHARE >= usual)
 
 
-def day_growth(estimate: float, manifest: Manifest, earlier: Manifest, before: int) -> float:
+def day_growth(estimate: float, manifest: Manifest, earlier: Manifest, full_hours: Iterable[int]) -> float:
     """Return a day's traffic over an earlier day's. `estimate` comes from their ordinary hours.
 
     An ordinary hour jumps from the night's to the day's when the busy hours become the majority,
@@ -46,8 +46,8 @@ def day_growth(estimate: float, manifest: Manifest, earlier: Manifest, before: i
     growth = min(estimate, sum(now) / shared)
     if growth <= FULL_SHARE:
         return growth
-    # A flood raises both figures, but leaves most hours of traffic as they were.
-    ratios = [now[h] / then[h] if then[h] else inf for h in HOURS[:before] if now[h] >= STRAY_PACKETS]
+    # A flood raises both figures, but leaves most full hours of traffic as they were.
+    ratios = [now[h] / then[h] if then[h] else inf for h in full_hours if now[h] >= STRAY_PACKETS]
     return min(growth, max(median_high(ratios or [growth]), 1))
 
 
@@ -100,6 +100,8 @@ def tap_profile(today: Sequence[int], earlier: Sequence[Sequence[int]]) -> NDArr
     # One day's silence may have been a fault. Strays show that the tap was listening.
     if len(earlier) == 1 and sum(0 < count < STRAY_PACKETS for count in earlier[0]) < PROVING_HOURS:
         return np.where(idle, tap_hour(earlier[0]), usual)
+    if np.count_nonzero(seen[idle] >= STRAY_PACKETS) <= max(EVENT_HOURS, np.count_nonzero(idle) // 2):
+        return usual
     # A night's flood leaves the other idle hours as they were, so only those that lost their trickle count.
     return np.where(idle & (usual >= TRICKLE_PACKETS) & (FULL_SHARE * seen < usual), grown, usual)
 

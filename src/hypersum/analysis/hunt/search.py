@@ -140,7 +140,7 @@ def _hunt_day(
     }
     volume = usual_hour * len(full_hours)
     growth = {
-        old: day_growth(volume / volumes[old], manifest, past.manifests[old], before=newest)
+        old: day_growth(volume / volumes[old], manifest, past.manifests[old], full_hours)
         for old in reversed(volumes)
         if volumes[old]
     }

@@ -11,7 +11,6 @@ from typing import Any
 from hypersum.analysis.lists.grid import Document, Grid, Row
 from hypersum.analysis.lists.headings import (
     are_from_and_to,
-    are_two_sides,
     is_extent,
     is_length,
     is_note,
@@ -22,6 +21,7 @@ from hypersum.analysis.lists.headings import (
     may_be_last,
     may_be_length,
     may_be_size,
+    may_be_two_sides,
     may_head_entries,
 )
 from hypersum.analysis.lists.words import (
@@ -150,7 +150,7 @@ class Json(Grid):
             self._note_headings(value)
             if len(value) == 2 and isinstance(value[0], str) and starts_with_address(value[0]):
                 value = _pair(name, *value)
-            for item in value:
+            for item in map(_bare_row, value):
                 if isinstance(item, list):
                     item = [*map(_bare_cell, item)]
                     if len(item) == 2:
@@ -176,14 +176,26 @@ def _require_one_place(value: dict[str, Any], key: str) -> None:
     """An object's inner objects may have the chosen key for other machines. Those in arrays are rows."""
     inner = {name: item[key] for name, item in value.items() if isinstance(item, dict) and key in item}
     inner = {name: text for name, text in inner.items() if _has_entry([text])}
-    places = [name for name, text in inner.items() if _has_entry([value.get(key)]) and text != value[key]]
+    own = value[key] if _has_entry([value.get(key)]) else ""
+    places = [
+        name for name, text in inner.items() if own and (host_of(text) or text) != (host_of(own) or own)
+    ]
     if len(inner) <= MAX_SIDES and not places:
-        places = [name for pair in combinations(inner, 2) if are_two_sides(*pair) for name in pair]
+        places = [name for pair in combinations(inner, 2) if may_be_two_sides(*pair) for name in pair]
     if places:
         raise Unreadable(
             f"{key[:40]!r} has another address under {places[0][:40]!r}: "
             "keep only the one that is meant, as with jq, or rename the other"
         )
+
+
+def _bare_row(row: Any) -> Any:
+    """BigQuery and Athena wrap a row of wrapped cells too. Under any other key, an array is no row."""
+    if isinstance(row, dict) and len(row) == 1:
+        cells = row.get("f", row.get("Data"))
+        if isinstance(cells, list) and any(_bare_cell(cell) is not cell for cell in cells):
+            return cells
+    return row
 
 
 def _bare_cell(cell: Any) -> Any:

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 from itertools import chain, islice, pairwise
 
 from hypersum.analysis.lists.headings import is_of_addresses, may_head_entries
+from hypersum.analysis.lists.places import Places
 from hypersum.analysis.lists.remarks import Remark
 from hypersum.analysis.lists.words import (
     BARE,
@@ -30,7 +31,6 @@ _BATCH = re.compile(r"(?s).{1,65536}[^\n]*\n?")
 _REMARK = re.compile(r"#|(?<!:)//|(?<=\s);")
 _FAILED_FORMULA = re.compile(r"#(?:N/?[AV]|[A-Z/0]+[!?])\s*").fullmatch
 _RULE = re.compile(r"[\s|+:,;]*[-=]{3}[-=\s|+:,;]*").fullmatch
-_GAP = re.compile(r"\s\s+")
 _DATE = re.compile(r"[0-9]{1,2}\.[0-9]{1,2}\.[0-9]{4}").fullmatch
 _MISTYPED = re.compile(r"[0-9]{1,3}(?:\.[0-9a-zA-Z.*/]+|/[0-9]{1,2})|\w*(?:\.[0-9]+){3}").fullmatch
 _HOST_NAME = re.compile(r"(?:[\w-]+\.)+([a-zA-Z]{2,})").fullmatch
@@ -73,7 +73,8 @@ class Text(Grid):
     def __init__(self, text: str, column: str | None, has_labels: bool) -> None:
         self._text, self._separator, self._has_labels = text, _separator_of(text), has_labels
         self.is_spaced, self.header, self._start = self._separator == " ", [], 0
-        self.is_tabbed, self._is_aligned = self._separator == "\t", False
+        self.is_tabbed = self._separator == "\t"
+        self.places: Places | None = None  # Of headings that are lined up, if one of them picks a column.
         self._remarks = dict[int, str]()  # By line, those that have been passed.
         titles = list[Title]()
         for number, line, cells in self._rows():
@@ -95,6 +96,10 @@ class Text(Grid):
 
     def __iter__(self) -> Iterator[Row]:
         return ((number, cells) for number, _, cells in self._rows())
+
+    def rows_with_text(self) -> Iterator[tuple[int, str, list[str]]]:
+        """The same, each with its line. Where places count, that is without its remark."""
+        return ((n, _before_remark(line) if self.places else line, cells) for n, line, cells in self._rows())
 
     def other_readings(self) -> Iterator[tuple[int, Rows]]:
         """A remark heads the rows up to the next such, but the first ones may head them all."""
@@ -136,8 +141,9 @@ class Text(Grid):
             self._require_no_entry(titles[titles.index(named[-1]) :], first)
             if self.is_spaced and len(aligned := re.split(r"\s\s+", line.strip())) >= max(len(first), 2):
                 self.header = aligned
-            is_picked = self._has_labels or column in self.header
-            self._is_aligned = is_picked and len(_GAP.split(line.strip())) == len(self.header) > 1
+            if self.is_spaced and (self._has_labels or column in self.header):
+                places = Places(self._remarks.get(number, line), self.header)
+                self.places = places if places.are_lined_up else None
             if may_head_entries(self.heading(at)):
                 self._remarks = {later: text for later, text in self._remarks.items() if later > number}
 
@@ -175,8 +181,8 @@ class Text(Grid):
         words = words_in(kept := _before_remark(line))
         if len(words) < len(self.header) == len(kept.split()) and re.search(r"\s\s-\s\s", kept):
             raise Unreadable("the dash may join a range or be an empty cell: write FIRST-LAST, or use commas")
-        if self._is_aligned and len(words) > len(cells := _GAP.split(kept.strip())) == len(self.header):
-            return [cell.strip('"') for cell in cells]  # Some have a space inside, as in `New York`.
+        if self.places and len(words) > len(self.header):  # A cell may have a space, as in `New York`.
+            return self.places.cells(kept) or words
         return words
 
     def _cells(self, line: str, later: Iterator[tuple[int, str]]) -> list[str]:

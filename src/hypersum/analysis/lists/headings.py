@@ -78,6 +78,14 @@ def may_be_extent(heading: str) -> bool:
     )
 
 
+def may_have_extents(header: list[str]) -> bool:
+    """The same for any of a table's. A hint of an end, as in `vendor`, needs one of a start."""
+    has_start = any(may_be_first(name) or is_from(name) for name in header)
+    return any(
+        may_be_extent(name) and (has_start or is_extent(name) or not may_be_last(name)) for name in header
+    )
+
+
 def is_span(heading: str) -> bool:
     """Whether its last word says that it gives ranges, and no other says that they are of something else."""
     words = _words(heading)
@@ -128,6 +136,15 @@ def are_unrelated(first: str, last: str) -> bool:
 def are_two_sides(first: str, last: str) -> bool:
     """Whether they are those of a link, as `src` and `dst` are."""
     return any(_says(a, _CALLER, "h") and _says(b, _CALLED, "h") for a, b in permutations((first, last)))
+
+
+def may_be_two_sides(first: str, last: str) -> bool:
+    """The same, or a word of each says so, as in `src_endpoint`."""
+    return are_two_sides(first, last) or any(
+        re.search(r"\b(?:src|source|attacker)\b", a)
+        and re.search(r"\b(?:dst|dest(?:ination)?|target|victim)\b", b)
+        for a, b in permutations((_words(first), _words(last)))
+    )
 
 
 def is_of_any_address(heading: str) -> bool:

@@ -1,40 +1,57 @@
 """A cell is never read by a name that may be another's, nor without the name that its line gives it."""
 
 import re
+from collections.abc import Iterator
 
 from hypersum.analysis.lists import headings
-from hypersum.analysis.lists.grid import Text, cell_at
-from hypersum.analysis.lists.words import host_of, is_mask, starts_with_address
+from hypersum.analysis.lists.grid import Row, Text, cell_at
+from hypersum.analysis.lists.words import host_of, is_mask, starts_with_address, words_in
 from hypersum.analysis.notation import Unreadable
 
 FIELD_CELLS = 4  # A line that is one field of a record has no more, as in `Start Address : 192.0.2.5`.
 _OF_START = re.compile(r"start|first|begin|ip|addr", re.IGNORECASE).search  # A bare `low` is a severity.
+_EVENT = re.compile(r"start|stop|begin|end", re.IGNORECASE).fullmatch
+_OF_HOSTS = re.compile(r"addr|ip$", re.IGNORECASE).search  # Glued to any word, as in `clientip`.
 
 
 class Alignment:
-    """Whether a row's cells are under their own headings, where those decide what is read."""
+    """A table's rows. Where headings decide what is read, its cells must be under their own."""
 
     def __init__(self, grid: Text, chosen: int | None, label: int | None) -> None:
         """`chosen` and `label` are the columns that were found by their headings."""
         self._grid, self._chosen, self._label = grid, chosen, label
         self._named = [at for at, name in enumerate(grid.header) if name] or [0]
-        self._is_picked = chosen is not None or label is not None
-        self.matters = self._is_picked or any(map(headings.may_be_extent, grid.header))
+        self._picked = [at for at in (chosen, label) if at is not None]
+        self._has_extents = headings.may_have_extents(grid.header)
+        self.matters = bool(self._picked) or self._has_extents
 
-    def require(self, cells: list[str]) -> None:
+    def __iter__(self) -> Iterator[Row]:
+        for number, line, cells in self._grid.rows_with_text():
+            if len(cells) > 1 and not self._is_sure(line, cells):
+                raise Unreadable(
+                    "the cells of this row may not be under their headings: "
+                    "give each column one heading, and put one comma or tab between the cells",
+                    number,
+                )
+            yield number, cells
+
+    def _is_sure(self, line: str, cells: list[str]) -> bool:
+        places = self._grid.places
+        if places and self._picked and (texts := places.texts(line, max(self._picked))):
+            # Counting and looking must agree on where each picked cell starts and ends.
+            edges = {edge for at in self._picked for edge in (at, at + 1) if edge <= len(texts)}
+            return all(words_in(" ".join(texts[:at])) == words_in(" ".join(cells[:at])) for at in edges)
         filled = [at for at, cell in enumerate(cells) if cell]
         extra = filled[-1] + 1 - len(self._grid.header)
-        if len(cells) > 1 and (self._is_padded(filled) or (extra and self._may_have_moved(cells, extra))):
-            raise Unreadable(
-                "the cells of this row may not be under their headings: "
-                "give each column one heading, and put one comma or tab between the cells"
-            )
+        return not (self._is_padded(filled) or (extra and self._may_have_moved(cells, extra)))
 
     def _is_padded(self, filled: list[int]) -> bool:
         """Tabs that only line the headings up leave empty ones over the cells."""
         named = self._named
-        is_unheaded = (named[0] < at < named[-1] and at not in named for at in filled)
-        return self._is_picked and self._grid.is_tabbed and len(filled) <= len(named) and any(is_unheaded)
+        if not (self._picked and self._grid.is_tabbed and len(filled) <= len(named)):
+            return False
+        last = named[-1] if self._has_extents else max(self._picked)
+        return any(named[0] < at < last and at not in named for at in filled)
 
     def _may_have_moved(self, cells: list[str], extra: int) -> bool:
         grid, chosen, label = self._grid, self._chosen or 0, self._label
@@ -58,21 +75,28 @@ class Alignment:
 class Fields:
     """Rows that are the fields of one record, as `first = ...` above `last = ...`, are no separate hosts."""
 
-    def __init__(self) -> None:
-        self._first = b""
+    def __init__(self, header: list[str]) -> None:
+        self._first = self._last = b""
+        self._of_hosts = {
+            at for at, name in enumerate(header) if headings.is_of_addresses(name) or _OF_HOSTS(name)
+        }
 
     def require_entry(self, cells: list[str]) -> None:
-        first, self._first = self._first, b""
+        first, last, self._first, self._last = self._first, self._last, b"", b""
         found = [at for at, cell in enumerate(cells) if starts_with_address(cell)]
         if len(found) != 1:
             return
-        address = cells[found[0]]
-        names = [" ".join(cells[: found[0]]), *cells[found[0] + 1 :]]
-        is_last = first and first < host_of(address) and any(map(headings.is_last, names))
-        if is_last or (is_mask(address) and any(map(headings.is_length, names))):
+        address = cells[at := found[0]]
+        names = [" ".join(cells[:at]), *cells[at + 1 :]]
+        if at in self._of_hosts:  # A record's values have no such heading, but a log's hosts do.
+            names = [name for name in names if not _EVENT(name)]
+        if any(_OF_START(name) and headings.is_first(name) for name in names):
+            self._first = host_of(address)
+        if any(map(headings.is_last, names)):
+            self._last = host_of(address)
+        is_range = b"" < first < self._last or b"" < self._first < last
+        if is_range or (is_mask(address) and any(map(headings.is_length, names))):
             raise Unreadable(
                 f"{address[:80]} may say how far another row's address reaches: "
                 "write FIRST-LAST or ADDRESS/MASK on one line"
             )
-        if any(_OF_START(name) and headings.is_first(name) for name in names):
-            self._first = host_of(address)

@@ -98,12 +98,10 @@ class Table:
         place = max(columns.read, default=0)
         is_plain &= set(self._accounts.open) <= {place}
         is_plain &= not (self.grid.loose_extent or columns.has_extents(place))
-        alignment, fields = self._alignment(), Fields() if place or self.grid.has_arrays else None
+        fields = Fields(self.grid.header) if place or self.grid.has_arrays else None
         with self._naming_the_line():
-            for number, cells in self.grid:
+            for number, cells in self._alignment() or self.grid:
                 self._line = number
-                if alignment:
-                    alignment.require(cells)
                 if fields and 1 < len(cells) <= FIELD_CELLS:
                     fields.require_entry(cells)
                 if is_plain:
