@@ -28,6 +28,8 @@ def label(tmp_path, text):
         ("rule  src       dst\nweb   10.0.1.8  10.0.0.1\n      192.0.2.7  10.0.0.2\n", ":src"),
         ("rule  src        dst       gateway\n      192.0.2.2  10.0.0.2  10.0.1.2\n", ":dst"),
         ("src        dst       gateway\n192.0.2.2            10.0.1.2\n", ":dst"),
+        ("dst,src\n,10.0.1.7\n", ":dst"),
+        ("dst       src\n          10.0.1.7\n10.0.0.1  10.0.1.8\n", ":dst"),
     ],
 )
 def test_a_row_that_may_have_moved_under_its_headings_is_refused(tmp_path, text, column):
@@ -73,6 +75,10 @@ def test_a_row_whose_cell_is_sure_is_read_whatever_its_width(text, column):
         "prefix       name           vlan\n10.0.0.1/32  Guest network\n",
         "prefix       site   name\n10.0.0.1/32         Guest network\n",
         "prefix       site   name\n10.0.0.1/32  Paris Guest  network\n",
+        "       ip name       note\n10.0.0.1   lab slow  scan\n",
+        "name  ip\nGuest network  10.0.0.1\n",
+        "ip name\n0 10.0.0.1 lab\n",
+        "ip time name\n10.0.0.1 2027-01-04 10:00 lab\n",
     ],
 )
 def test_a_label_that_may_be_another_column_s_is_refused(tmp_path, text):
@@ -96,6 +102,12 @@ def test_a_label_that_may_be_another_column_s_is_refused(tmp_path, text):
 )
 def test_a_label_is_whole_however_its_line_is_spaced(tmp_path, text):
     assert label(tmp_path, text) == "Guest network"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R242: a blank leaves no trace between spaces")
+def test_a_blank_cell_moves_no_other_in_a_table_that_is_not_lined_up_on_the_left():
+    text = "     dst       src   gateway\n          10.0.0.1  10.0.1.7\n"
+    assert selected(text, "src") in (None, Addresses.parse(["10.0.0.1"]))
 
 
 def test_a_label_that_is_lined_up_under_its_heading_may_have_text_after_it(tmp_path):

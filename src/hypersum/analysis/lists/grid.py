@@ -71,7 +71,7 @@ def cell_at(cells: list[str], at: int) -> str:
 
 class Text(Grid):
     def __init__(self, text: str, column: str | None, has_labels: bool) -> None:
-        self._text, self._separator, self._has_labels = text, _separator_of(text), has_labels
+        self._text, self._separator, self.has_labels = text, _separator_of(text), has_labels
         self.is_spaced, self.header, self._start = self._separator == " ", [], 0
         self.is_tabbed = self._separator == "\t"
         self.places: Places | None = None  # Of headings that are lined up, if one of them picks a column.
@@ -130,7 +130,7 @@ class Text(Grid):
         has_others = any(len(cells) >= len(first) and cell_at(cells, at) for _, _, cells in titles)
         for number, line in islice(reversed(self._remarks.items()), MAX_TITLES if first[1:] else 0):
             remark = Remark(line, self._separator, first)
-            if remark.is_headings(column, has_others=has_others, has_labels=self._has_labels):
+            if remark.is_headings(column, has_others=has_others, has_labels=self.has_labels):
                 names = remark.names + [""] * (len(first) - len(remark.names))
                 titles = sorted([*titles, (number, "  ".join(names), names)])
                 break
@@ -141,7 +141,7 @@ class Text(Grid):
             self._require_no_entry(titles[titles.index(named[-1]) :], first)
             if self.is_spaced and len(aligned := re.split(r"\s\s+", line.strip())) >= max(len(first), 2):
                 self.header = aligned
-            if self.is_spaced and (self._has_labels or column in self.header):
+            if self.is_spaced and (self.has_labels or column in self.header):
                 places = Places(self._remarks.get(number, line), self.header)
                 self.places = places if places.are_lined_up else None
             if may_head_entries(self.heading(at)):
@@ -200,7 +200,7 @@ class Text(Grid):
             has_address |= is_address
             # In any other text, and before the address, # is a character like any other.
             begins = not kept and (at == len(cells) - 1 or (not is_whole and re.match(r"#\s|//", cell)))
-            if self._has_labels and (is_whole or (at == 1 and not self.header and re.match(r"#\S", cell))):
+            if self.has_labels and (is_whole or (at == 1 and not self.header and re.match(r"#\S", cell))):
                 begins = False
             if kept != cell and has_address and (is_address or begins) and not _FAILED_FORMULA(cell):
                 cells[at] = _before_remark(cell).strip()

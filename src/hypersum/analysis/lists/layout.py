@@ -10,6 +10,7 @@ from hypersum.analysis.notation import Unreadable
 
 FIELD_CELLS = 4  # A line that is one field of a record has no more, as in `Start Address : 192.0.2.5`.
 _OF_START = re.compile(r"start|first|begin|ip|addr", re.IGNORECASE).search  # A bare `low` is a severity.
+_HAS_LETTER = re.compile(r"[^\W\d]").search
 _EVENT = re.compile(r"start|stop|begin|end", re.IGNORECASE).fullmatch
 _OF_HOSTS = re.compile(r"addr|ip$", re.IGNORECASE).search  # Glued to any word, as in `clientip`.
 
@@ -23,11 +24,13 @@ class Alignment:
         self._named = [at for at, name in enumerate(grid.header) if name] or [0]
         self._picked = [at for at in (chosen, label) if at is not None]
         self._has_extents = headings.may_have_extents(grid.header)
-        self.matters = bool(self._picked) or self._has_extents
+        # Moved addresses may stand under the heading of labels, which then picks nothing.
+        names_labels = grid.has_labels and any(map(headings.is_label, grid.header))
+        self.matters = bool(self._picked) or self._has_extents or names_labels
 
     def __iter__(self) -> Iterator[Row]:
         for number, line, cells in self._grid.rows_with_text():
-            if len(cells) > 1 and not self._is_sure(line, cells):
+            if not self._is_sure(line, cells):
                 raise Unreadable(
                     "the cells of this row may not be under their headings: "
                     "give each column one heading, and put one comma or tab between the cells",
@@ -36,10 +39,16 @@ class Alignment:
             yield number, cells
 
     def _is_sure(self, line: str, cells: list[str]) -> bool:
+        if len(cells) == 1:  # It is read as it is, unless an empty cell of the chosen column came before it.
+            if self._chosen != 0 or len(self._grid.header) == 1:
+                return True
+            if line.startswith((",", ";", "|", "\t")):
+                return False
         places = self._grid.places
-        if places and self._picked and (texts := places.texts(line, max(self._picked))):
-            # Counting and looking must agree on where each picked cell starts and ends.
-            edges = {edge for at in self._picked for edge in (at, at + 1) if edge <= len(texts)}
+        if places and self._picked and (texts := places.texts(line)):
+            # Counting and looking must agree on where the first address starts, and on each picked cell.
+            first = next((at for at, cell in enumerate(cells) if starts_with_address(cell)), 0)
+            edges = {first, *self._picked, *(at + 1 for at in self._picked if at < len(texts))}
             return all(words_in(" ".join(texts[:at])) == words_in(" ".join(cells[:at])) for at in edges)
         filled = [at for at, cell in enumerate(cells) if cell]
         extra = filled[-1] + 1 - len(self._grid.header)
@@ -50,8 +59,9 @@ class Alignment:
         named = self._named
         if not (self._picked and self._grid.is_tabbed and len(filled) <= len(named)):
             return False
-        last = named[-1] if self._has_extents else max(self._picked)
-        return any(named[0] < at < last and at not in named for at in filled)
+        if not self._has_extents and all(self._grid.header[: max(self._picked)]):  # They come later.
+            return False
+        return any(named[0] < at < named[-1] and at not in named for at in filled)
 
     def _may_have_moved(self, cells: list[str], extra: int) -> bool:
         grid, chosen, label = self._grid, self._chosen or 0, self._label
@@ -68,8 +78,9 @@ class Alignment:
                 return True
         if label is None:
             return False
-        has_text = any(re.search(r"[^\W\d]", cells[at]) for at in range(label) if at not in found)
-        return has_text or not cell_at(cells, label) or (grid.is_spaced and label < len(grid.header) - 1)
+        own, others = cell_at(cells, label), [cells[at] for at in range(label) if at not in found]
+        may_be_another_s = not own or any(map(_HAS_LETTER, others)) or bool(others and not _HAS_LETTER(own))
+        return may_be_another_s or (grid.is_spaced and label < len(grid.header) - 1)
 
 
 class Fields:

@@ -17,19 +17,19 @@ class Places:
         self.are_lined_up = len(_RUN.findall(line)) > 1 and all(0 <= a < b for a, b in self._spans)
 
     def cells(self, line: str) -> list[str]:
-        """Cut at wide gaps, if that leaves one cell under each heading, and under no other."""
+        """Cut at wide gaps, if each heading then has one cell that starts or ends where it does."""
         runs = [*_RUN.finditer(line := line.expandtabs())]
         if len(runs) != len(self._spans) or not all(_is_one_cell(run[0]) for run in runs):
             return []
         limits = [*(start for start, _ in self._spans[1:]), len(line)]
         for run, (start, end), limit in zip(runs, self._spans, limits, strict=True):
-            if not (run.start() < end and start < run.end() <= limit):
+            if (run.start() != start and run.end() != end) or run.end() > limit:
                 return []
         return [run[0].strip('"') for run in runs]
 
-    def texts(self, line: str, last: int) -> list[str]:
-        """Cut where the headings start, up to the column `last`, unless that splits a word or joins cells."""
-        line, starts = line.expandtabs(), [start for start, _ in self._spans[1 : last + 2]]
+    def texts(self, line: str) -> list[str]:
+        """Return what stands under each heading but the last, unless that splits a word or joins cells."""
+        line, starts = line.expandtabs(), [start for start, _ in self._spans[1:]]
         texts = [line[start:end].strip() for start, end in pairwise([0, *starts])]
         is_clean = not any(line[start - 1 : start].strip() and line[start:] for start in starts)
         return texts if is_clean and all(map(_is_one_cell, texts)) else []
