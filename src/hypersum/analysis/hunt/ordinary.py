@@ -100,7 +100,7 @@ def tap_profile(today: Sequence[int], earlier: Sequence[Sequence[int]]) -> NDArr
     # One day's silence may have been a fault. Strays show that the tap was listening.
     if len(earlier) == 1 and sum(0 < count < STRAY_PACKETS for count in earlier[0]) < PROVING_HOURS:
         return np.where(idle, tap_hour(earlier[0]), usual)
-    if np.count_nonzero(seen[idle] >= STRAY_PACKETS) <= max(EVENT_HOURS, np.count_nonzero(idle) // 2):
+    if len(seen[idle & (seen >= STRAY_PACKETS)]) <= max(EVENT_HOURS, len(seen[idle]) // 2):
         return usual
     # A night's flood leaves the other idle hours as they were, so only those that lost their trickle count.
     return np.where(idle & (usual >= TRICKLE_PACKETS) & (FULL_SHARE * seen < usual), grown, usual)
