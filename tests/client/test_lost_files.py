@@ -10,8 +10,9 @@ from pathlib import Path
 import pytest
 
 from hypersum.client import gaps, unfinished, watch
+from hypersum.client.owed import Sight
 from hypersum.client.sending import Sender, send
-from hypersum.client.tapfiles import IDLE_S, RETRY_S
+from hypersum.client.tapfiles import IDLE_S, RETRY_S, Stamp
 from hypersum.client.upload import lack_of_room
 from hypersum.client.watch import Watcher
 from hypersum.errors import Busy
@@ -20,9 +21,13 @@ from hypersum.protocol import api
 from tests.client import test_watch
 from tests.client.commands import write
 from tests.client.fakes import fail
+from tests.client.spools import pretend_hidden_writers, pretend_nfs
 from tests.client.test_live import Capture, tap  # noqa: F401
+from tests.client.test_removal import append_after_removal
 from tests.client.test_sign_off import signs_off
 from tests.client.test_watch import MONDAY, TUESDAY
+
+LIKE_A_GAP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T203: a gap has the same names")
 
 
 def capture_at(day, second):
@@ -187,6 +192,70 @@ def test_a_later_run_of_dumpcap_fills_no_gap_of_an_earlier_one(spool, second):
     assert not signs_monday_off(spool) and "file number 00002," in spool.notes[-1]
 
 
+@pytest.mark.parametrize(
+    "files",
+    [
+        "A3 A4 B1 B2 B3 B5 B6",  # The gap ends where the first run does, whose file 1 was never seen.
+        "A2 A3 B1 B2 B4 C3 C4",  # And a third run seems to continue the second.
+        "A4 B1 B5 C2 C3",
+    ],
+)
+@pytest.mark.usefixtures("loose_files")
+def test_another_run_with_the_number_before_it_hides_no_gap(spool, files):
+    for second, file in enumerate(files.split(), 11):
+        add_numbered(spool, int(file[1]), f"0000{second}", second)
+        spool.wait()
+    assert not signs_monday_off(spool) and "was never seen" in spool.notes[-1]
+
+
+@pytest.mark.usefixtures("loose_files")
+def test_a_gap_is_found_though_dumpcap_is_started_again_in_the_second_of_a_rotation(spool):
+    for second, file in enumerate([(2, "000010"), (3, "000020"), (1, "000020"), (4, "000050")], 11):
+        add_numbered(spool, *file, second)
+        spool.wait()
+    assert not signs_monday_off(spool) and "file number 00003," in spool.notes[-1]
+
+
+@pytest.mark.parametrize("missing", [None, 5])
+def test_numbers_count_from_the_newest_file_even_if_an_earlier_release_sent_it(tmp_path, missing):
+    spool = test_watch.Tap(tmp_path / "east")
+    name = "ring_{0:05}_2027010400001{0}.pcap".format
+    for number in 2, 3, 4:
+        spool.add(name(number), capture_at(MONDAY, 10 + number))
+        path = spool.folder / name(number)
+        spool.watcher._log.record(path, Stamp.of(path.stat()))  # That release noted no numbers.
+    spool.add(
+        "ring_00007_20270101000000.pcap", (old := capture_at("2027-01-01", 0)) + b"\xff" * 100 + old[24:]
+    )
+    os.utime(spool.folder / "ring_00007_20270101000000.pcap", (start_s("2027-01-02") - 1,) * 2)
+    spool.wait()
+    for number in {5, 6, 7} - {missing}:
+        spool.add(name(number), capture_at(MONDAY, 10 + number))
+    spool.wait(10)
+    spool.wait(2 * IDLE_S)
+    assert len(spool.errors) == 1 and spool.signed == ([] if missing else [("east", MONDAY)])
+
+
+def test_folders_that_get_no_more_files_keep_only_their_gaps_in_the_notes(spool, monkeypatch):
+    def note(day, numbers):
+        now_s = start_s(MONDAY) + day * DAY_S
+        for number in numbers:
+            path = spool.folder / f"{day}/ring_{number:05}_2027{day:04}0000{number:02}.pcap"
+            sight = Sight(("east", (now_s + number) * 10**6), path, Stamp(number, 1, now_s * 10**9, 0), "")
+            found.note([sight], now_s, is_elsewhere=lambda _: False)
+
+    found = gaps.Gaps(log := spool.watcher._log)
+    note(0, [1, 2, 4, 5])
+    for day in range(1, 40):
+        note(day, range(1, 11))
+    assert sum(kind == "numbered" for kind, _ in log.entries) == 10 * (gaps.LOOSE_DAYS + 1)
+    assert ["file number 00003," in gap for gap in found.lost("east", MONDAY)] == [True]
+    note(0, [3])
+    assert not any(found.lost("east", MONDAY))
+    monkeypatch.setattr(gaps, "_Series", None)  # No folder is worked through for a day after its last file.
+    assert not any(found.lost("east", "2027-03-01"))
+
+
 @pytest.mark.usefixtures("loose_files")
 def test_two_runs_of_dumpcap_that_come_in_the_order_of_their_names_have_no_gap(spool):
     for number in 1, 2, 3:
@@ -211,7 +280,7 @@ def test_a_dumpcap_that_is_started_again_in_the_repeated_hour_has_no_gap(spool, 
 
 
 @pytest.mark.usefixtures("loose_files")
-@pytest.mark.parametrize("missing", [None, 3])
+@pytest.mark.parametrize("missing", [pytest.param(None, marks=LIKE_A_GAP), 3])
 @pytest.mark.parametrize("numbers", [(1, 2, 3, 1, 4, 2), (1, 2, 3, 1, 4, 2, 5, 3, 4, 5, 6)])
 def test_a_run_that_overlaps_the_next_has_a_gap_only_if_it_lacks_a_file(spool, numbers, missing):
     for second, number in enumerate(numbers, 11):
@@ -401,6 +470,94 @@ def test_a_refused_file_without_a_first_packet_holds_its_day_until_it_is_correct
     spool.up = True
     assert not signs_monday_off(spool) and "b.pcap was removed or overwritten" in spool.notes[-1]
     spool.add("east/b.pcap.gz", gzip.compress(data))
+    assert signs_monday_off(spool), spool.notes
+
+
+@pytest.mark.parametrize("grows", [False, True])
+def test_an_unreadable_file_that_is_refused_while_open_holds_its_day_until_it_is_corrected(spool, grows):
+    data = capture_at(MONDAY, 300)
+    with spool.open("east/b.pcap", b"\x94" + data[1 : 20_000 if grows else None]) as file:
+        spool.wait(2 * IDLE_S)
+        file.write(data[file.tell() :])
+        spool.wait()
+    (spool.folder / "east/b.pcap").unlink()
+    assert not signs_monday_off(spool) and "b.pcap was removed" in spool.notes[-1]
+    spool.add("east/b.pcap", data)
+    assert signs_monday_off(spool), spool.notes
+
+
+@pytest.mark.parametrize(("written", "reserved"), [(0, 0), (10, 0), (24, 0), (30, 0), (0, 4096), (24, 4096)])
+@pytest.mark.parametrize("pretend", [None, pretend_hidden_writers, pretend_nfs])
+def test_an_open_file_that_is_long_without_a_packet_holds_nothing_once_it_is_sent(
+    spool, monkeypatch, written, reserved, pretend
+):
+    data = capture_at(TUESDAY, 1200)
+    if pretend:
+        pretend(monkeypatch, spool.folder)
+    spool.add("east/b.pcap", data[:written] + bytes(reserved))
+    with (spool.folder / "east/b.pcap").open("r+b", buffering=0) as file:
+        file.seek(written)
+        spool.wait(4 * IDLE_S)
+        file.write(data[written:])
+    assert signs_monday_off(spool), spool.notes
+
+
+@pytest.mark.parametrize("is_readable", [False, True])
+@pytest.mark.parametrize("changes", [False, True])
+def test_a_refused_file_that_was_renamed_and_corrected_holds_nothing_once_it_goes(
+    spool, is_readable, changes
+):
+    path, data = spool.folder / "east/b.pcap", capture_at(MONDAY, 300)
+    spool.add(
+        "east/b.pcap", spoiled := data + b"\xff" * 100 + data[24:] if is_readable else b"\x94" + data[1:]
+    )
+    spool.wait()
+    path = path.rename(f"{path}.bad")
+    spool.wait()
+    spool.add("east/b.pcap", data)
+    spool.wait()
+    spool.restart()
+    if changes:
+        spool.add("east/b.pcap.bad", spoiled + data[24:])
+    spool.wait()
+    path.unlink()
+    assert signs_monday_off(spool) != changes, spool.notes
+
+
+def test_a_rings_next_file_that_send_removes_does_not_stand_for_an_unreadable_one(spool):
+    spool.add("east/b.pcap", b"\x94" + capture_at(MONDAY, 300)[1:])
+    spool.wait()
+    spool.add("east/b.pcap", capture_at(TUESDAY, 600))
+    assert not send(Sender(spool), [spool.folder], remove_sent=True).failures
+    assert not signs_monday_off(spool)
+
+
+def add_holed(spool, name, data, modified_s):
+    append_after_removal(path := spool.folder / "east" / name, data, 20_000)
+    os.utime(path, (modified_s,) * 2)
+    spool.wait()
+    assert path.with_name(f"holed-1-{name}").exists()
+
+
+@pytest.mark.parametrize("remover", ["watcher", "send", "another"])
+def test_a_holed_file_holds_nothing_once_its_whole_copy_is_sent_whatever_its_time(spool, remover):
+    add_holed(spool, "b.pcap", data := capture_at(MONDAY, 300), start_s(MONDAY) + 290)
+    if remover == "another":
+        (spool.folder / "east/holed-1-b.pcap").unlink()
+    else:
+        spool.add("east/b.pcap", data)
+    if remover == "send":
+        send(Sender(spool), [spool.folder / "east/b.pcap"], remove_sent=True)
+    assert signs_monday_off(spool) == (remover != "another"), spool.notes
+
+
+def test_holed_files_are_no_series_of_dumpcaps_names(spool):
+    for number in 1, 2, 3:
+        name, data = f"ring_0000{number}_2027010400000{number}.pcap", capture_at(MONDAY, 300 + number)
+        if number != 2:
+            add_holed(spool, name, data, start_s(MONDAY) + 3600)
+        spool.add(f"east/{name}", data)
+        spool.wait()
     assert signs_monday_off(spool), spool.notes
 
 

@@ -1,5 +1,6 @@
 """On an NFS server, a file that no local process has open may still be a tap's open one."""
 
+import os
 import socket
 from contextlib import suppress
 from pathlib import Path
@@ -85,6 +86,16 @@ def test_a_file_is_kept_while_the_server_restarts(tmp_path, machine, spool, name
     assert is_kept_and_holds_its_day(spool)
     write(machine / name, b"" if name == ETAB else IDLE.encode())
     assert is_kept_and_holds_its_day(spool)
+
+
+def test_an_exports_disk_is_asked_at_most_once_since_it_may_hang(machine, monkeypatch):
+    write(machine / ETAB, b"/served\t*(rw)\n/public\t*(ro)\n")
+    write(machine / "etc/exports", b"/served/ *(rw)\n/public *(ro)\n/link *(rw)\n")
+    asked = []
+    with monkeypatch.context() as patch:
+        patch.setattr(os.path, "realpath", lambda path: asked.append(str(path)) or "/target")
+        folders = [nfs.SERVER.folders() for _ in range(3)]
+    assert asked == ["/link"] and folders[-1] == {Path("/served"), Path("/link"), Path("/target")}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="T184: nothing shows this server")

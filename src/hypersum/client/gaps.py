@@ -17,13 +17,15 @@ from msgspec.structs import replace
 from hypersum.client.owed import Sight
 from hypersum.client.sent_log import SentLog, Table
 from hypersum.client.series import writer_of
-from hypersum.client.tapfiles import day_at
+from hypersum.client.tapfiles import day_at, is_set_aside
 from hypersum.paths import real_path
+from hypersum.periods import DAY_S
 
 _NUMBERED = re.compile(r"_(\d{5})_(\d{14})(?!\d)")
 _FIRST = 1  # A dumpcap begins here. After 99,999 it goes on with 0.
 # The latest files are kept apart, since one that comes late can show two of them to be of different runs.
 LOOSE_FILES = 200
+LOOSE_DAYS = 7  # Unless their writer has had no file for so long, as in an earlier day's folder.
 _RECENT_STRETCHES = 20  # A file continues none that ended before so many others.
 
 _Writer = tuple[str, bytes]  # Its tap, and what its paths have in common.
@@ -51,9 +53,12 @@ class _Place(Struct, frozen=True, order=True):
         return by_name
 
     def surely_follows(self, other: "_Place") -> bool:
+        """Within one second, a lower number may be the later, if dumpcap was started again."""
+        if self.time < other.time:
+            return False
         if self.first_us and other.first_us:
-            return self.name > other.name and self.first_us >= other.first_us
-        return self.name > other.name and self.modified_ns >= other.modified_ns
+            return (self.first_us, self.name) > (other.first_us, other.name)
+        return (self.modified_ns, self.name) > (other.modified_ns, other.name)
 
     def nearness(self, other: "_Place") -> tuple[bool, int, _Name]:
         """Of the files that may be the one before it, that one has the highest."""
@@ -100,12 +105,13 @@ class _Series:
             self.stretches = [*(one for one in known if one is not before and one is not after), joined]
 
     def _adjoins(self, stretch: _Stretch, place: _Place) -> bool:
-        """If one of its numbers has come again between them, they are of different runs."""
+        """If the numbers have begun again between them, they are of different runs."""
         first, last = stretch.first, stretch.last
         if place.number != last.number + 1 or place.time < last.time:
             return False
-        again = (one.first for one in self.stretches if first.number <= one.first.number <= last.number)
-        return not any(start.surely_follows(last) and place.surely_follows(start) for start in again)
+        others = (one for one in self.stretches if not _is_set_back(one, first, goes_on=False))
+        again = (end for one in others for end in (one.first, one.last) if end.number <= last.number)
+        return not any(end.surely_follows(last) and place.surely_follows(end) for end in again)
 
     def _has(self, stretch: _Stretch, place: _Place) -> bool:
         """Once a clock has been set back, a later run's file may have a time that an earlier run spans."""
@@ -121,24 +127,17 @@ class _Series:
         ending = defaultdict[int, list[_Stretch]](list)
         for stretch in self.stretches:
             ending[stretch.last.number].append(stretch)
-        earlier, before, was_counted = None, None, False
+        before, was_counted = None, False
         for stretch in sorted(self.stretches, key=lambda stretch: stretch.first):
             first = stretch.first
             # Then it may be of the same run as the stretch before it in time.
             goes_on = before is not None and before.last.number < first.number
             origins = [one for one in ending[first.number - 1] if _is_set_back(one, first, goes_on=goes_on)]
-            # Or its run went on after the next had started, whose own files lie on both sides of it.
-            overlaps = (
-                earlier
-                and before
-                and earlier in ending[first.number - 1]
-                and before.last.surely_follows(first)
-            )
             has_start = start.name in (first.name, stretch.last.name) or stretch.spans(start)
             is_counted = first.follows(start) or (was_counted and goes_on and not has_start)
-            if is_counted and first.number > _FIRST and not (origins or overlaps):
+            if is_counted and first.number > _FIRST and not origins:
                 yield stretch
-            earlier, before = before, stretch
+            before = stretch
             was_counted = is_counted or any(not start.follows(one.last) for one in origins)
 
     def first_day_of_gap(self, first: _Place) -> str:
@@ -147,9 +146,9 @@ class _Series:
 
 
 def _is_set_back(stretch: _Stretch, place: _Place, *, goes_on: bool) -> bool:
-    """Return whether a file with the next number but an earlier name came after a stretch's last file."""
+    """Return whether a file came just after a stretch's last file, though it has an earlier name."""
     last = stretch.last
-    if place.time >= last.time:
+    if place.number != last.number + 1 or place.time >= last.time:
         return False
     if place.follows(last):  # Summer time has ended.
         return True
@@ -162,44 +161,74 @@ def _compare(one: _Place, other: _Place) -> int:
     return one.follows(other) - other.follows(one)
 
 
+def _numbered(sights: Iterable[Sight], now_s: float) -> Iterator[tuple[Sight, _Writer, _Place]]:
+    for sight in sights:
+        if (name := _NUMBERED.search(sight.path.name)) and not is_set_aside(sight.path):
+            path, modified_ns = real_path(sight.path.parent) / sight.path.name, sight.stamp.modified_ns
+            place = _Place(
+                name[2], int(name[1]), modified_ns, sight.day(now_s), os.fsencode(path), sight.key[1]
+            )
+            yield sight, (sight.key[0], os.fsencode(writer_of(path))), place
+
+
 class Gaps:
     def __init__(self, log: SentLog) -> None:
         self._starts = Table(log, "starts", tuple[str, bytes], _Place)  # By writer, where it counts from.
         self._joined = Table(log, "stretches", tuple[str, bytes], tuple[_Stretch, ...])
         self._loose = Table(log, "numbered", tuple[tuple[str, bytes], tuple[str, int]], _Stretch)
 
-    def note(self, sights: Iterable[Sight], now_s: float, is_elsewhere: Callable[[Sight], bool]) -> None:
-        """Note files that are new or have changed. One that belongs to a series elsewhere begins none."""
+    def note(
+        self,
+        sights: Iterable[Sight],
+        now_s: float,
+        is_elsewhere: Callable[[Sight], bool],
+        present: Iterable[Sight] = (),
+    ) -> None:
+        """Note files that are new or have changed. One that belongs to a series elsewhere begins none.
+
+        A series begins at the newest of its files that are `present`, even if that has been sent.
+        """
         found = defaultdict[_Writer, list[_Place]](list)
-        for sight in sights:
-            if name := _NUMBERED.search(sight.path.name):
-                path, modified_ns = real_path(sight.path.parent) / sight.path.name, sight.stamp.modified_ns
-                place = _Place(
-                    name[2], int(name[1]), modified_ns, sight.day(now_s), os.fsencode(path), sight.key[1]
-                )
-                writer = sight.key[0], os.fsencode(writer_of(path))
-                if writer in self._starts or not is_elsewhere(sight):
+        for sight, writer, place in _numbered(sights, now_s):
+            if writer in self._starts or not is_elsewhere(sight):
+                found[writer].append(place)
+        if unbegun := {writer for writer in found if writer not in self._starts}:
+            for _, writer, place in _numbered(present, now_s):
+                if writer in unbegun:
                     found[writer].append(place)
         for writer, places in found.items():
-            ordered = sorted(sorted(places), key=cmp_to_key(_compare))
+            ordered = sorted(sorted(set(places)), key=cmp_to_key(_compare))
             start = self._starts.get(writer)
             for place in ordered if start else ordered[-1:]:
                 self._starts.put(writer, start := (start or place).seen_as(place))
                 file = self._loose.get((writer, place.name)) or _Stretch(place, place, day_at(now_s))
                 seen = file.first.seen_as(place)
                 self._loose.put((writer, place.name), replace(file, first=seen, last=seen))
-            if earliest := self._loose_files(writer)[:-LOOSE_FILES]:
+        if found:
+            self._join(idle_since=day_at(now_s - LOOSE_DAYS * DAY_S))
+
+    def _join(self, idle_since: str) -> None:
+        for writer, files in self._loose_files().items():
+            is_idle = all(file.found_on < idle_since for file in files)
+            if earliest := files if is_idle else files[:-LOOSE_FILES]:
                 self._joined.put(writer, tuple(_Series(self._joined.get(writer, ()), earliest).stretches))
                 for file in earliest:
                     self._loose.put((writer, file.first.name), None)
 
-    def _loose_files(self, writer: _Writer) -> list[_Stretch]:
-        return [self._loose[key] for key in sorted(key for key in self._loose if key[0] == writer)]
+    def _loose_files(self) -> defaultdict[_Writer, list[_Stretch]]:
+        files = defaultdict[_Writer, list[_Stretch]](list)
+        for key in sorted(self._loose):
+            files[key[0]].append(self._loose[key])
+        return files
 
     def lost(self, tap: str, day: str) -> Iterator[str]:
-        for writer in (writer for writer in self._starts if writer[0] == tap):
-            series = _Series(self._joined.get(writer, ()), self._loose_files(writer))
-            for stretch in series.after_gaps(self._starts[writer]):
+        loose = self._loose_files()
+        for writer, start in self._starts.items():
+            joined, files = self._joined.get(writer, ()), loose[writer]
+            if writer[0] != tap or all(one.found_on < day for one in (*joined, *files)):
+                continue
+            series = _Series(joined, files)
+            for stretch in series.after_gaps(start):
                 if day <= stretch.found_on and series.first_day_of_gap(stretch.first) <= day:
                     yield (
                         f"file number {stretch.first.number - 1:05}, which came before "

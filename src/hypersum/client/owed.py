@@ -57,9 +57,10 @@ class Debt(Struct, frozen=True):
     gone_on: str = ""  # The day on which it was missed.
     hides_others: bool = False  # Then only its return settles it.
     is_refused: bool = False  # Then a corrected copy settles it, even a shorter one.
+    is_corrected: bool = False  # It is settled, and kept only so that its file isn't owed anew.
 
     def is_unreadable(self, key: CaptureKey) -> bool:
-        """Whether it was refused when closed, and has no first packet to be known by."""
+        """Whether it was refused, and has no first packet to be known by."""
         return self.is_refused and not (key[1] or self.is_open)
 
 
@@ -110,7 +111,8 @@ class Owed:
         if sight.codec and is_open and key[1] and (key in self._sent or debts.keys() - {inode}):
             return  # A compressor is at work. Its file is measured once it is whole.
         copy = self._copy_of(sight, may_read=bool(key[1]) and not is_open)
-        if (earlier := debts.get(inode)) and earlier.is_unreadable(key) and not earlier.gone_on:
+        earlier = debts.get(inode)
+        if earlier and (earlier.is_corrected or (earlier.is_unreadable(key) and not earlier.gone_on)):
             return  # It is met again, unchanged.
         if earlier := debts.pop(inode, None):
             # An open file that shrinks may only have given back reserved room.
@@ -154,11 +156,11 @@ class Owed:
 
     def note_refusal(self, sight: Sight) -> None:
         debt = (debts := self._debts.get(sight.key, {})).get(sight.stamp.inode)
-        if not (debt or sight.key[1] or is_set_aside(sight.path)) and _is_in_place(sight):
+        is_noted = debt and debt.is_unreadable(sight.key)
+        if not (is_noted or sight.key[1] or is_set_aside(sight.path)) and _is_in_place(sight):
             # Nothing shows how early its packets are.
             debt = Debt(os.fsencode(sight.path), self._copy_of(sight, may_read=False), False, since="")
-            if any(_corrects(one, debt) for one in self._paths.values()):
-                return
+            debt = replace(debt, is_corrected=any(_corrects(one, debt) for one in self._paths.values()))
         if debt:
             self._debts.put(sight.key, debts | {sight.stamp.inode: replace(debt, is_refused=True)})
 
@@ -172,18 +174,26 @@ class Owed:
             self._pay(sight, self._copy_of(sight), was_in_place=_is_in_place(sight))
 
     def settle_removed(self, sight: Sight, length: int) -> None:
-        """The same, for one that `send` has removed."""
+        """The same, for one that `send` has removed, or a holed one whose whole copy is acknowledged."""
         copy = Copy(sight.codec, sight.stamp.size, sight.stamp.modified_ns, length)
         self._pay(sight, copy, was_in_place=True)
         debts = self._debts.get(unbegun := (sight.key[0], 0), {})
-        self._debts.put(unbegun, {one: debt for one, debt in debts.items() if not _is_it(sight, one, debt)})
+
+        def is_paid(inode: int, debt: Debt) -> bool:
+            if debt.is_unreadable(unbegun):
+                return _is_unchanged(sight, inode, debt) or _corrects(sight, debt)
+            return _is_it(sight, inode, debt)
+
+        self._debts.put(unbegun, {one: debt for one, debt in debts.items() if not is_paid(one, debt)})
 
     def _pay(self, sight: Sight, copy: Copy, *, was_in_place: bool) -> None:
         key, debts = sight.key, self._debts.get(sight.key, {})
         if not key[1]:
             return
         left = {
-            inode: debt for inode, debt in debts.items() if not (debt.is_refused or copy.covers(debt.copy))
+            inode: replace(debt, is_corrected=True, gone_on="") if debt.is_refused else debt
+            for inode, debt in debts.items()
+            if debt.is_refused or not copy.covers(debt.copy)
         }
         if own := debts.get(inode := sight.stamp.inode):
             if not was_in_place:
@@ -206,6 +216,8 @@ class Owed:
             return {writer_of(one.path): one.key for one in sorted(sights) if one.key in self._keys}
 
         def what_is_left(key: CaptureKey, inode: int, debt: Debt) -> Debt | None:
+            if debt.is_corrected:
+                return _while_it_stays(inode, debt, sights)
             if debt.is_unreadable(key):
                 return _what_is_left_of_unreadable(inode, debt, sights, now_s)
             if not key[1] and (found := next((one for one in sights if _is_it(one, inode, debt)), None)):
@@ -265,13 +277,20 @@ def _plain(path: Path) -> Path:
     return (uncompressed_name(path) or path).absolute()
 
 
+def _is_unchanged(sight: Sight, inode: int, debt: Debt) -> bool:
+    return sight.stamp[:3] == (inode, debt.copy.size, debt.copy.modified_ns)
+
+
+def _while_it_stays(inode: int, debt: Debt, sights: list[Sight]) -> Debt | None:
+    return replace(debt, gone_on="") if any(_is_unchanged(one, inode, debt) for one in sights) else None
+
+
 def _what_is_left_of_unreadable(inode: int, debt: Debt, sights: list[Sight], now_s: float) -> Debt | None:
     """A corrected copy is owed in its place."""
     if any(_corrects(one, debt) for one in sights):
-        return None
-    if any(one.stamp[:3] == (inode, debt.copy.size, debt.copy.modified_ns) for one in sights):
-        return replace(debt, gone_on="")
-    return replace(debt, gone_on=debt.gone_on or day_at(min(debt.copy.modified_ns / 1e9, now_s)))
+        return _while_it_stays(inode, replace(debt, is_corrected=True), sights)
+    gone_on = debt.gone_on or day_at(min(debt.copy.modified_ns / 1e9, now_s))
+    return _while_it_stays(inode, debt, sights) or replace(debt, gone_on=gone_on)
 
 
 def _is_in_place(sight: Sight) -> bool:

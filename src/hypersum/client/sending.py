@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
-from functools import cache
+from functools import cache, partial
 from io import FileIO
 from pathlib import Path
 from typing import TypeVar
@@ -292,12 +292,12 @@ class _Batch:
                 self._remove(outcome.path, outcome.stamp, was_open=outcome.was_open)
 
     def _remove(self, path: Path, stamp: Stamp, *, was_open: bool) -> None:
+        by_hand = SentByHand(self._sender.cluster.config.ca_certificate)
+        tell = partial(by_hand.tell, self._sender.tap_of(path))
         if not was_open:
-            SentByHand(self._sender.cluster.config.ca_certificate).tell(
-                self._sender.tap_of(path), path, stamp
-            )
+            tell(path, stamp)
         try:
-            if was_open or not tapfiles.remove_sent(path, stamp):
+            if was_open or not tapfiles.remove_sent(path, stamp, on_holed=tell):
                 self._sender.on_note(f"{path}: not removed: it is open, or has changed since it was sent")
         except HypersumError as error:
             self._fail(error)

@@ -7,7 +7,7 @@ early loses packets, so removal needs the kernel's word that nobody is writing i
 import os
 import re
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 from itertools import count, takewhile
@@ -212,17 +212,23 @@ def _start_of(path: Path, _: Stamp) -> bytes | None:
     return None
 
 
-def remove_sent(path: Path, sent: Stamp, *, confirmed: bool = True) -> bool:
+_OnHoled = Callable[[Path, Stamp], None]
+
+
+def remove_sent(
+    path: Path, sent: Stamp, *, confirmed: bool = True, on_holed: _OnHoled = lambda *_: None
+) -> bool:
     """Remove a file if it is closed and just as it was sent. Return whether it is gone.
 
     Unless the cluster has just `confirmed` it, it only gets a new name, under which it is sent again.
     So a file that can't be removed isn't sent over and over.
+    Its holed copies go first, and `on_holed` is told of each once all its bytes are known to be sent.
     """
     try:
         if not (before := _closed(path)) or before[0] != sent:
             return False
         if confirmed:
-            _remove_holed_copies(path, sent)
+            _remove_holed_copies(path, sent, on_holed)
         # tcpdump may reuse the name between a check and an unlink, so the last check is made under
         # a name that it won't open. A file left under that name is sent like any other.
         aside = path.with_name(f"kept-{time.time_ns()}{path.suffix}")
@@ -264,14 +270,16 @@ def _holed_names(path: Path) -> Iterator[Path]:
     return (path.with_name(f"holed-{number}-{path.name}") for number in count(1))
 
 
-def _remove_holed_copies(path: Path, sent: Stamp) -> None:
+def _remove_holed_copies(path: Path, sent: Stamp, on_holed: _OnHoled) -> None:
     """Its source may have been compressed since. The last goes first, so that their numbers have no gap."""
     for name in filter(None, (path, uncompressed_name(path))):
         with suppress(OSError):
             copies = list(takewhile(os.path.lexists, _holed_names(name)))
             for holed in [name] * (name != path and _begins_with_a_hole(name)) + copies[::-1]:
                 stamp, is_part = Stamp.of(holed.stat()), _is_part(holed, of=path, unpacked=name != path)
-                is_gone = is_part and Stamp.of(path.stat()) == sent and remove_sent(holed, stamp)
+                if is_sent := is_part and Stamp.of(path.stat()) == sent:
+                    on_holed(holed, stamp)
+                is_gone = is_sent and remove_sent(holed, stamp)
                 if not is_gone and holed != name:
                     break
 

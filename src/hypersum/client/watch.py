@@ -205,8 +205,9 @@ class Watcher:
         self._gaps.note((sight for sight, _ in removed), now_s, is_elsewhere=lambda _: True)
         for sight, length in removed:
             self._owed.settle_removed(sight, length)
-        self._gaps.note((file.sight for file in met), now_s, is_elsewhere=self._owed.knows)
-        self._owed.look([file.sight for file in self._files.values()], began_s, now_s)
+        present = [file.sight for file in self._files.values()]
+        self._gaps.note((file.sight for file in met), now_s, is_elsewhere=self._owed.knows, present=present)
+        self._owed.look(present, began_s, now_s)
         for file in sorted(changed, key=lambda file: file.sight.codec):  # A compressor's input comes first.
             if file.state == "new":
                 self._owed.note(file.sight, now_s, is_open=not file.closed)
@@ -346,7 +347,7 @@ class Watcher:
                 confirmed = self._following.is_held(path, file.mark)
             self._log.sync()
             try:
-                if tapfiles.remove_sent(path, file.stamp, confirmed=confirmed):
+                if tapfiles.remove_sent(path, file.stamp, confirmed=confirmed, on_holed=self._settle_holed):
                     del self._files[path]
                     self._forget(path, file.mark)
                 else:
@@ -354,6 +355,10 @@ class Watcher:
             except HypersumError as error:
                 self._sender.on_file(error)
                 file.retry_s = self._clock() + RETRY_S
+
+    def _settle_holed(self, path: Path, stamp: Stamp) -> None:
+        self._owed.settle_removed(Sight((self._sender.tap_of(path), 0), path, stamp, ""), stamp.size)
+        self._log.sync()
 
     def _forget(self, path: Path, mark: Mark | None) -> None:
         """A copy that is spooled later is there to be sent again, as after a loss."""
