@@ -8,5 +8,5 @@ Status: open in part. A gap can be missed if dumpcap is also started again in th
 - **Fix:** Of two files, the later is the one that two of three signs call later: the time in its name, its first packet's time and its number (`_Place.follows`). The packet's time alone would let one stray timestamp hide all later gaps. A file without packets goes by its name, unless it has the next number, was modified later and is named at most an hour earlier.
 - **Since then:** A dumpcap that was started again within the repeated hour did pass for a gap, in tests with dumpcap's names. The stretches of [T200](T200.md) end that, and have replaced the rule for files without packets.
 - **Cost:** Nothing more is read.
-- **Still open:** If dumpcap is started again within the repeated hour, a file of one run can stand for the other's lost one of that number. Only the packets' times could show that, and one stray time would then hold a whole day for good. Several starts in that hour can still pass for a gap.
+- **Still open:** If dumpcap is started again within the repeated hour, a file of one run can stand for the other's lost one of that number. Only the packets' times could show that, and one stray time would then hold a whole day for good. A start in that hour can still pass for a gap, if both runs have the same numbers in it.
 - **Test:** `test_dumpcaps_numbers_have_no_gap_when_summer_time_ends` and `test_a_dumpcap_that_is_started_again_in_the_repeated_hour_has_no_gap`, in `tests/client/test_lost_files.py`. `test_a_gap_is_found_in_the_repeated_hour_though_dumpcap_is_started_again_in_it` is expected to fail.

@@ -5,6 +5,7 @@
 import gzip
 import os
 import random
+import time
 from pathlib import Path
 
 import pytest
@@ -271,9 +272,9 @@ def test_two_runs_of_dumpcap_that_come_in_the_order_of_their_names_have_no_gap(s
 def test_a_dumpcap_that_is_started_again_in_the_repeated_hour_has_no_gap(spool, has_packets, restart):
     spool.now_s -= 3600  # An empty file's day is that of its last change.
     times = [f"02{minute}000" for minute in range(6)] * 2 + ["030000", "031000"]
-    for index, time in enumerate(["015000", *times]):
+    for index, local_time in enumerate(["015000", *times]):
         number = index + 1 - restart * (index >= restart)
-        add_numbered(spool, number, time, (10 + index) * has_packets)
+        add_numbered(spool, number, local_time, (10 + index) * has_packets)
         spool.wait()
     spool.now_s += 3600
     assert signs_monday_off(spool), spool.notes
@@ -529,6 +530,17 @@ def test_a_rings_next_file_that_send_removes_does_not_stand_for_an_unreadable_on
     spool.wait()
     spool.add("east/b.pcap", capture_at(TUESDAY, 600))
     assert not send(Sender(spool), [spool.folder], remove_sent=True).failures
+    assert not signs_monday_off(spool)
+
+
+def test_a_rings_earlier_file_that_send_removed_does_not_stand_for_an_unreadable_one(spool):
+    spool.add("east/b.pcap", capture_at(MONDAY, 200))
+    assert not send(Sender(spool), [spool.folder], remove_sent=True).failures
+    spool.add("east/b.pcap", b"\x94" + capture_at(MONDAY, 300)[1:])
+    os.utime(path := spool.folder / "east/b.pcap", (max(time.time() + 1, spool.now_s),) * 2)
+    spool.wait()
+    path.unlink()
+    spool.restart()  # It reads the list of removed files again.
     assert not signs_monday_off(spool)
 
 

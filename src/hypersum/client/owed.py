@@ -181,7 +181,8 @@ class Owed:
 
         def is_paid(inode: int, debt: Debt) -> bool:
             if debt.is_unreadable(unbegun):
-                return _is_unchanged(sight, inode, debt) or _corrects(sight, debt)
+                came_later = sight.stamp.changed_ns >= debt.copy.modified_ns  # It may be told of again.
+                return _is_unchanged(sight, inode, debt) or (came_later and _corrects(sight, debt))
             return _is_it(sight, inode, debt)
 
         self._debts.put(unbegun, {one: debt for one, debt in debts.items() if not is_paid(one, debt)})
