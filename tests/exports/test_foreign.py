@@ -1,7 +1,9 @@
 """Exports read back as the day that they came from, and so do other tools' matrices."""
 
+import errno
 import io
 import json
+import os
 import tarfile
 
 import graphblas
@@ -16,6 +18,7 @@ from hypersum.analysis.export import files
 from hypersum.analysis.export.files import export
 from hypersum.analysis.export.grb import write_grb
 from hypersum.analysis.view import View
+from hypersum.errors import HypersumError
 from tests.exports.samples import DAY, in_order, random_cells, view_of
 from tests.exports.samples import hypersum as run
 
@@ -196,3 +199,24 @@ def test_another_exports_rest_is_refused_though_it_has_as_many_packets(tmp_path,
     (tmp_path / "hidden").replace(tmp_path / "plain")
     with pytest.raises(hypersum.HypersumError, match="another export"):
         hypersum.read(tmp_path / "plain")
+
+
+def test_a_folder_that_cannot_be_listed_is_not_left_out_of_a_sum(tmp_path, monkeypatch):
+    def refusing(real):
+        def listing(path):
+            if os.fspath(path).endswith(shut):
+                raise PermissionError(errno.EACCES, "Permission denied", os.fspath(path))
+            return real(path)
+
+        return listing
+
+    for name, packets in ("a", 1), ("b/deeper", 2), ("lost+found", 4):
+        (tmp_path / name).mkdir(parents=True)
+        challenge_tar(tmp_path / name / "0.tar", [((10, 0, 0, 1), (10, 0, 0, 2), packets)])
+    for name in "listdir", "scandir":
+        monkeypatch.setattr(os, name, refusing(getattr(os, name)))
+    shut = "/lost+found"
+    assert hypersum.read(tmp_path, byte_order="reversed").sum() == 3
+    shut = "/deeper"
+    with pytest.raises(HypersumError, match=r"Permission denied.*deeper"):
+        hypersum.read(tmp_path, byte_order="reversed")

@@ -90,3 +90,10 @@ def test_the_pass_after_a_find_counts_its_reads_towards_its_rate(tmp_path):
 
     rate = SEEK_BYTES / BUSY_S  # So a blob's share of time is as long as its read.
     run(scenario, tmp_path, repair_bytes_per_s=rate / SLOW_SHARE, scrub_bytes_per_s=rate)
+
+
+def test_a_find_does_not_wait_for_the_slow_scrubs_next_read(tmp_path):
+    async def scenario(site):
+        await find_all(*await stocked(site), 25)
+
+    run(scenario, tmp_path, scrub_bytes_per_s=1)

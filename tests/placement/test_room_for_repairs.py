@@ -1,7 +1,9 @@
 """Repairs on full disks cost no capture that could stay, and leave a way to make room."""
 
 import asyncio
+import errno
 import math
+from contextlib import contextmanager
 from unittest.mock import patch
 
 import pytest
@@ -11,6 +13,7 @@ from hypersum.control import events
 from hypersum.errors import Corrupt, DiskFull
 from hypersum.protocol import api
 from hypersum.protocol.repairs import Repair, Want
+from hypersum.store.blobs import Blobs
 from tests.placement.disks import kept_captures, until_safe
 from tests.placement.site import STRIPED, capture, day_after, run
 from tests.placement.test_room import expired, fill_evenly, fill_to, leave_spare, stocked
@@ -138,3 +141,74 @@ def test_room_is_made_though_a_swap_of_slots_has_stalled_half_way(tmp_path):
         await until_safe(site)
 
     run(scenario, tmp_path)
+
+
+@contextmanager
+def unreadable_captures(*machines):
+    """Their present copies can't be opened, but new ones can."""
+    marked = [(m, name, path) for m in machines for name, path in m.blobs().items() if ".piece-" in name]
+
+    def refuse(blobs, path, real=Blobs._open):
+        if not path.stat().st_mode & 0o200:
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return real(blobs, path)
+
+    with patch.object(Blobs, "_open", refuse):
+        for machine, name, path in marked:
+            path.chmod(0o400)  # Root could open even one without this right, so it only marks them.
+            with pytest.raises(Corrupt):
+                machine.host.node.blobs.verify(name)
+        yield
+
+
+def test_unreadable_copies_go_with_their_day_and_cost_no_other_its_captures(tmp_path):
+    async def scenario(site):
+        *_, bad = machines = await site.found("aaa")
+        with patch("hypersum.protocol.cutting.PIECE_BYTES", 2**22):  # Each file is one piece.
+            await site.fill(range(-4, 0), [10_000])
+        await asyncio.sleep(60)
+        leave_spare(20_000, machines)
+        with unreadable_captures(bad):
+            await asyncio.sleep(30)
+            await site.send(capture(day_after(0), 0, 500))
+            await asyncio.sleep(120)
+            assert await expired(site) == [day_after(-4)]
+            assert not bad.host.node.blobs.condemned
+        await until_safe(site)
+
+    run(scenario, tmp_path)
+
+
+def test_unreadable_copies_count_in_what_their_day_would_free(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        await site.fill([-1], [5000])
+        await asyncio.sleep(60)
+        redundancy = (await site.coordinator()).host.node.election.coordinator.janitor.redundancy
+        [before] = redundancy.freed_bytes([day_after(-1)])
+        with unreadable_captures(*machines):
+            await asyncio.sleep(60)
+            assert redundancy.freed_bytes([day_after(-1)]) == [pytest.approx(before, rel=0.01)]
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+def test_full_disks_keep_unreadable_copies_since_the_others_may_have_rotted(tmp_path, count):
+    async def scenario(site):
+        machines = await site.found("aaa")
+        with patch("hypersum.protocol.cutting.PIECE_BYTES", 2**22):
+            await site.send(capture(day_after(0), 0, 10_000))
+        site.sent[day_after(0)] += 10_000
+        await asyncio.sleep(30)
+        leave_spare(-1000, machines)
+        for path in (path for m in machines[count:] for name, path in m.blobs().items() if ".piece-" in name):
+            path.write_bytes(path.read_bytes()[::-1])
+        with unreadable_captures(*machines[:count]):
+            await asyncio.sleep(120)
+        for machine in machines:
+            machine.capacity *= 10
+        await asyncio.sleep(60)
+        await site.publish(day_after(0), api.Rebuild)
+
+    run(scenario, tmp_path, scrub_bytes_per_s=1)

@@ -61,7 +61,7 @@ class Disk:
     def mkdir(self, exist_ok):
         pass
 
-    def glob(self, pattern):
+    def iterdir(self):
         return []
 
     def read_bytes(self):

@@ -200,3 +200,24 @@ def test_folders_that_were_removed_are_made_again_and_their_bytes_are_free(blobs
         shutil.rmtree(blobs.root / folder)
     blobs.put(NAME, b"cells")
     assert blobs.survey(None) == {NAME: blobs.used_bytes}
+
+
+@pytest.mark.parametrize(
+    ("folder", "number"),
+    [("blobs", errno.EMFILE), ("blobs", errno.EACCES), ("blobs", errno.EIO), ("quarantine", errno.EMFILE)],
+)
+def test_a_disk_that_cannot_be_listed_does_not_pass_for_an_empty_one(blobs, monkeypatch, folder, number):
+    def refusing(real):
+        return lambda path: failing(number)() if Path(path).name == folder else real(path)
+
+    for name in NAME, (spoiled := f"{DAY}/{new_owner(0)}.tile"):
+        blobs.put(name, b"cells")
+    blobs.path(spoiled).write_bytes(blobs.path(spoiled).read_bytes()[::-1])
+    with pytest.raises(Corrupt):
+        blobs.verify(spoiled)
+    before = blobs.used_bytes
+    for function in "listdir", "scandir":
+        monkeypatch.setattr(os, function, refusing(getattr(os, function)))
+    with pytest.raises(OSError, match=os.strerror(number)):
+        blobs.survey(None)
+    assert blobs.used_bytes == before

@@ -103,8 +103,9 @@ class Audit:
         size = 0
         for index, (blob, nodes) in enumerate(zip(blobs, have, strict=True)):
             sizes = [self._stocks[node].sizes[blob] for node in nodes]
-            size += sum(sizes)
-            if sizes and min(sizes) < (least := shard_size(stripe.sizes, index)):  # It has been cut short.
+            least = shard_size(stripe.sizes, index) or 1
+            size += sum(sizes) + least * sizes.count(0)  # One that can't be read still takes its room.
+            if sizes and min(sizes) < least:  # It has been cut short, or can't be read.
                 have[index] = [node for node, own in zip(nodes, sizes, strict=True) if own >= least]
         if self._may_code and len(homes) > 1 and len(homes[0]) > 1:  # It is thin, and needn't stay so.
             for index, (slot, home) in enumerate(zip(stripe.holders, homes, strict=True)):

@@ -144,6 +144,7 @@ class Repairer:
         """Have a damaged copy give its room to the new one, if the disk has too little for both.
 
         It can't be the last if the audit has missed it here, and so has found the blob readable without it.
+        One that merely can't be read stays: it may be sound, and the others may have rotted unread.
         """
         try:
             self._storage.require_room(_room_for(want))
@@ -190,7 +191,10 @@ class Repairer:
             began_s = read_s = monotonic()
             self._has_skipped = False
             async for blob, size in self._shuffled():
-                await asyncio.sleep(read_s + (SEEK_BYTES + size) / rate - monotonic())
+                due_s = read_s + (SEEK_BYTES + size) / rate  # At a low rate that may be months away.
+                while due_s - monotonic() > SCRUB_REST_S and (is_quick or damaged() == known):
+                    await asyncio.sleep(SCRUB_REST_S)
+                await asyncio.sleep(min(SCRUB_REST_S, due_s - monotonic()))
                 if not is_quick and damaged() != known:
                     break
                 read_s = monotonic()

@@ -35,6 +35,14 @@ SYNC_BYTES = 2**24
 DRAFT_SUFFIX = ".hypersum-draft"  # The root may be a folder of the user's, with drafts of their own.
 
 
+def _listed(folder: Path) -> list[Path]:
+    """Only a folder that isn't there counts as empty. `Path.glob` would hide other errors too."""
+    try:
+        return list(folder.iterdir())
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+
+
 class Draft:
     """A blob being written. It can be read meanwhile, and has no name until it is committed."""
 
@@ -348,7 +356,11 @@ class Blobs:
     def _quarantined(self) -> dict[Path, os.stat_result]:
         found = {}
         with self.calls:
-            for path in self.root.glob("quarantine/*_*-????????????????.*"):
+            try:
+                paths = _listed(self.root / "quarantine")
+            except PermissionError:  # No copy there counts, so it mustn't stop the node.
+                return {}
+            for path in (path for path in paths if path.match("*_*-????????????????.*")):
                 self.calls.note_progress()
                 with suppress(FileNotFoundError):
                     found[path] = path.stat()
@@ -398,7 +410,7 @@ class Blobs:
                 return error.errno != errno.ENOENT
 
         with self.calls:
-            paths = (path for path in self.root.glob("blobs/*") if FOLDER.fullmatch(path.name))
+            paths = (path for path in _listed(self.root / "blobs") if FOLDER.fullmatch(path.name))
             return sorted(path.name for path in paths if holds_any(path))
 
     def inventory(self, folder: str) -> dict[str, int]:
@@ -438,14 +450,18 @@ class Blobs:
         return any(list(self._stuck.values()))
 
     def survey(self, sections: Collection[str] | None) -> dict[str, int]:
-        """Return the size of each blob in these sections, or in all."""
+        """Return the size of each blob in these sections, or in all.
+
+        A condemned one has size 0. So it passes for no copy, but is deleted once no record needs it.
+        """
         sizes, before = {}, self.used_bytes
         if sections is None:  # One with stuck names may have been removed since.
             folders = sorted({*self.folders(), *(name for name, stuck in list(self._stuck.items()) if stuck)})
         else:
             folders = sorted({section.partition("/")[0] for section in sections})
-        for folder in folders:
-            found = self._readable_in(folder) if FOLDER.fullmatch(folder) else {}
+        for folder in filter(FOLDER.fullmatch, folders):
+            found = {name: 0 for name in list(self.condemned) if folder_of(name) == folder}
+            found |= self._readable_in(folder)
             whole = sections is None or folder != CAPTURES
             sizes.update({b: size for b, size in found.items() if whole or section_of(b) in (sections or ())})
         if sections is None and not self.condemned:

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shutil
+import stat
 import tarfile
 import tempfile
 from collections import defaultdict
@@ -51,6 +52,15 @@ def read(source: object, byte_order: ByteOrder | None, max_cells: int) -> Assoc:
         except (HypersumError, ValueError, OSError, pa.ArrowException, tarfile.TarError) as error:
             raise HypersumError(f"{names[-1]}: {error}") from None
     return Assoc(reader.held(names[0] if len(names) == 1 else f"{len(names)} matrices"), max_cells)
+
+
+def _matrices_in(folder: Path) -> Iterator[Path]:
+    """`Path.rglob` would pass over a folder that can't be listed, and so leave its packets out."""
+    for path in folder.iterdir():
+        if path.name.endswith((".tar", ".grb")):
+            yield path
+        elif path.name != "lost+found" and stat.S_ISDIR(path.lstat().st_mode):
+            yield from _matrices_in(path)
 
 
 def _rests_last(sources: Iterable[object]) -> Iterator[object]:
@@ -116,7 +126,7 @@ class _Reader:
             self._rests.add(real_path(path))
             return
         if path.is_dir():
-            if not (files := sorted([*path.rglob("*.tar"), *path.rglob("*.grb")])):
+            if not (files := sorted(_matrices_in(path))):
                 raise HypersumError("this folder has no .tar or .grb file: for a store, use hypersum.open")
             for file in files:
                 self.add_path(file)
