@@ -182,3 +182,15 @@ def test_wrapped_cells_are_read_as_bare_ones(key, second):
     for name in "f", "Data":
         assert selected(json.dumps({"rows": [{name: [{key: cell} for cell in row]}]})) == selected(bare)
     assert selected(wrapped) == selected(bare) == (None if second == 24 else Addresses.parse(["10.0.0.0/24"]))
+
+
+def test_what_stands_after_a_lined_up_label_need_not_be_lined_up(tmp_path):
+    header = "MAC                IP        hostname  valid until          manufacturer\n"
+    row = "00:11:22:33:44:55  10.0.0.1  web       2027-01-04 10:00:00  Dell Inc.\n"
+    assert label(tmp_path, header + row) == "web"
+
+
+@pytest.mark.parametrize("name", ['Lab "A"', '"Zeus" file server', '"A" or "B"', '"Lab A"'])
+def test_a_lined_up_label_loses_only_quotes_that_enclose_it(tmp_path, name):
+    expected = "Lab A" if name == '"Lab A"' else name
+    assert label(tmp_path, f"IP          Name\n10.0.0.1    {name}\n") == expected

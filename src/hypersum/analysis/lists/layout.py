@@ -45,9 +45,9 @@ class Alignment:
             if line.startswith((",", ";", "|", "\t")):
                 return False
         places = self._grid.places
-        if places and self._picked and (texts := places.texts(line)):
+        first = next((at for at, cell in enumerate(cells) if starts_with_address(cell)), 0)
+        if places and self._picked and (texts := places.texts(line, max(first, *self._picked) + 1)):
             # Counting and looking must agree on where the first address starts, and on each picked cell.
-            first = next((at for at, cell in enumerate(cells) if starts_with_address(cell)), 0)
             edges = {first, *self._picked, *(at + 1 for at in self._picked if at < len(texts))}
             return all(words_in(" ".join(texts[:at])) == words_in(" ".join(cells[:at])) for at in edges)
         filled = [at for at, cell in enumerate(cells) if cell]

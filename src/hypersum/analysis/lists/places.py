@@ -6,6 +6,7 @@ from itertools import pairwise
 from hypersum.analysis.lists.words import starts_with_address
 
 _RUN = re.compile(r"\S+(?:\s\S+)*")  # Words with no wide gap between them.
+_QUOTED = re.compile(r'^"([^"]*)"$')
 
 
 class Places:
@@ -25,11 +26,14 @@ class Places:
         for run, (start, end), limit in zip(runs, self._spans, limits, strict=True):
             if (run.start() != start and run.end() != end) or run.end() > limit:
                 return []
-        return [run[0].strip('"') for run in runs]
+        return [_QUOTED.sub(r"\1", run[0]) for run in runs]
 
-    def texts(self, line: str) -> list[str]:
-        """Return what stands under each heading but the last, unless that splits a word or joins cells."""
-        line, starts = line.expandtabs(), [start for start, _ in self._spans[1:]]
+    def texts(self, line: str, count: int) -> list[str]:
+        """Return what stands under the first headings, unless that splits a word or joins cells.
+
+        The last heading's text has no end, and is left out.
+        """
+        line, starts = line.expandtabs(), [start for start, _ in self._spans[1 : count + 1]]
         texts = [line[start:end].strip() for start, end in pairwise([0, *starts])]
         is_clean = not any(line[start - 1 : start].strip() and line[start:] for start in starts)
         return texts if is_clean and all(map(_is_one_cell, texts)) else []
