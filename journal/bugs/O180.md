@@ -1,6 +1,6 @@
 # O180: the upgrade from 0.4.0 takes a sound file for a misdated one, if a file that begins alike came between two of its lengths
 
-Status: open. Rank 2, wrong answer. It is a side effect of the fix of [P129](P129.md), and the refusal is one of the fix of [P160](P160.md).
+Rank 2, wrong answer. It is a side effect of the fix of [P129](P129.md), and the refusal is one of the fix of [P160](P160.md).
 
 - **Found by** an independent tester of the operator's tools.
 - **Promise:** If a day's captures are kept, the migration "counts them again. If the day was miscounted, it is published as a new version" ([Operations](../../docs/operations.md#upgrading-from-040-or-earlier)). A capture whose day has been deleted counts again ([Taps](../../docs/taps.md#sending-twice-is-safe)).
@@ -11,5 +11,6 @@ Status: open. Rank 2, wrong answer. It is a side effect of the fix of [P129](P12
   - The last two also show beside another capture that shares just its first 5 packets, which 0.4.0 counted rightly.
   - Random histories met it in another order too, on a cluster and in `build` folders: the whole file, an early copy, and then one that parts between their ends. There the packets counted twice after a rebuild as well.
 - **Cause:** `_crosses_otherwise` in `work/migrating.py` adds up the day's receipts that have the file's first packet and end before its skip. It takes them for shorter lengths of the file, which they need not be. So it adds another capture's packets, or misses those that a longer one has added, and the sum differs from today's.
-- **Fix:** None yet. Judge only the receipt's own packets: compare its old hours with today's count after its skip, which `sums_before` gives, as in `_strays`. Or mark a file only if the sums differ and it has a fraction of a whole second or more.
-- **Test:** `tests/finds/operator/o180_sound_file_passes_for_misdated.py`, also with `--twin`. It needs 0.4.0 in `$HYPERSUM_OLD`.
+- **Fix:** Where the sums differ, the file is read again by counting rule 2, which dates packets as format 1 did. It is marked only if a day then gets another number of them (`_is_redated`). To judge only a receipt's own packets wouldn't do, since the misdated one may be among those that it skips.
+- **Cost:** The migration reads such a file once more.
+- **Test:** `test_a_sound_file_is_not_taken_for_such_a_one_though_a_copy_came_between_its_lengths`, in `tests/releases/test_misdated.py`, on a cluster that 0.4.0 wrote. The tester's script passes in both its forms.

@@ -7,7 +7,7 @@ Status: open in part. `test_such_a_packet_counts_once_after_a_deletion_if_its_fi
   - 0.4.0 took 200 packets, and published 121 and 79. After the upgrade alone, the days had 121 and 80. Rebuilding the first day gave 120, unless 0.4.0 had also taken the file at 121 packets.
   - 0.4.0 took the file at 121 packets, and this release took it at 300. The days had 121 and 180, also after a rebuild of both.
 - **Cause:** `_strays` in `work/migrating.py` looks only for days without a receipt. If both days have one, the first keeps its published matrix while the second gets today's count. In the other case the second day has no receipt to compare the grown file with, and `_is_counted` in `plan/admission.py` covers only a file that has no new packets.
-- **Fix:** A capture that crosses midnight keeps its old counts in each day that today's parser would give another number of its packets (`_crosses_otherwise`), so no packet moves. A re-send doesn't replace its leaves, and a round adds them with their old skip if the packets before it are all in other days. A grown file that would add more than its new packets is refused, with the cut that leaves those (`_require_only_new`).
+- **Fix:** A capture that crosses midnight keeps its old counts in each day that today's parser would give another number of its packets (`_may_cross_otherwise`, and [O180](O180.md)), so no packet moves. A re-send doesn't replace its leaves, and a round adds them with their old skip if the packets before it are all in other days. A grown file that would add more than its new packets is refused, with the cut that leaves those (`_require_only_new`).
 - **Cost:** Readers of kept captures leave such a file out, and the migration doesn't mend other miscounts in its days. The grown file needs that cut, if 0.4.0 had taken it only up to the packet in question.
 - **Variants:** Deletions are in [P160](P160.md), [P161](P161.md) and [O171](O171.md), and packets out of order in [P162](P162.md) and [O172](O172.md).
 - **Still open:** If the file had expired before the upgrade, the migration can't mark it. Deleting one of its two days and sending it again then has that packet in both days, or in neither. Refusing every expired file that crosses midnight would stop ordinary days from being filled again. Comparing the remaining day's old receipts with today's counts isn't enough: if 0.4.0 took the file at several lengths, the packet may be in a receipt that the deletion took away.

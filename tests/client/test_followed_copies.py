@@ -8,7 +8,9 @@ from functools import cache
 import pytest
 
 from hypersum.errors import ChainEnded, Refused
+from hypersum.periods import start_s
 from hypersum.plan.receipt import UNTIMED_DAY
+from tests.build.test_copies import NG
 from tests.client.copies import DAYS, with_days
 from tests.client.test_copy_histories import COUNT, File, Tap, check_once, data_of, refusal_of
 
@@ -73,6 +75,23 @@ def test_an_untimed_packet_does_not_hide_appends_whose_first_day_has_been_delete
     tap = Tap(untimed=range(135, 136))
     first, second = (File(tap), File(tap, forms=("pcap",)))[::order]
     story((first, 150, COUNT), DAYS[0], UNTIMED_DAY, (second, 110, COUNT))
+
+
+class LateBinary(File):
+    """From its 136th packet on, every fifth is of a second interface, which has binary times."""
+
+    def block(self, n):
+        if n < 135 or n % 5:
+            return NG.interface(resolution=0x80 | 20) * (n == 0) + super().block(n)
+        ticks = (start_s(DAYS[1]) - 1) * 2**20 + n * (2**20 // 181)
+        return NG.packet(ticks, self.frame(n), interface=1)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_late_binary_times_do_not_hide_appends_whose_first_day_has_been_deleted(order):
+    tap = Tap(first_tick=1)  # A file is cached by its fields alone.
+    first, second = (LateBinary(tap), LateBinary(tap, forms=("pcapng",)))[::order]
+    story((first, 150, COUNT), DAYS[0], (second, 110, COUNT))
 
 
 @pytest.mark.parametrize("parts", [(151,), (150, 151)])

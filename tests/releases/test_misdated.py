@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hypersum.errors import Refused
 from hypersum.protocol import api
+from tests.releases import alike
 from tests.releases.misdated import DAYS, capture
 from tests.releases.redated import EXPIRED, REFILLED, UNORDERED, UNPUBLISHED
 from tests.releases.simulated import OldCluster
@@ -90,6 +91,16 @@ def test_such_a_packet_stays_out_of_a_day_that_had_been_deleted_before_its_file_
     async def scenario():
         cluster = await upgraded("redated")
         assert await packets(cluster, api.Rebuild, REFILLED.days) == [151, 49]
+
+    simulate(scenario(), 0)
+
+
+def test_a_sound_file_is_not_taken_for_such_a_one_though_a_copy_came_between_its_lengths():
+    async def scenario():
+        cluster = await upgraded("alike")
+        assert await packets(cluster, api.Publish) == [120, 85]
+        await delete(cluster, DAYS[0])
+        assert (await send(cluster, "again.pcap", alike.capture(200))).new_packets == 120
 
     simulate(scenario(), 0)
 

@@ -5,14 +5,15 @@ happen with nothing in between, so two versions of a growing file are compared e
 together.
 """
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.capture.census import SHARED_START, HourCount
+from hypersum.capture.census import SHARED_START, TRUSTING_RULE, HourCount
 from hypersum.capture.cutting import MAX_DAYS
 from hypersum.errors import ChainEnded, Refused
+from hypersum.periods import DAY_S
 from hypersum.plan.dated_copies import find_clash, holds
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
@@ -144,15 +145,31 @@ def _is_counted(segment: Segment, ledgers: Sequence[Ledger], equals: Sequence[in
     return packets >= segment.end - segment.first
 
 
+def _trusted_beginnings(segment: Segment, ledger: Ledger) -> Iterator[Segment]:
+    """Yield its beginnings that the trusting rule has taken, if that may have dated one packet otherwise.
+
+    It didn't carry a fraction of one whole second into the second, which matters just at midnight.
+    """
+    if not any(hour.first_s and hour.first_s % DAY_S == 0 for hour in segment.census.hours):
+        return
+    shared = {fact.other: fact.shared for fact in segment.comparisons if not fact.rewritten}
+    for key, packets in (*shared.items(), (segment.key, segment.end)):
+        if (index := ledger.index_of(key)) is not None:
+            one = ledger.receipts[index].segment
+            if one.end == packets and one.census.rule <= TRUSTING_RULE and not one.old:
+                yield one
+
+
 def _require_only_new(
-    segment: Segment, adding: Iterable[tuple[Day, Receipt]], ledgers: Iterable[Ledger]
+    segment: Segment, adding: Iterable[tuple[Day, Receipt]], ledgers: Collection[Ledger]
 ) -> None:
-    """A day without a receipt of its beginning would add a packet that format 1 has dated in another.
+    """A day without a receipt of its beginning would add a packet that was once dated in another.
 
     Only one that has been deleted rightly takes earlier packets again.
     """
     shared = {fact.other: fact.shared for fact in segment.comparisons}
-    olds = (ledger.receipts[index].segment for ledger in ledgers for index in ledger.olds)
+    olds = [ledger.receipts[index].segment for ledger in ledgers for index in ledger.olds]
+    olds += (one for ledger in ledgers for one in _trusted_beginnings(segment, ledger))
     old = max((one for one in olds if shared.get(one.key) == one.end), key=lambda one: one.end, default=None)
     if not old or old.end < SHARED_START:
         return
@@ -166,7 +183,22 @@ def _require_only_new(
         )
 
 
-def _require_same_dating(segment: Segment, first: int, ledger: Ledger, equal: int | None) -> None:
+def _redated(segment: Segment, own: Segment, new: Receipt | None, ledger: Ledger) -> Iterator[Segment]:
+    """Yield the whole files that have another number of their packets in this day than the segment gives it.
+
+    `own` is its part in this day, and `new` what the day is about to add of that.
+    """
+    end = new.first if new else segment.end
+    held = sum(hour.packets for hour in own.census.hours) - (new.packets if new else 0)
+    for one in _trusted_beginnings(segment, ledger):
+        is_comparable = one.end == end and not (one.parent or segment.parent)
+        if is_comparable and sum(hour.packets for hour in one.census.hours) != held:
+            yield one
+
+
+def _require_same_dating(
+    segment: Segment, first: int, ledger: Ledger, equal: int | None, redated: Iterable[Segment]
+) -> None:
     """A day that has been deleted is about to take its packets from `first` on, as they are dated today.
 
     If this ledger keeps a misdated capture of them, a packet would then be in both days, or in neither.
@@ -174,8 +206,9 @@ def _require_same_dating(segment: Segment, first: int, ledger: Ledger, equal: in
     shared = {fact.other: fact.shared for fact in segment.comparisons}
     if equal is not None:  # It isn't compared with a day that has it.
         shared.update(ledger.shared_with(ledger.receipts[equal].segment.key))
-    for old in (ledger.receipts[index].segment for index in ledger.olds):
-        if old.is_misdated and shared.get(old.key, 0) > first:
+    marked = [one for index in ledger.olds if (one := ledger.receipts[index].segment).is_misdated]
+    for old in (*marked, *redated):
+        if (segment.end if old.key == segment.key else shared.get(old.key, 0)) > first:
             raise Refused(
                 f"it has the packets of {old.name} (receipt {old.id}), of which an earlier release has dated "
                 f"some in another day, and one of its days has been deleted since. To count it again, first "
@@ -278,8 +311,9 @@ def judge(
         _require_only_new(segment, ((days[name][0], one) for name, one in receipts.items()), ledgers.values())
     refills = [one.first for name, one in receipts.items() if one.packets and days[name][0].deleted]
     if refills and not offer.restored:
-        for ledger, index in zip(ledgers.values(), indexes, strict=True):
-            _require_same_dating(segment, min(refills), ledger, index)
+        for (name, (_, ledger, own)), index in zip(days.items(), indexes, strict=True):
+            redated = _redated(segment, own, receipts.get(name), ledger)
+            _require_same_dating(segment, min(refills), ledger, index, redated)
     overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)
     lives = ((name, day.deleted) for name, (day, _, _) in days.items() if day.deleted)
     ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps, lives)

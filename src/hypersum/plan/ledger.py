@@ -296,7 +296,8 @@ def _may_be_form(append: Segment, other: Segment, earlier: Sequence[Ledger], *, 
         return is_dated or append.may_be_form_of(other)
     ends = other.identity, *dict(other.parent.days if other.parent else ()).values()
     met = (ledger.ending_with(other.head, identity) for ledger in earlier for identity in ends)
-    return is_dated and not any(met)
+    # Their first packets may be of an interface that a copy leaves as it is, and later ones of another.
+    return (is_dated or append.census.changeable or other.census.changeable) and not any(met)
 
 
 def _is_distinct(beginning: Segment, other: Segment, earlier: Sequence[Ledger]) -> bool:

@@ -7,16 +7,18 @@ the snapshot stands. If not, format 1 miscounted, and the day is asked to be pub
 
 import asyncio
 import os
+from collections import Counter
 from collections.abc import Awaitable, Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import count
-from typing import Protocol, TypeVar, cast
+from typing import BinaryIO, Protocol, TypeVar, cast
 
 from msgspec.structs import asdict, replace
 
-from hypersum.capture.census import COUNTING_RULE
-from hypersum.errors import Corrupt, InvariantError, NotFound
+from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE, WINDOW_PACKETS, PieceCensus
+from hypersum.capture.pieces import count_piece
+from hypersum.errors import Corrupt, InvariantError, NotFound, Refused
 from hypersum.periods import DAY_S, day_of
 from hypersum.plan import records, snapshot
 from hypersum.plan.day import Day, Snapshot
@@ -30,7 +32,7 @@ from hypersum.store.format1 import OldDay, OldManifest, OldReceipt, converted
 from hypersum.store.index import ARCHIVE_RECEIPTS
 from hypersum.work.comparing import compare
 from hypersum.work.gathering import CapturesMissing, gather
-from hypersum.work.pieces import Pieces, sums_before
+from hypersum.work.pieces import Pieces, first_carry, sums_before
 from hypersum.work.round import save_parts
 from hypersum.work.site import Site
 
@@ -236,7 +238,11 @@ async def _identified(
         if outcome and (strays := await _strays(pieces, outcome, olds[at], old.day)):
             # No receipt would add those packets, so they stay where they were acknowledged.
             outcome = outcome.as_misdated(min(strays))
-        elif outcome and _crosses_otherwise(outcome, old.day, olds[: at + 1]):
+        elif (
+            outcome
+            and _may_cross_otherwise(outcome, old.day, olds[: at + 1])
+            and await _is_redated(pieces, outcome)
+        ):
             # Its other day may not be counted again, so no packet may move between the two.
             outcome = outcome.as_misdated("another day")
         segments[at] = outcome
@@ -276,10 +282,11 @@ async def _strays(pieces: Pieces, segment: Segment, old: OldReceipt, day: str) -
     return days & {day_of(h.epoch_hour) for h in segment.census.hours if h.packets > skipped[h.epoch_hour][0]}
 
 
-def _crosses_otherwise(segment: Segment, day: str, olds: Sequence[OldReceipt]) -> bool:
-    """Whether the day had another number of the last receipt's packets than today's parser gives it.
+def _may_cross_otherwise(segment: Segment, day: str, olds: Sequence[OldReceipt]) -> bool:
+    """Whether the day seems to have had another number of the last receipt's packets than it gets today.
 
     Format 1 didn't carry a fraction of one whole second into the second, which matters just at midnight.
+    The receipts that are taken for its shorter lengths may be of captures that only begin alike.
     """
     own = olds[-1].census
     if not any(hour.first_s % DAY_S == 0 for hour in segment.census.hours[1:]) or segment.end != own.packets:
@@ -291,6 +298,22 @@ def _crosses_otherwise(segment: Segment, day: str, olds: Sequence[OldReceipt]) -
         if census.head == own.head and census.skipped < census.packets <= end:
             before, end = before + sum(hour.packets for hour in census.hours), census.skipped
     return before != sum(hour.packets for hour in segment.census.hours if day_of(hour.epoch_hour) == day)
+
+
+async def _is_redated(pieces: Pieces, segment: Segment) -> bool:
+    """Read it again by the trusting rule, which dates packets as format 1 did."""
+
+    def by_day(census: PieceCensus) -> Counter[str]:
+        return sum((Counter({day_of(hour.epoch_hour): hour.packets}) for hour in census.hours), Counter())
+
+    def read(stream: BinaryIO) -> PieceCensus:
+        carry = first_carry(None, TRUSTING_RULE)
+        return count_piece(stream, carry, last=True, on_leaf=lambda _: None, sample_stride=WINDOW_PACKETS)
+
+    try:
+        return by_day(await pieces.read(segment, read)) != by_day(segment.census)
+    except Refused:
+        return True
 
 
 async def _uncounted(

@@ -1,0 +1,51 @@
+"""A packet that 0.5.0 dated before midnight, and that is now dated after it, stays in one day."""
+
+import pytest
+
+from hypersum.capture.census import TRUSTING_RULE
+from hypersum.errors import Refused
+from tests.client.copies import with_days
+from tests.releases import alike
+from tests.releases.misdated import DAYS, capture
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="O181: no sum shows it")
+
+
+def test_a_grown_file_does_not_bring_it_into_the_second_day():
+    async def scenario(days):
+        await days.send(capture("a", 121), rule=TRUSTING_RULE)
+        with pytest.raises(Refused, match="OUT 1-121`"):
+            await days.send(grown := capture("a", 200))
+        await days.send(capture("a", 0) + grown[len(capture("a", 121)) :])
+        assert days.total == 200
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("deleted", [0, 1])
+@pytest.mark.parametrize("length", [200, 300, pytest.param(150, marks=UNSEEN)])
+def test_its_file_fills_both_its_days_again_but_not_just_one(length, deleted):
+    async def scenario(days):
+        await days.send(capture("a", 200), rule=TRUSTING_RULE)
+        await days.forget(DAYS[deleted])
+        with pytest.raises(Refused, match=f"first delete {DAYS[1 - deleted]} too"):
+            await days.send(capture("a", length))
+        await days.forget(DAYS[1 - deleted])
+        await days.send(capture("a", length))
+        assert days.total == length
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("deleted", [(), DAYS[:1], DAYS[1:]])
+@pytest.mark.parametrize("lengths", [(110, 200), (120, 200), (121, 200), (150, 150), (110, 150, 200)])
+def test_a_sound_file_with_a_packet_at_midnight_is_taken(lengths, deleted):
+    async def scenario(days):
+        for length in lengths[:-1]:
+            await days.send(alike.capture(length), rule=TRUSTING_RULE)
+        for day in deleted:
+            await days.forget(day)
+        await days.send(alike.capture(lengths[-1]))
+        assert days.total == lengths[-1]
+
+    with_days(scenario)
