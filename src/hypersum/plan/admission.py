@@ -5,7 +5,8 @@ happen with nothing in between, so two versions of a growing file are compared e
 together.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import product
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -145,31 +146,32 @@ def _is_counted(segment: Segment, ledgers: Sequence[Ledger], equals: Sequence[in
     return packets >= segment.end - segment.first
 
 
-def _trusted_beginnings(segment: Segment, ledger: Ledger) -> Iterator[Segment]:
-    """Yield its beginnings that the trusting rule has taken, if that may have dated one packet otherwise.
+def _trusted_beginnings(segment: Segment, ledgers: Mapping[str, Ledger]) -> Iterator[tuple[str, Segment]]:
+    """Yield by day its beginnings that the trusting rule has taken, if that may have dated one otherwise.
 
     It didn't carry a fraction of one whole second into the second, which matters just at midnight.
     """
     if not any(hour.first_s and hour.first_s % DAY_S == 0 for hour in segment.census.hours):
         return
     shared = {fact.other: fact.shared for fact in segment.comparisons if not fact.rewritten}
-    for key, packets in (*shared.items(), (segment.key, segment.end)):
+    ends = shared | {segment.key: segment.end}
+    for (name, ledger), (key, packets) in product(ledgers.items(), ends.items()):
         if (index := ledger.index_of(key)) is not None:
             one = ledger.receipts[index].segment
             if one.end == packets and one.census.rule <= TRUSTING_RULE and not one.old:
-                yield one
+                yield name, one
 
 
 def _require_only_new(
-    segment: Segment, adding: Iterable[tuple[Day, Receipt]], ledgers: Collection[Ledger]
+    segment: Segment, adding: Iterable[tuple[Day, Receipt]], ledgers: Mapping[str, Ledger]
 ) -> None:
     """A day without a receipt of its beginning would add a packet that was once dated in another.
 
     Only one that has been deleted rightly takes earlier packets again.
     """
     shared = {fact.other: fact.shared for fact in segment.comparisons}
-    olds = [ledger.receipts[index].segment for ledger in ledgers for index in ledger.olds]
-    olds += (one for ledger in ledgers for one in _trusted_beginnings(segment, ledger))
+    olds = [ledger.receipts[index].segment for ledger in ledgers.values() for index in ledger.olds]
+    olds += (one for _, one in _trusted_beginnings(segment, ledgers))
     old = max((one for one in olds if shared.get(one.key) == one.end), key=lambda one: one.end, default=None)
     if not old or old.end < SHARED_START:
         return
@@ -183,17 +185,15 @@ def _require_only_new(
         )
 
 
-def _redated(segment: Segment, own: Segment, new: Receipt | None, ledger: Ledger) -> Iterator[Segment]:
-    """Yield the whole files that have another number of their packets in this day than the segment gives it.
+def _is_redated(old: Segment, own: Segment, new: Receipt | None) -> bool:
+    """Whether a day has another number of a whole file's packets than one that begins with it would give.
 
-    `own` is its part in this day, and `new` what the day is about to add of that.
+    `own` is the latter's part in this day, and `new` what the day is about to add of that.
     """
-    end = new.first if new else segment.end
-    held = sum(hour.packets for hour in own.census.hours) - (new.packets if new else 0)
-    for one in _trusted_beginnings(segment, ledger):
-        is_comparable = one.end == end and not (one.parent or segment.parent)
-        if is_comparable and sum(hour.packets for hour in one.census.hours) != held:
-            yield one
+    if old.parent or own.parent or old.end != (new.first if new else own.end):
+        return False
+    before, now = (sum(hour.packets for hour in one.census.hours) for one in (old, own))
+    return before != now - (new.packets if new else 0)
 
 
 def _require_same_dating(
@@ -308,12 +308,15 @@ def judge(
     if clash and not (is_counted or offer.restored):
         raise clash.refusal(segment)
     if not offer.restored:
-        _require_only_new(segment, ((days[name][0], one) for name, one in receipts.items()), ledgers.values())
+        _require_only_new(segment, ((days[name][0], one) for name, one in receipts.items()), ledgers)
     refills = [one.first for name, one in receipts.items() if one.packets and days[name][0].deleted]
     if refills and not offer.restored:
-        for (name, (_, ledger, own)), index in zip(days.items(), indexes, strict=True):
-            redated = _redated(segment, own, receipts.get(name), ledger)
-            _require_same_dating(segment, min(refills), ledger, index, redated)
+        trusted = _trusted_beginnings(segment, ledgers)
+        redated = {
+            name: [old] for name, old in trusted if _is_redated(old, days[name][2], receipts.get(name))
+        }
+        for (name, ledger), index in zip(ledgers.items(), indexes, strict=True):
+            _require_same_dating(segment, min(refills), ledger, index, redated.get(name, ()))
     overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)
     lives = ((name, day.deleted) for name, (day, _, _) in days.items() if day.deleted)
     ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps, lives)
