@@ -4,7 +4,7 @@ import pytest
 
 from hypersum.capture.census import TRUSTING_RULE
 from hypersum.errors import Refused
-from tests.client.copies import with_days
+from tests.client.copies import Pieces, with_days
 from tests.releases import alike
 from tests.releases.misdated import DAYS, capture
 
@@ -19,6 +19,25 @@ def test_a_grown_file_does_not_bring_it_into_the_second_day():
         await days.send(capture("a", 0) + grown[len(capture("a", 121)) :])
         assert days.total == 200
 
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("length", [121, 200])
+@pytest.mark.parametrize("is_sound", [False, True])
+def test_a_resend_replaces_lost_bytes_only_if_no_packet_changes_its_day(monkeypatch, is_sound, length):
+    async def is_whole(_, segment):
+        return segment.census.rule != TRUSTING_RULE
+
+    async def scenario(days):
+        await days.send(
+            data := alike.capture(length) if is_sound else capture("a", length), rule=TRUSTING_RULE
+        )
+        await days.send(data)
+        [receipt] = (await days.index.ledger(DAYS[0])).receipts
+        assert receipt.resent == is_sound
+        assert sum(hour.packets for hour in receipt.segment.census.hours) == receipt.packets
+
+    monkeypatch.setattr(Pieces, "is_whole", is_whole)
     with_days(scenario)
 
 

@@ -185,6 +185,10 @@ def _require_only_new(
         )
 
 
+def _packets(segment: Segment) -> int:
+    return sum(hour.packets for hour in segment.census.hours)
+
+
 def _is_redated(old: Segment, own: Segment, new: Receipt | None) -> bool:
     """Whether a day has another number of a whole file's packets than one that begins with it would give.
 
@@ -192,8 +196,7 @@ def _is_redated(old: Segment, own: Segment, new: Receipt | None) -> bool:
     """
     if old.parent or own.parent or old.end != (new.first if new else own.end):
         return False
-    before, now = (sum(hour.packets for hour in one.census.hours) for one in (old, own))
-    return before != now - (new.packets if new else 0)
+    return _packets(old) != _packets(own) - (new.packets if new else 0)
 
 
 def _require_same_dating(
@@ -282,6 +285,8 @@ def judge(
                 pass  # Its bytes have been let go.
             elif equal.old and is_counted and (None in indexes or equal.is_misdated):
                 pass  # Only its old leaves have the packets that are now dated in another day.
+            elif not equal.old and equal.census.rule <= TRUSTING_RULE and _packets(equal) != _packets(own):
+                pass  # Its bytes must go on being read by that rule, which has dated a packet otherwise.
             elif equal.upload not in offer.whole:
                 equals[equal.upload] = equal
             elif not offer.whole[equal.upload]:
