@@ -9,6 +9,6 @@
   2. `Audit._mend` (`control/audit.py`) adds each copy beyond the number of homes to `Trouble.extra`, even one that `_staying` keeps because the stripe needs it. `RoomMaker._brief_garbage` takes those bytes for garbage, so `would_make_room` holds for ever. In one run, 9 MB on the two nodes were counted so. This sum came with the fix of [C142](C142.md).
 - **Fix:** Surplus copies count as lasting while none can go and no absent copy has room, even with the garbage gone (`are_stalled` in `control/crowding.py`). Room is then made as usual, and the swap goes on in it.
   The tester's script then passed in eight runs of eight. It had failed in one of three just before.
-- **What is left:** The first step. A swap can still stall on nearly full disks until room is made, and `health` gives it a time that is too short. The data has its full redundancy meanwhile.
+- **What is left:** The first step. A swap can still stall on nearly full disks until room is made or [nodes are added](C203.md), and `health` gives it a time that is too short. The data has its full redundancy meanwhile.
 - **Cost:** The room that a stalled swap holds can cost published captures, as the manual says of a move that has no room.
 - **Test:** `test_room_is_made_though_a_swap_of_slots_has_stalled_half_way`, in `tests/placement/test_room_for_repairs.py`.

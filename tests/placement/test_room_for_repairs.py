@@ -14,7 +14,7 @@ from hypersum.errors import Corrupt, DiskFull
 from hypersum.protocol import api
 from hypersum.protocol.repairs import Repair, Want
 from hypersum.store.blobs import Blobs
-from tests.placement.disks import kept_captures, until_safe
+from tests.placement.disks import at_risk, kept_captures, promised, until, until_exact, until_safe
 from tests.placement.site import STRIPED, capture, day_after, run
 from tests.placement.test_room import expired, fill_evenly, fill_to, leave_spare, stocked
 
@@ -212,3 +212,31 @@ def test_full_disks_keep_unreadable_copies_since_the_others_may_have_rotted(tmp_
         await site.publish(day_after(0), api.Rebuild)
 
     run(scenario, tmp_path, scrub_bytes_per_s=1)
+
+
+def test_added_nodes_take_their_share_though_a_swap_of_slots_has_stalled(tmp_path):
+    async def scenario(site):
+        machines = await stocked(site, "aaaaaa", range(-20, 0), [STRIPED])
+        await asyncio.sleep(60)
+        before, things = kept_captures(site), [t for t in await promised(site) if "journal" not in t[0][0]]
+        term = (await site.coordinator()).host.node.election.coordinator.term
+        groups, swap = dict(term.state.groups), {"4": "5", "5": "4"}
+        swapped = {n: replace(g, nodes=tuple(swap.get(x, x) for x in g.nodes)) for n, g in groups.items()}
+        with patch.object(machines[5].host.node.repairer, "_provide", side_effect=DiskFull("not yet")):
+            term.handle(events.SlotsPlanned(swapped, groups, "to even out disks"))
+            await asyncio.sleep(60)
+            for machine in machines:
+                fill_to(0.86 if machine.id in "45" else 0.7, [machine])
+            await asyncio.sleep(3)
+        await asyncio.sleep(30)
+        added = await site.add("aa", capacity=machines[0].capacity)
+
+        async def unsettled():
+            assert not at_risk(things, site.running)
+            return [m.id for m in added if m.used_bytes() < 0.4 * m.capacity] or await site.health()
+
+        await until(unsettled, 120)
+        await until_exact(site)
+        assert kept_captures(site) == before
+
+    run(scenario, tmp_path)

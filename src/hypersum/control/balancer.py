@@ -8,11 +8,12 @@ import asyncio
 import logging
 from collections import Counter
 from collections.abc import Collection
+from dataclasses import replace
 from math import inf
 from statistics import fmean
 from time import monotonic
 
-from hypersum.control import balance, events
+from hypersum.control import balance, crowding, events
 from hypersum.control.audit import homes_of
 from hypersum.control.balance import UNEVEN, Space
 from hypersum.control.holdings import Holdings
@@ -152,7 +153,11 @@ class Balancer:
                 )
                 self._growing = False
             return
-        if not self._redundancy.has_seen_all or any(t.orders for t in self._redundancy.troubles.values()):
+        troubles = self._redundancy.troubles.values()
+        if is_stalled := self._growing and crowding.are_stalled(state, troubles, {}):
+            # Only the new nodes can end those moves. No room that they would free may be counted on.
+            disks = {node: replace(disk, room=min(disk.room, disk.ready)) for node, disk in disks.items()}
+        if not self._redundancy.has_seen_all or (not is_stalled and any(t.orders for t in troubles)):
             self._changed_s = now_s  # The reports have yet to show what has moved.
         elif settled and self._redundancy.is_current:
             self._growing &= now_s < self._changed_s + rest_s
