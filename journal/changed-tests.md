@@ -193,3 +193,10 @@ An independent reviewer checked two more.
 The cluster came through the upgrade, partial starts of the two other pairs, a kill of all nodes, a restart of each in turn and a clean restart, with no operator and an exact matrix.
 
 A refusal in `simulation/test_present_state.py` was asked for through a random node, and only the last reason was compared. With one node killed on purpose, a sixth of all schedules ended on its silence, and the latest fixes of storage shifted seed 0 to such a schedule. It now asks each living node in turn, with the same seed, count and pace.
+
+An independent tester of the taps checked that change, and one that came with [T220](bugs/T220.md).
+
+| Change | Verdict |
+| --- | --- |
+| `is_refused` in `simulation/test_present_state.py` asks each living node in turn (f3d7732d) | Fair, and a little stricter. The old form fails in both cases with a killed node, on the harness's own "no answer" for that node, which the product never sees. It also counted that answer as a refusal. The seed, the ten calls and their pace are the same, and now every call reaches a node. In those two cases all ten refusals name the silent node. As before, only the last reason is compared |
+| Four passing cases of `test_a_run_that_overlaps_the_next_has_a_gap_only_if_it_lacks_a_file` are expected to fail (403655e9) | Fair as the record of an open bug, but not as strict: [T203](bugs/T203.md) is back, and nothing demands that sign-off. Inputs and assertion are unchanged, the mark is strict, and all four fail on T203's false gap. The four cases with a missing file still pass, but now prove little, since the day is held with or without that file. The names 4, 1, 5, 2 do fit both histories, so to hold the day is the safe choice |
