@@ -29,6 +29,7 @@ from tests.client.test_sign_off import signs_off
 from tests.client.test_watch import MONDAY, TUESDAY
 
 LIKE_A_GAP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T203: a gap has the same names")
+FAR_BACK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T250: it passes for another run")
 
 
 def capture_at(day, second):
@@ -291,6 +292,15 @@ def test_a_run_that_overlaps_the_next_has_a_gap_only_if_it_lacks_a_file(spool, n
     assert signs_monday_off(spool) == (not missing), spool.notes
 
 
+@pytest.mark.parametrize("back_s", [5, 15, pytest.param(25, marks=FAR_BACK)])
+def test_a_clock_that_is_set_back_over_several_rotations_makes_no_gap(spool, back_s):
+    for number in range(1, 11):
+        second = 3600 + 10 * number - back_s * (number > 5)
+        add_numbered(spool, number, time.strftime("%H%M%S", time.gmtime(second)), second)
+        spool.wait()
+    assert signs_monday_off(spool), spool.notes
+
+
 def test_two_runs_of_empty_files_that_come_in_the_order_of_their_names_have_no_gap(spool):
     spool.now_s -= 3600  # An empty file's day is that of its last change.
     for number in 1, 2, 3:
@@ -542,6 +552,34 @@ def test_a_rings_earlier_file_that_send_removed_does_not_stand_for_an_unreadable
     path.unlink()
     spool.restart()  # It reads the list of removed files again.
     assert not signs_monday_off(spool)
+
+
+@pytest.mark.parametrize("is_readable", [False, True])
+@pytest.mark.parametrize("goes_first", [False, True])
+def test_only_a_later_copy_that_send_removes_stands_for_a_longer_refused_one(spool, is_readable, goes_first):
+    path, data = spool.folder / "east/b.pcap", capture_at(MONDAY, 300)
+
+    def send_by_hand(after_ns=0):
+        spool.add("east/b.pcap", data)
+        while path.stat().st_ctime_ns <= after_ns:
+            path.touch()
+        assert not send(Sender(spool), [path], remove_sent=True).failures
+
+    send_by_hand()
+    spool.add("east/b.pcap", (data if is_readable else b"\x94" + data[1:]) + b"\xff" * 100 + data[24:])
+    os.utime(path, (start_s(MONDAY) + 3600,) * 2)  # As rsync does.
+    refused_ns = path.stat().st_ctime_ns
+    spool.wait()
+    if not goes_first:
+        spool.restart()  # It reads the list of removed files again.
+        spool.wait()
+    path.unlink()
+    if goes_first:
+        spool.wait()
+        spool.restart()
+    assert not signs_monday_off(spool) and "b.pcap was removed" in spool.notes[-1]
+    send_by_hand(refused_ns)
+    assert signs_monday_off(spool), spool.notes
 
 
 def add_holed(spool, name, data, modified_s):

@@ -14,6 +14,7 @@ from tests.client.test_watch import MONDAY, Tap
 
 ETAB, STATS, USERS = "var/lib/nfs/etab", "proc/net/rpc/nfsd", "sys/module/nfsd/refcnt"
 IDLE, SERVING = (f"rc 0 0 1\nfh 0 0 0 0 0\nio 0 0\nth {threads} 0 0.000\n" for threads in (0, 8))
+MAY_HANG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T222: its path may have a new link")
 
 
 @pytest.fixture
@@ -88,14 +89,28 @@ def test_a_file_is_kept_while_the_server_restarts(tmp_path, machine, spool, name
     assert is_kept_and_holds_its_day(spool)
 
 
-def test_an_exports_disk_is_asked_at_most_once_since_it_may_hang(machine, monkeypatch):
-    write(machine / ETAB, b"/served\t*(rw)\n/public\t*(ro)\n")
-    write(machine / "etc/exports", b"/served/ *(rw)\n/public *(ro)\n/link *(rw)\n")
+@pytest.mark.parametrize("name", [ETAB, "etc/exports"])
+@pytest.mark.parametrize("was_a_link", [False, True])
+def test_a_file_is_kept_once_an_exports_path_leads_to_its_folder(tmp_path, machine, spool, name, was_a_link):
+    link = tmp_path / "link"
+    if was_a_link:
+        link.symlink_to(tmp_path / "other")
+    write(machine / name, f"{link}\t*(rw)\n".encode())
+    assert spool.folder not in nfs.SERVER.folders()
+    link.unlink(missing_ok=True)
+    link.symlink_to(spool.folder)
+    assert is_kept_and_holds_its_day(spool)
+
+
+@pytest.mark.parametrize("mode", ["ro", pytest.param("rw", marks=MAY_HANG)])
+def test_an_exports_disk_is_not_asked_since_it_may_hang(machine, monkeypatch, mode):
+    for name in ETAB, "etc/exports":
+        write(machine / name, f"/public\t*({mode})\n".encode())
     asked = []
     with monkeypatch.context() as patch:
-        patch.setattr(os.path, "realpath", lambda path: asked.append(str(path)) or "/target")
-        folders = [nfs.SERVER.folders() for _ in range(3)]
-    assert asked == ["/link"] and folders[-1] == {Path("/served"), Path("/link"), Path("/target")}
+        patch.setattr(os.path, "realpath", lambda path: asked.append(path) or path)
+        nfs.SERVER.folders()
+    assert not asked
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="T184: nothing shows this server")

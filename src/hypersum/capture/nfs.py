@@ -18,7 +18,6 @@ from hypersum.paths import unescaped_path
 PORT = 2049
 LOOK_S = 0.5  # Listing the sockets takes milliseconds, which is too long for every file.
 _LISTENING = "0A"
-_IN_FORCE = "var/lib/nfs/etab"  # Its paths have no links.
 
 
 class Server:
@@ -30,13 +29,9 @@ class Server:
         """A server that runs though no table has an export is another container's, or outside the kernel."""
         if (now_s := time.monotonic()) - self._looked_s >= LOOK_S:
             if exports := list(self._exports()):
-                for table, folder, is_writable in exports:
-                    # Following links asks the export's disk, which may hang.
-                    if is_writable and folder not in self._folders:
-                        self._folders |= {
-                            folder,
-                            folder if table == _IN_FORCE else Path(os.path.realpath(folder)),
-                        }
+                # A link may come or change at any time. Following it asks the export's disk, which may hang.
+                writable = {folder for folder, is_writable in exports if is_writable}
+                self._folders |= {Path(os.path.realpath(folder)) for folder in writable}
             elif self._runs_in_the_kernel() or self._listens():
                 self._folders |= {Path("/")}
             self._looked_s = now_s
@@ -47,15 +42,15 @@ class Server:
             return os.fsdecode((self._root / name).read_bytes())
         return ""
 
-    def _exports(self) -> Iterator[tuple[str | Path, Path, bool]]:
+    def _exports(self) -> Iterator[tuple[Path, bool]]:
         """Yield those that are in force, and those that will be once the server has started."""
-        names: list[str | Path] = [_IN_FORCE, "etc/exports"]
+        names: list[str | Path] = ["var/lib/nfs/etab", "etc/exports"]
         with suppress(OSError):
             names += (self._root / "etc/exports.d").glob("*.exports")
         for name in names:
             text = re.sub(r"(?<!\S)#.*", "", self._text(name)).replace("\\\n", " ")
             for quoted, plain, options in re.findall(r'(?m)^[ \t]*(?:"(/[^"\n]*)"|(/\S*))(.*)', text):
-                yield name, unescaped_path(quoted or plain), bool(re.search(r"\brw\b", options))
+                yield unescaped_path(quoted or plain), bool(re.search(r"\brw\b", options))
 
     def _runs_in_the_kernel(self) -> bool:
         """Both numbers are of the whole machine. Older kernels hide the first from a container."""

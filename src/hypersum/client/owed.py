@@ -58,6 +58,7 @@ class Debt(Struct, frozen=True):
     hides_others: bool = False  # Then only its return settles it.
     is_refused: bool = False  # Then a corrected copy settles it, even a shorter one.
     is_corrected: bool = False  # It is settled, and kept only so that its file isn't owed anew.
+    refused_ns: int = 0  # The change time of the file that was refused.
 
     def is_unreadable(self, key: CaptureKey) -> bool:
         """Whether it was refused, and has no first packet to be known by."""
@@ -162,7 +163,8 @@ class Owed:
             debt = Debt(os.fsencode(sight.path), self._copy_of(sight, may_read=False), False, since="")
             debt = replace(debt, is_corrected=any(_corrects(one, debt) for one in self._paths.values()))
         if debt:
-            self._debts.put(sight.key, debts | {sight.stamp.inode: replace(debt, is_refused=True)})
+            debt = replace(debt, is_refused=True, refused_ns=sight.stamp.changed_ns)
+            self._debts.put(sight.key, debts | {sight.stamp.inode: debt})
 
     def settle(self, sight: Sight, *, cut_short: bool = False) -> None:
         """It is closed and acknowledged."""
@@ -176,23 +178,27 @@ class Owed:
     def settle_removed(self, sight: Sight, length: int) -> None:
         """The same, for one that `send` has removed, or a holed one whose whole copy is acknowledged."""
         copy = Copy(sight.codec, sight.stamp.size, sight.stamp.modified_ns, length)
-        self._pay(sight, copy, was_in_place=True)
+        self._pay(sight, copy, was_in_place=True, may_be_old=True)
         debts = self._debts.get(unbegun := (sight.key[0], 0), {})
 
         def is_paid(inode: int, debt: Debt) -> bool:
             if debt.is_unreadable(unbegun):
-                came_later = sight.stamp.changed_ns >= debt.copy.modified_ns  # It may be told of again.
+                came_later = _came_later(sight, debt) and sight.stamp.changed_ns >= debt.copy.modified_ns
                 return _is_unchanged(sight, inode, debt) or (came_later and _corrects(sight, debt))
             return _is_it(sight, inode, debt)
 
         self._debts.put(unbegun, {one: debt for one, debt in debts.items() if not is_paid(one, debt)})
 
-    def _pay(self, sight: Sight, copy: Copy, *, was_in_place: bool) -> None:
+    def _pay(self, sight: Sight, copy: Copy, *, was_in_place: bool, may_be_old: bool = False) -> None:
         key, debts = sight.key, self._debts.get(sight.key, {})
         if not key[1]:
             return
+
+        def corrects(debt: Debt) -> bool:
+            return debt.is_refused and (not may_be_old or _came_later(sight, debt) or copy.covers(debt.copy))
+
         left = {
-            inode: replace(debt, is_corrected=True, gone_on="") if debt.is_refused else debt
+            inode: replace(debt, is_corrected=True, gone_on="") if corrects(debt) else debt
             for inode, debt in debts.items()
             if debt.is_refused or not copy.covers(debt.copy)
         }
@@ -272,6 +278,11 @@ def _corrects(sight: Sight, debt: Debt) -> bool:
     """A ring's next file of that name begins after the last one was written."""
     is_early = 0 < sight.key[1] * 1000 <= debt.copy.modified_ns
     return is_early and _plain(sight.path) == _plain(_path_of(debt))
+
+
+def _came_later(sight: Sight, debt: Debt) -> bool:
+    """Each start is told of all removed files again. A copier may keep any time but the change time."""
+    return sight.stamp.changed_ns > debt.refused_ns
 
 
 def _plain(path: Path) -> Path:
