@@ -705,3 +705,12 @@ def test_an_append_for_which_no_room_is_made_holds_up_no_other_tap(spool, monkey
         refusal = ""
         spool.wait(2 * RETRY_S)
         assert (tries, spool.sent[-1]) == (["west"], ("b.pcap", 600))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T220: the numbers that are left join up")
+def test_a_gap_is_found_where_one_run_s_last_file_and_the_next_one_s_first_are_lost(spool):
+    """The runs had files 1 to 3 and 1 to 4. Only the long pause in the names shows it."""
+    for number, second in (1, 10), (2, 11), (3, 45), (4, 46):
+        add_numbered(spool, number, f"0000{second}", second)
+        spool.wait()
+    assert not signs_monday_off(spool)
