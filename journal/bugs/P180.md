@@ -1,0 +1,13 @@
+# P180: a packet that 0.5.0 misdated counts twice, or is lost, if its file grew between the upgrade and a deletion
+
+Status: open. Rank 2, loss and wrong answer. It is a case that the fix of [O181](O181.md) leaves and doesn't name, and no side effect.
+
+- **Found by** an independent tester of captures.
+- **Promise:** "Every published matrix counts each acknowledged packet exactly once" (the brief). After a deletion of some of its days, "a whole file of which 0.5.0 dated a packet in another day" is refused "if it is sent again at that length or a greater one" ([Captures](../../docs/captures.md#the-counting-rule)).
+- **How it showed:** The 121st packet of a plain pcap has the second 23:59:59 and 1,000,000 microseconds. 0.5.0 took 200 packets, and this release took the file at 250. Each upload was a whole file and was acknowledged, and a rebuild of both days changed nothing.
+  - The second day was deleted, and the 250 were sent again. The days had 251. With 999,999 microseconds they had 250.
+  - The first day was deleted, and 300 were sent. The days had 299.
+  - Without the upload of 250 before the deletion, the file is refused, as promised.
+- **Cause:** Both are in `plan/admission.py`. An upload isn't compared with a day that has an equal receipt, so `_trusted_beginnings` doesn't find the 200 there. And `_is_redated` judges a beginning only if it ends just where the day's new packets begin, which is now at 250.
+- **Fix:** None yet. If the remaining day has a related receipt of rule 2, also through `shared_with` of the equal one, follow its receipts back by their `first`. Refuse if the sum of what they added differs from the upload's packets in that day, less the new ones. Or else narrow the promise, and name the case in O181.
+- **Test:** `tests/finds/operator/p180_misdated_file_grew_before_the_deletion.py`, plain and with `--first --longer`. It needs 0.5.0. `--control` and `--same` pass.
