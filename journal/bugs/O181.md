@@ -11,5 +11,5 @@ Status: open in part. Rank 2, loss and wrong answer. It is [P129](P129.md) and [
 - **Cause:** Rule 2 dates that packet in the first day, and rule 3 in the second. `_require_only_new` and `_require_same_dating` in `plan/admission.py` look only at `ledger.olds`, which are the receipts of format 1. `_is_counted` covers rule 2, but only while the other days have all the file's packets.
 - **Fix:** Both checks take receipts of rule 2 too, if the upload has a packet in a day's first second (`_trusted_beginnings`). A remaining day shows the difference if it has a whole file with which the upload begins, and another number of that file's packets (`_is_redated`).
 - **Cost:** The refusals that P129 and P160 name.
-- **Still open:** A deleted day still takes or misses that packet if the file is sent again shorter than 0.5.0 had it, or if it came or comes in a watcher's appends. No stored sum then covers just the packets in common. To refuse every file of rule 2 that has a packet in a day's first second would stop ordinary days from being filled again. To read the upload by rule 2, as in [O180](O180.md), needs a new question and answer between the coordinator and the node.
+- **Still open:** A deleted day still takes or misses that packet if the file is sent again shorter than 0.5.0 had it, or if it came or comes in a watcher's appends. No stored sum then covers just the packets in common. [P180](P180.md) has the case of a file that has grown since. To refuse every file of rule 2 that has a packet in a day's first second would stop ordinary days from being filled again. To read the upload by rule 2, as in [O180](O180.md), needs a new question and answer between the coordinator and the node.
 - **Test:** `tests/client/test_misdated_by_rule_2.py`, whose cases of the shorter file are expected to fail. The tester's script passes in its three forms.

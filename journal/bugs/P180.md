@@ -1,6 +1,6 @@
 # P180: a packet that 0.5.0 misdated counts twice, or is lost, if its file grew between the upgrade and a deletion
 
-Status: open. Rank 2, loss and wrong answer. It is a case that the fix of [O181](O181.md) leaves and doesn't name, and no side effect.
+Rank 2, loss and wrong answer. It is a case that the fix of [O181](O181.md) leaves and doesn't name, and no side effect.
 
 - **Found by** an independent tester of captures.
 - **Promise:** "Every published matrix counts each acknowledged packet exactly once" (the brief). After a deletion of some of its days, "a whole file of which 0.5.0 dated a packet in another day" is refused "if it is sent again at that length or a greater one" ([Captures](../../docs/captures.md#the-counting-rule)).
@@ -9,5 +9,6 @@ Status: open. Rank 2, loss and wrong answer. It is a case that the fix of [O181]
   - The first day was deleted, and 300 were sent. The days had 299.
   - Without the upload of 250 before the deletion, the file is refused, as promised.
 - **Cause:** Both are in `plan/admission.py`. An upload isn't compared with a day that has an equal receipt, so `_trusted_beginnings` doesn't find the 200 there. And `_is_redated` judges a beginning only if it ends just where the day's new packets begin, which is now at 250.
-- **Fix:** None yet. If the remaining day has a related receipt of rule 2, also through `shared_with` of the equal one, follow its receipts back by their `first`. Refuse if the sum of what they added differs from the upload's packets in that day, less the new ones. Or else narrow the promise, and name the case in O181.
-- **Test:** `tests/finds/operator/p180_misdated_file_grew_before_the_deletion.py`, plain and with `--first --longer`. It needs 0.5.0. `--control` and `--same` pass.
+- **Fix:** `_redated` puts the same question to the whole files that the day has taken since, as to the upload. The receipt of the 250 shows that the day has another number of the first 200 packets than today's rule gives it. The change only adds refusals, and for a sound file the two numbers are equal.
+- **Cost:** Such a file is refused, at any length that crosses midnight, until its other day is deleted too. The cases that O181 leaves open remain, and so does a file that grew by appends, or after a copy that parts from it had added some of its new packets.
+- **Test:** `test_a_file_that_has_grown_since_fills_just_one_day_only_if_it_is_sound`, in `tests/client/test_misdated_by_rule_2.py`. The tester's script passes plain, with `--first --longer` and with `--control`.

@@ -3,7 +3,9 @@
 import random
 import shutil
 import struct
+from contextlib import suppress
 from functools import cache
+from itertools import pairwise
 
 import pytest
 
@@ -11,6 +13,7 @@ from hypersum.errors import ChainEnded, Refused
 from hypersum.periods import start_s
 from hypersum.plan.receipt import UNTIMED_DAY
 from tests.build.test_copies import NG
+from tests.capture import forms
 from tests.client.copies import DAYS, with_days
 from tests.client.test_copy_histories import COUNT, File, Tap, check_once, data_of, refusal_of
 
@@ -92,6 +95,53 @@ def test_late_binary_times_do_not_hide_appends_whose_first_day_has_been_deleted(
     tap = Tap(first_tick=1)  # A file is cached by its fields alone.
     first, second = (LateBinary(tap), LateBinary(tap, forms=("pcapng",)))[::order]
     story((first, 150, COUNT), DAYS[0], (second, 110, COUNT))
+
+
+@pytest.mark.xfail(strict=True, raises=ChainEnded, reason="P181: it is taken for a copy of itself")
+def test_a_cooked_capture_goes_on_past_midnight_after_its_first_day_has_been_deleted():
+    def part(first, end):
+        data = forms.pcap([])[:20] + struct.pack("<I", 113)
+        for n in range(first, end):
+            frame = forms.sll(forms.typed(forms.ip(*forms.V4, n.to_bytes(2))))
+            data += struct.pack("<4I", start_s(DAYS[1]) - 181 + n, 0, len(frame), len(frame)) + frame
+        return data
+
+    async def scenario(days):
+        await days.send(part(150, 300), await days.send(part(0, 150)))
+        await days.forget(DAYS[0])
+        await days.send(part(110, COUNT), await days.send(part(0, 110)))
+        assert days.total == COUNT
+
+    with_days(scenario)
+
+
+class LaggingBinary(File):
+    """Ten packets after midnight are of a second interface, whose binary times are still before it."""
+
+    def block(self, n):
+        if n not in range(200, 210):
+            return NG.interface(resolution=0x80 | 20) * (n == 0) + super().block(n)
+        return NG.packet(start_s(DAYS[1]) * 2**20 - 999 * n, self.frame(n), interface=1)
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="P182: no receipt shows the parting")
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("parts", [(110, 200), pytest.param((200,), marks=UNSEEN)])
+def test_a_copy_counts_once_though_it_parts_in_an_append_that_has_gone_with_its_day(parts, order):
+    async def scenario(days):
+        await Watcher(days, first).follow(150, 200, 210, COUNT)
+        await days.forget(DAYS[0])
+        data, at, parent = data_of(second), offsets(second), None
+        with suppress(ChainEnded):
+            for begin, end in pairwise((0, *parts, COUNT)):
+                parent = await days.send(data[: at[0]] + data[at[begin] : at[end]], parent)
+        await check_once(days, 1, tap)
+
+    tap = Tap(first_tick=2)  # A file is cached by its fields alone.
+    first, second = (LaggingBinary(tap), LaggingBinary(tap, forms=("pcapng",)))[::order]
+    with_days(scenario)
 
 
 @pytest.mark.parametrize("parts", [(151,), (150, 151)])

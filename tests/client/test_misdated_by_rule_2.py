@@ -56,6 +56,28 @@ def test_its_file_fills_both_its_days_again_but_not_just_one(length, deleted):
     with_days(scenario)
 
 
+@pytest.mark.parametrize("deleted", [0, 1])
+@pytest.mark.parametrize("length", [150, 200, 250, 300])
+@pytest.mark.parametrize("is_sound", [False, True])
+def test_a_file_that_has_grown_since_fills_just_one_day_only_if_it_is_sound(is_sound, length, deleted):
+    def data(length):
+        return alike.capture(length) if is_sound else capture("a", length)
+
+    async def scenario(days):
+        await days.send(data(200), rule=TRUSTING_RULE)
+        for grown in 220, 250:
+            await days.send(data(grown))
+        await days.forget(DAYS[deleted])
+        if not is_sound:
+            with pytest.raises(Refused, match=f"first delete {DAYS[1 - deleted]} too"):
+                await days.send(data(length))
+            await days.forget(DAYS[1 - deleted])
+        await days.send(data(length))
+        assert days.total == (max(length, 250) if is_sound and not deleted else length)
+
+    with_days(scenario)
+
+
 @pytest.mark.parametrize("deleted", [(), DAYS[:1], DAYS[1:]])
 @pytest.mark.parametrize("lengths", [(110, 200), (120, 200), (121, 200), (150, 150), (110, 150, 200)])
 def test_a_sound_file_with_a_packet_at_midnight_is_taken(lengths, deleted):

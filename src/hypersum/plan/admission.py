@@ -6,7 +6,6 @@ together.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import product
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -146,20 +145,19 @@ def _is_counted(segment: Segment, ledgers: Sequence[Ledger], equals: Sequence[in
     return packets >= segment.end - segment.first
 
 
-def _trusted_beginnings(segment: Segment, ledgers: Mapping[str, Ledger]) -> Iterator[tuple[str, Segment]]:
-    """Yield by day its beginnings that the trusting rule has taken, if that may have dated one otherwise.
+def _meets_midnight(segment: Segment) -> bool:
+    """The trusting rule didn't carry a fraction of one whole second into the second, which matters then."""
+    return any(hour.first_s and hour.first_s % DAY_S == 0 for hour in segment.census.hours)
 
-    It didn't carry a fraction of one whole second into the second, which matters just at midnight.
-    """
-    if not any(hour.first_s and hour.first_s % DAY_S == 0 for hour in segment.census.hours):
-        return
+
+def _trusted_beginnings(segment: Segment, ledger: Ledger) -> Iterator[Segment]:
+    """Yield its beginnings that a day has taken by the trusting rule."""
     shared = {fact.other: fact.shared for fact in segment.comparisons if not fact.rewritten}
-    ends = shared | {segment.key: segment.end}
-    for (name, ledger), (key, packets) in product(ledgers.items(), ends.items()):
+    for key, packets in (shared | {segment.key: segment.end}).items():
         if (index := ledger.index_of(key)) is not None:
             one = ledger.receipts[index].segment
             if one.end == packets and one.census.rule <= TRUSTING_RULE and not one.old:
-                yield name, one
+                yield one
 
 
 def _require_only_new(
@@ -171,7 +169,8 @@ def _require_only_new(
     """
     shared = {fact.other: fact.shared for fact in segment.comparisons}
     olds = [ledger.receipts[index].segment for ledger in ledgers.values() for index in ledger.olds]
-    olds += (one for _, one in _trusted_beginnings(segment, ledgers))
+    if _meets_midnight(segment):
+        olds += (one for ledger in ledgers.values() for one in _trusted_beginnings(segment, ledger))
     old = max((one for one in olds if shared.get(one.key) == one.end), key=lambda one: one.end, default=None)
     if not old or old.end < SHARED_START:
         return
@@ -197,6 +196,15 @@ def _is_redated(old: Segment, own: Segment, new: Receipt | None) -> bool:
     if old.parent or own.parent or old.end != (new.first if new else own.end):
         return False
     return _packets(old) != _packets(own) - (new.packets if new else 0)
+
+
+def _redated(own: Segment, new: Receipt | None, ledger: Ledger) -> Iterator[Segment]:
+    """Yield the files that an upload's part in a day shows to be redated, or that a file before it has."""
+    taken = (ledger.receipts[index] for index in ledger.family(own.head))
+    later = [one for one in taken if one.segment.census.rule > TRUSTING_RULE and not one.segment.old]
+    for file, added in (own, new), *((one.segment, one) for one in later):
+        if not file.parent:
+            yield from (old for old in _trusted_beginnings(file, ledger) if _is_redated(old, file, added))
 
 
 def _require_same_dating(
@@ -316,12 +324,9 @@ def judge(
         _require_only_new(segment, ((days[name][0], one) for name, one in receipts.items()), ledgers)
     refills = [one.first for name, one in receipts.items() if one.packets and days[name][0].deleted]
     if refills and not offer.restored:
-        trusted = _trusted_beginnings(segment, ledgers)
-        redated = {
-            name: [old] for name, old in trusted if _is_redated(old, days[name][2], receipts.get(name))
-        }
-        for (name, ledger), index in zip(ledgers.items(), indexes, strict=True):
-            _require_same_dating(segment, min(refills), ledger, index, redated.get(name, ()))
+        for (name, (_, ledger, own)), index in zip(days.items(), indexes, strict=True):
+            redated = _redated(own, receipts.get(name), ledger) if _meets_midnight(segment) else ()
+            _require_same_dating(segment, min(refills), ledger, index, redated)
     overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)
     lives = ((name, day.deleted) for name, (day, _, _) in days.items() if day.deleted)
     ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps, lives)
