@@ -6,6 +6,6 @@ Status: open. Rank 2, loss that is not reported. It is a side effect of the fix 
 - **Promise:** "The restore is refused unless it can show that the journal is whole" (docs/operations.md), and no incomplete matrix is published as complete (B5).
 - **How it showed:** Three of five nodes are off. A new worker joins the two control nodes that are left, and a file is acknowledged. Those two go back to images, and the worker loses its disk. The old catalog serves, and the worker joins it. The other nodes return. `cluster restore` prints "Restored." and exits 0. The day is published with 500 of 1,000 packets and no note, and `health` says ok. The file went with three disks, so nothing could save it, but nobody is told. 57bde9bf refuses this restore and asks for `--without 4`. So does this commit, if the other workers stay up until the new one has joined.
 - **Cause:** `_survey` in `control/recovery.py` takes a node for a stranger if the lost history, as far as it was found, doesn't list it. But its join may be in the very end that is missing. `absence` then counts only two bad disks.
-  By reading, 57bde9bf also accepts this restore if the worker never returns, since no record then names it.
+  The gap itself is older: 57bde9bf accepts this restore too, with the same silent loss, if the worker never returns, since no record then names it.
 - **Fix:** None yet. Undo the fix of O176, whose refusal was only needless. The two cases look alike from the disks: two old ones, and a new one that the lost history doesn't list. To cover the worker that never returns, a node's join would have to be journalled on three earlier members before the node takes any journal.
 - **Test:** `tests/finds/operator/o201_restore_misses_a_lost_end.py`.

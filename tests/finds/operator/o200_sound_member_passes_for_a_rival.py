@@ -3,10 +3,12 @@
 One of three control nodes is paused, while the other two restart and go on without it. One of those then
 falls silent for good, and the paused one wakes. The power fails as soon as it has caught up, and the two
 that are left return with the workers. With --control, the power fails five seconds later.
+With --stalled, the first node's own process stalls at the waking, while its etcd runs. That needs no luck.
 """
 
 import json
 import signal
+import sys
 import time
 
 from lib import CONTROL, Captures, Site, main, say, until
@@ -31,6 +33,8 @@ def wake_and_cut(site, captures):
     reached = progress(site, KEPT)[0]
     site.signal([GONE], signal.SIGSTOP)
     time.sleep(5)
+    if "--stalled" in sys.argv:
+        site.processes[KEPT].send_signal(signal.SIGSTOP)
     site.signal([PAUSED], signal.SIGCONT)
     until(lambda: progress(site, PAUSED)[0] >= reached, 60, "it to catch up", every=0.01)
     time.sleep(5 * CONTROL)
