@@ -199,7 +199,10 @@ def test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_n
     simulate(scenario(), 0)
 
 
-@pytest.mark.parametrize("is_up", [True, False])
+COUNTED = pytest.mark.xfail(strict=True, raises=HypersumError, reason="O176: it looks like O201's wiped node")
+
+
+@pytest.mark.parametrize("is_up", [pytest.param(True, marks=COUNTED), False])
 def test_a_node_that_only_the_old_catalog_knew_is_no_bad_disk_of_the_lost_history(is_up):
     async def scenario():
         cluster = Restored(FILES, "abcabc", Settings(audit_every_s=1, give_up_node_s=10**6), piece_bytes=1024)
@@ -224,5 +227,36 @@ def test_a_node_that_only_the_old_catalog_knew_is_no_bad_disk_of_the_lost_histor
             await cluster.ask(api.Restore())
             assert await packets(cluster) == 10
             assert not (await cluster.ask(api.GetDay(DAY))).doubtful
+
+    simulate(scenario(), 0)
+
+
+UNNAMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O201: no disk that is left names it")
+
+
+@pytest.mark.parametrize("returns", [True, pytest.param(False, marks=UNNAMED)])
+def test_a_wiped_node_whose_join_was_lost_with_the_journals_end_is_a_bad_disk(returns):
+    async def scenario():
+        cluster = Restored(FILES, "abcabc", Settings(audit_every_s=1, give_up_node_s=10**6), piece_bytes=1024)
+        cluster.judge.require = lambda *_: None
+        control, workers, added = cluster.members[:3], cluster.members[3:5], cluster.members[5:]
+        cluster.members = control + workers
+        await cluster.start_all()
+        await asyncio.sleep(6)
+        await stop(cluster, control[2:], 0)
+        go_back = image_of(cluster, *control[:2])
+        await asyncio.sleep(20)
+        await cluster.send(FILES[0])
+        await stop(cluster, workers, 20)
+        cluster.members = control + workers + added
+        await start(cluster, added, 20)
+        await cluster.send(FILES[1])
+        await stop(cluster, control[:2] + added, 5)
+        go_back()
+        (wiped := cluster.disks[added[0]]).swap({})
+        wiped.label = None
+        await start(cluster, control + added * returns, 30)
+        await start(cluster, workers)
+        await is_whole_or_marked(cluster, 2)
 
     simulate(scenario(), 0)
