@@ -9,6 +9,6 @@ Rank 2, hang. It is the case that [O146](O146.md) left, and no side effect.
 - **Fix:** A partial start's name also has the revision at which etcd gave it, which is above every commit that was kept. A folder that missed the start, and has reached that revision, holds lost commits and is a rival (`_leads_to` in `etcd/gate.py`). It never starts cold with those that went on, and what it remembers of them doesn't make their disks old.
   A member that was only paused meanwhile never came to the gate, and kept its folder. So a running member now stops, and fetches a new copy, once a majority runs on a rival history (`is_outvoted`).
   To rank `took_part` first wouldn't do, since the rival would still start where the majority needs it. To shut out every member that missed a partial start would stop a sound cluster whose third machine is gone.
-- **Cost:** A rival and those that went on make no majority together, so they wait for the absent members or for an operator. A sound member that catches up by itself after a partial start may fetch a copy needlessly.
+- **Cost:** A rival and those that went on make no majority together, so they wait for the absent members or for an operator. The fix first let a sound member that catches up by itself pass for a rival ([O200](O200.md)). A rival with as many partial starts is still believed ([O202](O202.md)).
 - **Not covered:** By reading, a member still counts towards a cold start if it holds fewer lost commits than were made before the naming, which takes about a second, or if all were stopped before that. It then gives way only once its names differ from those of a running majority.
 - **Test:** `test_a_member_that_holds_lost_commits_makes_no_majority_with_one_that_went_on_without_them` and the one after it, in `tests/ops/test_etcd_member.py`, and the rules' cases in `test_etcd_gate.py`. The tester's script passed three times in each of its two forms.

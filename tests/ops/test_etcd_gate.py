@@ -134,6 +134,12 @@ def test_a_member_with_commits_that_a_partial_start_went_on_without_is_a_rival()
     assert not starters(waiting(later, branched(50, "a@20"), None), 1e9)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O202: a rival with as many starts is believed")
+def test_what_a_rival_remembers_makes_no_disk_of_the_other_history_old():
+    went_on, rival = branched(25, "a@20"), replace(branched(90, "b@12"), seen=(10, 90, 90, 90, 10))
+    assert set(starters(waiting(went_on, rival, None, went_on, went_on), 1e9)) == {0, 3, 4}
+
+
 def test_a_running_member_gives_way_only_to_a_majority_of_a_rival_history():
     def gives_way(own, *others):
         adverts = [one and Advert("running", progress=one) for one in (own, *others)]

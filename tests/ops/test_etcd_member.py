@@ -373,6 +373,28 @@ def test_a_member_that_holds_lost_commits_and_was_only_paused_takes_the_majority
     under_writes(tmp_path, scenario)
 
 
+@pytest.mark.slow
+def test_a_member_that_catches_up_past_a_partial_start_before_it_hears_of_it_is_no_rival(tmp_path):
+    async def scenario(rig, writer):
+        rig.signal(2, signal.SIGSTOP)
+        rig.kill(0, 1)
+        rig.start(0, 1)
+        await until(lambda: rig.progress(0).branches and rig.progress(1).branches)
+        names = rig.progress(0).branches
+        for member in 0, 1:  # Only their supervisors, so etcd goes on and no advert comes.
+            os.kill(rig.pids[member], signal.SIGSTOP)
+            os.waitpid(rig.pids[member], os.WUNTRACED)
+        rig.signal(2, signal.SIGCONT)
+        await until(lambda: rig.progress(2).revision >= int(names[-1].partition("@")[2]))
+        rig.kill(0, 1, 2)
+        assert rig.progress(2).partial_starts >= len(names)
+        assert rig.progress(2).branches[: len(names)] == names
+        rig.start(0, 2)
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
+
+
 def test_a_replacement_folder_is_the_members_own_as_soon_as_it_serves(tmp_path):
     async def scenario(rig, writer):
         rig.kill(0)

@@ -252,6 +252,12 @@ class EtcdMember:
             if not (status := await self._members.status(self._members.own_address)):
                 continue
             saved = self._advert.progress
+            if status.header.revision > saved.revision:
+                try:  # With a revision past a partial start that it doesn't count, it would seem a rival.
+                    self._branches = await upkeep.applied_branches(self._members, self._branches)
+                except Unavailable:
+                    continue
+            counts = (each.partial_starts for each in (saved, *_running(self._adverts, saved.founding)))
             known = {
                 i: a.progress
                 for i, a in enumerate(self._adverts)
@@ -262,7 +268,7 @@ class EtcdMember:
                 saved.founding,
                 max(saved.revision, status.header.revision),
                 tuple(seen.get(i, 0) for i in range(self._named)),
-                max(each.partial_starts for each in (saved, *_running(self._adverts, saved.founding))),
+                max(len(self._branches), *counts),
                 version,
                 self._voters or saved.voters,
                 saved.needs_workers if self._needs_workers is None else self._needs_workers,

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.etcd.members import WRITE_S, Members, Status
-from hypersum.store.etcd import BARRIER, EtcdCatalog, EtcdReply, Json, Txn
+from hypersum.store.etcd import BARRIER, EtcdCatalog, EtcdReply, Json, Pair, Range, Txn
 
 log = logging.getLogger(__name__)
 
@@ -84,8 +84,22 @@ async def branch_name(members: Members, number: int) -> str:
         "failure": [read],
     }
     reply = await members.post(members.own_address, "kv/txn", request, Txn, WRITE_S)
-    [name] = reply.responses[-1].response_range.kvs
-    return f"{name.value.hex()}@{name.create_revision}"
+    [pair] = reply.responses[-1].response_range.kvs
+    return _name(pair)
+
+
+async def applied_branches(members: Members, known: tuple[str, ...]) -> tuple[str, ...]:
+    """Add the names of the later partial starts that our own copy has. That needs no leader."""
+    request = {"key": b"branch/", "range_end": b"branch0", "serializable": True}
+    reply = await members.post(members.own_address, "kv/range", request, Range)
+    pairs = {pair.key: pair for pair in reply.kvs}
+    while pair := pairs.get(b"branch/%d" % len(known)):
+        known += (_name(pair),)
+    return known
+
+
+def _name(pair: Pair) -> str:
+    return f"{pair.value.hex()}@{pair.create_revision}"
 
 
 def is_over_quota(status: Status) -> bool:
