@@ -200,3 +200,8 @@ An independent tester of the taps checked that change, and one that came with [T
 | --- | --- |
 | `is_refused` in `simulation/test_present_state.py` asks each living node in turn (f3d7732d) | Fair, and a little stricter. The old form fails in both cases with a killed node, on the harness's own "no answer" for that node, which the product never sees. It also counted that answer as a refusal. The seed, the ten calls and their pace are the same, and now every call reaches a node. In those two cases all ten refusals name the silent node. As before, only the last reason is compared |
 | Four passing cases of `test_a_run_that_overlaps_the_next_has_a_gap_only_if_it_lacks_a_file` are expected to fail (403655e9) | Fair as the record of an open bug, but not as strict: [T203](bugs/T203.md) is back, and nothing demands that sign-off. Inputs and assertion are unchanged, the mark is strict, and all four fail on T203's false gap. The four cases with a missing file still pass, but now prove little, since the day is held with or without that file. The names 4, 1, 5, 2 do fit both histories, so to hold the day is the safe choice |
+
+An independent tester judged the two values that [O170](bugs/O170.md)'s fix changed in `records/test_merged_deletions.py` (92c13812) fair, and as strict. The old ones encoded the bug, and the old merging fails both new ones.
+A further case there has three histories that deleted just the files that they shared.
+
+With the fix of [O176](bugs/O176.md) undone for [O201](bugs/O201.md), one case of its test in `simulation/test_journal_gaps.py` is expected to fail. Its inputs and assertions are unchanged. No independent tester has judged that.
