@@ -220,3 +220,19 @@ def test_a_folder_that_cannot_be_listed_is_not_left_out_of_a_sum(tmp_path, monke
     shut = "/deeper"
     with pytest.raises(HypersumError, match=r"Permission denied.*deeper"):
         hypersum.read(tmp_path, byte_order="reversed")
+
+
+@pytest.mark.parametrize("name", ["linked", "unmounted", ".snapshot"])
+def test_a_folder_that_may_or_may_not_belong_to_a_sum_is_refused(tmp_path, name):
+    for folder, packets in ("all/a", 1), ("other", 2):
+        (tmp_path / folder).mkdir(parents=True)
+        challenge_tar(tmp_path / folder / "0.tar", [((10, 0, 0, 1), (10, 0, 0, 2), packets)])
+    (root := tmp_path / "all").joinpath("latest").symlink_to("a")
+    (root / ".git").mkdir()
+    assert hypersum.read(root, byte_order="reversed").sum() == 1
+    if name == ".snapshot":
+        (tmp_path / "other").rename(root / name)
+    else:
+        (root / name).symlink_to(tmp_path / ("other" if name == "linked" else "nothing"))
+    with pytest.raises(HypersumError, match=f"{name}.*name the folders"):
+        hypersum.read(root, byte_order="reversed")

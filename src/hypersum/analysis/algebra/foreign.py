@@ -54,13 +54,21 @@ def read(source: object, byte_order: ByteOrder | None, max_cells: int) -> Assoc:
     return Assoc(reader.held(names[0] if len(names) == 1 else f"{len(names)} matrices"), max_cells)
 
 
-def _matrices_in(folder: Path) -> Iterator[Path]:
-    """`Path.rglob` would pass over a folder that can't be listed, and so leave its packets out."""
+def _matrices_in(folder: Path, root: Path) -> Iterator[Path]:
+    """`Path.rglob` would pass over a linked folder, or one that can't be listed, and leave its packets out."""
     for path in folder.iterdir():
         if path.name.endswith((".tar", ".grb")):
             yield path
-        elif path.name != "lost+found" and stat.S_ISDIR(path.lstat().st_mode):
-            yield from _matrices_in(path)
+        elif stat.S_ISLNK(mode := path.lstat().st_mode):
+            if not path.exists() or (path.is_dir() and not path.resolve().is_relative_to(root.resolve())):
+                raise HypersumError(f"{path} leads out of this folder: name the folders that are meant")
+        elif path.name != "lost+found" and stat.S_ISDIR(mode):
+            for found in _matrices_in(path, root):
+                if path.name.startswith("."):
+                    raise HypersumError(
+                        f"{path} is hidden, and may be a copy: name the folders that are meant"
+                    )
+                yield found
 
 
 def _rests_last(sources: Iterable[object]) -> Iterator[object]:
@@ -126,7 +134,7 @@ class _Reader:
             self._rests.add(real_path(path))
             return
         if path.is_dir():
-            if not (files := sorted(_matrices_in(path))):
+            if not (files := sorted(_matrices_in(path, path))):
                 raise HypersumError("this folder has no .tar or .grb file: for a store, use hypersum.open")
             for file in files:
                 self.add_path(file)
