@@ -55,7 +55,7 @@ def read(source: object, byte_order: ByteOrder | None, max_cells: int) -> Assoc:
 
 
 def _matrices_in(folder: Path, root: Path) -> Iterator[Path]:
-    """`Path.rglob` would pass over a linked folder, or one that can't be listed, and leave its packets out."""
+    """`Path.rglob` would pass over a linked or unreadable folder, and so leave its packets out."""
     for path in folder.iterdir():
         if path.name.endswith((".tar", ".grb")):
             yield path
