@@ -8,4 +8,5 @@ Status: open. Rank 3.
   It takes three faults, `health` stays critical, and nothing is deleted. The capture is lost only if the operator then discards the disk.
 - **Cause:** `Audit.add` drops a copy of size 0 from `have`, so it is no surplus, and `audit_groups` takes the node out of `leaving`. It is no side effect of the fix of [C200](C200.md): the commit before it does the same.
 - **Fix:** None yet. Keep a node in `leaving` while it lists with size 0 a blob that is lost, and have the drain fail and name the day, as it does for a lost manifest.
-- **Test:** `tests/finds/core/c231_drain_lets_unreadable_last_copies_go.py`.
+- **Why it is open:** It was found after the last change to the cluster's code, and no fix was tried.
+- **Test:** `test_a_drain_lets_no_node_go_whose_unreadable_copy_is_the_last`, in `tests/placement/test_room_for_repairs.py`, is expected to fail.

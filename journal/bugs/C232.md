@@ -8,4 +8,5 @@ Status: open. Rank 3.
   It showed in two runs of eleven, and in none of seven without the restart. In one of the two, a third node was then added. Slots moved 2 s later, and all disks were 50 to 59% full within 15 s.
 - **Cause:** By reading: C203's fix needs `Balancer._growing`, which is kept only in memory. A new coordinator takes all members as known, and sets it only if some group has a node in `leaving`. A swap within a group leaves none. So it waits for the stalled moves as before. It is a gap in that fix, and no side effect of it.
 - **Fix:** None yet. Have a new coordinator also set `_growing` if the moves have stalled and some disk is nearly empty.
-- **Test:** `tests/finds/core/c232_new_coordinator_forgets_added_nodes.py`. Most runs miss it.
+- **Why it is open:** It was found after the last change to the cluster's code, and no fix was tried.
+- **Test:** The case with a restart of `test_added_nodes_take_their_share_though_a_swap_of_slots_has_stalled`, in `tests/placement/test_room_for_repairs.py`, is expected to fail.

@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.control import events
-from hypersum.errors import Corrupt, DiskFull
+from hypersum.errors import Corrupt, DiskFull, HypersumError
 from hypersum.protocol import api
 from hypersum.protocol.repairs import Repair, Want
 from hypersum.store.blobs import Blobs
@@ -214,7 +214,11 @@ def test_full_disks_keep_unreadable_copies_since_the_others_may_have_rotted(tmp_
     run(scenario, tmp_path, scrub_bytes_per_s=1)
 
 
-def test_added_nodes_take_their_share_though_a_swap_of_slots_has_stalled(tmp_path):
+FORGETS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="C232: it takes them for old nodes")
+
+
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=[FORGETS, pytest.mark.slow])])
+def test_added_nodes_take_their_share_though_a_swap_of_slots_has_stalled(tmp_path, restarts):
     async def scenario(site):
         machines = await stocked(site, "aaaaaa", range(-20, 0), [STRIPED])
         await asyncio.sleep(60)
@@ -229,7 +233,14 @@ def test_added_nodes_take_their_share_though_a_swap_of_slots_has_stalled(tmp_pat
                 fill_to(0.86 if machine.id in "45" else 0.7, [machine])
             await asyncio.sleep(3)
         await asyncio.sleep(30)
-        added = await site.add("aa", capacity=machines[0].capacity)
+        coordinator = await site.coordinator()
+        adding = asyncio.create_task(site.add("aa", capacity=machines[0].capacity))
+        if restarts:
+            await asyncio.sleep(1)
+            assert len(term.state.members) == len(machines) + 2
+            site.stop(coordinator)
+            await site.start(coordinator)
+        added = await adding
 
         async def unsettled():
             assert not at_risk(things, site.running)
@@ -238,5 +249,24 @@ def test_added_nodes_take_their_share_though_a_swap_of_slots_has_stalled(tmp_pat
         await until(unsettled, 120)
         await until_exact(site)
         assert kept_captures(site) == before
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="C231: such a copy counts as none")
+def test_a_drain_lets_no_node_go_whose_unreadable_copy_is_the_last(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaaaa")
+        with patch("hypersum.protocol.cutting.PIECE_BYTES", 2**22):
+            await site.fill([-1], [1000])
+        await asyncio.sleep(60)
+        copies = {m.id: path for m in machines for name, path in m.blobs().items() if ".piece-" in name}
+        last = machines[int(max(copies))]
+        with unreadable_captures(last):
+            for node in copies.keys() - {last.id}:
+                copies[node].unlink()
+            await asyncio.sleep(30)
+            with pytest.raises((HypersumError, TimeoutError)):
+                await site.drain(last, patience_s=120)
 
     run(scenario, tmp_path)
