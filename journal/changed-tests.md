@@ -205,3 +205,10 @@ An independent tester judged the two values that [O170](bugs/O170.md)'s fix chan
 A further case there has three histories that deleted just the files that they shared.
 
 With the fix of [O176](bugs/O176.md) undone for [O201](bugs/O201.md), one case of its test in `simulation/test_journal_gaps.py` is expected to fail. Its inputs and assertions are unchanged. No independent tester has judged that.
+
+An independent tester of the operator's tools has since checked that change, and one that came with [T252](bugs/T252.md).
+
+| Change | Verdict |
+| --- | --- |
+| [O176](bugs/O176.md): the case with every node up is expected to fail (2387f734) | Fair as the record of an open bug, but not as strict, since nothing demands that restore now. Inputs and assertions are unchanged, the mark is strict, and the case fails on O176's own refusal. With the old fix put back it passes, and O201's case with a worker that returns fails, so that fix did trade a refusal for a silent loss. The mark takes any `HypersumError`, but the case with the worker off shares nearly all of the set-up. That case passes with or without the fix |
+| [T222](bugs/T222.md): `test_an_exports_disk_is_not_asked_since_it_may_hang` replaces the test that a disk is asked at most once (6bda5f37) | Fair. The old test was wrong: it demanded that a link be followed only once, and that code fails all four cases of T252's test. For read-only exports the new test is as strict, and fails on the code from before T222's fix. For writable ones it is weaker, as a strict expected failure that the known issues list. The old check of the resolved folder is now in T252's test. The writable case has its path in both tables, so the code that caused T252 passes it, and only T252's test guards against that. It also forbids any `realpath`, so a fix that follows links in another thread would need a new test |
