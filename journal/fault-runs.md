@@ -548,3 +548,42 @@ It had the seeds and limits of the last try, and the fixes of J90 to J92. It als
 
 The faults were 190 kills, 60 kills inside a system call, 193 pauses, 179 partitions (74 one-way), 42 wrong clocks, 17 orderly stops, and 95 empty, 67 old, 45 full or nearly full, 38 slow, 17 failing and 60 bit-flipped disks.
 496 hit a control node, 306 came during a recovery, 96 took three machines and 21 took all nine.
+
+## The recorded check of 0.6.0
+
+An independent tester ran it at 191c7a0f, after the last fixes. Real nodes, each in a network namespace, took faults one at a time, while senders, watchers, operators and readers recorded what they sent and got.
+A judge that uses nothing of hypersum then checked each record. The load and the judge come from earlier testers, and aren't in this repository.
+
+Two gaps in the judge were closed first. It had skipped a read that began in the millisecond in which its `publish` ended, and it had taken a refused `delete` near a fault as possibly done.
+It found all 26 falsehoods that were then planted in the first record. The earlier judge missed the two that aim at those gaps.
+
+Each run had a new seed and ran once, on ten shared cores with up to two others. It had seven nodes in three zones, unless its row says otherwise. The seconds are those in which faults could begin.
+
+| Seed | Faults | Count | Seconds | Entries | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| 8101 | The default mix: kills, pauses, partitions, old and empty disks, a lost zone, all nodes killed, a drain, killed watchers | 15 | 300 | 3,259 | Passed |
+| 8102 | On ext4: full disks, frozen file systems, I/O errors, power cuts that lose what wasn't synced | 14 | 240 | 2,663 | Passed |
+| 8103 | A partition holds up a call that changes something | 4 | 120 | 1,480 | Passed |
+| 8104 | Part of the default mix, on 37 nodes | 7 | 120 | 1,525 | Passed |
+| 8105 | Kills, and two disks lost at once | 8 | 120 | 1,544 | Passed |
+| 8106 | A lost or old catalog, and a restore | 7 | 120 | 1,152 | Passed |
+| 8107 | A quick restart, bad links, damaged and hung disks, a pause that ends in a partition | 7 | 200 | 2,960 | Passed |
+| 8108 | A lost zone, three times the one with every control node | 9 | 120 | 1,825 | Passed. Those three restores needed `--without` |
+| 8109 | Part of the default mix, with captures kept for 20 s, on eight two-core nodes with five control nodes | 6 | 120 | 2,081 | Passed |
+| 8110 | A node that can't be called, each time the coordinator | 3 | 120 | 685 | Passed. Uploads stood still for 26 to 27 s each time: see [H4](bugs/H4.md) |
+| 8111 | A worker that can't call | 3 | 120 | 1,795 | Passed |
+| 8112 | Lost packets, and most control nodes killed or paused | 13 | 240 | 2,036 | Passed |
+| 8113 | As 8103 | 8 | 240 | 3,162 | Passed |
+
+In all, the 104 faults came with 6,011 acknowledgements, 2,417 answered reads, 552 successful calls of `publish`, 145 deletions and 10 restores. The judge found no violation, and no node logged a traceback.
+
+### What it doesn't cover
+
+- **Rare or overlapping faults.** Each kind came only a few times, and the next waited for the recovery. Narrow races, such as those of H2, H6 and H15, are unlikely to be met.
+- **Other faults:** wrong clocks, losses beyond what is tolerated, new nodes, a cluster that stays full, and separate machines. A power cut here is a shutdown of the file system, so no disk's cache is lost.
+- **Time.** The limits are 90 s for a recovery, 60 to 90 s for `health`, and one acknowledgement during a minority's fault of over 30 s. A read may fail during a fault, but may not be wrong.
+- **Other inputs:** pcapng, ERF, files that fork, `--remove-sent`, and which tap is credited. `drill`, `stats` and `taps` are checked only for their packets.
+- **Other requests:** `delete --captures`, `salvage`, paging, the limits of a tap's token, `publish_after_s`, and the timing of expiry.
+- **Other parts:** `build`, the Python interface, the console, upgrades, installation, and the targets for speed and scale.
+
+So it says nothing against the README's known issues.
