@@ -44,6 +44,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [changed-tests](changed-tests.md) | An independent review of each change to an existing test, with its verdict |
 | [fault-runs](fault-runs.md) | Every run of those checks, with the ones that failed or were void |
 | [figures-of-0.5.0](figures-of-0.5.0.md) | The verdict on each target of 0.5.0, its comparison with 0.4.0, and the runs that the benchmarks leave out |
+| [cost-of-0.6.0](cost-of-0.6.0.md) | Two comparisons with 0.5.0, from before the last fixes |
 | [finding-copies](finding-copies.md) | Records named their first holders, and the roster named each leaver's successors, so repairs changed no record. [placement-groups](placement-groups.md) has replaced it |
 | [found-by-reading](found-by-reading.md) | Reading the rewritten data path found eleven faults that its tests had missed, five of them in migrating days that had already lost something |
 | [generator](generator.md) | A generated day's truth is a linear checksum and a few planted hosts, so 60 billion packets can be checked from a small report from each machine |

@@ -89,7 +89,7 @@ async def branch_name(members: Members, number: int) -> str:
 
 
 async def applied_branches(members: Members, known: tuple[str, ...]) -> tuple[str, ...]:
-    """Add the names of the later partial starts that our own copy has. That needs no leader."""
+    """Add the names of the later partial starts that our own copy has."""
     request = {"key": b"branch/", "range_end": b"branch0", "serializable": True}
     reply = await members.post(members.own_address, "kv/range", request, Range)
     pairs = {pair.key: pair for pair in reply.kvs}
