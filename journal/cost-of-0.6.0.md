@@ -1,6 +1,6 @@
 # What the fixes of 0.6.0 cost, before the last of them
 
-[Benchmarks](../docs/benchmarks.md#against-050-on-one-machine) has the series of the final code. In each series the two releases ran in turn, three times each, on a machine of their own with the data in memory.
+[Benchmarks](../docs/benchmarks.md#against-050-on-one-machine) has the last series. In each series the two releases ran in turn, three times each, on a machine of their own with the data in memory.
 The first series is of `aa19d80` in the first table and of `6792699` in the second, which lack some later fixes. The second series is of `970c0b4`, and its host withheld CPU time in two runs of 0.6.0 and one of 0.5.0.
 Times are in seconds with start-up, as median (worst). Both releases gave the same answers.
 

@@ -500,7 +500,7 @@ Each ran on a clone that didn't change meanwhile.
 | 1090ea9 | `quick`, the same 40 seeds, with that judge mended | 40 | Passed |
 | 1090ea9 | All ten tiers, seeds 70,100 to 70,239 | 1,400 | **Failed** at seed 70162 of `drafts`: [J77](bugs/J77.md) |
 | 1b67522 | All ten tiers, seeds 70,300 to 70,314 | 150 | Passed |
-| b57db4b | All ten tiers, seeds 80,000 to 80,039, after the last fix | 400 | Passed |
+| b57db4b | All ten tiers, seeds 80,000 to 80,039 | 400 | Passed |
 
 Seed 70162 passes since the fix of J77. Other changes came in between and may have shifted its schedule, so the evidence is that bug's direct test.
 
@@ -548,14 +548,14 @@ It had the seeds and limits of the last try, and the fixes of J90 to J92. It als
 | 57bde9b | 300 to 307 | 1,003 | 75,982, 15,356, 7,000 | 10.1 s, 89.3 s | Passed |
 | ad74c13 | 310 to 313 | 504 | 42,325, 7,762, 4,158 | 11.6 s, 74.4 s | Passed |
 
-The second row followed the later fixes of storage, but came before those of P180, O200, O201 and C230. There was no time for 1,000 faults on the final code.
+The second row followed the later fixes of storage, but came before those of P180, O200, O201, C230 and R260. There was no time for 1,000 faults on the final code.
 
 The first run's faults were 190 kills, 60 kills inside a system call, 193 pauses, 179 partitions (74 one-way), 42 wrong clocks, 17 orderly stops, and 95 empty, 67 old, 45 full or nearly full, 38 slow, 17 failing and 60 bit-flipped disks.
 496 hit a control node, 306 came during a recovery, 96 took three machines and 21 took all nine.
 
 ## The recorded check of 0.6.0
 
-An independent tester ran it at 191c7a0f, after the last fixes. Real nodes, each in a network namespace, took faults one at a time, while senders, watchers, operators and readers recorded what they sent and got.
+An independent tester ran it at 191c7a0f. Only the fix of [R260](bugs/R260.md) came later, in `hypersum.read`, which this check doesn't use. Real nodes, each in a network namespace, took faults one at a time, while senders, watchers, operators and readers recorded what they sent and got.
 A judge that uses nothing of hypersum then checked each record. The load and the judge come from earlier testers, and aren't in this repository.
 
 Two gaps in the judge were closed first. It had skipped a read that began in the millisecond in which its `publish` ended, and it had taken a refused `delete` near a fault as possibly done.

@@ -236,3 +236,12 @@ def test_a_folder_that_may_or_may_not_belong_to_a_sum_is_refused(tmp_path, name)
         (root / name).symlink_to(tmp_path / ("other" if name == "linked" else "nothing"))
     with pytest.raises(HypersumError, match=f"{name}.*name the folders"):
         hypersum.read(root, byte_order="reversed")
+
+
+def test_a_matrix_in_a_folder_counts_once_under_all_its_names(tmp_path):
+    challenge_tar(tmp_path / "0.tar", [((10, 0, 0, 1), (10, 0, 0, 2), 1)])
+    (tmp_path / "latest.tar").symlink_to("0.tar")
+    assert hypersum.read(tmp_path, byte_order="reversed").sum() == 1
+    (tmp_path / ".0.tar").write_bytes((tmp_path / "0.tar").read_bytes())
+    with pytest.raises(HypersumError, match=r"\.0\.tar is hidden"):
+        hypersum.read(tmp_path, byte_order="reversed")

@@ -60,15 +60,20 @@ def _matrices_in(folder: Path, root: Path) -> Iterator[Path]:
         if path.name.endswith((".tar", ".grb")):
             yield path
         elif stat.S_ISLNK(mode := path.lstat().st_mode):
-            if not path.exists() or (path.is_dir() and not path.resolve().is_relative_to(root.resolve())):
+            if not path.exists() or (path.is_dir() and not real_path(path).is_relative_to(real_path(root))):
                 raise HypersumError(f"{path} leads out of this folder: name the folders that are meant")
         elif path.name != "lost+found" and stat.S_ISDIR(mode):
-            for found in _matrices_in(path, root):
-                if path.name.startswith("."):
-                    raise HypersumError(
-                        f"{path} is hidden, and may be a copy: name the folders that are meant"
-                    )
-                yield found
+            yield from _matrices_in(path, root)
+
+
+def _distinct_matrices(folder: Path) -> list[Path]:
+    """A link names its matrix only if nothing else does, since a rest file lies beside the real name."""
+    names = dict[Path, Path]()
+    for path in sorted(_matrices_in(folder, folder), key=lambda path: (path.is_symlink(), path)):
+        if any(part.startswith(".") for part in path.relative_to(folder).parts):
+            raise HypersumError(f"{path} is hidden, and may be a copy: name the folders that are meant")
+        names.setdefault(real_path(path), path)
+    return sorted(names.values())
 
 
 def _rests_last(sources: Iterable[object]) -> Iterator[object]:
@@ -134,7 +139,7 @@ class _Reader:
             self._rests.add(real_path(path))
             return
         if path.is_dir():
-            if not (files := sorted(_matrices_in(path, path))):
+            if not (files := _distinct_matrices(path)):
                 raise HypersumError("this folder has no .tar or .grb file: for a store, use hypersum.open")
             for file in files:
                 self.add_path(file)
