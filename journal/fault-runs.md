@@ -591,3 +591,16 @@ In all, the 104 faults came with 6,011 acknowledgements, 2,417 answered reads, 5
 - **Other parts:** `build`, the Python interface, the console, upgrades, installation, and the targets for speed and scale.
 
 So it says nothing against the README's known issues.
+
+## The other last runs of 0.6.0
+
+Each ran once at b57db4b, on ten cores. Only the fix of [R260](bugs/R260.md) came later.
+
+| Run | Faults | Outcome |
+| --- | --- | --- |
+| `five`, seed 320, `--count 20` | 26, of which 25 hit a control node | Passed. The worst recovery took 14 s |
+| `power`, seed 320, `--count 20` | 22, with 14 power losses | Passed. The worst recovery took 16 s |
+| Ten `peak` taps with days of a million packets, and `clients`, for 175 s on 16 nodes | Two of five control nodes killed, then two workers, of which one lost its blobs, and then every node | Passed. The taps sent 374 days, and the longest gap in service was 17 s |
+
+The 188 scripts of the first list of bugs ran too, with `cluster found` and the options that restores now ask for. 187 are right, and [O24](bugs/O24.md) shows.
+Eight of them first failed in their set-up, because etcd hadn't been installed yet, and were run again. In a rehearsal with 12 scripts on five cores, six others failed and then passed with less load. That wasn't traced, and one of them is noted in [S5](bugs/S5.md).

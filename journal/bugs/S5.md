@@ -6,3 +6,4 @@
 - **Fix:** Hours are compared as numbers, and the split is made before the decision, four days to a turn.
 - **Cost:** None.
 - **Test:** `test_a_file_from_a_wrong_clock_never_holds_the_coordinator_for_long`, in `tests/records/test_limits.py`.
+- **Under load:** On cores that were shared with other clusters, its script saw one change of coordinator in two runs, and real uploads stood still for up to 11 s in one. It passed with cores to spare. That wasn't traced.
