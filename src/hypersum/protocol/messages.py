@@ -12,7 +12,7 @@ from hypersum.protocol.uploads import Lease, OpenUpload
 from hypersum.protocol.view import Tokens
 from hypersum.protocol.witness import Witness
 
-PROTOCOL = 3
+PROTOCOL = 4
 
 
 class Echo(Struct, frozen=True):
