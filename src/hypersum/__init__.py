@@ -7,6 +7,7 @@ from os import PathLike
 from typing import TYPE_CHECKING, Literal
 
 from hypersum.errors import HypersumError
+from hypersum.forks import refuse_if_forked_in_a_call
 
 if TYPE_CHECKING:
     from hypersum.analysis.algebra.assoc import Assoc
@@ -22,6 +23,7 @@ def open(store: str | PathLike[str], *, max_cells: int = MAX_CELLS) -> "Store":
 
     An operation that must hold more than `max_cells` cells at once, at up to 100 bytes each, is refused.
     """
+    refuse_if_forked_in_a_call()
     from hypersum.analysis.algebra.day import Store
 
     return Store(store, max_cells)
@@ -34,6 +36,7 @@ def read(
 
     `byte_order` says how an index stands for an IPv4 address. `reversed` has the first octet in the low byte.
     """
+    refuse_if_forked_in_a_call()
     from hypersum.analysis.algebra import foreign
 
     return foreign.read(source, byte_order, max_cells)

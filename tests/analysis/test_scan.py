@@ -1,6 +1,8 @@
 """Scans stay within their bounds, read little for narrow selections, and distrust their requests."""
 
+import os
 import random
+import signal
 import threading
 
 import msgspec
@@ -258,7 +260,7 @@ def test_a_folder_s_workers_give_the_same_answers_and_errors(tmp_path):
         assert stats(view) == alone
         assert alone.n_packets == 3
         for worker in source._idle:
-            worker.process.kill()
+            os.kill(worker.pid, signal.SIGKILL)
         with pytest.raises(HypersumError, match="a worker process ended"):
             stats(view)
         source._idle.clear()

@@ -1,6 +1,5 @@
 """Forked children and threads that share an open store each get their own answer."""
 
-import signal
 import subprocess
 import sys
 import threading
@@ -114,14 +113,20 @@ def cells(hour):
 
 cells(0)
 leaves.AddRange.run = slow
-threading.Thread(target=cells, args=[1], daemon=True).start()
+(thread := threading.Thread(target=cells, args=[1], daemon=True)).start()
 inside.wait()
 hours = [*range(24)] * 2
 try:
     with multiprocessing.get_context("fork").Pool(3) as pool:
-        assert pool.map_async(cells, hours, 1).get(120) == [[(f"10.0.0.{{h}}", "10.9.9.9")] for h in hours]
+        pool.map_async(cells, hours, 1).get(120)
+    sys.exit("a child answered")
+except hypersum.HypersumError as error:
+    assert "forked while another thread" in str(error)
 finally:
     release.set()
+thread.join()
+with multiprocessing.get_context("fork").Pool(3) as pool:
+    assert pool.map_async(cells, hours, 1).get(120) == [[(f"10.0.0.{{h}}", "10.9.9.9")] for h in hours]
 """
 
 
@@ -129,7 +134,7 @@ def test_a_child_s_temporary_tiles_are_its_own():
     subprocess.run([sys.executable, "-c", SPILL_SCRIPT], check=True, timeout=300)
 
 
-def test_children_get_a_tap_s_own_hours_though_a_thread_was_adding_one_up(tmp_path):
+def test_children_get_a_tap_s_own_hours_once_a_thread_has_added_one_up(tmp_path):
     store = publish(tmp_path, {(DAY, hour): {(f"10.0.0.{hour}", "10.9.9.9"): 1} for hour in range(24)})
     subprocess.run([sys.executable, "-c", TAP_SCRIPT, store], check=True, timeout=300)
 
@@ -145,8 +150,10 @@ def stay():
         inside.set()
         release.wait()
 
+opened = []
+
 def ask():
-    day = hypersum.open(sys.argv[1]).day("{DAY}")
+    opened.append(day := hypersum.open(sys.argv[1]).day("{DAY}"))
     assert day.to_arrow().num_rows == hypersum.read(Table(day)).nnz == 40
 
 class Table:
@@ -179,13 +186,19 @@ assert os.waitpid(pid, 0)[1] == 0
 ask()
 os._exit(0)
 """
-IMPORTING_SCRIPT = f"""{MEANWHILE_SCRIPT}
+REFUSING_SCRIPT = f"""{MEANWHILE_SCRIPT}
 import signal
 if not (pid := os.fork()):
-    signal.alarm(5)
-    ask()
+    signal.alarm(60)
+    for call in ask, lambda: hypersum.read([]), *(lambda day=day: day.to_arrow() for day in opened):
+        try:
+            call()
+        except hypersum.HypersumError as error:
+            assert "forked while another thread" in str(error)
+        else:
+            os._exit(1)
     os._exit(0)
-os._exit(os.WTERMSIG(os.waitpid(pid, 0)[1]))
+os._exit(os.waitpid(pid, 0)[1] != 0)
 """
 
 
@@ -217,12 +230,16 @@ threading.Thread(target=ask, daemon=True).start()
 assert inside.wait(120)
 if not (pid := os.fork()):
     signal.alarm(60)
-    os._exit(ask() != 107)
+    try:
+        ask()
+    except hypersum.HypersumError as error:
+        os._exit("forked while another thread" not in str(error))
+    os._exit(1)
 os._exit(os.waitpid(pid, 0)[1] != 0)
 """
 
 
-def test_a_child_scans_though_a_thread_held_a_scan_s_cells(tmp_path):
+def test_a_child_raises_if_a_thread_held_a_scan_s_cells(tmp_path):
     command = [sys.executable, "-c", SCANNING_SCRIPT, publish(tmp_path, TRAFFIC)]
     subprocess.run(command, check=True, timeout=300)
 
@@ -248,12 +265,10 @@ def test_ordinary_questions_to_an_open_store_import_nothing(kind, tmp_path, star
     subprocess.run([sys.executable, "-c", QUESTIONS_SCRIPT, store], check=True, timeout=300)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="R173: the child inherits the lock of an import")
-def test_a_child_that_is_forked_during_a_thread_s_import_gets_its_answer(tmp_path):
-    command = [sys.executable, "-c", IMPORTING_SCRIPT, publish(tmp_path, TRAFFIC), "pyarrow"]
-    if (done := subprocess.run(command, check=False, timeout=300)).returncode == signal.SIGALRM:
-        raise TimeoutError("the child hangs")
-    done.check_returncode()
+@pytest.mark.parametrize("call", ["pyarrow", "connect", "do_handshake"])
+def test_a_child_that_is_forked_during_a_call_raises_and_does_not_hang(tmp_path, start_cluster, call):
+    store = store_of("cluster" if call == "do_handshake" else "folder", tmp_path, start_cluster)
+    subprocess.run([sys.executable, "-c", REFUSING_SCRIPT, store, call], check=True, timeout=300)
 
 
 PIPE_SCRIPT = f"""
@@ -262,15 +277,13 @@ import hypersum
 
 store, inside, release = hypersum.open(sys.argv[1]), threading.Event(), threading.Event()
 
-def start(*arguments, real=subprocess._fork_exec):
-    inside.set()
-    release.wait()
-    return real(*arguments)
+def held(real):
+    return lambda *arguments, **options: (inside.set(), release.wait(), real(*arguments, **options))[2]
 
 def ask():
     answers.append(store.day("{DAY}")["10.0.0.7", :].sum())
 
-answers, subprocess._fork_exec = [], start
+answers, subprocess._fork_exec, os.posix_spawn = [], held(subprocess._fork_exec), held(os.posix_spawn)
 store._source._here.acquire()  # As when scans queue, so that a worker is started.
 (thread := threading.Thread(target=ask)).start()
 assert inside.wait(120)
@@ -280,7 +293,7 @@ if not (pid := os.fork()):
     os.read(done, 1)
     os._exit(0)
 release.set()
-thread.join(10)
+thread.join(60)
 has_waited = thread.is_alive()
 os.close(end)
 thread.join()
@@ -289,11 +302,9 @@ print("waited" * has_waited)
 """
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="R173: the child keeps a pipe of `subprocess`")
 def test_a_thread_that_starts_a_worker_does_not_wait_for_a_child_that_is_forked_meanwhile(tmp_path):
     command = [sys.executable, "-c", PIPE_SCRIPT, publish(tmp_path, TRAFFIC)]
-    if "waited" in subprocess.run(command, check=True, timeout=300, stdout=subprocess.PIPE, text=True).stdout:
-        raise TimeoutError("the thread waits until the child ends")
+    assert b"waited" not in subprocess.check_output(command, timeout=300)
 
 
 STARTING_SCRIPT = f"""

@@ -6,8 +6,8 @@ forking is unsafe among threads, and `multiprocessing` would run a user's script
 """
 
 import os
+import signal
 import socket
-import subprocess
 import sys
 import threading
 import weakref
@@ -37,16 +37,19 @@ class _Worker:
         with theirs:
             command = [sys.executable, "-P", "-m", __name__, str(root)]
             # In a session of its own, so that Ctrl-C reaches only the parent. It ends when its socket does.
-            environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
-            self.process = subprocess.Popen(
+            # `subprocess` would wait on a pipe, which a child that is forked meanwhile keeps open.
+            self.pid = os.posix_spawn(
+                sys.executable,
                 command,
-                stdin=theirs.fileno(),
-                env=environment,
-                stdout=subprocess.DEVNULL,
-                start_new_session=True,
+                os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+                file_actions=[
+                    (os.POSIX_SPAWN_DUP2, theirs.fileno(), 0),
+                    (os.POSIX_SPAWN_OPEN, 1, os.devnull, os.O_WRONLY, 0),
+                ],
+                setsid=True,
             )
         self._connection = Connection(ours.detach())
-        weakref.finalize(self, _stop, self.process, os.getpid())
+        weakref.finalize(self, _stop, self.pid, os.getpid())
 
     def scan(self, request: bytes) -> tuple[int, bytes]:
         self._connection.send_bytes(request)
@@ -90,10 +93,12 @@ class ParallelFolder(Folder):
         return reply
 
 
-def _stop(process: "subprocess.Popen[bytes]", parent: int) -> None:
+def _stop(worker: int, parent: int) -> None:
     if os.getpid() == parent:  # A forked child drops its copy, and leaves the worker to its owner.
-        process.kill()
-    process.wait()
+        with suppress(ChildProcessError):  # The program may have reaped it, and its id is then another's.
+            if not os.waitpid(worker, os.WNOHANG)[0]:
+                os.kill(worker, signal.SIGKILL)
+                os.waitpid(worker, 0)
 
 
 def _serve(root: Path) -> None:

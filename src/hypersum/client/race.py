@@ -6,12 +6,12 @@ since many silent nodes are more likely busy than dead, and a thousand senders' 
 """
 
 import random
-import threading
 from collections.abc import Callable, Iterable, Sequence
 from queue import Empty, SimpleQueue
 from time import monotonic
 from typing import Generic, Literal, TypeVar
 
+from hypersum.client.threads import request_threads
 from hypersum.client.transport import Unreachable, Untrusted
 from hypersum.errors import Busy, HypersumError, NotFound, Unavailable
 
@@ -135,7 +135,7 @@ class Race(Generic[T]):
                 self._events.put((address, (answer,)))
 
         self._running.add(address)
-        threading.Thread(target=attempt, daemon=True).start()
+        request_threads.start(attempt)
 
     def _is_hopeless(self) -> bool:
         return not self._running and not any(isinstance(e, Unavailable) for e in self._failures.values())

@@ -1,4 +1,4 @@
-"""A tap's upload of one file: drives the jobs of `spreading.py`, each on a thread of its own."""
+"""A tap's upload of one file: drives the jobs of `spreading.py`, side by side on reused threads."""
 
 import random
 import threading
@@ -17,6 +17,7 @@ from hypersum.client.exchange import Exchange
 from hypersum.client.race import pause_s
 from hypersum.client.resuming import Bookmark
 from hypersum.client.spreading import MAX_SETBACKS, Ask, Job, Put, Reach, Spreading
+from hypersum.client.threads import request_threads
 from hypersum.client.transport import Transport, Unreachable, Untrusted
 from hypersum.client.turns import Queue, Turn
 from hypersum.errors import Corrupt, DiskFull, HypersumError, InvariantError, NotFound, Unavailable
@@ -32,6 +33,8 @@ USUAL_S = 15.0
 WHOLE_BYTES = 2**18  # With more, passing two copies on costs a node more than the requests that it saves.
 WHOLE_S = 60.0  # How long a node may keep trying with a whole file.
 DROP_PATIENCE_S = 1.0
+# A cancelled job keeps its thread while it connects to a silent node. With so many, no new job starts.
+MAX_CANCELLED = 32
 
 
 class Caller(Protocol):
@@ -74,6 +77,7 @@ class Upload:
         self._events: SimpleQueue[tuple[_Attempt, Any]] = SimpleQueue()
         self._queue = Queue(self.transport.link.cores)
         self._running: dict[Job, _Attempt] = {}
+        self._threads = 0  # One for each running job, and for each cancelled one that has yet to end.
         self._sent: dict[tuple[int, int], int] = {}  # Of each shard, at the furthest.
         self._file_bytes: dict[int, int] = {}  # The same of each piece.
         self._failure: HypersumError = Unavailable(f"the upload has got no further for {self.timeout_s:g} s")
@@ -184,10 +188,12 @@ class Upload:
         while not spreading.ack:
             wanted = spreading.jobs(monotonic())
             self._cancel(self._running.keys() - set(wanted))
-            for job in (job for job in wanted if job not in self._running):
-                self._start(job)
+            if self._threads - len(self._running) < MAX_CANCELLED:
+                for job in (job for job in wanted if job not in self._running):
+                    self._start(job)
             with suppress(Empty):
                 attempt, outcome = self._events.get(timeout=TICK_S)
+                self._threads -= 1
                 if self._running.get(attempt.job) is attempt:
                     self._report(attempt.job, outcome)
             if (sent := sum(self._file_bytes.copy().values())) > self._told:
@@ -249,7 +255,8 @@ class Upload:
             attempt.exchange = Exchange(
                 self.transport, job.endpoint, self._spreading.silence_s(job.node), turn
             )
-        threading.Thread(target=perform, daemon=True).start()
+        self._threads += 1
+        request_threads.start(perform)
 
     def _perform(self, attempt: _Attempt) -> object:
         job, exchange = attempt.job, attempt.exchange

@@ -39,6 +39,7 @@ from hypersum.analysis.export.workers import batches
 from hypersum.analysis.rows import column_of, row_of
 from hypersum.analysis.selection import Lengths, Rollup, hours_text, parse_lengths
 from hypersum.errors import HypersumError
+from hypersum.forks import Public
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS
@@ -60,7 +61,7 @@ class Mismatch(HypersumError, TypeError):
     """The operands aren't of kinds that combine."""
 
 
-class Array(Generic[A, K]):
+class Array(Public, Generic[A, K]):
     _axes: ClassVar[tuple[str, ...]]
     __array_ufunc__ = None  # So that a NumPy number on the left defers to the operators here.
 

@@ -26,6 +26,7 @@ from hypersum.analysis.selection import Selection, days_text, parse_hours
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
+from hypersum.forks import Public
 from hypersum.plan.manifest import DayInfo, Manifest
 
 Days = str | date | DayInfo
@@ -112,7 +113,7 @@ class Day(Assoc):
         return super()._narrowed(term)
 
 
-class Store:
+class Store(Public):
     def __init__(self, path: str | PathLike[str], max_cells: int) -> None:
         self._path = Path(path).expanduser()
         self._source = open_source(self._path)
