@@ -12,7 +12,7 @@ import pytest
 
 from hypersum.capture import writers
 from hypersum.client import sending, tapfiles
-from hypersum.client.bodies import stream_body
+from hypersum.client.pipes import Pipes
 from tests.client.commands import run, write
 from tests.client.spools import NotingCluster, pretend_hidden_writers, pretend_mounted
 from tests.client.test_live import Capture, tap  # noqa: F401
@@ -137,9 +137,9 @@ def test_send_refuses_a_file_that_a_hidden_writer_changes_in_place(tmp_path, mon
 
 def test_a_pipe_that_does_not_block_is_read_to_its_end(tmp_path):
     reading, writing = os.pipe2(os.O_NONBLOCK)
-    with open(reading, "rb", 0) as pipe, open(writing, "wb", 0) as feed, stream_body(pipe) as body:  # noqa: PTH123
+    with open(reading, "rb", 0) as pipe, open(writing, "wb", 0) as feed:  # noqa: PTH123
         threading.Timer(0.2, lambda: (feed.write(b"late"), feed.close())).start()
-        assert list(body.chunks()) == [b"late"]
+        assert list(Pipes().chunks(pipe, print)) == [b"late"]
 
 
 @pytest.mark.parametrize("offset", [0, 24])

@@ -174,7 +174,7 @@ def test_ctrl_c_ends_a_send_that_is_waiting_for_its_pipe(client, past_day):
         sender.stdin.write(Traffic(past_day, 20_000).pcap())
         sender.stdin.flush()
         sender.send_signal(signal.SIGINT)
-        assert (sender.wait(30), sender.stderr.read().strip()) == (130, b"")
+        assert sender.wait(30) == 130 and b"Traceback" not in sender.stderr.read()
     client.call(api.SignOff("piped", past_day))
     assert client.receipts(past_day) == []
 

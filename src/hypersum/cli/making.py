@@ -1,7 +1,9 @@
 """`build`, `send`, `publish` and `rebuild`."""
 
 import math
+import signal
 import sys
+import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -27,11 +29,13 @@ from hypersum.periods import parse_day
 
 if TYPE_CHECKING:
     from hypersum.client.cluster import Cluster
+    from hypersum.client.pipes import Pipes
     from hypersum.plan.receipt import Ack
     from hypersum.protocol.api import DayStatus
 
 LARGE_UNADDRESSED_SHARE = 0.05  # ARP, STP and the like are well under 1% of a busy link.
 REASONS_SHOWN = 4
+SAME_SIGNAL_S = 0.5  # `timeout` signals a program and then its whole group, which is one request to stop.
 LONGEST_WAIT_S = 1e9  # Thirty years. Locks and sockets refuse much more.
 
 Tap = Annotated[str | None, typer.Option(metavar="NAME", help="The tap. The default is each file's folder.")]
@@ -129,13 +133,42 @@ def send(
             return watcher.run(
                 f"Watching {', '.join(map(str, paths))}. Packets are sent as they are written, {naming}."
             )
-    with _progress_bar() as (start, sender.on_bytes):
+    with _progress_bar() as (start, sender.on_bytes), _finishing(sender.pipes):
         result = sending.send(sender, paths or [], done=days, remove_sent=remove_sent, on_start=start)
     if len(result.acks) > 1:
         new_packets = sum(ack.new_packets for ack in result.acks)
         note(f"{count_text(len(result.acks), 'file')} acknowledged, {new_packets:,} new packets")
     if result.failures:
         raise typer.Exit(1)
+    if sender.pipes.stopped_by:  # A script must not take its input for sent in full.
+        raise typer.Exit(128 + sender.pipes.stopped_by)
+
+
+@contextmanager
+def _finishing(pipes: "Pipes") -> Iterator[None]:
+    """Have the first SIGINT or SIGTERM end the input of pipes. With none open, it acts as usual."""
+    usual = {number: signal.getsignal(number) for number in (signal.SIGINT, signal.SIGTERM)}
+    first_s = 0.0
+
+    def restore() -> None:
+        for number, handler in usual.items():
+            signal.signal(number, handler)
+
+    def on_signal(number: int, _: object) -> None:
+        nonlocal first_s
+        if pipes.has_begun and not pipes.stopped_by:
+            pipes.stopped_by, first_s = number, time.monotonic()
+        elif time.monotonic() > first_s + SAME_SIGNAL_S:
+            restore()
+            signal.raise_signal(number)
+
+    for number, handler in usual.items():
+        if handler is not signal.SIG_IGN:  # As a shell sets for a job in the background.
+            signal.signal(number, on_signal)
+    try:
+        yield
+    finally:
+        restore()
 
 
 def publish(day: DayOrRange, store: Store, timeout_s: Timeout = 600, as_json: Json = False) -> None:

@@ -4,12 +4,10 @@ import os
 import tempfile
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import accumulate
 from typing import BinaryIO, Protocol, Self
 
-from hypersum.capture.files import chunks_of
 from hypersum.capture.writers import Overwritten, State
 from hypersum.native import _loops
 from hypersum.protocol import stripes
@@ -74,11 +72,6 @@ class Body:
     chunks: Callable[[], Iterable[bytes]]
     size: int | None = None
     memory_bytes: int = SPOOL_MEMORY_BYTES  # More go to a temporary file.
-
-
-@contextmanager
-def stream_body(stream: BinaryIO) -> Iterator[Body]:
-    yield Body(lambda: chunks_of(stream, CHUNK_BYTES))
 
 
 def shard_chunks(

@@ -24,10 +24,11 @@ from hypersum.capture import names
 from hypersum.capture.files import find_captures, place_of, reason_to_skip
 from hypersum.capture.writers import STILL_S, State
 from hypersum.client import tapfiles
-from hypersum.client.bodies import Body, FileSource, stream_body
+from hypersum.client.bodies import Body, FileSource
 from hypersum.client.bundles import bundled, is_tiny
 from hypersum.client.by_hand import SentByHand
 from hypersum.client.cluster import UPLOAD_PATIENCE_S, Cluster
+from hypersum.client.pipes import Pipes
 from hypersum.client.tapfiles import Stamp
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import Unfinished, skipped_captures, survey
@@ -83,6 +84,7 @@ class Sender:
     on_note: Callable[[str], None] = lambda _: None
     on_bytes: Callable[[int], None] = lambda _: None  # Negative when an upload starts again.
     skips_unfit: bool = False  # A file for which no room is made fails at once, and holds up no other.
+    pipes: Pipes = field(default_factory=Pipes)
 
     def __post_init__(self) -> None:
         require_tap_name(self.tap)
@@ -217,7 +219,7 @@ class Sender:
                     if not _names_a_descriptor(path):
                         stamp, was_open = Stamp.of(source.status), source.state.is_open
                 else:
-                    body = stack.enter_context(stream_body(file))
+                    body = Body(lambda: self.pipes.chunks(file, lambda text: self.on_note(f"{path}: {text}")))
                 ack = self.upload_body(path, tap, body, stamp, on_sent=on_sent)
             return Outcome(path, tap, stamp, msgspec.structs.replace(ack, file=names.text_of(path)), was_open)
         except Unfit as error:
@@ -263,7 +265,9 @@ def send(
     batch = _Batch(sender, remove_sent, {path.parent for path in named if path.is_file()})
     since = sender.cluster.call(api.GetStamp(), busy_s=sender.timeout_s).commit if done else None
     batch.send(captures)
-    if since is not None:
+    if since is not None and sender.pipes.stopped_by:
+        sender.on_note("nothing is signed off, since the input was stopped before its end")
+    elif since is not None:
         batch.sign_off(paths, sorted(set(done)), since)
     return batch.result
 

@@ -316,6 +316,7 @@ class Ack(Struct, frozen=True):
     head: str = ""  # The identity of its first packet, which stays the same while the file grows.
     lives: dict[str, int] = {}  # For each of `days` that has ever been deleted, the life that holds the file.
     uncredited: tuple[str, ...] = ()  # Those of `days` that hold it only as another file, or another tap's.
+    last_s: int = 0  # The second of its latest packet.
 
     @classmethod
     def of(
@@ -340,6 +341,7 @@ class Ack(Struct, frozen=True):
             left_over=segment.census.left_over,
             head=segment.head.hex(),
             lives=dict(lives),
+            last_s=max((hour.last_s for hour in segment.census.hours), default=0),
         )
 
 

@@ -1,0 +1,72 @@
+"""`tcpdump -w - | hypersum send -` keeps what it has read when it is stopped."""
+
+import fcntl
+import json
+import os
+import signal
+import subprocess
+import termios
+from contextlib import contextmanager
+
+import pytest
+
+from hypersum.client import pipes
+from hypersum.client.cluster import Cluster
+from hypersum.protocol import api
+from tests.client.commands import COMMAND, Traffic, wait_for
+
+
+@contextmanager
+def send_that_has_read(data, cluster, *options):
+    words = ["send", "-", "--tap", "east", "--json", "--store", cluster.client_file, *options]
+    with subprocess.Popen(
+        [*COMMAND, *words],
+        bufsize=0,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    ) as process:
+        try:
+            process.stdin.write(data)
+            wait_for(lambda: not any(fcntl.ioctl(process.stdin, termios.FIONREAD, bytes(4))), "the reading")
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("writer_ends", [False, True])
+def test_a_stopped_pipe_is_acknowledged_and_signs_nothing_off(cluster, past_day, number, writer_ends):
+    traffic = Traffic(past_day)
+    with send_that_has_read(traffic.pcap(200), cluster, "--done", past_day) as process:
+        process.send_signal(number)
+        assert b"stopping" in process.stderr.readline()
+        if writer_ends:  # It writes out its buffer first.
+            process.stdin.write(traffic.pcap()[len(traffic.pcap(200)) :])
+            process.stdin.close()
+        assert process.wait(60) == 128 + number
+        packets = json.loads(process.stdout.read())["packets"]
+    with Cluster(cluster.client_file) as link:
+        status = link.call(api.GetDay(past_day))
+    assert packets == status.packets == (300 if writer_ends else 200) and not status.signed_off
+
+
+def test_a_later_signal_ends_it_even_if_the_cluster_does_not_answer(fakes):
+    fakes.client_file = fakes.client_file(fakes.dead_address())
+    with send_that_has_read(Traffic("2027-01-04").pcap(), fakes) as process:
+        wait_for(lambda: process.terminate() or process.poll(), "its end")
+        assert process.returncode == -signal.SIGTERM
+
+
+def test_an_open_pipe_is_said_once_to_be_unsafe_and_a_busy_writer_is_cut_off(monkeypatch):
+    for name, value in {"WARN_S": 0, "GRACE_S": 0, "LAST_BYTES": 30}.items():
+        monkeypatch.setattr(pipes, name, value)
+    reading, writing = os.pipe()
+    reader, notes, count = pipes.Pipes(), [], 0
+    with open(reading, "rb", 0) as pipe, open(writing, "wb", 0) as feed:  # noqa: PTH123
+        feed.write(bytes(10))
+        for count, _ in enumerate(reader.chunks(pipe, notes.append), 1):
+            feed.write(bytes(10))
+            reader.stopped_by = signal.SIGTERM if count >= 5 else 0
+    assert count == 7 and sum("is safe yet" in note and "--watch" in note for note in notes) == 1
