@@ -10,7 +10,7 @@ from hypersum.analysis.kept.windows import parse_sizes
 from hypersum.build import build
 from hypersum.errors import HypersumError, NotFound
 from tests.analysis.test_commands import run
-from tests.kept.conftest import write
+from tests.kept.conftest import FILES, write
 from tests.kept.traffic import DAY, NEXT_DAY
 
 
@@ -31,6 +31,33 @@ def test_a_part_of_the_packets_never_replaces_an_earlier_result(tmp_path):
 def test_a_time_that_would_be_taken_for_another_is_refused(time):
     with pytest.raises(HypersumError, match=r"stretch of time|not a time|outside the selected days"):
         Conditions.parse([DAY], start=time)
+
+
+@pytest.mark.parametrize(
+    ("day", "start", "end"),
+    [
+        (DAY, "23:50", f"{NEXT_DAY}T00:02"),
+        (NEXT_DAY, f"{DAY}T23:50", "00:02"),
+        (DAY, f"{DAY}T18:50-05:00", f"{DAY}T19:02-05:00"),
+        (NEXT_DAY, "01:50+02:00", "02:02+02:00"),
+    ],
+)
+def test_a_stretch_across_midnight_is_whole_or_refused(folder, tmp_path, day, start, end):
+    advice = f"outside the selected days: select {DAY}..{NEXT_DAY}"
+    for command in "drill --by src", f"packets --out {tmp_path}/part.pcapng":
+        with pytest.raises(HypersumError, match=advice):
+            run(folder, f"{command} {day} --from {start} --to {end}")
+    with pytest.raises(HypersumError, match=advice):
+        hypersum.open(folder).day(day).drill("tap", start=start, end=end)
+    assert not (tmp_path / "part.pcapng").exists()
+    first, last = f"{DAY}T23:50", f"{NEXT_DAY}T00:02"
+    rows = hypersum.open(folder).day(f"{DAY}..{NEXT_DAY}").drill("tap", start=first, end=last)
+    expected = sum(first <= p.time < last for own in FILES.values() for p in own)
+    assert sum(row["packets"] for row in rows) == expected
+
+
+def test_a_stretch_may_end_with_its_day():
+    assert Conditions.parse([DAY], end=f"{NEXT_DAY}T00:00") == Conditions.parse([DAY], end="24:00")
 
 
 @pytest.mark.parametrize("time", ["11:30+02:30", f"{DAY}T04:00-05:00", "9:00:00.0", "09:00Z"])

@@ -1,7 +1,7 @@
 """Conditions on packets that no matrix can test: protocol, port and time."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from functools import lru_cache
 from typing import Annotated
@@ -21,6 +21,7 @@ PROTOCOLS = {
     **{51: "ah", 58: "icmpv6", 89: "ospf", 103: "pim", 112: "vrrp", 132: "sctp", 136: "udplite"},
 }
 END_OF_TIME_US = 2**62
+_LAST_S = 253_402_300_799  # Of the year 9999, which an offset from UTC can pass.
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 Port = Annotated[int, Meta(ge=0, le=65535)]
 Items = Iterable[str | int] | str | int | None
@@ -49,9 +50,8 @@ class Conditions(Struct, frozen=True, dict=True):
             raise HypersumError("--to is the day's first moment, so nothing is selected: its end is 24:00")
         if from_us >= to_us:
             raise HypersumError("--from must be before --to")
-        if from_us >= (start_s(days[-1]) + DAY_S) * 10**6 or to_us < start_s(days[0]) * 10**6:
-            time, name = (from_us, "--from") if from_us >= start_s(days[0]) * 10**6 else (to_us, "--to")
-            raise HypersumError(f"{name} is {second_text(time // 10**6)} in UTC, outside the selected days")
+        ends_us = [("--from", start, from_us), ("--to", end, to_us - 1)]
+        _require_selected(days, {name: time_us for name, given, time_us in ends_us if given is not None})
         protocols = tuple(map(_parse_protocol, _words("proto", proto)))
         return cls(protocols, tuple(map(_parse_ports, _words("port", port))), from_us, to_us)
 
@@ -75,6 +75,18 @@ class Conditions(Struct, frozen=True, dict=True):
         for first, last in self.ports:
             marks[first + 1 : last + 2] = True
         return marks
+
+
+def _require_selected(days: Sequence[str], ends_us: Mapping[str, int]) -> None:
+    """Refuse a stretch of time with an end in another day, since only a part of it would be read."""
+    end_days = {name: second_text(min(time_us // 10**6, _LAST_S))[:10] for name, time_us in ends_us.items()}
+    for name, day in end_days.items():
+        if day not in days:
+            needed = sorted([*days, *end_days.values()])
+            raise HypersumError(
+                f"{name} is on {day} in UTC, outside the selected days: "
+                f"select {needed[0]}..{needed[-1]}, or ask about each day by itself"
+            )
 
 
 @lru_cache(maxsize=DAY_S)
