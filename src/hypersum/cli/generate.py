@@ -1,8 +1,9 @@
 """`hypersum generate`."""
 
 import re
+from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any, NamedTuple
 
 import typer
 
@@ -31,6 +32,13 @@ def _parse_part(text: str) -> tuple[int, int]:
 def generate(
     folder: Annotated[Path, typer.Argument(metavar="DIR", help="Gets DIR/<tap>/<file>, and truth.json.")],
     packets: Annotated[str, typer.Option(metavar="N", help="Packets in the whole day, such as 1e8.")],
+    profile: Annotated[
+        str, typer.Option(metavar="backbone|lifelike", help="One-way traffic, or offices whose hosts reply.")
+    ] = "backbone",
+    incidents: Annotated[
+        str | None,
+        typer.Option(metavar="KINDS", help="What to plant in a lifelike day: all, or sweep,beacon."),
+    ] = None,
     taps: int = 40,
     day: Annotated[str, typer.Option("--day", metavar="DAY")] = "yesterday",
     seed: Annotated[int, typer.Option(help="Days with one seed have the same hosts.")] = 0,
@@ -38,11 +46,15 @@ def generate(
         str, typer.Option(metavar="I/N", help="Write one of N parts. Part N is the same as part 0.")
     ] = "0/1",
     scanner: Annotated[
-        str, typer.Option(metavar="WHEN", help="When the scanner runs: 14, 9-14, 23:55-24:00 or none.")
-    ] = "14",
+        str | None,
+        typer.Option(
+            metavar="WHEN", help="When the scanner runs: 9-14, 23:55-24:00 or none.", show_default="14"
+        ),
+    ] = None,
     flood: Annotated[
-        str, typer.Option(metavar="WHEN", help="When a spoofed flood puts half of all cells in one column.")
-    ] = "none",
+        str | None,
+        typer.Option(metavar="WHEN", help="When a spoofed flood puts half of all cells in one column."),
+    ] = None,
     file_packets: Annotated[str, typer.Option(metavar="N", help="About this many go in a file.")] = "5.2e6",
     compression: Annotated[str, typer.Option(metavar="zstd|gzip|none")] = "zstd",
     cells: Annotated[bool, typer.Option("--cells", help="Also write every cell to truth.csv.")] = False,
@@ -52,23 +64,16 @@ def generate(
     from rich.console import Console
     from rich.progress import Progress
 
-    from hypersum.generate.folder import path_of, write_cells, write_files, write_truth
+    from hypersum.generate.folder import path_of, write_truth
     from hypersum.generate.records import Compression
-    from hypersum.generate.traffic import Traffic, parse_minutes, plan_files
 
     if compression not in list(Compression):
         raise HypersumError(f"{compression!r} is not a compression: choose zstd, gzip or none")
-    traffic = Traffic(
-        day=parse_day(day),
-        packets=parse_count(packets),
-        taps=taps,
-        seed=seed,
-        scanner=parse_minutes(scanner),
-        flood=parse_minutes(flood),
-        file_packets=parse_count(file_packets),
-    )
-    index, parts = _parse_part(part)
-    files = plan_files(traffic, index, parts)
+    day, (index, parts) = parse_day(day), _parse_part(part)
+    common = {"packets": parse_count(packets), "taps": taps, "seed": seed}
+    common["file_packets"] = parse_count(file_packets)
+    plan = _plan(profile, day, common, scanner=scanner, flood=flood, incidents=incidents)
+    files = plan.files(plan.options, index, parts)
     total = sum(file.packets for file in files)
     if cells and total > MAX_CSV_PACKETS:
         raise HypersumError(f"--cells takes {MAX_CSV_PACKETS:,} packets at most: use --part, or truth.json")
@@ -76,8 +81,8 @@ def generate(
     console = Console(stderr=True)
     with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
         bar = progress.add_task("generating", total=total)
-        truth = write_files(
-            traffic,
+        truth = plan.write_files(
+            plan.options,
             files,
             folder,
             compression=Compression(compression),
@@ -87,10 +92,50 @@ def generate(
     stem = "truth" if parts == 1 else f"truth-{index}-of-{parts}"
     write_truth(truth, folder / f"{stem}.json")
     if cells:
-        write_cells(truth, files, folder / f"{stem}.csv")
+        plan.write_cells(plan.options, files, folder / f"{stem}.csv")
     size = sum(path_of(folder, file, Compression(compression)).stat().st_size for file in files)
     written = f"{count_text(len(files), 'file')}, {size_text(size)}"
-    note(f"{folder}: {total:,} packets of {traffic.day} in {written}")
+    note(f"{folder}: {sum(truth.packets):,} packets of {day} in {written}")
+
+
+class _Plan(NamedTuple):
+    """A profile's options for one day, and its functions, which each take those first."""
+
+    options: object
+    files: Callable[..., list[Any]]
+    write_files: Callable[..., Any]
+    write_cells: Callable[..., None]
+
+
+def _plan(
+    profile: str,
+    day: str,
+    common: dict[str, Any],
+    *,
+    scanner: str | None,
+    flood: str | None,
+    incidents: str | None,
+) -> _Plan:
+    if profile == "backbone":
+        from hypersum.generate.folder import write_cells, write_files
+        from hypersum.generate.traffic import Traffic, parse_minutes, plan_files
+
+        if incidents is not None:
+            raise HypersumError("--incidents needs --profile lifelike")
+        scans, floods = parse_minutes(scanner or "14"), parse_minutes(flood or "none")
+        return _Plan(
+            Traffic(day, scanner=scans, flood=floods, **common), plan_files, write_files, write_cells
+        )
+    if profile == "lifelike":
+        from hypersum.generate.lifelike import day as lifelike
+        from hypersum.generate.lifelike.incidents import parse_kinds
+        from hypersum.generate.lifelike.site import Site
+
+        if scanner is not None or flood is not None:
+            raise HypersumError("a lifelike day takes --incidents, and not --scanner or --flood")
+        site = Site(day, incidents=parse_kinds(incidents or "none"), **common)
+        return _Plan(site, lifelike.plan_files, lifelike.write_files, lifelike.write_cells)
+    raise HypersumError(f"{profile!r} is not a profile: choose backbone or lifelike")
 
 
 def register(app: typer.Typer) -> None:

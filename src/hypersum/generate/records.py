@@ -5,8 +5,9 @@ it that a packet takes about 50 bytes after compression.
 """
 
 import struct
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from enum import StrEnum
+from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,13 +15,13 @@ import numpy.typing as npt
 import zstandard
 from isal import isal_zlib
 
-from hypersum.generate.flows import Flows, Network
+from hypersum.generate.flows import Counts, Flows, Network
 from hypersum.generate.laws import scramble
 from hypersum.generate.traffic import File, Kind, Stretch
 from hypersum.periods import start_s
 
 _FILE_HEADER = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 96, 1)
-_RECORD_HEADER_BYTES, _ETHERNET_BYTES = 16, 14
+_RECORD_HEADER_BYTES, ETHERNET_BYTES = 16, 14
 _BURST_SHARE = 64  # A burst lasts this fraction of its batch's time, and mingles with others.
 
 
@@ -41,7 +42,7 @@ class _Layout(NamedTuple):
     fields: dict[str, tuple[int, int]]  # Offset and size.
 
 
-def _layout(*parts: str) -> _Layout:
+def layout(*parts: str) -> _Layout:
     """Read a frame written as hex digits and `name:size` fields."""
     blank, fields = bytearray(_RECORD_HEADER_BYTES), {}
     for part in " ".join(["020000000001 020000000002", *parts]).split():
@@ -55,17 +56,17 @@ def _layout(*parts: str) -> _Layout:
 
 _IPV4 = "0800 4500 length:2 id:2 4000 ttl:1 {} sum:2 key:8"
 _TCP = "port:2 01bb numbers:8 8010 window:2 check:2 0000 0101080a stamps:8 payload:6"
-_SYN4 = _layout(_IPV4.format("06"), "port:2 0050 sequence:4 00000000 5002 0400 check:2 0000")
-_TCP4 = _layout(_IPV4.format("06"), _TCP)
+_SYN4 = layout(_IPV4.format("06"), "port:2 0050 sequence:4 00000000 5002 0400 check:2 0000")
+_TCP4 = layout(_IPV4.format("06"), _TCP)
 _LAYOUTS = {
     Kind.SCAN: _SYN4,
     Kind.FLOOD: _SYN4,
     Kind.NEW_CLIENT: _TCP4,
     Kind.SERVER: _TCP4,
     Kind.TCP: _TCP4,
-    Kind.UDP: _layout(_IPV4.format("11"), "port:2 01bb datagram:2 check:2 payload:20"),
-    Kind.IPV6: _layout("86dd 60000000 length:2 06 ttl:1 key:32", _TCP),
-    Kind.ARP: _layout("0806 0001 0800 06 04 0001 020000000002 0a000001 000000000000 0a00 target:2"),
+    Kind.UDP: layout(_IPV4.format("11"), "port:2 01bb datagram:2 check:2 payload:20"),
+    Kind.IPV6: layout("86dd 60000000 length:2 06 ttl:1 key:32", _TCP),
+    Kind.ARP: layout("0806 0001 0800 06 04 0001 020000000002 0a000001 000000000000 0a00 target:2"),
 }
 
 
@@ -76,31 +77,57 @@ def _each(buffer: npt.NDArray[Any], size: int, *, offset: int = 0, stride: int =
     return np.ndarray(count, f"V{size}", buffer, offset, (stride,))
 
 
-def _records(flows: Flows, times_us: npt.NDArray[np.int64], random: np.random.Generator) -> npt.NDArray[Any]:
-    """Return the flows' records, flow by flow."""
-    layout, count = _LAYOUTS[flows.kind], len(times_us)
-    size = len(layout.blank)
-    records = np.frombuffer(bytearray(layout.blank) * count, np.uint8)
-    wire_bytes = np.full(count, size - _RECORD_HEADER_BYTES)
-    if layout is not _SYN4 and flows.kind != Kind.ARP:
-        # A third are as short as can be, and a third are full.
-        wire_bytes = np.clip(random.integers(-1400, 3000, count), size - _RECORD_HEADER_BYTES, 1514)
-    ports = random.integers(2**15, 2**16, len(flows.packets))
-    hops_left = 48 + (scramble(flows.keys.sum(axis=1)) >> 60)
+def record_header(times_us: Counts, wire_bytes: Counts) -> dict[str, npt.NDArray[Any]]:
+    """Return the fields of pcap's own header, for `fill`."""
     seconds = times_us // 10**6
-    known = {
-        "key": np.repeat(flows.keys.astype(">u8"), flows.packets, axis=0),
-        "length": (wire_bytes - _ETHERNET_BYTES - (40 if flows.kind == Kind.IPV6 else 0)).astype(">u2"),
-        "datagram": (wire_bytes - _ETHERNET_BYTES - 20).astype(">u2"),
-        "port": np.repeat(ports.astype(">u2"), flows.packets),
-        "ttl": np.repeat(hops_left.astype(np.uint8), flows.packets),
+    return {
         "time": (seconds | (times_us - seconds * 10**6) << 32).astype("<i8"),
         "wire": wire_bytes.astype("<u4"),
     }
-    for name, (offset, width) in {"time": (0, 8), "wire": (12, 4), **layout.fields}.items():
+
+
+def fill(
+    form: _Layout, count: int, known: Mapping[str, npt.NDArray[Any]], random: np.random.Generator
+) -> npt.NDArray[np.void]:
+    """Return `count` records of one layout, with noise in each field that isn't `known`."""
+    size, records = len(form.blank), np.frombuffer(bytearray(form.blank) * count, np.uint8)
+    for name, (offset, width) in {"time": (0, 8), "wire": (12, 4), **form.fields}.items():
         values = known[name] if name in known else random.bit_generator.random_raw(count * width // 8 + 1)
         _each(records, width, offset=offset, stride=size)[:] = _each(values, width)[:count]
     return _each(records, size)
+
+
+def interleave(groups: Sequence[npt.NDArray[np.void]], order: Counts) -> memoryview:
+    """Return the bytes of groups of records, in an `order` that numbers them through all the groups."""
+    sizes = np.repeat([group.itemsize for group in groups], [len(group) for group in groups])[order]
+    offsets = np.empty_like(sizes)
+    offsets[order] = np.cumsum(sizes) - sizes
+    output, start = np.empty(sizes.sum(), np.uint8), 0
+    for group in groups:
+        _each(output, group.itemsize, stride=1)[offsets[start : start + len(group)]] = group
+        start += len(group)
+    return output.data
+
+
+def _records(flows: Flows, times_us: Counts, random: np.random.Generator) -> npt.NDArray[np.void]:
+    """Return the flows' records, flow by flow."""
+    form, count = _LAYOUTS[flows.kind], len(times_us)
+    least = len(form.blank) - _RECORD_HEADER_BYTES
+    wire_bytes = np.full(count, least)
+    if form is not _SYN4 and flows.kind != Kind.ARP:
+        # A third are as short as can be, and a third are full.
+        wire_bytes = np.clip(random.integers(-1400, 3000, count), least, 1514)
+    ports = random.integers(2**15, 2**16, len(flows.packets))
+    hops_left = 48 + (scramble(flows.keys.sum(axis=1)) >> 60)
+    known = {
+        **record_header(times_us, wire_bytes),
+        "key": np.repeat(flows.keys.astype(">u8"), flows.packets, axis=0),
+        "length": (wire_bytes - ETHERNET_BYTES - (40 if flows.kind == Kind.IPV6 else 0)).astype(">u2"),
+        "datagram": (wire_bytes - ETHERNET_BYTES - 20).astype(">u2"),
+        "port": np.repeat(ports.astype(">u2"), flows.packets),
+        "ttl": np.repeat(hops_left.astype(np.uint8), flows.packets),
+    }
+    return fill(form, count, known, random)
 
 
 def _encode(network: Network, batch: Stretch, drawn: list[Flows]) -> memoryview:
@@ -114,20 +141,13 @@ def _encode(network: Network, batch: Stretch, drawn: list[Flows]) -> memoryview:
     order = np.sort(times_us << 24 | np.arange(len(times_us))) & 0xFFFFFF
     times_us += start_s(network.traffic.day) * 10**6 + batch.start_us
 
-    counts = [len(batch.kinds[flows.kind]) for flows in drawn]
-    sizes = np.repeat([len(_LAYOUTS[flows.kind].blank) for flows in drawn], counts)[order]
-    offsets = np.empty_like(sizes)
-    offsets[order] = np.cumsum(sizes) - sizes
-    output = np.empty(sizes.sum(), np.uint8)
-    start = 0
-    for flows, count in zip(drawn, counts, strict=True):
-        records = _records(flows, times_us[start : start + count], random)
-        _each(output, records.itemsize, stride=1)[offsets[start : start + count]] = records
-        start += count
-    return output.data
+    times = np.split(times_us, np.cumsum([len(batch.kinds[flows.kind]) for flows in drawn])[:-1])
+    return interleave([_records(*kind, random) for kind in zip(drawn, times, strict=True)], order)
 
 
-def _compress(pieces: Iterable[bytes | memoryview], compression: Compression) -> Iterator[bytes]:
+def capture_of(records: Iterable[memoryview], compression: Compression) -> Iterator[bytes]:
+    """Yield the bytes of a pcap file with these records."""
+    pieces = chain([memoryview(_FILE_HEADER)], records)
     if compression == Compression.NONE:
         yield from map(bytes, pieces)
         return
@@ -153,11 +173,10 @@ def stream(
     # next. Faulting it in again would take as long as making the records does.
     np.empty(30 * 2**20, np.uint8)
 
-    def pieces() -> Iterator[bytes | memoryview]:
-        yield _FILE_HEADER
+    def records() -> Iterator[memoryview]:
         for batch in file.batches():
             drawn = network.draw(batch)
             on_batch(batch, drawn)
             yield _encode(network, batch, drawn)
 
-    return _compress(pieces(), compression)
+    return capture_of(records(), compression)

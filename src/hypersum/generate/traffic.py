@@ -157,7 +157,7 @@ def _deal(total: int, weights: Floats) -> list[range]:
     return [range(start, stop) for start, stop in pairwise([0, *ends.tolist()])]
 
 
-def _tap_name(index: int) -> str:
+def tap_name(index: int) -> str:
     return f"tap{index + 1:02}"
 
 
@@ -189,7 +189,7 @@ def plan_files(traffic: Traffic, part: int = 0, parts: int = 1) -> list[File]:
             Stretch(start * 60_000_000, stop * 60_000_000, tuple(k[at * traffic.taps + tap] for k in dealt))
             for at, (start, stop) in enumerate(pairwise(edges))
         ]
-        files += _rotate(traffic, _tap_name(tap), stretches)
+        files += _rotate(traffic, tap_name(tap), stretches)
 
     loads, mine = [(0, index) for index in range(min(parts, len(files)))], []
     for file in sorted(files, key=lambda file: -file.packets):
@@ -220,7 +220,7 @@ def late_files(traffic: Traffic, shapes: Iterable[Late]) -> Iterator[File]:
         kinds = tuple(range(first, first + share) for first, share in zip(firsts, mix, strict=True))
         firsts = [numbers.stop for numbers in kinds]
         stretch = Stretch((DAY_MINUTES - minutes) * 60_000_000, DAY_MINUTES * 60_000_000, kinds, scan > 0)
-        yield File(_tap_name(number % traffic.taps), f"{traffic.day}-late{number:04}", (stretch,))
+        yield File(tap_name(number % traffic.taps), f"{traffic.day}-late{number:04}", (stretch,))
 
 
 def sparse_files(traffic: Traffic, factor: float, parts: int) -> list[File]:
@@ -235,5 +235,5 @@ def sparse_files(traffic: Traffic, factor: float, parts: int) -> list[File]:
         kinds = tuple(numbers if kind == Kind.TCP else range(0) for kind in Kind)
         start_us = number * 24 // count * 3_600_000_000
         stretch = Stretch(start_us, start_us + 3_600_000_000, kinds, sparse=True)
-        files.append(File(_tap_name(number % traffic.taps), f"{traffic.day}-sparse{number:04}", (stretch,)))
+        files.append(File(tap_name(number % traffic.taps), f"{traffic.day}-sparse{number:04}", (stretch,)))
     return files

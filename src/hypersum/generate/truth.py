@@ -22,16 +22,16 @@ SAMPLE_LINKS = (1000, 20_000, 30)  # A row and a column of about each size are k
 Peers = dict[str, int]  # Packets by the other end's address.
 
 
-def _by_hour() -> list[int]:
+def by_hour() -> list[int]:
     return [0] * len(HOURS)
 
 
 class Truth(Struct):
     traffic: Traffic
     files: int = 0
-    packets: list[int] = field(default_factory=_by_hour)
-    unaddressed: list[int] = field(default_factory=_by_hour)
-    checksums: list[int] = field(default_factory=_by_hour)  # See `checksum`.
+    packets: list[int] = field(default_factory=by_hour)
+    unaddressed: list[int] = field(default_factory=by_hour)
+    checksums: list[int] = field(default_factory=by_hour)  # See `checksum`.
     # The planted hosts' distinct peers. The server's are exact once all of the day's parts are added.
     fan_out: dict[str, int] = {}
     fan_in: dict[str, int] = {}
