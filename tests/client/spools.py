@@ -5,6 +5,8 @@ import fcntl
 import io
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from hypersum.capture import writers
 from hypersum.capture.pieces import count_piece
 from hypersum.errors import Unavailable
@@ -32,7 +34,8 @@ class NotingCluster:
         census = count_piece(io.BytesIO(data), first_carry(parent), last=True, on_leaf=id, sample_stride=1)
         self.sent.append((name, census.end))
         days = tuple({day_of(hour.epoch_hour) for hour in census.hours})
-        return Ack(name, census.identity.hex(), census.end, census.end, 1, False, census.cut_short, {}, days)
+        ack = Ack(name, census.identity.hex(), census.end, census.end, 1, False, census.cut_short, {}, days)
+        return replace(ack, last_s=max((hour.last_s for hour in census.hours), default=0))
 
     def upload_tiny(self, tap, files, _):
         return [None] * len(files)

@@ -16,8 +16,8 @@ from msgspec.structs import replace
 
 from hypersum.client import chain, following
 from hypersum.client.cluster import Cluster
+from hypersum.client.notes_file import state_folder
 from hypersum.client.sending import Sender
-from hypersum.client.sent_log import state_folder
 from hypersum.client.watch import Watcher
 from hypersum.client.windows import progress
 from hypersum.console.filling import filling

@@ -633,7 +633,7 @@ def test_the_notes_are_on_the_disk_before_a_sent_file_is_removed(spool, monkeypa
 
     def note_sync(descriptor):
         is_notes = Path(f"/proc/self/fd/{descriptor}").readlink().name.endswith(".sqlite-wal")
-        synced.append((is_notes, spool.sent[-1][0], path.exists()))
+        synced.extend([(is_notes, spool.sent[-1][0], path.exists())] * is_notes)
 
     monkeypatch.setattr(os, "fsync", note_sync)
     spool.add("east/b.pcap", capture_at(MONDAY, 300))

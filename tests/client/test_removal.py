@@ -10,7 +10,6 @@ import pytest
 
 from hypersum.client import sending, tapfiles
 from hypersum.client.cluster import Cluster
-from hypersum.client.sent_log import SentLog
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from tests.capture import forms
@@ -65,9 +64,9 @@ def test_a_file_that_is_replaced_with_its_times_kept_after_it_was_read_is_not_re
 def test_notes_without_change_times_still_save_sending(tmp_path):
     spool = test_watch.Tap(tmp_path / "east")
     spool.add("a.pcap", Traffic(MONDAY, 20).pcap())
-    status, log = (spool.folder / "a.pcap").stat(), SentLog("one cluster", None, [spool.folder], print)
+    status, log = (spool.folder / "a.pcap").stat(), spool.watcher._log
     stamp = f"Stamp(inode={status.st_ino}, size={status.st_size}, modified_ns={status.st_mtime_ns})"
-    with log._db as db:
+    with log._file.connect() as db:
         db.execute("INSERT INTO sent VALUES (?, ?)", [bytes(spool.folder / "a.pcap"), stamp])
     log.close()
     spool.restart()

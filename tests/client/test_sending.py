@@ -176,7 +176,7 @@ def test_ctrl_c_ends_a_send_that_is_waiting_for_its_pipe(client, past_day):
         sender.send_signal(signal.SIGINT)
         assert sender.wait(30) == 130 and b"Traceback" not in sender.stderr.read()
     client.call(api.SignOff("piped", past_day))
-    assert client.receipts(past_day) == []
+    assert [receipt.packets for receipt in client.receipts(past_day)] == [20_000]
 
 
 def test_files_that_wait_for_a_lease_share_one_wait_for_a_cluster_that_is_down(fakes, tmp_path, monkeypatch):

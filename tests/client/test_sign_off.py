@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.capture import writers
-from hypersum.client import sent_log, tapfiles
+from hypersum.client import notes_file, sent_log, tapfiles
 from hypersum.client.sending import Sender, send
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.receipt import Ack
@@ -170,7 +170,8 @@ def test_a_late_file_does_not_sign_off_a_day_that_was_deleted_after_its_sign_off
     assert signs_off(tap)
     delete_day(tap)
     if notes == "of 0.5.0":
-        with closing(sqlite3.connect(next(sent_log.state_folder().glob("*.sqlite")))) as db:
+        tap.watcher.close()
+        with closing(sqlite3.connect(next(notes_file.state_folder().glob("*.sqlite")))) as db:
             db.executescript("DROP TABLE lives")
     tap.restart()
     write(tap.folder / "late.pcap", Capture(tap.noon_s + 100, seed=1).data())
@@ -498,7 +499,8 @@ def test_a_file_that_keeps_ending_in_a_later_day_shows_it_though_its_clock_is_ah
 
 
 def test_a_mark_of_release_050_leaves_no_file_in_the_notes_that_nothing_makes_up_for(tmp_path):
-    log, path = sent_log.SentLog("cluster", None, [tmp_path], print), write(tmp_path / "a.pcap", pcap(MONDAY))
+    log = sent_log.SentLog(notes_file.NotesFile(NotingCluster.config, None, [tmp_path]), MONDAY, print)
+    path = write(tmp_path / "a.pcap", pcap(MONDAY))
     old = Ack("a.pcap", "", 10, 10, 1, False, False, {}, (MONDAY,))
     for ack in old, (new := replace(old, packets=20, head="ab")), replace(new, lives={MONDAY: 9}):
         log.note_days("east", path, ack, anew=())

@@ -26,11 +26,18 @@ class Tap(NotingCluster):
     def __init__(self, folder):
         super().__init__()
         self.folder, self.now_s, self.errors = folder, start_s(TUESDAY) + 10, []
+        self.watcher, self.notes = None, []
         folder.mkdir()
         self.restart()
 
     def restart(self, **options):
-        sender = Sender(self, on_file=lambda result: isinstance(result, Ack) or self.errors.append(result))
+        if self.watcher:
+            self.watcher.close()
+        sender = Sender(
+            self,
+            on_file=lambda result: isinstance(result, Ack) or self.errors.append(result),
+            on_note=self.notes.append,
+        )
         self.watcher = watch.Watcher(sender, [self.folder], clock=lambda: self.now_s, **options)
 
     def wait(self, seconds=5):
@@ -102,7 +109,7 @@ def test_a_restart_sends_only_what_changed_and_still_signs_off(tap):
     tap.restart()
     tap.wait()
     assert (tap.sent, tap.signed) == ([("reused.pcap", 5)], [("east", MONDAY)])
-    tap.config = ClientConfig((), "", "another cluster")
+    tap.config = ClientConfig((), "another token", "another cluster")
     tap.restart()
     tap.wait()
     assert len(tap.sent) == 3

@@ -9,7 +9,6 @@ import pty
 import sqlite3
 import subprocess
 import time
-from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
@@ -85,11 +84,11 @@ def test_days_are_signed_off_while_the_notes_disk_is_full_and_noted_once_it_is_n
             return super().executemany(statement, rows)
 
         def require_room(self, statement):
-            if is_full and not statement.startswith("SELECT"):
+            if is_full and not statement.startswith(("SELECT", "PRAGMA")):
                 raise sqlite3.OperationalError("database or disk is full")
 
     is_full, connect = True, sqlite3.connect
-    monkeypatch.setattr(sqlite3, "connect", lambda path: connect(path, factory=Full))
+    monkeypatch.setattr(sqlite3, "connect", lambda path, **options: connect(path, factory=Full, **options))
     monkeypatch.setattr(sent_log, "CATCH_UP_S", 0)
     start(tap, on_note=(notes := []).append)
     assert two_days_are_sent_and_one_signed_off(tap)
@@ -99,19 +98,6 @@ def test_days_are_signed_off_while_the_notes_disk_is_full_and_noted_once_it_is_n
     start(tap)
     tap.wait(3 * 86400)
     assert tap.signed == [("east", MONDAY), ("east", TUESDAY)]
-
-
-def test_damaged_notes_are_named_and_replaced(tap):
-    tap.add("old.pcap", pcap(TUESDAY, 5))
-    tap.wait()
-    tap.watcher.close()
-    [path] = sent_log.state_folder().glob("*.sqlite")
-    path.write_bytes(path.read_bytes()[:4096].ljust(path.stat().st_size, b"\xff"))
-    start(tap, on_note=(notes := []).append)
-    assert two_days_are_sent_and_one_signed_off(tap)
-    assert sum(path.name in note for note in notes) == 1
-    with closing(sqlite3.connect(path)) as db:
-        assert db.execute("SELECT day FROM days WHERE signed").fetchall() == [(MONDAY,)]
 
 
 def test_only_a_refusal_that_lasts_is_believed(tap, monkeypatch):
@@ -131,6 +117,7 @@ def test_only_a_refusal_that_lasts_is_believed(tap, monkeypatch):
 def test_a_missing_folder_is_named_once_and_holds_only_the_sign_offs(tap):
     (west := tap.folder.with_name("west")).mkdir()
     sender = Sender(tap, on_note=(notes := []).append)
+    tap.watcher.close()
     tap.watcher = watch.Watcher(sender, [tap.folder, west], remove_sent=True, clock=lambda: tap.now_s)
     west.rmdir()
     assert not two_days_are_sent_and_one_signed_off(tap)

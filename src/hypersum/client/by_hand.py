@@ -12,8 +12,8 @@ from pathlib import Path
 
 import msgspec
 
+from hypersum.client.notes_file import state_folder
 from hypersum.client.owed import Sight, length_of
-from hypersum.client.sent_log import state_folder
 from hypersum.client.tapfiles import Stamp
 
 MOST_BYTES = 2**23  # Some 40,000 files. Then it begins again.

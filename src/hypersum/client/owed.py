@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from hypersum.capture.compression import MAGIC_BYTES, Content, codec_of
 from hypersum.capture.files import uncompressed_name
+from hypersum.client.notes_file import DEBTS
 from hypersum.client.sent_log import SentLog, Table
 from hypersum.client.series import writer_of
 from hypersum.client.tapfiles import Stamp, day_at, first_time_us, is_set_aside
@@ -87,7 +88,7 @@ class Sight(NamedTuple):
 
 class Owed:
     def __init__(self, log: SentLog) -> None:
-        self._debts = Table(log, "debts", tuple[str, int], dict[int, Debt])  # And then by inode.
+        self._debts = Table(log, DEBTS, tuple[str, int], dict[int, Debt])  # And then by inode.
         self._sent = Table(log, "captures", tuple[str, int], dict[str, Copy])  # The longest, by codec.
         self._noted = {
             (key[0], copy.size, copy.modified_ns): (key, copy.codec)

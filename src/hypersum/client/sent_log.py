@@ -1,14 +1,16 @@
-"""What a watcher remembers across restarts. Losing it costs re-sends, which count nothing twice.
+"""What a watcher remembers across restarts: what it has sent, and what holds its sign-offs.
 
-So no failure here stops the watcher: on a full disk, sending is what makes room. Everything is kept in
-memory, and the file is only read at the start.
+Without the first it sends files again, which counts nothing twice. Without the second it could sign off a day
+that it knew to lack a file, so if neither copy of that can be read, every day so far is held.
+No failure here stops the watcher: on a full disk, sending is what makes room. Everything is kept in memory,
+and the file is only read at the start.
 """
 
-import hashlib
 import json
 import os
 import sqlite3
 import time
+from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -17,35 +19,19 @@ from typing import Generic, NamedTuple, TypeVar
 import msgspec
 
 from hypersum.client.chain import Mark
-from hypersum.client.tapfiles import Disk, Stamp, first_time_us, identity_of, split_at_process
+from hypersum.client.notes_file import DEBTS, OWNER, UNREAD, NotesFile, Rows
+from hypersum.client.tapfiles import Disk, Stamp, first_time_us
 from hypersum.errors import HypersumError
-from hypersum.paths import for_sqlite, real_path
 from hypersum.periods import parse_day
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 
-SCHEMA = """
-PRAGMA journal_mode = WAL;
-PRAGMA synchronous = NORMAL;
-CREATE TABLE IF NOT EXISTS sent (path BLOB PRIMARY KEY, stamp TEXT);
-CREATE TABLE IF NOT EXISTS days (tap TEXT, day TEXT, signed INTEGER, PRIMARY KEY (tap, day));
-CREATE TABLE IF NOT EXISTS lives (
-    tap TEXT, day TEXT, head TEXT, packets, life, first_us, credited, resent, own_resent, own_packets, length,
-    PRIMARY KEY (tap, day, head)
-);
-CREATE TABLE IF NOT EXISTS disks (
-    tap TEXT, point BLOB, shown TEXT, day TEXT, PRIMARY KEY (tap, point, shown)
-);
-CREATE TABLE IF NOT EXISTS entries (kind TEXT, key BLOB, value BLOB, PRIMARY KEY (kind, key));
-CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (tap, start));
-"""
 CATCH_UP_S = 10.0
 KEPT_MARKS = 1000  # The latest. A file needs its mark only until it is closed and compressed.
 KEPT_FILES = 50_000  # Of signed days. If an older one is deleted, it needs `send --done`.
 NO_TIME = -1
-_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
-_STARTED_FIELD = 19  # In /proc/PID/stat, after the program's name.
 _LIVES = "lives VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)"
+_NOT_SAVED = "until it can be written, a restart sends files again and forgets those that went unsent"
 ANY_TAP = ""
 K = TypeVar("K")
 V = TypeVar("V")
@@ -72,106 +58,65 @@ class _Held(NamedTuple):
         )
 
 
-def state_folder() -> Path:
-    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "hypersum"
-
-
-def _notes_of(cluster_id: str, tap: str | None, folders: Sequence[Path]) -> Path:
-    """A folder under /proc/PID is known by what it is, since the PID changes with each restart.
-
-    While the process lasts, a link leads to the same notes even if the folder has lost its disk.
-    """
-
-    def named(names: Iterable[str]) -> Path:
-        identity = repr((cluster_id, tap, sorted(names)))
-        return state_folder() / f"watch-{hashlib.sha256(identity.encode()).hexdigest()[:16]}.sqlite"
-
-    def lasting(real: Path) -> str:
-        process, inner = split_at_process(real)
-        device = real.stat().st_dev if process and not os.statvfs(real).f_fsid else ""
-        return f"{device}:{identity_of(real)}:{inner}" if process else inner
-
-    def passing(real: Path) -> str:
-        """A PID is used again, but not by a process that starts at the same time after the same boot."""
-        if not (process := split_at_process(real)[0]):
-            return str(real)
-        started = Path(process).with_name("stat").read_bytes().rpartition(b")")[2].split()[_STARTED_FIELD]
-        return f"{_BOOT_ID.read_text()}{int(started)}{real}"
-
-    notes = named(map(str, reals := [real_path(folder) for folder in folders]))
-    with suppress(OSError):
-        notes = named(map(lasting, reals))
-        if (link := named(map(passing, reals))) != notes:
-            link.parent.mkdir(parents=True, exist_ok=True)
-            if not link.is_symlink():
-                link.symlink_to(notes.name)
-            return link.parent / link.readlink()
-    return notes
-
-
 class SentLog:
-    def __init__(
-        self, cluster_id: str, tap: str | None, folders: Sequence[Path], on_note: Callable[[str], None]
-    ) -> None:
-        """Open the one for this cluster, tap and folders, so that another cluster gets every file."""
-        self._path = _notes_of(cluster_id, tap, folders)
-        self._on_note, self._has_failed = on_note, False
-        self._db: sqlite3.Connection | None = None
+    def __init__(self, file: NotesFile, today: str, on_note: Callable[[str], None]) -> None:
+        self._file, self._on_note, self._has_failed = file, on_note, False
         self._sent: dict[bytes, str] = {}
         self._signed: dict[tuple[str, str], bool] = {}  # By tap and day.
         self._lives: dict[tuple[str, str], dict[str, _Held]] = {}  # The same, and then by a file's head.
         self._disks: dict[tuple[str, Disk], str] = {}  # When files of a tap last came to each.
         self._marks: dict[tuple[str, bytes], Mark] = {}
         self.entries: dict[tuple[str, bytes], bytes] = {}  # Of each `Table`.
-        self._is_saved = True  # Otherwise the file lacks something, and is written afresh.
+        self._is_saved = False  # Then the file lacks something, and is written afresh.
         self._retry_s = 0.0
-        self._needs_sync = False
+        self._needs_sync = True
+        rows, is_whole = Rows(), False
         try:
-            self._load(self._connect())
+            self._is_saved, is_whole = file.read(rows), True
         except (OSError, sqlite3.Error) as error:
-            self._fail(error)
+            is_whole = file.read_copy(rows)
+            held = "" if is_whole else f", and days up to {today} need `send --done`"
+            self._fail(error, f"files are sent again{held}")
+        self._load(defaultdict(list, rows))
+        self.entries[OWNER, b""] = msgspec.json.encode(file.owner)
+        if not is_whole:
+            self.entries[UNREAD, b""] = today.encode()
+        self.catch_up()
+        self.sync()
 
-    def _connect(self) -> sqlite3.Connection:
-        if not self._db:
-            self._path.parent.mkdir(parents=True, exist_ok=True)
-            self._db = sqlite3.connect(for_sqlite(self._path))
-            self._db.executescript(SCHEMA)
-        return self._db
+    def may_lack_holds(self, day: str) -> bool:
+        """Return whether notes that could not be read may have held this day."""
+        return day.encode() <= self.entries.get((UNREAD, b""), b"")
 
-    def _load(self, db: sqlite3.Connection) -> None:
-        # The days come first, since nothing else can tell of those whose files are gone.
-        for tap, day, signed in db.execute("SELECT * FROM days"):
+    def _load(self, rows: Rows) -> None:
+        for tap, day, signed in rows["days"]:
             with suppress(HypersumError):
                 self._signed[str(tap), parse_day(str(day))] = bool(signed)
-        for tap, day, head, *held in db.execute("SELECT * FROM lives"):
+        for tap, day, head, *held in rows["lives"]:
             if all(isinstance(number, int) for number in held):
                 self._lives.setdefault((tap, day), {})[head] = _Held(*held)
-        for tap, point, shown, day in db.execute("SELECT * FROM disks"):
+        for tap, point, shown, day in rows["disks"]:
             with suppress(TypeError):
                 self._disks[tap, Disk(Path(os.fsdecode(point)), shown)] = str(day)
-        for kind, key, value in db.execute("SELECT * FROM entries ORDER BY rowid"):
+        for kind, key, value in rows["entries"]:
             self.entries[kind, key] = value
-        self._sent.update(db.execute("SELECT * FROM sent"))
-        for tap, start, mark in db.execute("SELECT * FROM marks ORDER BY rowid"):
+        self._sent.update(rows["sent"])
+        for tap, start, mark in rows["marks"]:
             with suppress(msgspec.DecodeError, TypeError, UnicodeError):
                 self._marks[tap, start] = msgspec.msgpack.decode(mark, type=Mark)
 
-    def _fail(self, error: OSError | sqlite3.Error) -> None:
+    def _fail(self, error: OSError | sqlite3.Error, effect: str = _NOT_SAVED) -> None:
         if not self._has_failed:
-            self._on_note(f"{self._path}: {error}: without it, files are sent again after each restart")
+            self._on_note(f"{self._file.path}: {error}: {effect}")
         self._has_failed, self._is_saved = True, False
-        self.close()
-        if type(error) is sqlite3.DatabaseError:  # It is damaged. Its subclasses have other causes.
-            for suffix in "", "-wal", "-shm":
-                with suppress(OSError):
-                    Path(f"{self._path}{suffix}").unlink()
+        self._file.after_failure(error)
 
     def _write(self, statement: str, rows: Iterable[Sequence[object]]) -> None:
         """Call this once the change is made in memory."""
         if not self._is_saved:
             return self.catch_up()
         try:
-            with self._connect() as db:
+            with self._file.connect() as db:
                 db.executemany(statement, rows)
         except (OSError, sqlite3.Error) as error:
             self._fail(error)
@@ -192,19 +137,18 @@ class SentLog:
             "marks VALUES (?, ?, ?)": ((*key, msgspec.msgpack.encode(m)) for key, m in self._marks.items()),
         }
         try:
-            with self._connect() as db:
+            with self._file.connect() as db:
                 db.execute("DELETE FROM lives")  # A replaced file's row would be counted twice.
                 db.execute("DELETE FROM entries")
                 for table, rows in tables.items():
                     db.executemany(f"REPLACE INTO {table}", rows)
-            self._is_saved = True
+            self._is_saved = self._needs_sync = True
+            self._file.remove_superseded()
         except (OSError, sqlite3.Error) as error:
             self._fail(error)
 
     def close(self) -> None:
-        if self._db:
-            self._db.close()
-            self._db = None
+        self._file.close()
 
     def was_sent(self, path: Path, stamp: Stamp) -> bool:
         # Notes from before release 0.6.0 have no change time. They get the one that is found first.
@@ -311,12 +255,14 @@ class SentLog:
         """Make entries that have come or gone outlast a power cut, as a file's removal may."""
         if self._needs_sync:
             self._needs_sync = False
-            with suppress(OSError), Path(f"{self._path}-wal").open("rb") as file:
-                os.fsync(file.fileno())
+            self._file.sync()
+            entries = [(*key, value) for key, value in self.entries.items() if key[0] in (DEBTS, UNREAD)]
+            disks = [_disk_row(*key, day) for key, day in self._disks.items()]
+            self._file.copy_holds({"entries": entries, "disks": disks})
 
     def note_disk(self, tap: str, disk: Disk, today: str) -> None:
         if self._disks.get(key := (tap, disk)) != today:
-            self._disks[key] = today
+            self._disks[key], self._needs_sync = today, True
             self._write("REPLACE INTO disks VALUES (?, ?, ?, ?)", [_disk_row(*key, today)])
 
     def disks(self, tap: str, since: str) -> list[Disk]:

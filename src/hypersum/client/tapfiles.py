@@ -4,11 +4,12 @@ Sending a file early is harmless, since its longer self adds only the new packet
 early loses packets, so removal needs the kernel's word that nobody is writing it.
 """
 
+import fcntl
 import os
 import re
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import lru_cache
 from itertools import count, takewhile
 from pathlib import Path
@@ -29,6 +30,7 @@ LATE_S = 1  # A writer with several queues may store a packet this long after a 
 AHEAD_S = 60  # A capture card's clock may be this far ahead of the files'. TAI is, by 37 s.
 HOLE_BYTES = 24  # The shortest capture, which has only a header.
 READ_BYTES = 2**20
+_XFS_IOC_FSGEOMETRY_V1, _XFS_GEOMETRY_BYTES, _XFS_UUID = 0x80705864, 112, slice(64, 80)  # From xfs_fs.h.
 
 
 class Stamp(NamedTuple):
@@ -75,11 +77,26 @@ class Disk(NamedTuple):
         """If it was reached through a process, it is now reached through one that these folders are."""
         inner = split_at_process(self.point)[1]
         points = self.point, *(Path(split_at_process(real_path(folder))[0] + inner) for folder in folders)
-        return any(disk and disk.shown == self.shown for disk in map(Disk.at, points))
+        for point in filter(is_mounted, points):
+            with suppress(OSError):
+                if self.shown in (identity_of(point), numbers_of(point)):  # Notes of 0.6.0 have the second.
+                    return True
+        return False
 
 
 def identity_of(folder: Path) -> str:
-    """Unlike a device's number, this outlasts a restart. Some file systems have no id, and give 0."""
+    """Return a name for a folder that outlasts a restart, in which disks may get other numbers."""
+    status = folder.stat()
+    if os.statvfs(folder).f_fsid == status.st_dev:  # XFS gives its device's number for its id.
+        with suppress(OSError), ExitStack() as stack:
+            stack.callback(os.close, descriptor := os.open(folder, os.O_RDONLY | os.O_DIRECTORY))
+            geometry = fcntl.ioctl(descriptor, _XFS_IOC_FSGEOMETRY_V1, bytes(_XFS_GEOMETRY_BYTES))
+            return f"{geometry[_XFS_UUID].hex()}:{status.st_ino}"
+    return numbers_of(folder)
+
+
+def numbers_of(folder: Path) -> str:
+    """Return its file system's id and its inode. Some file systems have no id, and give 0."""
     return f"{os.statvfs(folder).f_fsid}:{folder.stat().st_ino}"
 
 

@@ -25,6 +25,7 @@ from hypersum.client.chain import Mark
 from hypersum.client.following import Following, Unsent
 from hypersum.client.gaps import Gaps
 from hypersum.client.moving_on import MovingOn
+from hypersum.client.notes_file import NotesFile
 from hypersum.client.owed import Owed, Sight
 from hypersum.client.sending import Outcome, Sender, Vanished
 from hypersum.client.sent_log import ANY_TAP, SentLog
@@ -89,7 +90,7 @@ class Watcher:
         on_file = _heedless(sender.on_file, lambda error: on_note(f"its output is being lost: {error}"))
         sender = replace(sender, on_file=on_file, on_note=on_note)
         self._sender, self._folders, self._remove_sent, self._clock = sender, folders, remove_sent, clock
-        self._log = SentLog(sender.cluster.config.ca_certificate, sender.tap, folders, sender.on_note)
+        self._log = SentLog(NotesFile(sender.cluster.config, sender.tap, folders), day_at(clock()), on_note)
         self._moving, self._owed, self._gaps = MovingOn(clock()), Owed(self._log), Gaps(self._log)
         self._by_hand = SentByHand(sender.cluster.config.ca_certificate)
         self._following = Following(sender, self._log, self._moving, self._owed, clock)
@@ -467,7 +468,8 @@ class Watcher:
             return False
         if self._is_a_disk_missing(tap, day):
             return False
-        if lost := next(chain(self._owed.lost(tap, day), self._gaps.lost(tap, day)), None):
+        unread = ["its notes could not be read"] * self._log.may_lack_holds(day)
+        if lost := next(chain(self._owed.lost(tap, day), unread, self._gaps.lost(tap, day)), None):
             self._note_once(
                 f"{tap} doesn't sign off {day}, since {lost}: "
                 f"bring back what is missing, or run `hypersum send --tap {tap} --done {day}`"

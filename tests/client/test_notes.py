@@ -1,0 +1,171 @@
+"""What holds a sign-off outlasts a new authority, an upgrade, a shared home folder and damage."""
+
+import fcntl
+import hashlib
+import os
+import socket
+import sqlite3
+from contextlib import closing
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.client import notes_file, tapfiles
+from hypersum.client.notes_file import state_folder
+from hypersum.client.tapfiles import IDLE_S
+from hypersum.periods import DAY_S, start_s
+from tests.client.test_live import Capture
+from tests.client.test_watch import MONDAY, TUESDAY, WEDNESDAY, Tap, pcap
+
+LOST = Capture(start_s(MONDAY) + 300, seed=1).data()
+
+
+def tap_that_knows_monday(tmp_path, *, lacks_a_file=True):
+    tap = Tap(tmp_path / "east")
+    tap.add("a.pcap", Capture(start_s(MONDAY)).data())
+    tap.wait()
+    if lacks_a_file:
+        tap.up = False
+        tap.add("b.pcap", LOST)
+        tap.wait()
+        (tap.folder / "b.pcap").unlink()
+    tap.watcher.close()
+    tap.up, tap.sent = True, []
+    return tap
+
+
+def signs_monday_off(tap):
+    tap.add("z.pcap", pcap(TUESDAY))
+    tap.restart()
+    tap.wait()
+    tap.wait(3 * IDLE_S)
+    return ("east", MONDAY) in tap.signed
+
+
+def require_held_until_the_file_is_back(tap, *, sends_again):
+    assert not signs_monday_off(tap) and "b.pcap was removed" in tap.notes[-1]
+    assert (("a.pcap", 600) in tap.sent) == sends_again
+    tap.add("found.pcap", LOST)
+    assert signs_monday_off(tap)
+
+
+def own_notes():
+    [path] = state_folder().glob("*.sqlite")
+    return path
+
+
+@pytest.mark.parametrize("other", [{}, {"token": "another"}, {"addresses": ("elsewhere:1",)}], ids=str)
+def test_holds_outlast_a_new_authority_and_all_else_does_if_the_cluster_is_surely_the_same(tmp_path, other):
+    tap = tap_that_knows_monday(tmp_path)
+    tap.config = replace(tap.config, ca_certificate="a new authority", **other)
+    require_held_until_the_file_is_back(tap, sends_again=bool(other))
+
+
+def test_a_token_and_then_the_authority_may_be_replaced_and_put_back(tmp_path):
+    tap = tap_that_knows_monday(tmp_path)
+    for change in {"token": "new"}, {"ca_certificate": "new"}, {"ca_certificate": tap.config.ca_certificate}:
+        tap.config = replace(tap.config, **change)
+        tap.restart()
+    require_held_until_the_file_is_back(tap, sends_again=False)
+    assert own_notes()
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_the_notes_of_earlier_releases_are_taken_over(tmp_path, is_replaced):
+    tap = tap_that_knows_monday(tmp_path)
+    with closing(sqlite3.connect(own_notes())) as db, db:
+        db.execute("DELETE FROM entries WHERE kind = 'owner'")
+    own_notes().with_suffix(".holds").unlink()
+    identity = repr((tap.config.ca_certificate, None, [str(tap.folder)])).encode()
+    own_notes().rename(state_folder() / f"watch-{hashlib.sha256(identity).hexdigest()[:16]}.sqlite")
+    if is_replaced:
+        tap.config = replace(tap.config, ca_certificate="a new authority")
+    require_held_until_the_file_is_back(tap, sends_again=is_replaced)
+
+
+def test_other_folders_take_no_holds(tmp_path):
+    tap_that_knows_monday(tmp_path)
+    (tmp_path / "other").mkdir()
+    other = Tap(tmp_path / "other/east")
+    other.add("a.pcap", pcap(MONDAY))
+    assert signs_monday_off(other)
+
+
+def test_a_container_that_gets_another_host_name_keeps_its_notes(tmp_path, monkeypatch):
+    tap = tap_that_knows_monday(tmp_path)
+    monkeypatch.setattr(socket, "gethostname", lambda: "made again")
+    require_held_until_the_file_is_back(tap, sends_again=False)
+
+
+def test_two_hosts_with_one_home_folder_and_the_same_options_have_their_own_notes(tmp_path, monkeypatch):
+    tap = tap_that_knows_monday(tmp_path)
+    before = (first := own_notes()).read_bytes()
+    with monkeypatch.context() as patch:
+        patch.setattr(socket, "gethostname", lambda: "second")
+        tap.folder.rename(away := tmp_path / "the first host's")
+        second = Tap(tap.folder)
+        second.add("found.pcap", LOST)
+        second.wait()
+        second.watcher.close()
+    assert first.read_bytes() == before
+    tap.folder.rename(tmp_path / "the second host's")
+    away.rename(tap.folder)
+    require_held_until_the_file_is_back(tap, sends_again=False)
+
+
+def test_the_notes_need_no_shared_memory_and_a_second_watcher_leaves_them_alone(tmp_path, monkeypatch):
+    monkeypatch.setattr(notes_file, "LOCK_WAIT_S", 0)
+    tap = tap_that_knows_monday(tmp_path)
+    tap.restart()
+    tap.wait()
+    assert not list(state_folder().glob("*-shm"))
+    first, tap.watcher = tap.watcher, None
+    assert not signs_monday_off(tap) and sum("locked" in note for note in tap.notes) == 1
+    first.close()
+    tap.wait(100)
+    tap.sent.clear()
+    require_held_until_the_file_is_back(tap, sends_again=False)
+
+
+def damage(path, kept_bytes):
+    path.write_bytes(path.read_bytes()[:kept_bytes].ljust(path.stat().st_size, b"\xff"))
+
+
+@pytest.mark.parametrize("kept_bytes", [0, 4096])
+@pytest.mark.parametrize("lacks_a_file", [False, True])
+def test_damaged_notes_are_named_and_replaced_and_lose_no_hold(tmp_path, kept_bytes, lacks_a_file):
+    tap = tap_that_knows_monday(tmp_path, lacks_a_file=lacks_a_file)
+    damage(path := own_notes(), kept_bytes)
+    tap.restart()
+    if lacks_a_file:
+        require_held_until_the_file_is_back(tap, sends_again=True)
+    assert signs_monday_off(tap) and sum(path.name in note for note in tap.notes) == 1
+    tap.watcher.close()
+    with closing(sqlite3.connect(path)) as db:
+        assert db.execute("SELECT day FROM days WHERE signed").fetchall() == [(MONDAY,)]
+
+
+def test_if_both_copies_are_damaged_the_days_so_far_are_left_to_the_operator(tmp_path):
+    tap = tap_that_knows_monday(tmp_path)
+    for path in list(state_folder().iterdir()):
+        damage(path, 30)
+    tap.restart()
+    assert not signs_monday_off(tap) and f"--done {MONDAY}" in tap.notes[-1]
+    tap.now_s += 2 * DAY_S
+    tap.add("later.pcap", pcap(WEDNESDAY))
+    tap.wait()
+    tap.wait(3 * IDLE_S)
+    assert tap.signed == [("east", WEDNESDAY)]
+
+
+def test_a_disk_whose_id_is_its_device_number_is_known_by_its_uuid(tmp_path, monkeypatch):
+    """So it is on XFS, whose disks also all have the same inode at their top."""
+    monkeypatch.setattr(tapfiles, "is_mounted", tmp_path.__eq__)
+    monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_fsid=tmp_path.stat().st_dev))
+    monkeypatch.setattr(fcntl, "ioctl", lambda *_: bytes(64) + uuid + bytes(32))
+    uuid = b"a" * 16
+    disk, noted_by_060 = tapfiles.Disk.at(tmp_path), tapfiles.Disk(tmp_path, tapfiles.numbers_of(tmp_path))
+    assert disk.is_there([]) and noted_by_060.is_there([])
+    uuid = b"b" * 16
+    assert not disk.is_there([])
