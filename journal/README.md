@@ -55,6 +55,8 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [host-and-hunt-speed](host-and-hunt-speed.md) | `host` sends one request to each node and spreads its load, which more than halved its time without changing where tiles lie |
 | [hunt](hunt.md) | `hunt` judges every row of every hour on the nodes, so it finds scans far too small for a top list |
 | [identity](identity.md) | A capture is identified by its packets, so a converted copy counts once and pieces can be counted apart. That costs 2 to 11 ns a packet |
+| [lifelike-sites](lifelike-sites.md) | `generate` has a second profile, of offices that reply and keep habits, whose routine imitates each incident |
+| [request-threads](request-threads.md) | A client's requests run on reused threads, which ended a livelock of `send` on 240 nodes. A child that is forked during a call raises |
 | [rewritten-copies](rewritten-copies.md) | A copy by `editcap` that no identity foresees is known by its packets and refused, while two taps on one link still count twice |
 | [late-binding](late-binding.md) | A shard goes to the first node of its group that is ready, and small buffers let a walk stop the network. A slow tap's core and the nodes' still hold equal files above the target |
 | [last-second](last-second.md) | The hour and the day share their new cells, teams are smaller, and workers keep their tiles. Answers come 0.7 to 1.0 s after the last acknowledgement on 36 machines, 1.2 to 1.8 s on 120, and 4 s with ten times the cells |
