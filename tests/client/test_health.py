@@ -130,3 +130,29 @@ def test_a_thousand_days_in_trouble_take_a_few_lines():
     reasons = judge(replace(status(), usage=usage, days=days), TAPS, NOW_S)
     assert [r.kind for r in reasons] == [*["late-publication"] * 6, *["lost-data"] * 6, "missing-copies"]
     assert "and 995 more" in reasons[-1].message
+
+
+def on_machines(machines, control, survived, down=""):
+    """Return the status of a cluster with a node on the machine that each letter names."""
+    members = tuple(api.Member(str(n), f"{m}:{n}", "z", 1, n < control) for n, m in enumerate(machines))
+    roster, upkeep = api.Roster(members, frozenset(down)), Upkeep(machines_survived=survived)
+    return replace(status(upkeep=upkeep), roster=roster, reports={member.id: REPORT for member in members})
+
+
+@pytest.mark.parametrize(
+    ("cluster", "expected"),
+    [
+        (on_machines("aaaaaa", 3, 0), []),
+        (on_machines("ababab", 3, 1), []),
+        (on_machines("abcabc", 3, 2), []),
+        (on_machines("abcabc", 3, 1), [(1, "shared-machine", "survives the loss of 1 of 3 machines")]),
+        (on_machines("aabcde", 3, 2), [(1, "shared-machine", "share a, so the catalog keeps serving")]),
+        (on_machines("aabcde", 5, 2), [(1, "shared-machine", "loss of only 1 machine")]),
+        (on_machines("abcddd", 3, 1, down="345"), [(1, "lost-node", "3, 4, 5")]),
+        (on_machines("aaaaaa", 3, 0, down="345"), [(2, "lost-node", "3, 4, 5")]),
+    ],
+)
+def test_sharing_a_machine_is_a_warning_only_where_the_machines_allow_better(cluster, expected):
+    reasons = judge(cluster, [], NOW_S)
+    assert [(reason.level, reason.kind) for reason in reasons] == [one[:2] for one in expected]
+    assert all(one[2] in reason.message for reason, one in zip(reasons, expected, strict=True))

@@ -52,6 +52,7 @@ class Machine:
     capacity: int = CAPACITY
     foreign_bytes: int = 0  # What other programs have put on its disk.
     volume: str = ""  # Those with the same one share a disk, whose size and foreign bytes they all state.
+    runs_on: str = ""  # As `--machine`, for those that stand for the nodes of one machine.
     read_only: bool = False
     settings: Settings | None = None
     host: Running | None = None
@@ -110,7 +111,7 @@ class Site:
                 capacities._put(node, replace(now, quota=most.quota))
         self._sizes |= sizes
 
-    def _volume_of(self, folder):
+    def _volume_of(self, folder, machine):
         return self._by_folder[folder].volume or folder.name
 
     def _disk_usage(self, folder):
@@ -145,7 +146,9 @@ class Site:
     def boot(self, machine):
         settings = machine.settings or self.settings
         config = ClusterConfig("simulated", "secret", "token", self.controls, "sqlite", settings=settings)
-        me = api.Member(machine.id, machine.address, machine.zone, 1, machine.control)
+        me = api.Member(
+            machine.id, machine.address, machine.zone, 1, machine.control, machine=machine.runs_on
+        )
         disk = type("Disk", (_Disk,), {"machine": machine})
         machine.host = self.network.hosts[machine.address] = Running(config, me, machine.folder, disk)
 

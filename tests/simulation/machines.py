@@ -45,7 +45,7 @@ def on_network(network, stored, piece_bytes):
     with ExitStack() as stack:
         stack.enter_context(patch.multiple(node, **parts))
         stack.enter_context(patch.object(Captures, "open", _read_ahead))
-        stack.enter_context(patch("hypersum.node.storage.volume_of", str))
+        stack.enter_context(patch("hypersum.node.storage.volume_of", lambda folder, machine: str(folder)))
         stack.enter_context(patch("fcntl.flock", lambda *_: None))
         stack.enter_context(patch("hypersum.protocol.cutting.PIECE_BYTES", piece_bytes))
         yield

@@ -73,7 +73,7 @@ def _describe(cluster: "LocalCluster") -> None:
     note(f"{count} {'node is' if count == 1 else 'nodes are'} up. Use --store {cluster.client_file}")
     if copies < 3:
         kept = "1 copy, so losing the node" if copies == 1 else "2 copies, so losing both nodes"
-        note(f"It keeps only {kept} loses data. Three nodes or more survive the loss of any two.")
+        note(f"It keeps only {kept} loses data. Three nodes or more survive the loss of any two nodes.")
     if len(cluster.config.etcd_members) == 1:
         note("Its catalog has one etcd member, and stops whenever node 0 does.")
     if cluster.status.halted:

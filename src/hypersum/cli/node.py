@@ -15,6 +15,9 @@ def node(
     address: Annotated[str, typer.Option(help="HOST:PORT at which other nodes and clients reach it.")],
     node_id: Annotated[str | None, typer.Option("--id", help="Its name. The default is its address.")] = None,
     zone: Annotated[str, typer.Option(help="Machines of one zone may all fail together.")] = "default",
+    machine: Annotated[
+        str | None, typer.Option(help="The machine that it runs on. The default is the HOST of --address.")
+    ] = None,
     cores: Annotated[int | None, typer.Option(min=1, help="The default is all. Each needs 1 GiB.")] = None,
     # The systemd unit gives one, and an operator's OPTIONS may give another.
     listen: Annotated[
@@ -42,7 +45,9 @@ def node(
     cluster = load(config, ClusterConfig)
     host = (listen[-1] if listen else host_of(address)).strip("[]")
     cores = cores or len(os.sched_getaffinity(0))
-    me = member_at(cluster, address, listen=host, node_id=node_id, zone=zone, cores=cores)
+    me = member_at(
+        cluster, address, listen=host, node_id=node_id, zone=zone, cores=cores, machine=machine or ""
+    )
 
     os.umask(0o077)  # Captures are private, and the machine's other users have no token.
     logs.configure()

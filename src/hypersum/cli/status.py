@@ -62,12 +62,16 @@ def status(
 
 
 def _print_nodes(cluster: "ClusterStatus") -> None:
-    members, down = cluster.roster.members, cluster.roster.down
+    from hypersum.client.survival import survival
+
+    members, down, survives = cluster.roster.members, cluster.roster.down, survival(cluster)
     print(
         f"{sum(member.id not in down for member in members)} of {len(members)} nodes up; "
         f"coordinator {printable(cluster.coordinator)}, term {cluster.term}; "
-        f"full redundancy survives the loss of {cluster.copies - 1}"
+        f"{survives.data_text()}"
     )
+    if survives.control_sharing and survives.machines > 1:
+        print(printable(survives.catalog_text()))
     if cluster.halted:
         print(f"HALTED: {printable(cluster.halted)}")
     rows = []
@@ -80,9 +84,9 @@ def _print_nodes(cluster: "ClusterStatus") -> None:
             state = "waiting for etcd" if report.etcd_waiting else "full" if report.full else state
         if len(members) <= NODES_SHOWN or state != "in":
             load = (size_text(report.used_bytes), size_text(report.free_bytes)) if report else (None, None)
-            rows.append((member.id, member.address, member.zone, state, *load))
+            rows.append((member.id, member.address, member.zone, state, *load, member.machine))
     if rows:
-        print_table(["node", "address", "zone", "state", "used", "free"], rows)
+        print_table(["node", "address", "zone", "state", "used", "free", "machine"], rows)
     print()
 
 
@@ -155,18 +159,23 @@ def _print_progress(report: "Progress", windows: bool) -> None:
 
 def health(store: Store, as_json: Json = False) -> None:
     """Check a cluster. Exits 0 if all is well, 1 on a warning, and 2 if anything is critical."""
-    from hypersum.client.health import Severity, duration_text, examine
+    from hypersum.client.health import Severity, duration_text, examine, unread_s
+    from hypersum.client.survival import survival
 
-    reasons, taps, unread_s = examine(lambda: connect(store, HEALTH_PATIENCE_S))
+    reasons, taps, cluster = examine(lambda: connect(store, HEALTH_PATIENCE_S))
+    read_s, survives = (unread_s(cluster), survival(cluster)) if cluster else (None, None)
     lags = {tap.name: round(lag_s, 1) for tap in taps if (lag_s := tap.lag_s(time.time())) is not None}
     level = max((reason.level for reason in reasons), default=Severity.OK)
     if as_json:
         verdict = {"status": level.name.lower(), "code": level, "reasons": reasons}
-        print_json(verdict | {"lag_s": lags, "unread_s": unread_s and round(unread_s, 1)})
+        machines = {"machines_survived": survives.data if survives and survives.is_counted else None}
+        print_json(verdict | {"lag_s": lags, "unread_s": read_s and round(read_s, 1)} | machines)
     else:
         print("\n".join(printable(f"{r.level.name.lower()}: {r.message}") for r in reasons) or "ok")
+        if survives:
+            note(survives.data_text())
         if level == Severity.OK:
-            within = unread_s and f"each was written or read within about {duration_text(unread_s)}"
+            within = read_s and f"each was written or read within about {duration_text(read_s)}"
             note(f"copies are counted by name and size, and {within or 'some are not yet read'}")
         if live := [f"{tap.name} {lags[tap.name]:.0f} s" for tap in taps if tap.live]:
             note(f"lag: {', '.join(live)}")

@@ -8,11 +8,12 @@ from enum import IntEnum
 from msgspec import Struct
 
 from hypersum.client.cluster import Cluster
+from hypersum.client.survival import Survival, survival
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.periods import DAY_S
 from hypersum.protocol import api, volumes
 from hypersum.protocol.copies import Upkeep
-from hypersum.protocol.placement import Layout
+from hypersum.protocol.placement import COPIES, Layout
 
 SILENT_TAP_S = 2 * 3600  # Two of the longest usual rotations.
 LAGGING_TAP_S = 600  # For one that sends its open files.
@@ -40,14 +41,14 @@ def check(connect: Callable[[], Cluster]) -> list[Reason]:
     return examine(connect)[0]
 
 
-def examine(connect: Callable[[], Cluster]) -> tuple[list[Reason], list[api.Tap], float | None]:
-    """Return what is wrong, worst first, the taps and `unread_s`. One that can't be asked is critical."""
+def examine(connect: Callable[[], Cluster]) -> tuple[list[Reason], list[api.Tap], api.ClusterStatus | None]:
+    """Return what is wrong, worst first, the taps and the status. One that can't be asked is critical."""
     try:
         cluster = connect()
         status = _checked_status(cluster)
         # A halted cluster answers nothing else.
         taps = [] if status.halted else cluster.call(api.ListTaps())
-        return judge(status, taps, time.time()), taps, unread_s(status)
+        return judge(status, taps, time.time()), taps, status
     except HypersumError as error:
         advice = "; most control nodes must be up: start them, or read their logs"
         message = f"{error}{advice}" if isinstance(error, Unavailable) else str(error)
@@ -97,6 +98,7 @@ def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> l
         *_agreement(status),
         *_nodes(status),
         *_control_nodes(status),
+        *_machines(status, survival(status)),
         *_disks(status),
         *_certificates(status, now_s),
     ]
@@ -207,7 +209,9 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
     # draining are counted by the audits, which say if any is lost.
     lost = [m for m in status.roster.members if m.id in status.roster.down and not m.drained]
     if lost:
-        level = Severity.CRITICAL if sum(m.state == "in" for m in lost) >= status.copies else Severity.WARNING
+        by_machine = len(Layout(status.roster.members).machines) >= COPIES
+        gone = {m.machine if by_machine else m.id for m in lost if m.state == "in"}
+        level = Severity.CRITICAL if len(gone) >= status.copies else Severity.WARNING
         if hung := [m.id for m in lost if m.id in status.reports and status.reports[m.id].hung]:
             message = f"the disk of {_some(hung)} hangs, so it counts as down: check it, and restart the node"
             yield Reason(level, "hung-disk", message)
@@ -254,6 +258,21 @@ def _control_nodes(status: api.ClusterStatus) -> Iterator[Reason]:
             advice.append(f"etcd isn't serving on {_some(waiting)}, whose log says why")
         message = f"{serving} of {members} control nodes serve the catalog: {'; '.join(advice)}"
         yield Reason(Severity.WARNING, "catalog", message)
+
+
+def _machines(status: api.ClusterStatus, survives: Survival) -> Iterator[Reason]:
+    """Having few machines is the operator's choice. Warn only where those that there are would allow more."""
+    is_moving = any(usage.missing_copies for usage in status.usage)  # That has its own warning.
+    is_whole = not any(m.id in status.roster.down and not m.drained for m in status.roster.members)
+    if survives.is_doubled and is_whole and not is_moving:
+        message = (
+            f"some copies share a machine, so {survives.data_text()}: "
+            "they move apart by themselves if the other machines have room"
+        )
+        yield Reason(Severity.WARNING, "shared-machine", message)
+    if survives.control_sharing and survives.machines >= COPIES:
+        message = f"{survives.catalog_text()}: give each control node a machine of its own"
+        yield Reason(Severity.WARNING, "shared-machine", message)
 
 
 def _disks(status: api.ClusterStatus) -> Iterator[Reason]:

@@ -1,6 +1,7 @@
 """Compare where blobs should be with where they are, and say what to do about it. No I/O.
 
 A surplus copy is deleted only once the blob is safe without it, and the copies that stay have been read.
+Nor does its deletion ever let fewer machines take the blob with them than its proper places would.
 """
 
 from collections import Counter, defaultdict
@@ -10,6 +11,7 @@ from itertools import combinations
 
 from hypersum.control.holdings import Holding
 from hypersum.plan.stored import Stripe
+from hypersum.protocol.machines import survived
 from hypersum.protocol.placement import PARITY, Homes, Layout
 from hypersum.protocol.repairs import Stock, Want
 from hypersum.protocol.stripes import shard_size
@@ -41,7 +43,7 @@ def homes_of(stripe: Stripe, layout: Layout) -> Homes:
 
 
 def _outlasts_losses(layout: Layout, places: Sequence[frozenset[str]], needed: int) -> bool:
-    """Whether each data shard has enough copies, or enough shards outlast any two machines or one zone."""
+    """Whether each data shard has enough copies, or enough shards outlast any two nodes or one zone."""
     if all(layout.is_safe([layout.members[node] for node in nodes]) for nodes in places[:needed]):
         return True
     if len(places) == 1 or len(holders := frozenset[str]().union(*places)) < PARITY:
@@ -67,9 +69,10 @@ class Audit:
         self.removals: dict[str, list[str]] = defaultdict(list)
         self.strays: dict[str, set[str]] = defaultdict(set)  # By group, other nodes that have its blobs.
         self.thin_groups: set[str] = set()  # In which a stripe has too few places, and so has full copies.
+        self.survived: dict[str, int] = {}  # By group, how many machines may be lost, if fewer than two.
         self.unclaimed: dict[str, list[str]] = defaultdict(list)  # By blob, the nodes that have it.
         self._layout, self._stocks, self._failing = layout, stocks, failing
-        self._plans: dict[tuple[tuple[str, ...], int], tuple[Homes, bool]] = {}
+        self._plans: dict[tuple[tuple[str, ...], int], tuple[Homes, bool, int]] = {}
         self._safe: dict[tuple[tuple[frozenset[str], ...], int], bool] = {}
         self._may_code = layout.can_code(layout.ring)
 
@@ -90,14 +93,25 @@ class Audit:
             self._safe[key] = _outlasts_losses(layout, *key)
         return self._safe[key]
 
+    def _survived(self, stripe: Stripe, places: Sequence[Sequence[str]]) -> int:
+        """Return how many machines it would outlast with these nodes for each shard."""
+        if self._failing:
+            places = [[node for node in nodes if node not in self._failing] for nodes in places]
+        return survived(self._layout, places, len(stripe.sizes))
+
+    def _note_survived(self, group: str, machines: int) -> None:
+        if machines < self.survived.get(group, PARITY):
+            self.survived[group] = machines
+
     def add(self, kept: Holding) -> int:
         """Return the bytes that it takes on the disks."""
         stripe, blobs = kept.stripe, kept.blobs
         if not (plan := self._plans.get(key := (stripe.holders, len(stripe.sizes)))):
-            plan = self._plans[key] = (homes := homes_of(stripe, self._layout)), self._is_safe(stripe, homes)
+            homes = homes_of(stripe, self._layout)
+            plan = self._plans[key] = homes, self._is_safe(stripe, homes), self._survived(stripe, homes)
             if len(homes) > 1 and any(len(home) > 1 for home in homes):
                 self.thin_groups.add(kept.group)
-        homes, sound = plan
+        homes, sound, survived_at_home = plan
         unclaimed = self.unclaimed
         have = [[*unclaimed.get(b, ())] if b in kept.shared else unclaimed.pop(b, []) for b in blobs]
         size = 0
@@ -115,6 +129,8 @@ class Audit:
             for nodes, home in zip(have, homes, strict=True):
                 nodes.sort(key=home.__contains__, reverse=True)
             self._mend(kept, homes, have, sound=sound)
+        else:
+            self._note_survived(kept.group, survived_at_home)
         return size
 
     def _mend(self, kept: Holding, homes: Homes, have: list[list[str]], *, sound: bool) -> None:
@@ -134,9 +150,14 @@ class Audit:
         ]
         readable = sum(map(bool, have)) >= len(stripe.sizes)
         lost = not readable and not self._may_return(kept, homes, have)
-        if (lost and kept.kind == "replaced") or (sound and not absent and not surplus):
+        if lost and kept.kind == "replaced":
             return
-        trouble, safe = self.troubles[kept.group], self._is_safe(stripe, have)
+        survived_now, survived_at_home = self._survived(stripe, have), self._survived(stripe, homes)
+        self._note_survived(kept.group, survived_now)
+        if sound and not absent and not surplus:
+            return
+        trouble, has_enough = self.troubles[kept.group], self._is_safe(stripe, have)
+        safe = has_enough and survived_now >= survived_at_home
         trouble.absent += len(absent)
         trouble.surplus.update(node for _, node in surplus)
         for index, node in surplus:
@@ -169,7 +190,8 @@ class Audit:
                 trouble.repairs[node] += not safe
             else:
                 trouble.waiting += not safe
-        staying = self._staying(stripe, homes, have, surplus) if safe and sound else have
+        machines = min(survived_now, survived_at_home)
+        staying = self._staying(stripe, homes, have, surplus, machines) if has_enough and sound else have
         if spare := [(index, node) for index, node in surplus if node not in staying[index]]:
             trouble.shedding.update(node for _, node in spare)
             # One shard that has moved is replaced by its new copy alone.
@@ -183,11 +205,17 @@ class Audit:
                 trouble.orders += 1
 
     def _staying(
-        self, stripe: Stripe, homes: Homes, have: list[list[str]], surplus: Sequence[tuple[int, str]]
+        self,
+        stripe: Stripe,
+        homes: Homes,
+        have: list[list[str]],
+        surplus: Sequence[tuple[int, str]],
+        machines: int,
     ) -> list[list[str]]:
         """Return the copies at home, and those of the surplus that it needs while others are absent.
 
         The rest mustn't wait for the absent ones, which may be waiting for their room.
+        What stays outlasts the loss of so many `machines`.
         """
         staying = [
             [node for node in nodes if node in home or (index, node) in surplus]
@@ -196,7 +224,8 @@ class Audit:
         # A node that is being drained may be switched off, so its copies are the first to be done without.
         for index, node in sorted(surplus, key=lambda copy: self._layout.members[copy[1]].state == "in"):
             staying[index].remove(node)
-            if not staying[index] or not self._is_safe(stripe, staying):
+            is_safe = staying[index] and self._is_safe(stripe, staying)
+            if not is_safe or self._survived(stripe, staying) < machines:
                 staying[index].append(node)
         return staying
 

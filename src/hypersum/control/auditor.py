@@ -112,6 +112,7 @@ class Auditor:
         self._term.handle(events.StraysFound(audit.strays))
         redundancy.note_troubles(audit.troubles)
         redundancy.thin_groups |= audit.thin_groups
+        redundancy.note_survived(audit.survived)
         for section in sections:
             redundancy.record_section(section, sizes[section])
             spared.record_section(section, unexplained[section])
@@ -146,6 +147,7 @@ class Auditor:
         async for one in paced(kept, self._rest_s):
             audit.add(one)
         self._redundancy.thin_groups = self._redundancy.thin_groups.difference(names) | audit.thin_groups
+        self._redundancy.note_survived(audit.survived, whole=names)
         # A slot that has moved meanwhile may have come back to a node whose copies seemed surplus.
         if any(state.groups[group.id].nodes != group.nodes for group in groups) or state.halted:
             audit.removals.clear()

@@ -3,6 +3,8 @@
 Data is lost when three machines of one group are, so the fewer different groups there are, the better.
 But a disk can be evened out only by whole slots. So groups are made in sets of ten on the same nine
 nodes, and a slot that moves prefers a node that already shares a group with its new neighbours.
+
+A group is on as many machines as its zones allow, and no move for room or evenness costs it one.
 """
 
 from bisect import bisect_left, insort
@@ -59,8 +61,11 @@ class _Table:
         self.mean = sum(self.used.values()) / max(1, sum(disk.capacity for disk in disks.values()))
         self.groups_of = {node: dict.fromkeys(layout.groups_of(node)) for node in disks}
         self._orders: dict[str, list[tuple[float, int, str]]] = defaultdict(list)
+        self._machines: dict[str, set[str]] = defaultdict(set)  # By zone.
+        self.machine = layout.machine_of
         for node in disks:
             self._orders[self.zone(node)].append(self._key(node))
+            self._machines[self.zone(node)].add(self.machine(node))
         for order in self._orders.values():
             order.sort()
         self._may_code = layout.can_code(layout.ring)
@@ -100,6 +105,14 @@ class _Table:
     def zones(self, nodes: Collection[str]) -> Counter[str]:
         return Counter(self.zone(node) for node in nodes if node in self.layout.members)
 
+    def machines(self, nodes: Iterable[str]) -> set[str]:
+        return {self.machine(node) for node in nodes if node in self.layout.members}
+
+    def costs_machine(self, nodes: Iterable[str], leaving: str, joining: str) -> bool:
+        """Whether a group of these nodes would be on fewer machines, with one's slot on another node."""
+        staying = self.machines(node for node in nodes if node != leaving)
+        return self.machine(joining) in staying and self.machine(leaving) not in staying
+
     def emptiest(self, zones: Collection[str] | None = None) -> Iterator[str]:
         orders = (order for zone, order in self._orders.items() if zones is None or zone in zones)
         return (node for _, _, node in merge(*orders))
@@ -123,10 +136,12 @@ class _Table:
         """Prefer the node that has just taken a like slot, while it is below its share."""
         if self.zone(leaving) not in self._orders:  # With a zone gone, the search grows at each move.
             return ""
+        machines = self.machines(staying)
         kin = [
             node
             for node in self.neighbours(staying).difference(self.group(name).nodes)
             if self.zone(node) == self.zone(leaving)
+            and self.machine(node) not in machines
             and self.has_room(node, size)
             and self.has_time(node, size)
             if self.used[node] + size / 2 < self.mean * self.disks[node].capacity
@@ -135,18 +150,48 @@ class _Table:
         return best if best and self.kinship(best, name) > 0.5 else ""
 
     def pick(self, staying: Sequence[str], size: int = 0, *, crowding: bool = True, now: bool = False) -> str:
-        """Return the emptiest node with room that may join these. A full zone is the last resort."""
+        """Return the emptiest node with room that may join these, on another machine if there is one.
+
+        A full zone is the last resort.
+        """
         zones = self.zones(staying)
         for most in (0 if len(zones) < COPIES else -1), self.zone_cap - 1, GROUP_SLOTS if crowding else -1:
-            busy = ""
-            for node in self.emptiest([zone for zone in self._orders if zones[zone] <= most]):
-                if node not in staying and self.has_room(node, size, now=now):
-                    if self.has_time(node, size):
-                        return node
-                    busy = busy or node
-            if busy:
-                return busy
+            allowed = [zone for zone in self._orders if zones[zone] <= most]
+            others = (node for node in self.emptiest(allowed) if node not in staying)
+            for nodes in self._elsewhere(staying, allowed), others:
+                if node := self._first_with_room(nodes, size, now=now):
+                    return node
         return ""
+
+    def apart(self, name: str, node: str, staying: Sequence[str], *, now: bool = False) -> str:
+        """Return a node on a new machine for a slot that shares its own, in the same zone if possible."""
+        machines, zones = self.machines(staying), self.zones(staying)
+        if self.machine(node) not in machines:
+            return ""
+        # The new machine may also have to stand in for the group's other slots that share one.
+        size = max(self.size(name, node), sum(self.sizes.get(name, {}).values()) // (len(machines) + 1))
+        is_last = not zones[self.zone(node)] and len(zones) < COPIES
+        roomy = [zone for zone in self._orders if zones[zone] < self.zone_cap and not is_last]
+        for allowed in [self.zone(node)], roomy:
+            if better := self._first_with_room(self._elsewhere(staying, allowed), size, now=now):
+                return better
+        return ""
+
+    def _elsewhere(self, nodes: Sequence[str], zones: Iterable[str]) -> Iterator[str]:
+        """Yield the nodes of these zones that share no machine with `nodes`, emptiest first."""
+        machines = self.machines(nodes)
+        zones = [zone for zone in zones if not self._machines[zone] <= machines]
+        return (node for node in self.emptiest(zones) if self.machine(node) not in machines)
+
+    def _first_with_room(self, nodes: Iterable[str], size: int, *, now: bool) -> str:
+        """One that has taken its share of the repairs is passed over while another has room."""
+        busy = ""
+        for node in nodes:
+            if self.has_room(node, size, now=now):
+                if self.has_time(node, size):
+                    return node
+                busy = busy or node
+        return busy
 
     def _account(self, node: str, group: str, size: int, *, joins: bool) -> None:
         if node in self.disks:
@@ -208,14 +253,19 @@ def grown(layout: Layout, new_id: Callable[[], str]) -> list[Group]:
 
 
 def unsound(layout: Layout, disks: Mapping[str, Space], keeping: Collection[str]) -> list[str]:
-    """Return the groups that `mended` may change: with a vacant or doomed slot, or too many in a zone."""
+    """Return the groups that `mended` may change: with a vacant or doomed slot, or too close together."""
     table = _Table(layout, disks, {})
 
     def is_unsound(group: Group) -> bool:
         if any(node not in keeping for node in group.nodes if node):
             return True
+        nodes = [node for node in group.nodes if node]
+        if len(table.machines(nodes)) < len(nodes) and any(
+            table.apart(group.id, node, [other for other in nodes if other != node]) for node in nodes
+        ):
+            return True
         if not all(group.nodes):
-            return bool(_filler(table, [node for node in group.nodes if node], 0))
+            return bool(_filler(table, nodes, 0))
         crowded = max(table.zones(group.nodes).values(), default=0) > table.zone_cap
         return crowded and bool(table.pick(group.nodes, crowding=False))
 
@@ -260,7 +310,10 @@ def mended(
                 table.assign(name, {index: better})
             elif is_refilled or (name, node) not in stuck:
                 crowded = table.zones(staying)[table.zone(node)] >= table.zone_cap
-                if crowded and (better := table.pick([*staying, node], size, crowding=False, now=now)):
+                better = table.pick([*staying, node], size, crowding=False, now=now) if crowded else ""
+                if not better and (better := table.apart(name, node, staying, now=now)) and not now:
+                    better = table.successor(name, node, staying, size) or better
+                if better:
                     table.assign(name, {index: better})
             elif better := _relief(table, node, staying, size):
                 table.assign(name, {index: better})
@@ -270,11 +323,13 @@ def mended(
 
 
 def _relief(table: _Table, node: str, staying: Sequence[str], size: int) -> str:
-    """Return a node that has room now for a stuck one's slot, and leaves the zones as far apart."""
+    """Return a node that has room now for a stuck one's slot, and leaves zones and machines as far apart."""
     zones, own = table.zones(staying), table.zone(node)
     is_last = not zones[own] and len(zones) < COPIES
 
     def is_apart(other: str) -> bool:
+        if table.costs_machine(staying, node, other):
+            return False
         if (zone := table.zone(other)) == own or zones[zone] <= zones[own] < table.zone_cap:
             return True
         return zones[zone] < table.zone_cap and not is_last and not table.is_thin([*staying, other])
@@ -292,9 +347,11 @@ def _filler(table: _Table, staying: Sequence[str], size: int, *, now: bool = Fal
         return node
     if not table.is_thin(staying) or not any(n in table.disks and table.disks[n].is_short for n in staying):
         return ""
-    zones = table.zones(staying)
+    machines = table.machines(staying)
+    zones = table.zones({table.machine(node): node for node in staying}.values())
     most = table.layout.zone_limit(SHARDS, striped=True)
-    return next((n for n in table.emptiest() if n not in staying and zones[table.zone(n)] < most), "")
+    others = (node for node in table.emptiest() if table.machine(node) not in machines)
+    return next((node for node in others if zones[table.zone(node)] < most), "")
 
 
 def _hand_out(table: _Table, name: str, node: str, staying: Sequence[str]) -> bool:
@@ -386,6 +443,13 @@ def _move_one(table: _Table, pairs: Sequence[tuple[str, str]], mean: float) -> b
                 last = zones[table.zone(source)] == 1 and len(zones) <= COPIES
                 if target in nodes or zones[table.zone(target)] >= table.zone_cap or last:
                     continue
+            if table.machine(target) != table.machine(source) and (
+                # A swap of two slots would put some blob's copies together, if either shares its machine.
+                len(table.machines(nodes)) < sum(map(bool, nodes))
+                if target in nodes
+                else table.costs_machine(nodes, source, target)
+            ):
+                continue
             closer = 0 if target in nodes else table.kinship(target, name) - table.kinship(source, name)
             worth = (gap**2 - left**2) * KINSHIP_WEIGHT**closer / (1 + (target in nodes))
             best = max(best, (worth, name, source, target)) if best else (worth, name, source, target)

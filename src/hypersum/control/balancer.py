@@ -1,4 +1,4 @@
-"""Moves slots: off nodes that are leaving, failing or full, apart by zone, and on to emptier disks.
+"""Moves slots: off nodes that are leaving, failing or full, apart by zone and machine, and to emptier disks.
 
 It changes only the table, and the audits then move the data. It waits for nothing but the disks' reports,
 since the journal may have nowhere to be written until a slot has moved.

@@ -65,9 +65,14 @@ def fault(term: Term, redundancy: Redundancy) -> str:
 
 
 def is_cut_down(state: State) -> bool:
-    """Whether an operator has taken machines that stripes need for good. Only then is a thin one normal."""
+    """Whether an operator has left too few machines for stripes, for good. Only then is a thin one normal.
+
+    That is so after drains, and where the nodes would be enough if each had a machine to itself.
+    """
     layout = state.layout
-    return layout.can_code((*layout.ring, *state.taken_away)) and not layout.can_code(layout.ring)
+    if layout.can_code(layout.ring):
+        return False
+    return layout.can_code(replace(one, machine=one.id) for one in (*layout.ring, *state.taken_away))
 
 
 def _will_shrink(state: State, trouble: Trouble) -> bool:
@@ -138,7 +143,8 @@ def _fits(state: State, roomy: dict[str, NodeReport], file: AskForRoom) -> bool:
 
 def _forms(state: State, size: int) -> list[tuple[int, int]]:
     """Return the ways to store a file, as so many pieces in so many shards. The last takes least room."""
-    may_code = len(state.layout.ring) >= SHARDS and state.settings.data_stripes > 1 and not is_small(size)
+    machines = {state.layout.machine_of(member.id) for member in state.layout.ring}
+    may_code = len(machines) >= SHARDS and state.settings.data_stripes > 1 and not is_small(size)
     return [(1, state.layout.copies), *[(DATA_SHARDS, SHARDS)] * may_code]
 
 

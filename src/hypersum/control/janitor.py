@@ -102,6 +102,7 @@ class Janitor:
             kept_though_full=self._why_kept() if self._room.is_short or self._state.fullness.stopped else "",
             uploads_stopped=self._state.fullness.stopped,
             unfit_files=self.wants.refusals(),
+            machines_survived=self.redundancy.machines_survived(),
         )
 
     def _why_kept(self) -> str:

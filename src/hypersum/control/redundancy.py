@@ -18,6 +18,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.stored import Stripe
 from hypersum.protocol.copies import DayUsage
+from hypersum.protocol.machines import most_survived
 from hypersum.store.index import DayIndex
 
 NAMED_LOSSES = 20
@@ -83,6 +84,7 @@ class Redundancy:
         self.holders = set(term.state.members)  # Without the new nodes that have had no blob to lose.
         self.owed_nodes: set[str] = set()  # They may have come back with copies of other groups.
         self.thin_groups: set[str] = set()  # As in `Audit`.
+        self._survived: dict[str, int] = {}  # As in `Audit` too.
         self.urgent: set[str] = set()  # Days for which an operator is waiting.
         self.has_begun = self.has_seen_all = False  # In this term, some section or each has had an audit.
         self._sizes: dict[str, Mapping[Days, int]] = {}  # By section.
@@ -115,6 +117,15 @@ class Redundancy:
                     self.suspect_groups.add(group)
         # What was lost may have been let go since, or sent again.
         self.owed_groups.update(group for group, trouble in self.troubles.items() if trouble.lost)
+
+    def note_survived(self, found: Mapping[str, int], whole: Collection[str] = ()) -> None:
+        """Take in how many machines each group's blobs outlast. Only a `whole` one's audit raises that."""
+        for group in whole:
+            self._survived.pop(group, None)
+        self._survived |= {group: min(n, self._survived.get(group, n)) for group, n in found.items()}
+
+    def machines_survived(self) -> int:
+        return min([most_survived(self._state.layout, self._state.down), *self._survived.values()])
 
     def record_section(self, section: str, sizes: Mapping[Days, int]) -> None:
         self.owed_sections.discard(section)

@@ -38,6 +38,7 @@ class _Choice(NamedTuple):
     """The least is best."""
 
     avoided: int
+    doubled: int  # Copies that share a machine, although the cluster has enough.
     copied: bool
     work: float
     draw: float  # Idle groups must all get their share, or a few slots grow too large to even out.
@@ -165,6 +166,7 @@ class Slots:
         may_code = pieces == DATA_SHARDS and state.settings.data_stripes > 1
         shapes = [(SHARDS, True)] * may_code + [(copies, False)]
         wanted = 2 if self._term.leases.backlog else CHOICES
+        apart = min(copies, len(layout.machines))
         for turn in range(len(self._turns)):
             self._turns.rotate(-1)
             ranks = self._ranks(self._turns[-1], step, avoid)
@@ -177,12 +179,15 @@ class Slots:
                     chosen = layout.choose(usable, shards, striped=True, crowded=True)
                 if chosen:
                     avoided, work, _ = map(sum, zip(*map(ranks.__getitem__, chosen), strict=True))
-                    rank = avoided, not striped, work / shards, random.random()
+                    doubled = max(0, apart - len({self._turns[-1][slot].machine for slot in chosen}))
+                    rank = avoided, doubled, not striped, work / shards, random.random()
                     choices.append(_Choice(*rank, chosen, usable, self._turns[-1]))
                     if not avoided:
                         break
-            if turn + 1 >= wanted and choices and (not min(choices).avoided or turn > 4 * CHOICES):
-                break
+            if turn + 1 >= wanted and choices:
+                best = min(choices)
+                if not (best.avoided or best.doubled) or turn > 4 * CHOICES:
+                    break
         if choices:
             return min(choices)
         if state.full:
@@ -197,7 +202,12 @@ class Slots:
         held, chosen = 1 if choice.copied else pieces, choice.chosen
         for index, slot in enumerate(chosen):
             self._add_work(members[slot], step, PIECE_WORK if index < held else 1, not choice.copied)
-        spares = [slot for slot in choice.usable if slot not in chosen]
+        # Each spare has a machine of its own, so a sender can take any without thinking of machines.
+        spares, machines = [], {layout.machine_of(members[slot].id) for slot in chosen}
+        for slot in choice.usable:
+            if (machine := layout.machine_of(members[slot].id)) not in machines:
+                spares.append(slot)
+                machines.add(machine)
         limit = layout.zone_limit(len(chosen), striped=not choice.copied)
         for slot, member in members.items():
             slow = self._slowness.get(member.id, 1) > SLOW

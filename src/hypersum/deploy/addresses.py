@@ -9,7 +9,14 @@ from hypersum.protocol.config import ClusterConfig, host_of
 
 
 def member_at(
-    config: ClusterConfig, address: str, *, listen: str, node_id: str | None, zone: str, cores: int
+    config: ClusterConfig,
+    address: str,
+    *,
+    listen: str,
+    node_id: str | None,
+    zone: str,
+    cores: int,
+    machine: str = "",
 ) -> Member:
     control = {entry.address: entry.id for entry in config.control}
     name, port = node_id or control.get(address, address), address.rpartition(":")[2]
@@ -27,7 +34,7 @@ def member_at(
                     f"this is control node {other_id}, but would start as a worker named {name}: give "
                     f"--address {other} (ADDRESS in /etc/hypersum/node.env, under systemd), and no --id"
                 )
-    return Member(name, address, zone, cores, name in control.values(), ip)
+    return Member(name, address, zone, cores, name in control.values(), ip, machine=machine.lower())
 
 
 def _resolve(host: str) -> str:

@@ -75,7 +75,7 @@ def _is_safe(shards: Sequence[Kept], members: Sequence[Member], layout: Layout) 
         {kept.blob for kept, member in zip(shards, members, strict=True) if member.zone != zone}
         for zone in {member.zone for member in members if layout.zoned}
     )
-    apart = len({member.id for member in members[:SHARDS]}) == SHARDS
+    apart = len({member.id for member in members[:SHARDS]}) == SHARDS and layout.are_apart(members[:SHARDS])
     return apart and all(len(blobs) >= DATA_SHARDS for blobs in left)
 
 

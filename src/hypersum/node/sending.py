@@ -1,7 +1,6 @@
 """Send copies of a blob to a group's slots, and replace a copy that fails or stalls by one on a spare."""
 
 import asyncio
-from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from time import monotonic
@@ -11,6 +10,7 @@ import xxhash
 from hypersum.errors import Unavailable
 from hypersum.node.transport import Line, Peers
 from hypersum.protocol.api import Member
+from hypersum.protocol.placement import COPIES
 from hypersum.store.payload import CHUNK_BYTES, trailer
 
 STALL_S = 1.0
@@ -80,6 +80,7 @@ class Copier:
         *,
         count: int,
         zone_limit: int,
+        machine_limit: int = COPIES,
         shortcut: Shortcut | None = None,
     ) -> list[str]:
         """Make copies on `count` of the slots, which come best first, and return those in that order.
@@ -93,7 +94,10 @@ class Copier:
             return [*done, *(attempt.slot for attempt in running.values() if not attempt.replaced)]
 
         def fits(slot: str, others: list[str] | set[str]) -> bool:
-            return Counter(slots[other].zone for other in others)[slots[slot].zone] < zone_limit
+            member = slots[slot]
+            in_zone = sum(slots[other].zone == member.zone for other in others)
+            on_machine = sum(slots[other].machine == member.machine for other in others)
+            return in_zone < zone_limit and on_machine < machine_limit
 
         try:
             while len(done) < count:

@@ -90,7 +90,7 @@ class Storage:
 
     @cached_property
     def volume(self) -> str:
-        return volume_of(self.blobs.root)
+        return volume_of(self.blobs.root, self.follower.me.machine)
 
     def limits(self, *, claimed: bool = False, purpose: Purpose = "upload") -> Limits:
         """Return the bytes that may yet be taken, with or without those `claimed`.
@@ -301,15 +301,33 @@ class Storage:
     async def _spread(self, blob: str, data: bytes, unable: Set[str]) -> tuple[dict[str, Member], int]:
         """Return the slots that took a copy, and how many had to."""
         (count, limit), holders = self._demands(folder := folder_of(blob), unable), dict[str, Member]()
-        tries = GROUP_TRIES if len(self.follower.layout.ring) > GROUP_SLOTS else 1
-        for group in islice(self._groups(folder), tries):
-            slots = {slot: member for slot, member in group.items() if member.id not in unable}
+        put = partial(self._put, blob, data)
+        for slots, machine_limit in self._tries(folder, count, limit, unable):
             done = await self.copier.spread(
-                blob, data, slots, count=count, zone_limit=limit, shortcut=partial(self._put, blob, data)
+                blob, data, slots, count=count, zone_limit=limit, machine_limit=machine_limit, shortcut=put
             )
             if len(holders := {slot: slots[slot] for slot in done}) == count:
                 break
         return holders, count
+
+    def _tries(
+        self, folder: str, count: int, zone_limit: int, unable: Set[str]
+    ) -> Iterator[tuple[dict[str, Member], int]]:
+        """Yield slots to write to, and how many copies a machine may take. That rises as tries fail."""
+        layout = self.follower.layout
+        tries = GROUP_TRIES if len(layout.ring) > GROUP_SLOTS else 1
+
+        def offers(most: int) -> Iterator[tuple[dict[str, Member], int]]:
+            for group in self._groups(folder):
+                slots = {slot: member for slot, member in group.items() if member.id not in unable}
+                if most == layout.machine_limits[-1]:
+                    yield slots, most
+                # With the set that is known to fit first, the copier doesn't have to search for one.
+                elif len(fitting := layout.fitting(slots, count, zone_limit, most)) == count:
+                    yield {slot: slots[slot] for slot in fitting} | slots, most
+
+        for most in layout.machine_limits:
+            yield from islice(offers(most), tries)
 
     async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
         """A full disk may still take it. One that hasn't must stop no more than a node that is off would."""

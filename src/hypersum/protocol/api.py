@@ -14,7 +14,7 @@ import re
 from typing import Annotated, ClassVar, Generic, Literal, Self, TypeVar
 
 from msgspec import Meta, Struct
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from hypersum.plan.manifest import DayInfo, Part
 from hypersum.protocol.config import Settings
@@ -117,6 +117,11 @@ class Member(Struct, frozen=True):
     state: Literal["in", "draining", "out"] = "in"
     drained: bool = False  # Its draining has ended, so nothing depends on it.
     changed: int = 0  # The number of the cluster view that last changed it.
+    machine: str = ""  # Nodes of one machine are lost together. The default is its address's host.
+
+    def __post_init__(self) -> None:
+        if not self.machine:
+            force_setattr(self, "machine", self.address.rpartition(":")[0].lower() or self.id)
 
     @property
     def endpoint(self) -> str:
@@ -252,7 +257,7 @@ class ClusterStatus(Struct, frozen=True):
     term: int
     roster: Roster  # Without the nodes that were drained and switched off.
     reports: dict[str, NodeReport]
-    copies: int  # How many machines must be lost before data is: 3, or fewer in a tiny cluster.
+    copies: int  # How many nodes have each blob that isn't coded: 3, or fewer in a tiny cluster.
     days: tuple[DayStatus, ...]
     usage: tuple[DayUsage, ...]
     halted: str  # Why deletion and publication have stopped; or empty.

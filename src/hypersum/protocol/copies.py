@@ -39,3 +39,6 @@ class Upkeep(Struct, frozen=True):
     kept_though_full: str = ""  # Why no capture goes early, although the disks have stopped the uploads.
     uploads_stopped: bool = False  # The disks that aren't full can't take one between them.
     unfit_files: dict[str, str] = {}  # By tap and name, why each file that lacks room isn't taken.
+    # How many more machines, whichever they are, may be lost with no data lost, as the last audits found it.
+    # It is at most 2. While `unchecked` says something, it may be too high.
+    machines_survived: int = 0

@@ -3,11 +3,14 @@
 A record names slots of one group, and never changes. The catalog says which node has each slot, and
 `control/balance.py` changes that. A group's nodes all differ, and it is wider than a stripe, so a
 writer has spares. Where the slots of a blob have become unsafe together, others of its group stand in.
+
+A machine may run several nodes. A stripe is always on six machines, unless the whole cluster is on one.
+Three copies are on as many machines as their group offers, so that none is refused for lack of machines.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
-from itertools import groupby
+from itertools import combinations, groupby
 
 from hypersum.forks import cached
 from hypersum.plan.bands import teams_of
@@ -75,6 +78,29 @@ class Layout:
         return len({member.zone for member in self._holders}) > 1
 
     @cached
+    def machines(self) -> Counter[str]:
+        """How many of the nodes that hold data each machine has."""
+        return Counter(member.machine for member in self._holders)
+
+    @cached
+    def machine_limits(self) -> range:
+        """How many of a blob's three copies one machine may hold. Each is for when the one before fails."""
+        least = -(-COPIES // max(1, len(self.machines)))
+        return range(least, max(least, min(COPIES, max(self.machines.values(), default=0))) + 1)
+
+    @cached
+    def _shards_on_machine(self) -> int:
+        return 1 if len(self.machines) > 1 else SHARDS
+
+    @cached
+    def _machines_span_zones(self) -> bool:
+        return len({(member.machine, member.zone) for member in self._holders}) > len(self.machines) > 1
+
+    def machine_of(self, node: str) -> str:
+        """Return what to keep a node's copies apart by: its machine, or itself if all are on one."""
+        return self.members[node].machine if len(self.machines) > 1 else node
+
+    @cached
     def homes(self) -> dict[str, str]:
         """The node of every slot that has one."""
         return {slot: member.id for group in self.groups for slot, member in self.slots(group).items()}
@@ -112,59 +138,95 @@ class Layout:
         return PARITY if striped else max(1, count - 1)
 
     def is_safe(self, members: Collection[Member], *, striped: bool = False) -> bool:
-        """Whether copies, or a stripe's shards, on these nodes outlast any two machines or one zone."""
+        """Whether copies, or a stripe's shards, may be kept on these: they outlast two nodes or one zone."""
         if len({member.id for member in members}) < (len(members) if striped else max(1, self.copies)):
+            return False
+        if striped and not self.are_apart(members):
             return False
         zones = [member.zone for member in members]
         return max(map(zones.count, set(zones))) <= self.zone_limit(len(members), striped=striped)
 
+    def are_apart(self, members: Collection[Member]) -> bool:
+        """Whether these are on different machines, or the cluster has only one."""
+        return len(self.machines) < 2 or len({member.machine for member in members}) == len(members)
+
     def can_code(self, members: Iterable[Member]) -> bool:
         """Whether these have the machines and zones for a stripe. Without them it is *thin*."""
-        most, zones = self.zone_limit(SHARDS, striped=True), Counter(member.zone for member in members)
-        return sum(min(most, count) for count in zones.values()) >= SHARDS
+        several = len(self.machines) > 1
+        places = {(member.machine if several else member.id, member.zone) for member in members}
+        most, zones = self.zone_limit(SHARDS, striped=True), Counter(zone for _, zone in places)
+        return min(len(dict(places)), sum(min(most, count) for count in zones.values())) >= SHARDS
 
     def choose(
-        self,
-        slots: Sequence[str],
-        count: int,
-        *,
-        striped: bool = False,
-        taken: Sequence[str] = (),
-        crowded: bool = False,
+        self, slots: Sequence[str], count: int, *, striped: bool = False, crowded: bool = False
     ) -> list[str] | None:
-        """Add to `taken` from `slots`, which are of its group and best first, until there are `count`.
+        """Return `count` of a group's `slots`, which come best first, or None if no safe set can be made.
 
-        Returns only those added, or None if no safe set can be made. With `crowded`, a zone may get one more
-        shard than is safe, and the writer must copy one of those to another zone.
+        With `crowded`, a zone may get one more shard than is safe, and the writer must copy one of those to
+        another zone. Copies share a machine only if they must.
         """
-        zones = [member.zone for member in map(self.member, taken) if member]
-        limit, chosen = self.zone_limit(count, striped=striped) + crowded, list[str]()
-        for slot in slots:
-            if len(taken) + len(chosen) >= count:
-                break
-            member = self.member(slot)
-            if member and zones.count(member.zone) < limit and slot not in taken and slot not in chosen:
-                chosen.append(slot)
-                zones.append(member.zone)
-        return chosen if len(taken) + len(chosen) == count else None
+        zone_limit = self.zone_limit(count, striped=striped) + crowded
+        for most in (self._shards_on_machine,) if striped else self.machine_limits:
+            if len(chosen := self.fitting(slots, count, zone_limit, most)) == count:
+                return chosen
+        return None
 
-    def _settle(self, holders: Sequence[str], count: int, *, striped: bool) -> list[Member | None]:
+    def fitting(self, holders: Collection[str], count: int, zone_limit: int, machine_limit: int) -> list[str]:
+        """Return the first `count` of these slots or nodes that keep both limits together, or fewer."""
+        chosen = self._first(holders, count, zone_limit, machine_limit)
+        # Taking them in turn finds a set if there is one, unless some machine has nodes in two zones.
+        if len(chosen) < count and self._machines_span_zones:
+            sets = (
+                self._first(some, count, zone_limit, machine_limit) for some in combinations(holders, count)
+            )
+            return next((some for some in sets if len(some) == count), chosen)
+        return chosen
+
+    def _first(self, holders: Iterable[str], count: int, zone_limit: int, machine_limit: int) -> list[str]:
+        chosen: list[str] = []
+        zones: list[str] = []
+        machines: list[str] = []
+        for holder in holders:
+            if not (member := self.member(holder)):
+                continue
+            if zones.count(member.zone) < zone_limit and machines.count(member.machine) < machine_limit:
+                chosen.append(holder)
+                if len(chosen) == count:
+                    break
+                zones.append(member.zone)
+                machines.append(member.machine)
+        return chosen
+
+    def _settle(
+        self, holders: Sequence[str], count: int, machine_limit: int, *, striped: bool
+    ) -> list[Member | None]:
         """Give each of `count` places its slot's node if that is safe, and else another of the group."""
-        limit, zones = self.zone_limit(count, striped=striped), Counter[str]()
+        zone_limit, zones, machines = self.zone_limit(count, striped=striped), Counter[str](), Counter[str]()
         places: list[Member | None] = [None] * count
 
         def take(place: int, member: Member | None) -> bool:
-            if member is None or zones[member.zone] >= limit or member in places:
+            if member is None or zones[member.zone] >= zone_limit or member in places:
+                return False
+            if machines[member.machine] >= machine_limit:
                 return False
             places[place] = member
             zones[member.zone] += 1
+            machines[member.machine] += 1
             return True
 
-        if sum(take(*pair) for pair in enumerate(map(self.member, holders))) < count:
-            spares = self._spares(holders)
-            for place in range(count):
-                if places[place] is None:
-                    any(take(place, member) for member in sorted(spares, key=lambda m: zones[m.zone]))
+        own = list(map(self.member, holders))
+        if sum(take(*pair) for pair in enumerate(own)) == count:
+            return places
+        spares = self._spares(holders)
+        for place in range(count):
+            if places[place] is None:
+                any(take(place, member) for member in sorted(spares, key=lambda m: zones[m.zone]))
+        if self._machines_span_zones and not all(places):
+            offered = {member.id: member for member in (*own, *spares) if member}
+            if len(nodes := self.fitting(offered, count, zone_limit, machine_limit)) == count:
+                kept = {at: member for at, member in enumerate(own) if member and member.id in nodes}
+                others = (offered[node] for node in nodes if offered[node] not in own)
+                return [kept.get(place) or next(others) for place in range(count)]
         return places
 
     def _spares(self, holders: Sequence[str]) -> list[Member]:
@@ -175,18 +237,25 @@ class Layout:
 
     def copy_homes(self, holders: Sequence[str]) -> tuple[str, ...]:
         """Return the nodes that should now hold a blob that was written to these slots."""
-        places = self._settle(holders, max(COPIES, len(holders)), striped=False)
-        nodes = [member.id for member in places if member]
-        if len(nodes) < COPIES:  # Only one zone is left.
-            nodes = list(dict.fromkeys((*nodes, *(member.id for member in self._spares(holders)))))[:COPIES]
-        return tuple(nodes)
+        best = list[Member]()
+        for most in self.machine_limits:
+            places = self._settle(holders, max(COPIES, len(holders)), most, striped=False)
+            if len(best := max(best, [member for member in places if member], key=len)) >= COPIES:
+                break
+        else:  # Only one zone is left.
+            spares = [member for member in self._spares(holders) if member not in best]
+            while spares and len(best) < COPIES:
+                machines = [member.machine for member in best]
+                best.append(min(spares, key=lambda member: member.machine in machines))
+                spares.remove(best[-1])
+        return tuple(member.id for member in best)
 
     def shard_homes(self, stripe: Stripe) -> Homes:
         """Where too few machines or zones are left for the code, each data shard has full copies too."""
         own = [member for member in map(self.member, stripe.holders) if member]
         if len(own) == len(stripe.holders) and self.is_safe(own, striped=True):  # As nearly all are.
             return tuple([(member.id,) for member in own])
-        places = self._settle(stripe.holders, len(stripe.holders), striped=True)
+        places = self._settle(stripe.holders, len(stripe.holders), self._shards_on_machine, striped=True)
         if all(places):
             return tuple((member.id,) for member in places if member)
         copies = [self.copy_homes([slot]) for slot in stripe.holders]

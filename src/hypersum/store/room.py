@@ -9,15 +9,21 @@ from collections.abc import Callable, MutableSequence
 from pathlib import Path
 from typing import Literal, Self
 
+from xxhash import xxh3_64_hexdigest
+
 # What bytes are for, which decides how much of a disk they may take: see `node.storage.RESERVE_LEFT`.
 Purpose = Literal["spare", "upload", "spool", "read", "repair", "matrix", "count", "round", "journal"]
 SUMS = 3  # For each process: the bytes held, those unwritten, and those held for spools.
 
 
-def volume_of(folder: Path) -> str:
-    """Return a name that only the folders of one file system on one machine have, or none."""
+def volume_of(folder: Path, machine: str) -> str:
+    """Return a name that only the folders of one file system on one machine have, or none.
+
+    Clones of a running virtual machine have the same boot id and devices, so its name must differ too.
+    """
     try:
-        return f"{Path('/proc/sys/kernel/random/boot_id').read_text()[:13]}-{_device(folder)}"
+        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text()
+        return xxh3_64_hexdigest(f"{machine} {boot_id} {_device(folder)}".encode())
     except OSError:
         return ""
 

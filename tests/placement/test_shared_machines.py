@@ -1,0 +1,158 @@
+"""Machines run several nodes each. What is on the disks outlasts as many machines as `status` says."""
+
+import asyncio
+from itertools import combinations
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.control.audit import Audit
+from hypersum.node.captures import Captures
+from hypersum.node.storage import Storage
+from hypersum.protocol import api
+from hypersum.protocol.config import Control
+from hypersum.protocol.messages import FoundCatalog
+from tests.placement.disks import promised, sound_copies, until, until_exact
+from tests.placement.site import STRIPED, day_after, run
+from tests.placement.test_machines import held
+
+SIX = "aa bb cc aa bb cc"  # A word for each machine, with the zone of each of its nodes.
+
+
+async def found(site, shape, *, named=True):
+    """Return each machine's nodes. The first three nodes of different machines, if any, are control nodes."""
+    places = sorted((n, m, zone) for m, zones in enumerate(shape.split()) for n, zone in enumerate(zones))
+    machines = [[] for _ in shape.split()]
+    for at, (_, m, zone) in enumerate(places):
+        machines[m].append(site.machine(zone, control=at < 3, runs_on=f"m{m}" * named))
+    site.controls = tuple(Control(node.id, node.address) for node in site.machines[:3])
+    await site.start(*site.machines)
+    await site.ask(FoundCatalog())
+    await asyncio.sleep(5)
+    return machines
+
+
+async def on_disks(site, machines):
+    """Return how many machines can be lost, by trying every loss of one and of two."""
+    things = await promised(site)
+    copies = sound_copies(site.running)
+
+    def is_outlasted(count):
+        losses = [set().union(*some) for some in combinations([*machines, []], count)]
+        return all(sum(bool(copies[b] - lost) for b in blobs) >= n for blobs, n in things for lost in losses)
+
+    return is_outlasted(1) + is_outlasted(2)
+
+
+async def stated(site):
+    upkeep = (await site.ask(api.GetStatus())).upkeep
+    return None if upkeep.unchecked else upkeep.machines_survived
+
+
+async def until_both_are(site, machines, expected):
+    async def wrong():
+        both = await stated(site), await on_disks(site, machines)
+        return both != (expected, expected) and [both]
+
+    await until(wrong, 200)
+
+
+@pytest.mark.parametrize(
+    ("shape", "expected", "is_coded"),
+    [
+        (SIX, 2, True),
+        ("aaaa aa a a a a", 2, True),
+        ("aaa aaa aaa aaa", 2, False),
+        ("aaa bbb ccc", 2, False),
+        ("aaaa aaaa", 1, False),
+        ("abcabcabc", 0, True),
+    ],
+)
+def test_what_is_written_is_spread_with_no_help_from_the_audits(tmp_path, shape, expected, is_coded):
+    async def scenario(site):
+        machines = await found(site, shape)
+        await until_both_are(site, machines, expected)
+        with patch.object(Audit, "_mend", lambda *given, **named: None):
+            await site.fill(range(-4, 0), sizes=(STRIPED, STRIPED, 20))
+            assert await on_disks(site, machines) == expected
+        await until_exact(site, counts=({3}, {1} if is_coded else set()))
+        await asyncio.sleep(15)
+        assert (await stated(site), await site.health()) == (expected, {})
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("shape", [SIX, pytest.param("aaa aaa aaa aaa", marks=pytest.mark.slow)])
+def test_data_that_was_placed_by_node_moves_apart_and_the_truth_is_told_meanwhile(tmp_path, shape):
+    async def scenario(site):
+        machines = await found(site, shape, named=False)
+        await site.fill(range(-4, 0), sizes=(STRIPED, STRIPED, 20))
+        site.stop(*site.machines)
+        for number, nodes in enumerate(machines):
+            for node in nodes:
+                node.runs_on = f"m{number}"
+        go = asyncio.Event()
+        with (
+            patch.object(Storage, "fetch", held(Storage.fetch, go)),
+            patch.object(Captures, "rebuild_shard", held(Captures.rebuild_shard, go)),
+        ):
+            await site.start(*site.machines)
+            await asyncio.sleep(30)
+            assert await stated(site) == await on_disks(site, machines) < 2
+            assert "missing-copies" in await site.health()
+            go.set()
+        await until_both_are(site, machines, 2)
+        await until_exact(site, counts=({3}, {1}) if shape == SIX else None)
+        await asyncio.sleep(15)
+        assert await site.health() == {}
+        site.destroy(*machines[-1], *machines[-2 if shape == SIX else 0])
+        await site.publish(day_after(-1), api.Rebuild)
+
+    run(scenario, tmp_path)
+
+
+def test_uploads_go_on_with_one_of_three_machines_off_and_are_spread_when_it_is_back(tmp_path):
+    async def scenario(site):
+        machines = await found(site, "aaa bbb ccc")
+        await site.fill([-2])
+        site.stop(*machines[2])
+        await site.fill([-1])
+        await until_both_are(site, machines, 1)
+        await site.start(*machines[2])
+        await until_both_are(site, machines, 2)
+
+    run(scenario, tmp_path, give_up_node_s=600)
+
+
+def test_repairs_and_drains_keep_copies_on_different_machines(tmp_path):
+    async def scenario(site):
+        machines = await found(site, f"{SIX} aa bb")
+        await site.fill(range(-3, 0))
+        site.destroy(*machines[7], machines[5][0])
+        await site.fill([0])
+        await asyncio.sleep(30)
+        await until_both_are(site, machines, 2)
+        for node in machines[6]:
+            await site.drain(node)
+            site.destroy(node)
+            assert await on_disks(site, machines) == 2
+        await until_exact(site)
+
+    run(scenario, tmp_path)
+
+
+def test_a_machine_without_room_stops_no_upload_and_is_warned_of(tmp_path):
+    async def scenario(site):
+        machines = await found(site, "aaa aaa a")
+        await site.fill([-3])
+        (small,) = machines[2]
+        small.foreign_bytes = small.capacity - small.used_bytes() - 2**20
+        await asyncio.sleep(5)
+        await site.fill([-2, -1])
+        await asyncio.sleep(120)
+        assert await stated(site) == await on_disks(site, machines) == 1
+        assert {"shared-machine", "missing-copies"} & (await site.health()).keys()
+        small.foreign_bytes = 0
+        await until_both_are(site, machines, 2)
+
+    run(scenario, tmp_path)
