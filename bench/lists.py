@@ -18,6 +18,7 @@ from pathlib import Path
 import numpy as np
 
 import hypersum
+from hypersum.analysis.addresses import Addresses
 
 
 def timed(name: str, runs: int, *words: object) -> object:
@@ -44,6 +45,21 @@ def timed(name: str, runs: int, *words: object) -> object:
     return json.loads(output)
 
 
+def time_reading(lists: dict[str, object], runs: int) -> None:
+    """Read the same addresses from each file in turn, and compare each with the first."""
+    seconds: dict[str, list[float]] = {name: [] for name in lists}
+    found = []
+    for _ in range(runs):
+        for name, path in lists.items():
+            began = time.perf_counter()
+            found.append(Addresses.parse([f"@{path}"], files=True))
+            seconds[name].append(time.perf_counter() - began)
+    assert all(each == found[0] for each in found)
+    bare = max(next(iter(seconds.values())))
+    for name, own in seconds.items():
+        print(f"{f'reading a million rows of {name}':48} {max(own):6.2f} s {max(own) / bare:5.2f} times")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("store")
@@ -63,10 +79,16 @@ def main() -> None:
         feed.write_text(
             "time,ip,port,tag\n" + "".join(f"2027-01-04 10:00:01,{each},443,a bot\n" for each in many)
         )
+        notes = Path(scratch, "notes")
+        notes.write_text(feed.read_text().replace(",443,", ",https,"))
+        time_reading(
+            {"bare addresses": long, "a CSV, column chosen": f"{feed}:ip", "a CSV, no choice": notes},
+            options.runs,
+        )
         rows = timed("seen, 5,000 addresses", options.runs, "seen", options.days, "--either", f"@{short}")
         for row in rows[::250]:
             assert row["packets"] == week.either(row["address"]).sum(), row
-        for name, path in ("a list", long), ("a CSV feed", feed):
+        for name, path in ("a list", long), ("a CSV feed", f"{feed}:ip"):
             found = timed(
                 f"stats, a million entries in {name}", options.runs, "stats", last, "--either", f"@{path}"
             )

@@ -60,6 +60,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [rewritten-copies](rewritten-copies.md) | A copy by `editcap` that no identity foresees is known by its packets and refused, while two taps on one link still count twice |
 | [late-binding](late-binding.md) | A shard goes to the first node of its group that is ready, and small buffers let a walk stop the network. A slow tap's core and the nodes' still hold equal files above the target |
 | [last-second](last-second.md) | The hour and the day share their new cells, teams are smaller, and workers keep their tiles. Answers come 0.7 to 1.0 s after the last acknowledgement on 36 machines, 1.2 to 1.8 s on 120, and 4 s with ten times the cells |
+| [list-grammar](list-grammar.md) | Lists are read by a grammar, and a table with two readings is refused with what to type. It replaces a reader that weighed headings and values |
 | [lists](lists.md) | A list's columns are judged by every row and by whole headings, since guesses from a sample lost entries without a word |
 | [one-way-links](one-way-links.md) | Standbys canvass the nodes, a node pings after a failed call, and a view's age runs from the node's own last echo |
 | [late-calls](late-calls.md) | A call that changes something has a stamp, and the coordinator keeps its outcome, so one that a partition held up undoes nothing |

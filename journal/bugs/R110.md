@@ -6,3 +6,5 @@
 - **Fix:** Every pair of columns is judged from one summary of its rows (`analysis/lists/ranges.py`). A chosen `from` column is refused if the rows all rise and one is a whole block. Unless a column counts packets or bytes, it is also refused if any row is a whole block, or if all rise and one stays within a /8.
 - **Cost:** A log of links that looks so needs the headings `src` and `dst`.
 - **Test:** `test_what_has_two_readings_is_refused` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

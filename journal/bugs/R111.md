@@ -6,3 +6,5 @@
 - **Fix:** Numbers under the second of any two headings that can make a range are refused. A heading that mentions a mask or a prefix is no count.
 - **Cost:** None.
 - **Test:** `test_what_has_two_readings_is_refused` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

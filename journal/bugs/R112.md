@@ -6,3 +6,5 @@
 - **Fix:** Only columns that have headings are paired. The same line takes 0.03 s.
 - **Cost:** None.
 - **Test:** `test_thousands_of_addresses_on_one_line_are_read` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

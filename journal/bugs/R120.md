@@ -6,3 +6,5 @@
 - **Fix:** The burden of proof is [reversed](../lists.md#unknown-headings). Each column that is read is weighed against the other columns of addresses, whatever their headings and whether or not it is chosen. Rows that may be ranges are refused, unless known headings say that they are two machines.
 - **Cost:** A table such as `primary,backup` whose rows rise within a /8 needs the headings `src` and `dst`, or the second column removed.
 - **Test:** `test_no_heading_or_choice_lets_an_entry_lose_its_extent` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** A column of numbers is passed over unweighed only if its [whole heading is known](../lists.md#unknown-headings). Any other is weighed as lengths, sizes and last octets, by its cells' first word. A column that is headed as networks is refused if nothing gives its lengths.
 - **Cost:** A short table whose numbers fit by chance, under an unknown heading, needs a known one such as `hits`.
 - **Test:** `test_no_heading_or_choice_lets_an_entry_lose_its_extent` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

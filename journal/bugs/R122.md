@@ -6,3 +6,5 @@
 - **Fix:** Only a column whose heading may start a range is paired with the others, and the rows of all pairs are gathered in one pass.
 - **Cost:** None.
 - **Test:** `test_the_headings_of_a_wide_table_are_not_tried_in_pairs` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

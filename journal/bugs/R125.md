@@ -6,3 +6,5 @@
 - **Fix:** A value or a key that starts as an address does, or a number of an address's size, is an entry like any other, and so is refused. Host names and hashes are still passed over. A column of cells such as `10.0.1.x` holds addresses, in any table.
 - **Cost:** None.
 - **Test:** `test_a_mistyped_entry_in_json_is_refused` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -1,15 +1,14 @@
 # R131: ranges that look like an ordinary table are read as their first addresses
 
-Status: open in part. What remains has the same bytes as an ordinary list with another meaning.
+Status: fixed.
 
 - **Found by** the developer who fixed [R120](R120.md) and [R121](R121.md).
 - **How it showed:** With no note, `office,24,10.0.0.0` selected one address for 256 if no line above it looked like headings, and `10.0.0.1, 2, 3` one for three.
 - **Cause:** Without headings, a number before the address was not weighed, and no number was weighed as a last octet.
-- **Fix:** A number before the address is refused if it fits every row as a length. So are two numbers after the address, if in every row that has both they rise from its last octet.
-- **Cost:** A few lines of `uniq -c` whose counts all fit as lengths, or of `10.0.0.1,22,80`, need headings.
-- **Test:** `test_a_length_before_its_address_or_a_run_of_last_octets_is_refused` and `test_counts_and_ports_around_an_address_are_passed_over` in `tests/analysis/test_list_rules.py`. For what remains, `test_ranges_that_nothing_marks_as_such_are_read_whole_or_refused` is expected to fail.
+- **Fix:** Lists are read by [a grammar](../list-grammar.md). A table with a bare number or a second address is refused until the user chooses, as in `:ip`, `:ip+count` or `:first..last`.
+- **Test:** `test_any_other_table_is_refused_with_a_choice_that_gives_its_meaning` in `tests/analysis/test_lists.py`.
 
-## What remains
+## What remained in 0.6.0
 
 | Only the first address is selected | It looks just like |
 | --- | --- |

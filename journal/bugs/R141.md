@@ -6,3 +6,5 @@
 - **Fix:** A range of one address fits too, as long as another row rises. Under a heading that hints at an end, the column may stand anywhere, half of its numbers are enough, and endings such as `.50` or `1.20` count.
 - **Cost:** A column such as `max` is refused if its numbers happen to fit. Under a heading with no such hint, a column that isn't next to the address still passes, as in [R131](R131.md).
 - **Test:** `test_no_heading_or_choice_lets_an_entry_lose_its_extent` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

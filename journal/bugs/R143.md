@@ -6,3 +6,5 @@
 - **Fix:** At least half of the rows must rise within their /8. Zeek's `#fields` line gives the headings, and headings such as `DNS Server` or `Primary DNS` are known to name another machine.
 - **Cost:** Ranges under unknown headings pass again if most of them leave their /8 and none is a whole block, as in [R131](R131.md). A log without headings is still refused if most of its rows rise within a /8.
 - **Test:** `test_logs_and_inventories_are_read_as_they_are_written` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

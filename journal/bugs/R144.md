@@ -6,3 +6,5 @@
 - **Fix:** A value that is nearly an address marks its key as one of addresses, if the key has a word such as `address`. A version such as `120.0.6099.71` does not. Under any other key, [the last rule of lists](../lists.md#one-last-rule) refuses it.
 - **Cost:** None.
 - **Test:** `test_a_mistyped_entry_in_json_is_refused` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

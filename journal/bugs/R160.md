@@ -6,3 +6,5 @@
 - **Fix:** Any line before the first row whose first cell is `#` competes for the headings as other titles do, whatever its width. It is cut as CSV. Such a line further down, with other headings, is refused, since its table would be read under the first one's.
 - **Cost:** Two such tables need two files.
 - **Test:** `test_headings_after_a_hash_are_told_from_remarks` and `test_an_entry_that_may_lack_its_extent_is_refused` in `tests/analysis/test_list_accounts.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** A remark is prose if a space follows its separator, and it has a cell of three words or an unknown word over the addresses.
 - **Cost:** A short remark such as `# Hosts, updated daily` still passes for headings.
 - **Test:** `test_headings_after_a_hash_are_told_from_remarks` and `test_an_entry_that_may_lack_its_extent_is_refused` in `tests/analysis/test_list_accounts.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** A remark that hints at headings is [read both ways](../lists.md#remarks-that-may-be-headings), and is refused with its line unless both select the same.
 - **Cost:** Such a file is refused where the old guess happened to be right, and its rows are held in memory and read again.
 - **Test:** `test_headings_in_a_remark_are_applied_or_refused` in `tests/analysis/test_list_readings.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

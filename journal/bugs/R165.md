@@ -6,3 +6,5 @@
 - **Fix:** That of [R164](R164.md). It holds for every mark, width and place in the file.
 - **Cost:** A table that is joined to another is refused if its own headings would change what it selects.
 - **Test:** `test_headings_in_a_remark_are_applied_or_refused` in `tests/analysis/test_list_readings.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

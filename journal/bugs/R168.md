@@ -6,3 +6,5 @@
 - **Fix:** In JSON, an address amid text is ruled out in an array of an object that has an entry, as it is in that object's other values. A fraction is ruled out under a heading of a measure or a place, such as `Score` or `Rack`.
 - **Cost:** Under an unknown heading, `3/8` is still refused, since it has the same bytes as `10/8` under `Allowed`.
 - **Test:** `test_what_has_one_meaning_is_read` in `tests/analysis/test_list_readings.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

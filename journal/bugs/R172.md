@@ -6,3 +6,5 @@
 - **Fix:** An address that ends in .0 is refused if its table has a column of extents and it has none. A heading with `mask` or `prefix` is weighed by its values. Only a known count of traffic marks links, and not if the rows rise and are blocks or never overlap. JSON keeps lengths. A range that crosses from one /8 to the next is noticed too.
 - **Cost:** Such a host needs `/32`, and such links the headings `src` and `dst`. What remains is [R131](R131.md).
 - **Test:** `test_an_entry_that_may_lack_its_extent_is_refused` and `test_json_may_give_a_mask_and_a_length_under_one_key` in `tests/analysis/test_list_accounts.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

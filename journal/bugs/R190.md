@@ -6,3 +6,5 @@
 - **Fix:** What stands under the key of an extent is unwrapped into its row, where it is applied or refused as a cell is. A length that reaches no row stops any list that has a single address, and so does an array of headings that names an extent.
 - **Cost:** A table by columns whose lengths differ is refused, and so are rows as arrays under such headings. Neither is read. In one run of 50,000 entries, JSON took up to a quarter longer.
 - **Test:** `test_json_loses_no_extent_however_it_is_wrapped` and `test_an_extent_that_is_not_understood_is_refused` in `tests/analysis/test_list_readings.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

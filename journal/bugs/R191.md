@@ -6,3 +6,5 @@
 - **Fix:** Under a heading that ends in `range` or `span`, any text beside a single address is refused, unless the heading names ports, dates or the like. Under other headings, more spellings of a span or an ending are weighed.
 - **Cost:** A column `Range` that only names each host's range needs another heading.
 - **Test:** `test_an_extent_that_is_not_understood_is_refused` in `tests/analysis/test_list_readings.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** Beside a wrapped extent, and under a `from` with its `to`, an address that has no name of its own is unwrapped into its row. Headings count under any lone key, and so do `length` and a `from` with its `to`. Keys of lengths and masks may be plural.
 - **Cost:** Rows as arrays under such headings are refused, not read, even if `from` and `to` are a link's. A first try unwrapped addresses beside any key such as `cidrs`, which stopped ordinary documents.
 - **Test:** `test_what_databases_export_loses_no_extent` and `test_two_machines_in_json_stay_two` in `tests/analysis/test_list_readings.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

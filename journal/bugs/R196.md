@@ -6,3 +6,5 @@
 - **Fix:** A remark that may be headings is refused if it puts the labels in another column. In a file of labels, a first remark that is as wide as the row and has a heading such as `Name` gives the headings.
 - **Cost:** Such joined tables are refused, not read.
 - **Test:** `test_a_joined_table_takes_no_label_from_another_column` and `test_labels_with_one_meaning_are_read` in `tests/analysis/test_list_readings.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

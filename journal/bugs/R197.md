@@ -6,3 +6,5 @@
 - **Fix:** A refusal under a remark counts only if its rows have a number or an address that ends in .0. A remark that ends in a choice, as in `IP, CIDR, or range`, is a sentence, and `from` and `to` amid a phrase count only as a pair. In JSON, a `range` of time is not handed down, and an array of words gives headings only if some array looks like a row.
 - **Cost:** `# IP, CIDR, and ranges` above addresses with numbers is still refused, since it may name their columns.
 - **Test:** `test_a_sentence_stops_no_ordinary_list`, `test_a_key_beside_the_entries_stops_no_ordinary_list` and `test_a_doubt_that_its_rows_bear_out_loses_nothing` in `tests/analysis/test_list_readings.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

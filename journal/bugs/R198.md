@@ -6,3 +6,5 @@
 - **Fix:** An example is cut out of a remark before it is judged. A remark of unknown words is tried as headings if it is as wide as the row and has no space after its separators. So is one with a single word between its separators, if a number stands before the address. Where no line looks like headings, that number is refused if it fits every row ([R131](R131.md)).
 - **Cost:** Such a remark is refused wherever the same line without its mark would be.
 - **Test:** `test_a_doubt_that_its_rows_bear_out_loses_nothing` in `tests/analysis/test_list_readings.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

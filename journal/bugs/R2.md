@@ -6,3 +6,5 @@
 - Fix: Every row has a say in what a column is.
 - Cost: A list is read at least twice. See [lists](../lists.md).
 - Test: `test_a_list_selects_every_address_that_it_names` in `tests/analysis/test_lists.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** Where a heading picks a column, and the headings are lined up with spaces, a row is cut at runs of spaces if that gives it their width. Any other row is judged as in [R200](R200.md). With tabs, a cell under an empty heading between two others is refused, unless the row has more filled cells than there are headings. [R220](R220.md) narrowed this rule.
 - **Cost:** A table that is lined up with a varying number of tabs is refused, not read.
 - **Test:** `test_a_label_is_whole_however_its_line_is_spaced` and the tests of R200, in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** A document is refused if the chosen key has another address in an object directly inside its own, or stands under both sides of a link, such as `source` and `destination`. Reading only the outer one would silently lose the entries of a tree.
 - **Cost:** Such a log must first be cut down, as with `jq`. The key is still read wherever else it stands, as in arrays or two objects down, since those may be rows.
 - **Test:** `test_a_chosen_key_that_names_both_ends_is_refused` and `test_a_chosen_key_is_read_in_every_row` in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

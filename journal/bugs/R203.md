@@ -6,3 +6,5 @@
 - **Fix:** `Fields` in `analysis/lists/layout.py` refuses a row that is named as a last address, if it follows one that is named as a first and has a lower address. It also refuses a mask in a row that is named as one. A bare `low` or `min` starts no range, since severities are named so. [R222](R222.md) narrowed this rule.
 - **Cost:** Such records are refused, not read. Ends under other words, or with another field's address between them, are still two hosts, which is [R131](R131.md).
 - **Test:** `test_a_record_with_a_field_on_each_line_is_refused` and `test_severities_and_events_are_no_ends` in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** The label of a line that is one cell is all its words but the addresses.
 - **Cost:** Such a line's label has all its columns, whichever one the headings name.
 - **Test:** `test_a_label_is_whole_however_its_line_is_spaced` in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

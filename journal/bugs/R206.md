@@ -6,3 +6,5 @@
 - **Fix:** In an array inside an array, a cell whose only key names a type, such as `v`, `S` or `stringValue`, is unwrapped before the row is made.
 - **Cost:** Such a key can't be chosen as a column. Its number can.
 - **Test:** `test_wrapped_cells_are_read_as_bare_ones` in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

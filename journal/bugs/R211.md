@@ -6,3 +6,5 @@
 - **Fix:** Under a heading such as `mac`, `fingerprint` or `sha1`, `analysis/lists/tally.py` takes pairs of hex digits for text.
 - **Cost:** None. Elsewhere they are treated as before, since eight pairs are a valid address, and SNMP prints one as 16.
 - **Test:** `test_bytes_under_the_heading_of_a_fingerprint_or_a_mac_are_no_address` and `test_such_a_heading_hides_no_address_and_such_bytes_stop_a_list_elsewhere` in `tests/analysis/test_list_readings.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

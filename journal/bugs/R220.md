@@ -6,3 +6,5 @@
 - **Fix:** `Places.cells` in `analysis/lists/places.py` takes the cut only if each cell starts or ends where its heading does, stops before the next heading, and has no other word beside an address.
 - **Cost:** A table whose cells have two spaces between them, but are not lined up, is refused if a space inside a cell may move the chosen one or the label.
 - **Test:** `test_a_row_whose_cell_is_sure_is_read_whatever_its_width` and `test_a_label_is_whole_however_its_line_is_spaced` in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** A row that can be cut where its headings start is passed if that cut and the count of its words agree on its first address, and on the chosen cell or label. A heading such as `vendor` or `Last_Update` hints at an extent only beside one that hints at a start. Empty headings between tabs don't matter after the chosen column, unless another heading names an extent.
 - **Cost:** `10.0.0.1 nas files backup` under `ip hostname aliases` is still refused, with its cause, unless it is lined up. It has the shape of `10.0.0.0/24 Guest network 100` under `prefix name vlan`, so any reading is a guess.
 - **Test:** `test_a_row_whose_cell_is_sure_is_read_whatever_its_width` and `test_a_label_that_is_lined_up_under_its_heading_may_have_text_after_it` in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** Where the addresses' own heading or key says that they are addresses, a bare `start`, `stop`, `begin` or `end` is an event. Names such as `dhcp_start` still count.
 - **Cost:** A range that is written as two such rows is two hosts, as in [R131](R131.md). A log without such a heading is still refused.
 - **Test:** `test_severities_and_events_are_no_ends` in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

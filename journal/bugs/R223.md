@@ -6,3 +6,5 @@
 - **Fix:** The check of [R221](R221.md) refuses a row if its place in the line and the count of its words disagree.
 - **Cost:** Such rows are refused, not read, since `Guest network` above a blank may also be two cells with a narrow gap. Tables that are not lined up on the left are [R242](R242.md).
 - **Test:** `test_a_row_that_may_have_moved_under_its_headings_is_refused` and `test_a_label_that_may_be_another_column_s_is_refused` in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

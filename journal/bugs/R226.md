@@ -6,3 +6,5 @@
 - **Fix:** It remembers a last address too, and refuses a lower first one in the next row.
 - **Cost:** Another field's address between them still hides the range, which is [R131](R131.md).
 - **Test:** `test_a_record_with_a_field_on_each_line_is_refused` in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

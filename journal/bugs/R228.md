@@ -6,3 +6,5 @@
 - **Fix:** In an array, an object whose only key is `f` or `Data`, over an array of wrapped cells, is read as that array. Under any other key such an array may be a list of hosts.
 - **Cost:** Such rows get the refusals of bare ones, and their columns are chosen by number, not as `v`.
 - **Test:** `test_wrapped_cells_are_read_as_bare_ones` in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

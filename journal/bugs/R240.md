@@ -6,3 +6,5 @@
 - **Fix:** In a file of labels, it looks at the rows if any heading names labels. It also refuses a wide row whose label follows another cell, such as a date, and has no letter in its first word.
 - **Cost:** Such tables are refused, not read.
 - **Test:** `test_a_label_that_may_be_another_column_s_is_refused` in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** If the first of several headings is chosen, a lone cell is refused if a separator comes before it, or it is lined up under another heading.
 - **Cost:** Such rows are refused, not passed over.
 - **Test:** `test_a_row_that_may_have_moved_under_its_headings_is_refused` in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** `texts` cuts only as far as the end of the picked cells and of the first address.
 - **Cost:** None.
 - **Test:** `test_what_stands_after_a_lined_up_label_need_not_be_lined_up` in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** It strips them only if they enclose the cell, and it has no others.
 - **Cost:** None.
 - **Test:** `test_a_lined_up_label_loses_only_quotes_that_enclose_it` in `tests/analysis/test_list_layout.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - Fix: A spaced dash joins only two whole addresses. A number that could end a short range is refused.
 - Cost: `10.0.0.1 - 25` must be written without spaces.
 - Test: `test_a_list_that_could_lose_or_gain_addresses_is_refused` in `tests/analysis/test_lists.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - Fix: Words that go with ranges, such as `dhcp` and `usable`, may stand in a range's headings. Any other two columns of addresses whose headings have a word for first and one for last are refused, also if one is chosen. That holds for headings in a remark too. Hops and sightings are exempt.
 - Cost: Tables such as `guest_start,guest_end` were refused, which [R61](R61.md) mends.
 - Test: `test_an_entry_keeps_its_whole_extent` and `test_an_entry_whose_extent_is_in_doubt_is_refused` in `tests/analysis/test_lists.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - Fix: A column that is headed as a length is applied or refused, whatever its cells hold, and a failed formula is no remark. A length in brackets, a hexadecimal mask, a shortened last address, and numbers beside a lone `start` are refused. A JSON array of two gets a line's checks, and nested ends come into one row.
 - Cost: Some tables that meant single addresses need other headings.
 - Test: `test_an_entry_keeps_its_whole_extent` and `test_an_entry_whose_extent_is_in_doubt_is_refused` in `tests/analysis/test_lists.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

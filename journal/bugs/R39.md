@@ -6,3 +6,5 @@
 - Fix: Rows between the headings and the first address are judged by their cells in the columns of addresses. So is a first row that would pass for the headings.
 - Cost: A second row of headings needs a `#`.
 - Test: `test_an_entry_whose_extent_is_in_doubt_is_refused` in `tests/analysis/test_lists.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - Fix: A quoted cell keeps its line breaks until its remarks are gone, and each ends with its line.
 - Cost: None.
 - Test: `test_an_entry_keeps_its_whole_extent` in `tests/analysis/test_lists.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - Fix: Under a heading such as `size` or `hosts`, numbers that fit as their networks' sizes are refused, unless another row shows that they are lengths.
 - Cost: A `size` column that has only lengths of 8 or 16 needs the heading `prefix_length`.
 - Test: `test_an_entry_whose_extent_is_in_doubt_is_refused` in `tests/analysis/test_lists.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - Fix: In such a table it is refused if an address follows.
 - Cost: A remark there starts with `#`.
 - Test: `test_what_may_reach_further_than_one_address_is_refused` in `tests/analysis/test_list_extents.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

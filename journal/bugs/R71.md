@@ -6,3 +6,5 @@
 - **Fix:** There only the column's own heading decides, and otherwise the row is refused.
 - **Cost:** Such a column needs the heading `host` or `network`.
 - **Test:** `test_what_has_two_readings_is_refused` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** An address amid text is refused in any column that isn't read, unless the user chose a column or a heading shows that it is a note or a label.
 - **Cost:** A list without headings whose notes name addresses needs `@FILE:COLUMN`.
 - **Test:** `test_every_address_in_lines_without_headings_is_selected_or_the_list_is_refused` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** Numbers that fit their addresses as sizes in half of the rows are refused under any heading. They count from 4, or from 128 under a heading or before the address, where small counts would fit by chance.
 - **Cost:** Such a file must be converted to prefixes. A short list such as `10.0.0.8,8` needs headings.
 - **Test:** `test_what_has_two_readings_is_refused` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - **Fix:** A column of masks under any heading goes through the rule for hosts and networks, and without headings an address inside its network is refused. A heading's last word says whether it holds networks.
 - **Cost:** `10.0.0.5 255.255.255.0` needs a slash to mean its network.
 - **Test:** `test_a_table_of_hosts_selects_just_them_or_is_refused` and `test_what_a_heading_or_a_choice_decides_is_read` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

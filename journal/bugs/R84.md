@@ -6,3 +6,5 @@
 - **Fix:** Under a heading that isn't one of lengths, cells with words count against lengths, and a column of labels is never doubted. A mask that follows the only column of networks belongs to it.
 - **Cost:** None.
 - **Test:** `test_what_a_heading_or_a_choice_decides_is_read` and `test_a_label_is_only_text` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

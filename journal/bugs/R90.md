@@ -6,3 +6,5 @@
 - **Fix:** A heading that names its numbers, such as `ttl` or `packets`, decides whatever they are. `count` doesn't say what it counts, so it is refused only if more than half of the rows fit as sizes. A cell that is one host's name holds no address.
 - **Cost:** A list under `ip,count` whose every count fits its address is still refused, since a registry's file looks the same. The message names a heading that settles it.
 - **Test:** `test_what_a_heading_or_a_choice_decides_is_read` in `tests/analysis/test_list_rules.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

@@ -6,3 +6,5 @@
 - Fix: Text with any line break is read as a file is. In a typed set, a mask that follows an address and a comma is refused. Two addresses and a comma with no line break remain two addresses, since that is how a set is typed.
 - Cost: None.
 - Test: `test_one_pasted_row_is_read_as_a_file_is_and_a_typed_mask_is_no_host` in `tests/analysis/test_lists.py`.
+
+Release 0.7.0 replaced this reader and its tests with [a grammar](../list-grammar.md), which `tests/analysis/test_lists.py` tests.

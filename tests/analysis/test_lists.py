@@ -1,31 +1,59 @@
-"""Lists as people type, save and publish them give the clean set, or a refusal with the cause."""
+"""A list selects what its grammar says, or is refused with advice that works as it is typed."""
 
 import json
-from random import Random
+import re
+import shlex
 
-import msgspec
-import numpy as np
 import pytest
 
-from hypersum.analysis import addresses
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.labels import Labels
 from hypersum.analysis.lists import reader
+from hypersum.analysis.lists.reader import AmbiguousList
 from hypersum.errors import HypersumError
 
 CLEAN = "192.0.2.0/24 2001:db8::/32 198.51.100.7"
-FEED = b"""# A feed
-"first_seen","dst_ip","dst_port","malware"
+TWO = "10.1.0.0/24 10.2.0.0/24"
+HOSTS = "host,address,owner\nweb,10.0.0.1,ann\ndb,10.0.0.2,bob\n"
+GATEWAYS = "network,mask,gateway\n10.1.0.0,255.255.255.0,10.1.0.1\n10.2.0.0,255.255.255.0,10.2.0.1\n"
+FLOWS = "src,dst,packets\nunaddressed,llc,4\n10.0.0.1,10.0.0.9,3\n10.0.0.2,10.0.0.8,1\n"
+INVENTORY = "Device,IP Address\nweb,10.0.0.5/24\nlink,10.0.1.0/31\n"
+FEED = """# A feed
+# "first_seen","dst_ip","dst_port","malware"
 "2027-01-04 10:00:01","203.0.113.9","443","Bad, # worse"
 "2027-01-04 11:00:01","203.0.113.12","80","see 10.9.9.9"
-# END 2 entries
+# END, "2 entries
 """
-FLOWS = b"src,dst,packets\nunaddressed,llc,4\n10.0.0.1,10.0.0.9,3\n10.0.0.2,10.0.0.8,1\n"
+ZEEK = (
+    "#separator \\x09\n#fields\tts\tid.orig_h\tid.resp_h\n#types\ttime\taddr\taddr\n1.5\t10.0.0.1\t10.0.0.2\n"
+)
+REGISTRY = "2|lab|3\nlab|*|ipv4|*|1|summary\nlab|NZ|ipv4|10.0.0.16|48|2001\nlab|NZ|ipv6|2001:db8::|48|2005\n"
+LATE = [{"v4": "10.0.0.1", "region": "north"}] * 1200 + [{"v6": "2001:db8::1", "region": "north"}]
+STIX = {
+    "objects": [
+        {"name": "10.0.0.1", "pattern": "[ipv4-addr:value = '10.0.0.1' OR ipv4-addr:value = '10.0.0.8/30']"},
+        {"name": "Relay", "pattern": "[ipv6-addr:value = '2001:db8::1'] OR [ipv4-addr:value = '10.0.0.2']"},
+    ]
+}
 
 
-def read(tmp_path, data, column=""):
-    (tmp_path / "list").write_bytes(data.encode() if isinstance(data, str) else data)
-    return Addresses.parse([f"@{tmp_path}/list{column}"], files=True)
+def short(value):
+    return repr(value)[:50]
+
+
+def save(tmp_path, data):
+    (path := tmp_path / "list").write_bytes(data.encode() if isinstance(data, str) else data)
+    return path
+
+
+def read(tmp_path, data, choice=""):
+    return Addresses.parse([f"@{save(tmp_path, data)}{choice}"], files=True)
+
+
+def advised(refusal, path):
+    """Return what the message says to type, as a shell passes it on."""
+    quoted = re.findall(rf"'@?{path}:[^']*'|@?{path}:\S+(?= for )", str(refusal.value))
+    return [shlex.split(word)[0] for word in quoted]
 
 
 @pytest.mark.parametrize(
@@ -34,209 +62,230 @@ def read(tmp_path, data, column=""):
         (b"\xef\xbb\xbf192.0.2.0/24\r\n2001:DB8::/32\r\n\r\n198.51.100.7", CLEAN),
         (b"192.0.2.77/24\r2001:0db8:0:0::1/32\r198.51.100.7/32\r", CLEAN),
         (
-            b"# caf\xe9, 10.0.0.1\n 192.0.2.0/24 # lab\n// 10.0.0.2\n"
-            b"2001:db8::/32 ; SBL1\n; 10.0.0.3\n198.51.100.7\n",
+            b"# caf\xe9, 10.0.0.1\n 192.0.2.0/24 # a, 1\n// 10.0.0.2\n2001:db8::/32#x\n! b\n198.51.100.7",
             CLEAN,
         ),
-        (b'"192.0.2.0/255.255.255.0","2001:db8::/32",\n198[.]51[.]100[.]7;;\n', CLEAN),
-        (b"192.0.2.0/24;2001:db8::/32\t198.51.100.7\xc2\xa0\n198.51.100.7", CLEAN),
-        (b"192.0.2.0 - 192.0.2.99\n192.0.2.100:192.0.2.255\n2001:db8::/32\n198.51.100.7", CLEAN),
+        ("; Feed\n192.0.2.0/24 ; SBL1\n; 10.0.0.3\n2001:db8::/32 ; a, b\n198.51.100.7 // c\n", CLEAN),
+        ('"192.0.2.0/255.255.255.0"\n"2001:db8::/32"\n198[.]51[.]100[.]7\xa0\n', CLEAN),
+        ("192.0.2.0 - 192.0.2.99\n192.0.2.100:192.0.2.255\n2001:db8:: / 32\n198.51.100.7", CLEAN),
         (CLEAN.replace(" ", "\r\n").encode("utf-16"), CLEAN),
-        ("Blocked hosts\n\naddress\n" + CLEAN.replace(" ", "\n"), CLEAN),
-        (
-            "10.1.0.0 255.255.0.0\n10.2.0.8\t0.0.0.7\n10.3.0.1 255.255.255.255",
-            "10.1.0.0/16 10.2.0.8/29 10.3.0.1",
-        ),
-        ("network,netmask,site\n10.1.0.0,255.255.0.0,lab\n", "10.1.0.0/16"),
-        ("10.1.0.0/0.0.0.3\n10.2.0.7/0.0.0.0\n10.3.0.7 0.0.0.0\n", "10.1.0.0/30 10.2.0.7 10.3.0.7"),
+        ("Blocked hosts, January\n\naddress\n" + CLEAN.replace(" ", "\n"), CLEAN),
+        ("10.1.0.0/0.0.0.3\n10.2.0.7/0.0.0.0\n", "10.1.0.0/30 10.2.0.7"),
         ("0.0.0.0/0.0.0.0", "0.0.0.0/0"),
-        ("10.1.0.0\t10.1.3.255\n10.2.0.5\t10.2.0.9\n", "10.1.0.0/22 10.2.0.5-10.2.0.9"),
-        ("start_ip,end_ip,country\n10.2.0.5,10.2.0.9,NZ\n", "10.2.0.5-10.2.0.9"),
-        ("10.2.0.5, 10.2.0.9\n", "10.2.0.5 10.2.0.9"),
-        ("network;prefix length\n10.1.0.0;16\n", "10.1.0.0/16"),
-        ("10.1.0.7\t8\n10.1.0.9\t11\n", "10.1.0.7 10.1.0.9"),
-        ("10.0.0.1;10.9.0.1\r\n;10.9.0.2\r\n;;10.9.0.3\r\n", "10.0.0.1 10.9.0.1-10.9.0.3"),
         ("010.001.020.003\n10.1.2.009", "10.1.20.3 10.1.2.9"),
         ("10.1.2.10-20\n10.2.*.*\n10.3.0.*", "10.1.2.10-10.1.2.20 10.2.0.0/16 10.3.0.0/24"),
         ("2001[:]db8[:][:]7\n10(.)1(.)2(.)3", "2001:db8::7 10.1.2.3"),
         ("10.1.2.3:443\n[2001:db8::7]:53\nfe80::1%eth0", "10.1.2.3 2001:db8::7 fe80::1"),
-        ("10.1.2.3 web server\n10.1.2.4 mail\n", "10.1.2.3-10.1.2.4"),
-        ('ip,note\n10.1.2.3,"two\nlines"\n10.1.2.4,x # a, "b\n10.1.2.5,y\n', "10.1.2.3-10.1.2.5"),
-        (FEED, "203.0.113.9 203.0.113.12"),
-        ('{"cidr":"10.1.0.0/16","sblid":"S1"}\n{"type":"metadata","records":1}\n', "10.1.0.0/16"),
+        ("\N{ZERO WIDTH SPACE}10.0.0.2\n10.0.0.1\n", "10.0.0.1-2"),
+        *((HOSTS.replace(",", mark), "10.0.0.1-2") for mark in (",", ";", "\t", "|", ", ", " ; ")),
+        ("sep=;\nHosts;;\n;;\n" + HOSTS.replace(",", ";") + ";;\n\n", "10.0.0.1-2"),
+        ("name;ips\nweb, old;10.0.0.1, 10.0.0.2\n", "10.0.0.1-2"),
+        (HOSTS + 'gateway,"10.0.0.3, 10.0.0.4",ed\nprinter,,cy\nfax,n/a,di\n', "10.0.0.1-4"),
         (
-            json.dumps({"v4": [{"ip_prefix": "10.1.0.0/16"}], "v6": [{"ipv6_prefix": "::/64"}]}, indent=1),
-            "10.1.0.0/16 ::/64",
+            HOSTS + "# old,10.0.0.9,cy\nmail,10.0.0.3,see 10.9.9.9\nrack #2,10.0.0.4 # spare, 7\n",
+            "10.0.0.1-4",
         ),
+        ('ip,note\n10.1.2.3,"two\n# lines"\n#10.1.2.9,x\n10.1.2.4,y\n', "10.1.2.3-4"),
+        ("2027-01-04 10:00:01,10.0.0.1,04.01.2027,00:11:22:33:44:55\n", "10.0.0.1"),
+        ("ip,name\n10.0.0.5,5.0.0.10.example.com\n", "10.0.0.5"),
+        ('# A feed\n{"cidr":"10.1.0.0/16","id":"S1"}\n{"type":"metadata","records":1}\n', "10.1.0.0/16"),
         ('["10.1.2.3", "::1"]', "10.1.2.3 ::1"),
+        ('[{"ip": "10.0.0.1 "}, {"ip": ["10.0.0.2"]}, {"ip": "10.0.0.3", "ip": "10.0.0.4"}]', "10.0.0.1-4"),
+        ('{"10.0.0.1": {"seen": "often"}, "10.0.0.2": "db"}', "10.0.0.1-2"),
+        ('{"Attribute": [{"value": "10.0.0.1|443", "to_ids": true}]}', "10.0.0.1"),
+        *((empty, "") for empty in ("", "# none today\n\n", "[]", '{"ips": []}')),
     ],
+    ids=short,
 )
-def test_lists_as_people_save_them(tmp_path, data, meant):
+def test_entries_and_tables_with_one_reading_need_no_choice(tmp_path, data, meant):
     assert read(tmp_path, data) == Addresses.parse(meant.split())
 
 
-TWO = "10.1.0.0/24 10.2.0.0/24"
-HOSTS = "host,address,owner\nweb,10.0.0.1,ann\ndb,10.0.0.2,bob\n"
-GATEWAYS = "network,mask,gateway\n10.1.0.0,255.255.255.0,10.1.0.1\n10.2.0.0,255.255.255.0,10.2.0.1\n"
-LATE = [{"v4": "10.0.0.1", "region": "north"}] * 1200 + [{"v6": "2001:db8::1", "region": "north"}]
-
-
 @pytest.mark.parametrize(
-    ("data", "column", "meant"),
+    ("data", "choice", "meant"),
     [
-        (json.dumps({"prefixes": LATE}), "", "10.0.0.1 2001:db8::1"),
-        ("v4,v6,region\n" + "10.0.0.1,,north\n" * 1200 + ",2001:db8::1,north\n", "", "10.0.0.1 2001:db8::1"),
-        ("network,prefix_length\n10.1.0.0,24\n10.2.0.1,24\n", "", TWO),
-        ("address,prefix_length\n10.1.0.0,24.0\n10.7.0.1,\n", "", "10.1.0.0/24 10.7.0.1"),
-        ("network,name,PrefixLength\n10.1.0.0,lab,24\n10.2.0.0,office,24\n", "", TWO),
-        ("name,network,cidr\nprinter,,\nlab,10.1.0.0,24\n", "", "10.1.0.0/24"),
-        ('[{"length": 24, "network": "10.1.0.0"}, {"length": 24, "network": "10.2.0.0"}]', "", TWO),
-        ("IP Address  Prefix Length\n----------  ---\n10.1.0.0    24\n10.2.0.0    24\n", "", TWO),
-        ("10.1.0.0 / 24\n10.2.0.0 /24\n", "", TWO),
-        (GATEWAYS, ":network", TWO),
-        (GATEWAYS, ":gateway", "10.1.0.1 10.2.0.1"),
-        (GATEWAYS.partition("\n")[2], ":1", TWO),
-        ("network,cidr,gateway\n10.1.0.0,24,10.1.0.1\n10.2.0.0,24,10.2.0.1\n", ":network", TWO),
-        ("Destination Gateway Genmask\n10.1.0.0 10.9.0.1 255.255.255.0\n", ":1", "10.1.0.0/24"),
-        ("src,dst,src_mask,dst_mask\n10.1.0.0,10.2.0.0,16,24\n", ":dst", "10.2.0.0/24"),
-        (
-            "Source,Destination,Length\n10.0.0.1,10.0.0.2,60\n10.0.0.3,10.0.0.2,1514\n",
-            ":Source",
-            "10.0.0.1 10.0.0.3",
-        ),
-        ("ASN,IP Prefix,Max Length\nAS1,10.1.0.0/16,24\n", "", "10.1.0.0/16"),
-        ("start,end,gateway\n10.0.0.5,10.0.0.9,10.0.0.1\n", ":start", "10.0.0.5-9"),
-        ("src,dst\n10.0.0.1,255.255.255.255\n", "", "10.0.0.1 255.255.255.255"),
-        (HOSTS + 'gateway,"10.0.0.3, 10.0.0.4",ed\n', "", "10.0.0.1-4"),
-        (HOSTS + "10.0.0.3\n10.0.0.4\n", "", "10.0.0.1-4"),
-        (HOSTS + "printer,,cy\nmail,10.0.0.3 (spare),di\n", "", "10.0.0.1-3"),
-        ("host,primary,backup\na,10.0.0.1,-\nb,10.0.0.2,10.0.0.3\n", ":backup", "10.0.0.3"),
-        ('[{"ip": "10.0.0.1 - 10.0.0.2"}, {"ip": "10.0.0.3 "}, {"ip": "host.example"}]', "", "10.0.0.1-3"),
-        (
-            '[{"ip": "10.0.0.1"}, {"ip": ["10.0.0.2"]}, {"ip": "10.0.0.3", "ip": "10.0.0.4"}]',
-            ":ip",
-            "10.0.0.1-4",
-        ),
-        ('[["10.0.0.1", "10.0.0.2"]]', "", "10.0.0.1-2"),
-        ('{"10.0.0.1": {"seen": 3}, "10.0.0.2": "db"}', "", "10.0.0.1-2"),
-        ("host,owner,ip\nweb,#N/A,10.0.0.1\n#N/A,ann,10.0.0.2\n# old,cy,10.0.0.9\n", "", "10.0.0.1-2"),
-        ("day,ticket,ip,note\nMon,T11,10.0.0.1,\nTue,#12,10.0.0.2,\n", "", "10.0.0.1-2"),
-        ("net,owner,mask\n10.1.0.0,#N/A,24\n10.2.0.0,ann,24\n", "", TWO),
-        ("net,name\n10.*,all\n192.0.2.1,web\n", "", "10.0.0.0/8 192.0.2.1"),
-        ("\N{ZERO WIDTH SPACE}10.0.0.2\n10.0.0.1\n", "", "10.0.0.1-2"),
-        ("['10.0.0.1', '10.0.0.2']\n", "", "10.0.0.1-2"),
-        ("Start,End,Netblock\n10.1.0.0,10.1.0.255,24\n10.2.0.0,10.2.0.255,24\n", "", TWO),
-        ("10.1.0.0\t10.1.0.255\t24\n10.2.0.0\t10.2.0.255\t24\n", "", TWO),
-        ("     12 10.0.0.16\n     30 10.0.0.4\n", "", "10.0.0.16 10.0.0.4"),
-        ("address,count\n10.0.0.0,24\n", "", "10.0.0.0"),
-        ("# net,prefix_length\n10.1.0.1,24\n10.2.0.1,24\n", "", TWO),
-        ('{"network": {"address": "10.1.0.0"}, "prefix_length": 24}', "", "10.1.0.0/24"),
-        ("ip.src\n10.0.0.1\n", "", "10.0.0.1"),
-        ("10.0.0.1 - db\n10.0.0.30 - 8 attempts\n", "", "10.0.0.1 10.0.0.30"),
+        # The same bytes have several meanings.
+        ("ip,count\n10.0.0.5,7\n", "ip", "10.0.0.5"),
+        ("ip,count\n10.0.0.5,7\n", "ip+count", "10.0.0.5-11"),
+        ("10.0.0.0,24\n", "1", "10.0.0.0"),
+        ("10.0.0.0,24 # lab\n", "1/2", "10.0.0.0/24"),
+        ("10.0.0.5\t10.0.0.9\n", "1..2", "10.0.0.5-9"),
+        ("10.0.0.5, 10.0.0.9\n", "all", "10.0.0.5 10.0.0.9"),
+        ("IP,Name,Bis\n10.0.0.5,lab,20\n", "IP", "10.0.0.5"),
+        ("office,24,10.0.0.0\n", "3/2", "10.0.0.0/24"),
+        ("First usable;Last usable\n10.0.0.1;10.0.0.254\n", "First usable..Last usable", "10.0.0.1-254"),
+        ("net,name,len\n10.1.0.0,lab,24.0\n10.2.0.0/24,office,\n", "net/len", TWO),
+        ("# net,len\n10.1.0.0,/24\n10.2.0.0,/24\n", "net/len", TWO),
+        (GATEWAYS, "network/mask", TWO),
+        (GATEWAYS, "gateway=alone", "10.1.0.1 10.2.0.1"),
+        (FLOWS, "dst", "10.0.0.8/31"),
+        (FEED, "dst_ip", "203.0.113.9 203.0.113.12"),
+        (ZEEK, "id.resp_h", "10.0.0.2"),
+        (REGISTRY, "4+5", "10.0.0.16-63 2001:db8::/48"),
+        (INVENTORY, "IP Address=host", "10.0.0.5 10.0.1.0"),
+        (INVENTORY, "IP Address=network", "10.0.0.0/24 10.0.1.0/31"),
+        ("a:b,a:b,port\n10.0.0.1,10.0.0.2,80\n", "2", "10.0.0.2"),
+        # A rival may come late.
+        (HOSTS + "10.0.0.3\n10.0.0.4\n", "all", "10.0.0.1-4"),
+        (HOSTS + "mail,mail.example,cy\n", "all", "10.0.0.1-2"),
+        ("v4,v6\n" + "10.0.0.1,\n" * 1200 + ",2001:db8::1\n", "all", "10.0.0.1 2001:db8::1"),
+        ("ip,n\n" + "10.0.0.1,\n" * 1200 + "10.0.0.2,5\n", "ip", "10.0.0.1-2"),
+        ("10.0.0.1;10.9.0.1\r\n;10.9.0.2\r\n;;10.9.0.3\r\n", "all", "10.0.0.1 10.9.0.1-3"),
+        ("10.0.0.1 ; 10.0.0.2\n", "all", "10.0.0.1-2"),
+        # Between spaces.
+        ("10.1.2.3 web server\n10.1.2.4 mail\n", "1", "10.1.2.3-4"),
+        ("10.0.0.1 - 25 attempts\n", "1", "10.0.0.1"),
+        ("10.1.0.0 255.255.255.0\n10.2.0.0 0.0.0.255 # lab\n", "1/2", TWO),
+        ("Address  Length\n-------  ---\n10.1.0.0    24\n10.2.0.0    24\n", "1/2", TWO),
+        ("10.0.0.5 10.0.0.9 pool\n", "1..2", "10.0.0.5-9"),
+        # JSON.
+        ('[{"len": 24, "net": "10.1.0.0"}, {"len": 24, "net": "10.2.0.0"}]', "net/len", TWO),
+        ('{"len": 24, "nets": [{"ip": "10.1.0.0"}, {"ip": "10.2.0.0"}]}', "nets.ip/len", TWO),
+        ('{"start": {"ip": "10.0.0.5"}, "end": {"ip": "10.0.0.9"}}', "start.ip..end.ip", "10.0.0.5-9"),
+        ('[["10.0.0.5", "10.0.0.9"]]', "1..2", "10.0.0.5-9"),
+        (json.dumps({"prefixes": LATE}), "all", "10.0.0.1 2001:db8::1"),
+        ('["10.0.0.1", "host.example", "10.0.0.2"]', "all", "10.0.0.1-2"),
+        (json.dumps(STIX), "objects.pattern", "10.0.0.1-2 10.0.0.8/30 2001:db8::1"),
     ],
-    ids=lambda value: value[:60],
+    ids=short,
 )
-def test_a_list_selects_every_address_that_it_names(tmp_path, data, column, meant):
-    assert read(tmp_path, data, column) == Addresses.parse(meant.split())
+def test_any_other_table_is_refused_with_a_choice_that_gives_its_meaning(tmp_path, data, choice, meant):
+    with pytest.raises(AmbiguousList, match="column 1") as refusal:
+        read(tmp_path, data)
+    assert (typed := f"@{tmp_path}/list:{choice}") in advised(refusal, tmp_path / "list")
+    assert Addresses.parse([typed], files=True) == Addresses.parse(meant.split())
+    assert Addresses.parse([f":{choice}\n{data}"]) == Addresses.parse(meant.split())
 
 
 @pytest.mark.parametrize(
-    ("data", "column", "message"),
+    ("data", "choice", "meant"),
     [
-        ("src,dst,packets\n10.0.0.8,10.0.0.15,1\n10.0.0.20,10.0.0.53,1\n", "", "src, dst all hold addresses"),
-        ("src,dst\n10.0.0.20,10.0.0.53\n10.0.0.8,10.0.0.15\n", "", "line 2: .*may be a range"),
-        ("10.0.0.20,10.0.0.53\n10.0.0.8,10.0.0.15\n", "", "line 1: .*may be a range"),
-        ("from,to,packets\n10.0.0.1,10.0.0.6,3\n", "", "may be a range"),
-        ("first_hop,last_hop,n\n10.0.0.1,10.0.0.6,3\n", "", "all hold addresses"),
-        ("host,primary,backup\na,10.0.0.1,-\nb,10.0.0.2,-\nc,10.0.0.3,10.0.0.4\n", "", "line 4: the columns"),
-        (HOSTS + "mail,,see 10.0.0.3\n", "", "line 4: 'see 10.0.0.3'"),
-        (HOSTS + "mail,10.0.0.3 and 10.0.0.4,cy\n", "", "line 4: '10.0.0.3 and 10.0.0.4'"),
-        (HOSTS + "10.0.0.3\n", ":address", "line 4: .* has no cell"),
-        (HOSTS + "#12,10.0.0.3,cy\n", "", "line 4: #12 may be a cell"),
-        (HOSTS, ":4", "no column '4'"),
-        ("10.1.0.0,24\n10.2.0.1,24\n", "", "may be prefix lengths"),
-        ("10.1.0.0,24,10.1.0.1\n", ":1", "may be prefix lengths"),
-        ("Network list\n10.1.0.0 24\n", "", "may be prefix lengths"),
-        ("network,cidr\n10.1.0.0,24\n10.2.0.0,42\n", "", "line 3: '10.2.0.0/42'"),
-        ("network,cidr\n10.1.0.0,2.4E+01\n", "", "line 2: '10.1.0.0/2.4E"),
-        ("network,cidr\n10.1.0.0/16,24\n", "", "line 2: .*doesn't agree"),
-        ("net,name\n10.0/16,all\n10.0.0.1,web\n", "", "line 2: '10.0/16"),
+        (FLOWS, ":2", "10.0.0.8/31"),
+        (FLOWS, ":SRC,dst", "10.0.0.1-2 10.0.0.8/31"),
+        ("ip,port\n", ":ip", ""),
+        ("# none today\n", ":net/len", ""),
+        ("network,name\n10.1.0.0/24,lab\n", ":network", "10.1.0.0/24"),
+        ("ip,last_seen\n10.0.0.1,1797206400\n", ":ip", "10.0.0.1"),
+        ("Prefix,Max Length\n10.1.0.0/16,24\n", ":Prefix", "10.1.0.0/16"),
+        ("net,len\n10.1.0.1,24\n", ":net/len=network", "10.1.0.0/24"),
+        ("first,last\n10.0.0.5,20\n", ":first..last", "10.0.0.5-20"),
+        ('{"data": [{"ip": "10.0.0.1", "score": 9}]}', ":ip", "10.0.0.1"),
+    ],
+    ids=short,
+)
+def test_a_choice_is_taken_at_its_word(tmp_path, data, choice, meant):
+    assert read(tmp_path, data, choice) == Addresses.parse(meant.split())
+
+
+@pytest.mark.parametrize(
+    ("data", "choice", "message"),
+    [
+        ("192.0.2.1\n\n192.0.2.256\n", "", "line 3: '192.0.2.256' is not an address"),
+        ("192.0.2.1\nhost.example\n", "", "line 2: 'host.example'"),
+        ("ip,name\n192.0.2.1,a\n192.0.2,b\n", "", "line 3: '192.0.2'"),
+        ("name,ip\nweb,10.0.O.1\ndb,10.0.0.2\n", "", "line 2: '10.0.O.1'"),
+        ("10/8\n192.0.2.1\n", "", "line 1: '10/8'"),
         ("http://10.0.0.2/x\n10.0.0.1\n", "", "line 1: 'http"),
-        ("db 10.0.0.2\n10.0.0.1,10.0.0.1\n", "", "line 1: 'db"),
-        ("host.example\n10.0.0.1\n", "", "line 1: 'host.example'"),
-        ('[{"ip": "10.0.0.1"}, {"ip": "db 10.0.0.2"}]', "", "'db' is not an address"),
-        ("10.0.0.1 - 25 attempts\n", "", "line 1: .*may be a range, or an address and a number"),
-        ("address    user  port\n10.0.0.1   -     22\n", "", "line 2: .*may be a range"),
-        ("address    user  gateway\n10.0.0.1   -     10.0.0.9\n", "", "line 2: the dash"),
+        ("192.0.2.010\n", "", "line 1: '192.0.2.010' is octal"),
+        ("192.0.2.9-192.0.2.1\n192.0.2.1/33\n", "", "line 1"),
+        ("192.0.2.1\n192.0.2.0/33\n", "", "line 2"),
+        ("3221225985\n", "", "holds no address"),
+        ("<html>\n<p>Not found</p>\n", "", "holds no address"),
+        ('{"error": "slow down"}', "", "holds no address"),
+        ("10.1.0.0 255.0.255.0\n", ":1/2", "mask 255.0.255.0 has gaps"),
+        ('ip,note\n10.1.2.3,"open\n10.1.2.4,x\n', "", "line 2: a quoted cell is not closed"),
+        ('{"cidr":"10.1.0.0/16"}\n{"cidr":', "", "line 2: the JSON is damaged"),
+        ("[" * 100_000, "", "nested too deeply"),
+        ('{"net": ["10.0.0.0", "255.255.255.0"]}', "", "may be a mask"),
+        (b"\x1f\x8b\x08\0\0\0\0\0\0", "", "not text"),
+        # Nothing that was written is passed over in silence.
+        ("Scanners: 10.0.0.1, 10.1.0.7\n", "", "line 1: another column has an address"),
+        (HOSTS + "mail,,see 10.0.0.3\n", "", "line 4: another column has an address"),
+        (HOSTS + "mail,10.0.0.3 and 10.0.0.4,cy\n", "", "line 4: '10.0.0.3 and 10.0.0.4'"),
+        (HOSTS + "#12,10.0.0.3,cy\n", "", "line 4: .*may start a row or a remark"),
+        (HOSTS + "Total\n", "", "line 4: 'Total' has no cell"),
+        ("10.0.0.0/8\n!10.1.0.0/16\n", "", "line 2: '!' may start a remark, or make an exception"),
+        ("1,10.0.0.0/8\n!2,10.1.0.0/16\n", "", "line 2: '!'"),
+        ("add set 10.0.0.0/24\nadd set 10.0.0.0/25 nomatch\n", "", "only the first word.*'nomatch'"),
+        (json.dumps({"p": "[ipv4-addr:value != '10.0.0.1']"}), ":p", "is not an address"),
+        # A choice that its table doesn't bear out.
+        (HOSTS, ":4", "no column 4.*column 2 'address' has '10.0.0.1'"),
+        (HOSTS, ":ip", "'ip' does not name one column"),
+        (FLOWS + "web,old,10.0.0.3,10.0.0.4,1\n", ":dst", "line 5: this row has 5 cells"),
+        (FLOWS + "10.0.0.3,1\n", ":dst", "line 5: this row has 2 cells"),
+        ("    dst       src   gateway\n         10.0.0.1  10.0.1.7\n", ":src", "'src' does not name"),
+        ("    dst       src   gateway\n         10.0.0.1  10.0.1.7\n", ":2", "a blank cell would move"),
+        ("net,len\n10.1.0.0,24\n10.2.0.0,\n", ":net/len", "line 3: nothing says how far"),
+        ("net,len\n10.1.0.0,42\n", ":net/len", "line 2: '10.1.0.0/42'"),
+        ("net,len\n10.1.0.0/16,24\n", ":net/len", "doesn't agree"),
+        ("net,len\n10.1.0.5,24\n", ":net/len", "one host or its network.*net/len=host"),
+        ("first,n\n255.255.255.250,7\n", ":first+n", "not a number of addresses"),
+        # Release 0.6.0 applied these columns by itself.
+        (GATEWAYS, ":network", "column 2 may say how far.*network/mask"),
+        (GATEWAYS.partition("\n")[2], ":1", "column 2 may say how far"),
+        ("network,PrefixLength\n10.1.0.0,24\n", ":network", "column 2 may say how far"),
+        ("name,vpn_start,vpn_end\na,10.0.0.5,10.0.0.9\n", ":vpn_start", r"vpn_start\.\.vpn_end"),
     ],
+    ids=short,
 )
-def test_a_list_that_could_lose_or_gain_addresses_is_refused(tmp_path, data, column, message):
+def test_a_bad_list_is_refused_with_the_cause(tmp_path, data, choice, message):
     with pytest.raises(HypersumError, match=message):
-        read(tmp_path, data, column)
+        read(tmp_path, data, choice)
 
 
-def test_pasted_lines_are_read_as_a_file_is():
-    assert Addresses.parse(["# scanners\naddress\tpackets\n10.0.0.2\t5\n"]) == Addresses.parse(["10.0.0.2"])
+@pytest.mark.parametrize("own", ["10.0.0.0", "10.0.0.0/24", "10.0.0.1/24", "2001:db8::1", "::ffff:10.0.0.1"])
+@pytest.mark.parametrize(("headings", "choice"), [("", ""), ("ip,note\n", ""), ("ip,note\n", ":ip\n")])
+def test_the_quick_way_through_plain_rows_changes_nothing(monkeypatch, own, headings, choice):
+    def outcome(other):
+        try:
+            return Addresses.parse([f'{choice}{headings}{own},"{other}"\n'])
+        except HypersumError as error:
+            return str(error)
+
+    others = [
+        "24",
+        " /24",
+        "(24)",
+        "1,024",
+        "0xffffff00",
+        "x\n10.0.0.2",
+        "fe80::1",
+        "a[:]b[:][:]1",
+        "::1",
+        "web",
+    ]
+    others += [
+        "2027-01-04",
+        "see 10.0.0.2",
+        "to fe80::1",
+        "255.255.0.0",
+        " 0.0.0.255",
+        "224.0.0.0",
+        "10[.]0[.]0[.]2",
+    ]
+    quick = [*map(outcome, others)]
+    monkeypatch.setattr(reader, "_plain_entry", lambda _: None)
+    assert quick == [*map(outcome, others)]
 
 
-@pytest.mark.parametrize(
-    "table",
-    [
-        *(f"prefix,{other},name\n10.0.0.0/24,4711,Guest network\n" for other in ("org_id", "country_name")),
-        "prefix,geoname_id,Site name\n10.0.0.0/24,4711,Guest network\n",
-        "prefix name\n10.0.0.0/24 Guest network\n",
-        "ip,name\n10.0.0.1,Guest network\n10.0.0.2,10.0.0.2\n",
-    ],
-)
-def test_labels_come_from_the_column_that_is_headed_so(tmp_path, table):
-    (path := tmp_path / "names").write_text(table)
-    assert Labels([path]).of("10.0.0.1") == "Guest network"
+def test_typed_words():
+    assert Addresses.parse(["10.0.0.1, 10.0.0.2 10.0.0.3 - 10.0.0.4 # lab"]) == Addresses.parse(
+        ["10.0.0.1-4"]
+    )
+    assert Addresses.parse(["0.0.0.0,255.255.255.255"]).count() == 2
+    for typed in "10.0.0.0,255.255.255.128", "10.0.0.0 0.0.0.255":
+        with pytest.raises(HypersumError, match=r"may be a mask: write 10.0.0.0/"):
+            Addresses.parse([typed])
+    for blank in "", "\n", ",":
+        with pytest.raises(HypersumError, match="not an address"):
+            Addresses.parse([blank])
 
 
 def test_a_mapped_address_means_the_ipv4_one_but_the_whole_block_does_not():
     four = bytes([10, 1, 2, 3])
-    assert list(Addresses.parse(["::ffff:10.1.2.3"]).ranges(4)) == [(four, four)]
+    for written in "::ffff:10.1.2.3", "::ffff:10.1.2.3\n":
+        assert list(Addresses.parse([written]).ranges(4)) == [(four, four)]
     assert not Addresses.parse(["::ffff:0:0/96"]).v4
-
-
-def test_typed_masks_and_commas():
-    assert Addresses.parse(["10.1.0.0 255.255.0.0"]) == Addresses.parse(["10.1.0.0/16"])
-    assert Addresses.parse(["10.1.0.0,255.255.255.255"]).count() == 2
-
-
-def test_a_column_is_chosen_by_heading_or_number(tmp_path):
-    assert read(tmp_path, FLOWS, ":dst") == read(tmp_path, FLOWS, ":2") == Addresses.parse(["10.0.0.8/31"])
-
-
-@pytest.mark.parametrize(
-    ("data", "message"),
-    [
-        ("192.0.2.1\n\n192.0.2.256\n", "line 3: '192.0.2.256' is not an address"),
-        ("192.0.2.1\nhost.example\n", "line 2: 'host.example'"),
-        ("192.0.2.1, 198.51.100\n", "line 1: '198.51.100'"),
-        ("ip,port\n192.0.2.1,80\n192.0.2,80\n", "line 3: '192.0.2'"),
-        ("192.0.2.010\n", "line 1: '192.0.2.010' is octal"),
-        ("192.0.2.9-192.0.2.1\n", "line 1"),
-        ("192.0.2.9-::1\n", "line 1"),
-        ("3221225985\n", "line 1"),
-        ("<html>\n<p>Not found</p>\n", "is not an address"),
-        ("10.1.0.0 255.0.255.0\n", "mask 255.0.255.0 has gaps"),
-        ("0.0.0.0 255.255.255.255\n", "one address or all"),
-        ("224.0.0.0 240.0.0.0\n", "may be a mask"),
-        ("10.1.0.5 10.1.0.9\n10.2.0.5 10.2.0.10\n", "may be a range"),
-        ("10.1.0.0 16\n", "may be prefix lengths"),
-        ("10.0.0.1\n;10.0.0.2\n", "line 2: the semicolon"),
-        ("10.0.0.1 ; 10.0.0.2\n", "line 1: the semicolon"),
-        ('ip,note\n10.1.2.3,"open\n10.1.2.4,x\n', "line 2: a quoted cell is not closed"),
-        (FLOWS, "columns src, dst all hold addresses"),
-        ('{"cidr":"10.1.0.0/16"}\n{"cidr":', "line 2: the JSON is damaged"),
-        ('{"error": "slow down"}', "holds no address"),
-        (b"\x1f\x8b\x08\0\0\0\0\0\0", "not text"),
-    ],
-)
-def test_a_bad_or_ambiguous_list_is_refused_with_the_cause(tmp_path, data, message):
-    with pytest.raises(HypersumError, match=message):
-        read(tmp_path, data)
 
 
 def test_lines_are_counted_through_a_long_list_and_an_endless_one_is_refused(tmp_path, monkeypatch):
@@ -247,116 +296,50 @@ def test_lines_are_counted_through_a_long_list_and_an_endless_one_is_refused(tmp
         Addresses.parse(["@/dev/zero"], files=True)
 
 
-def test_a_long_list_is_packed_and_means_the_same(monkeypatch):
-    random = Random(1)
-    ranges = [
-        (
-            first.to_bytes(width),
-            min(first + random.choice([0, 0, 300, 2 ** (7 * width - 14)]), 256**width - 1).to_bytes(width),
-        )
-        for width in (4, 16)
-        for first in [0, 256**width - 1, *(random.getrandbits(8 * width) for _ in range(20_000))]
-    ]
-    sent = msgspec.msgpack.encode(Addresses.of(ranges))
-    packed = msgspec.msgpack.decode(sent, type=Addresses)
-    inverse, near = ~packed, packed.near(b"\x10\0\0\0", b"\xf0\0\0\0")
-    monkeypatch.setattr(addresses, "PLAIN_BYTES", 2**30)
-    plain = Addresses.of(ranges)
-    assert len(sent) < 0.7 * len(plain.v4 + plain.v6) and packed.count() == plain.count() > 30_000
-    assert list(packed.ranges()) == list(plain.ranges())
-    assert (inverse.joined(), near.joined()) == (
-        (~plain).joined(),
-        plain.near(b"\x10\0\0\0", b"\xf0\0\0\0").joined(),
-    )
-    with pytest.raises(HypersumError, match="malformed"):
-        Addresses(addresses.Packed(80, packed.v4.planes)).ends(4)
-
-
-@pytest.mark.parametrize("count", [2, 300, 50_000])
-def test_many_addresses_are_held_as_few_are(count):
-    random = np.random.default_rng(count)
-    firsts = np.append(random.integers(2**32, size=count), [0, 2**32 - 1]).astype(np.uint64)
-    lasts = np.minimum(
-        firsts + (2**30 // count >> random.integers(31, size=count + 2)).astype(np.uint64), 2**32 - 1
-    )
-    chosen = Addresses.covering([(firsts[:, None], lasts[:, None])])
-    near = np.concatenate([firsts - 1, firsts, (firsts + lasts) // 2, lasts, lasts + 1]) % 2**32
-    values = np.append(near, random.integers(2**32, size=5000, dtype=np.uint64))[:, None]
-    few = np.concatenate([chosen.holds(some) for some in np.array_split(values, 100)])
-    assert (chosen.holds(values) == few).all() and few[len(firsts) : 4 * len(firsts)].all() and not few.all()
+def test_a_file_may_have_a_colon_in_its_name(tmp_path):
+    (path := tmp_path / "at 10:00").write_text(FLOWS.replace(",3\n", ",\n"))
+    assert Addresses.parse([f"@{path}:src"], files=True) == Addresses.parse(["10.0.0.1-2"])
 
 
 @pytest.mark.parametrize(
-    ("data", "column", "meant"),
+    "table",
     [
-        ("dhcp_start,dhcp_end\n10.0.0.50,10.0.0.99\n", "", "10.0.0.50-99"),
-        ("First usable,Last usable\n10.0.0.1,10.0.0.254\n", "", "10.0.0.1-254"),
-        ("Scope Start,Scope End\n10.0.0.10,10.0.0.19\n10.0.0.20,\n", "", "10.0.0.10-20"),
-        ("name,vpn_start,vpn_end\na,10.0.0.5,10.0.0.9\n", ":vpn_start", "10.0.0.5-9"),
-        ('{"lease_start": "10.0.0.50", "lease_end": "10.0.0.99"}', "", "10.0.0.50-99"),
-        ('{"net": ["10.0.0.0", "255.255.255.0"]}', "", "10.0.0.0/24"),
-        ('{"start": {"ip": "10.0.0.5"}, "end": {"ip": "10.0.0.9"}}', "", "10.0.0.5-9"),
-        ('name,ips\nweb,"10.0.0.1 # old\n10.0.0.2"\ndb,10.0.0.3\n', "", "10.0.0.1-3"),
-        ('name,ips\nweb,"# old\n10.0.0.1 // a\n10.0.0.2"\ndb,10.0.0.3\n', "", "10.0.0.1-3"),
-        ("# dhcp_start,dhcp_end\n10.0.0.5,10.0.0.9\n", "", "10.0.0.5-9"),
-        ("start,nat_start,nat_end,end\n10.0.0.1,10.0.0.3,10.0.0.4,10.0.0.9\n", ":start", "10.0.0.1-9"),
-        ('{"address": "10.0.0.0", "mask": {"length": 24}}', "", "10.0.0.0/24"),
-        ("first_seen_ip,last_seen_ip\n10.0.0.1,10.0.0.9\n", ":1", "10.0.0.1"),
-        ("address,first,last\n10.0.0.1,2027-01-04T14,2027-01-04T15\n", "", "10.0.0.1"),
-        ("start,prefix_length,vlan\n10.0.0.0,24,7\n", "", "10.0.0.0/24"),
-        ("network,size\n10.1.0.0,16\n10.2.0.0,24\n", "", "10.1.0.0/16 10.2.0.0/24"),
-        ("network,size\n10.1.0.0/24,256\n", "", "10.1.0.0/24"),
-        ("ip,size\n10.0.0.1,64\n10.0.0.3,512\n", "", "10.0.0.1 10.0.0.3"),
-        ('{"dns": ["10.0.0.1", "10.0.0.9"]}', "", "10.0.0.1 10.0.0.9"),
-        ("Version,1.2\nname,ip\nprinter,\ndb,10.0.0.2\n", "", "10.0.0.2"),
+        *(f"prefix,{other},name\n10.0.0.0/24,4711,Guest network\n" for other in ("org_id", "country_name")),
+        "prefix,geoname_id,Site name\n10.0.0.0/24,4711,Guest network\n",
+        "# prefix;vlan;name\n10.0.0.0/24;7;Guest network\n",
+        "10.0.0.0/8,Campus\n10.0.0.0/24,Guest,network\n",
+        "Guest network\t10.0.0.1\n",
     ],
 )
-def test_an_entry_keeps_its_whole_extent(tmp_path, data, column, meant):
-    assert read(tmp_path, data, column) == Addresses.parse(meant.split())
+def test_labels_come_from_the_column_that_is_headed_so_or_else_from_all(tmp_path, table):
+    assert Labels([save(tmp_path, table)]).of("10.0.0.1") == "Guest network"
 
 
 @pytest.mark.parametrize(
-    ("data", "column", "message"),
+    ("table", "choice", "neighbours"),
     [
-        ("guest_start,staff_end\n10.0.0.50,10.0.0.99\n", "", "line 2: .*ends of ranges"),
-        ("name,labstart,webend\na,10.0.0.50,10.0.0.99\n", ":2", "ends of ranges"),
-        ("# guest_start,staff_end\n10.0.0.5,10.0.0.9\n", "", "ends of ranges"),
-        ("10.0.0.0 (255.255.255.0)\n", "", "may be a length or a mask"),
-        ("10.0.0.1 to 20\n", "", "line 1: .*may be a range"),
-        ("ip,name\n10.0.0.1 ~ .20,lab\n", "", "may be a range"),
-        ('{"ranges": [["10.0.0.5", "10.0.0.9"]]}', "", "may be a range"),
-        ("ip,end_ip\n10.0.0.50,10.0.0.99\n", "", "ends of ranges"),
-        ("from_guest,to_guest\n10.0.0.50,10.0.0.99\n", "", "may be a range"),
-        ("dhcp_start,dhcp_end\n10.0.0.99,10.0.0.50\n", "", "line 2: '10.0.0.99-"),
-        ("10.0.0.0 (/24)\n", "", "line 1: .*may be a length or a mask"),
-        ("net,name\n10.0.0.0 (/24),lab\n", "", r"line 2: '\(/24"),
-        ("10.0.0.0 netmask 0xffffff00\n", "", "may be a length or a mask"),
-        ("10.0.0.1 - .20\n", "", "line 1: .*may be a range"),
-        ("Start IP,End IP\n10.0.0.1,20\n", "", "ends of ranges"),
-        ("start,count\n10.0.0.0,256\n", "", "numbers of addresses"),
-        ("start,count\n10.0.0.1,9\n", "", "ends of ranges"),
-        ("network,netmask\n10.0.0.0,class C\n", "", "line 2: '10.0.0.0/class C"),
-        ("network,cidr\n10.1.0.0,24\n10.2.0.0,#N/A\n", "", "line 3: '10.2.0.0/#N/A"),
-        ('{"range": ["10.0.0.5", "10.0.0.9"]}', "", "line 1: .*may be a range"),
-        ('{"lab": ["10.0.0.0", "10.0.0.255"]}', "", "may be a range"),
-        ('{"net": ["10.0.0.0", 24]}', "", "may be prefix lengths"),
-        ("name,ip\nweb,10.0.O.1\ndb,10.0.0.2\n", "", "line 2: 'web,10.0.O.1'"),
-        ("name,ip\nweb,unknown\ndb,10.0.0.2\n", "", "line 2: 'unknown'"),
-        ("lab,10.0/24\ndb,10.0.0.2\n", "", "line 1: 'lab,10.0/24'"),
-        ("network,size\n10.0.0.0,16\n10.0.0.64,32\n", "", "numbers of addresses"),
-        ("network,size\n10.0.0.0,1024\n", "", "numbers of addresses"),
-        ("network,hosts\n10.0.0.0,254\n", "", "numbers of addresses"),
+        ("prefix name\n10.0.0.0/24 Guest network\n", "1", "Guest network"),
+        ("net,len,site\n10.0.0.0,24,Guest network\n", "net/len", "Guest network"),
+        ("Name,Role,IP Address\nGuest network,Server,10.0.0.1/24\n", "IP Address=host", None),
+        ("ip,name\n10.0.0.1,Guest network\n10.0.0.2,10.0.0.2\n", "ip", None),
     ],
 )
-def test_an_entry_whose_extent_is_in_doubt_is_refused(tmp_path, data, column, message):
+def test_labels_get_the_same_refusals_and_choices(tmp_path, table, choice, neighbours):
+    with pytest.raises(AmbiguousList, match="Write --labels") as refusal:
+        Labels([path := save(tmp_path, table)])
+    assert f"{path}:{choice}" in advised(refusal, path)
+    labels = Labels([tmp_path / f"list:{choice}"])
+    assert (labels.of("10.0.0.1"), labels.of("10.0.0.9")) == ("Guest network", neighbours)
+
+
+@pytest.mark.parametrize(
+    ("table", "message"),
+    [
+        ("10.0.0.0/24\n", "a prefix and a name"),
+        ("prefix,name,vlan\n10.0.0.0/24,,7\n", "a prefix and a name"),
+        ("prefix,site,name\n10.0.0.0/24,Hall 1, left,lab\n", "more cells than there are headings"),
+    ],
+)
+def test_no_other_cell_stands_in_for_a_label(tmp_path, table, message):
     with pytest.raises(HypersumError, match=message):
-        read(tmp_path, data, column)
-
-
-def test_one_pasted_row_is_read_as_a_file_is_and_a_typed_mask_is_no_host():
-    for row in "10.0.0.0,255.255.255.0\n", "10.0.0.0,10.0.0.255\r\n":
-        assert Addresses.parse([row]) == Addresses.parse(["10.0.0.0/24"])
-    with pytest.raises(HypersumError, match="may be a mask"):
-        Addresses.parse(["10.0.0.0,255.255.255.128"])
-    with pytest.raises(HypersumError, match="not an address"):
-        Addresses.parse(["\n"])
+        Labels([save(tmp_path, table)])

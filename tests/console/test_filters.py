@@ -1,7 +1,7 @@
 """A page's figures are those of exactly what was typed, pasted or clicked."""
 
 import socket
-from urllib.parse import urlsplit
+from urllib.parse import urlencode, urlsplit
 
 import pytest
 
@@ -93,10 +93,10 @@ def test_a_finding_leads_to_its_packets_whatever_the_filters(browser, running):
 @pytest.mark.parametrize(
     ("pasted", "shown"),
     [
-        ("10.0.0.1\n- 10.0.0.3", "Packets207L"),
+        ("10.0.0.1\n- 10.0.0.3", "line 2: it has more words than an entry"),
         ("10.0.0.2\r\n255.255.255.0", "Packets30L"),
         ("# scanners\n10.0.0.2", "Packets30L"),
-        ("src\tpackets\n10.0.0.2\t30\n10.0.0.3\t7\n", "Packets37L"),
+        (":src\nsrc\tpackets\n10.0.0.2\t30\n10.0.0.3\t7\n", "Packets37L"),
         ("\tsrc\na\t10.0.0.2\nb\t10.0.0.3", "Packets37L"),
     ],
 )
@@ -107,6 +107,20 @@ def test_a_pasted_list_is_read_as_a_file_would_be(browser, running, pasted, show
     browser.refresh()
     wait_for(browser, ".figures, .mistake", shown)
     assert wait_for(browser, "[name=src]")[0].get_attribute("value") == pasted.replace("\r", "")
+
+
+def test_a_pasted_table_in_doubt_gets_a_button_for_each_choice(browser, running):
+    table = "from\tuntil\n10.0.0.1\t10.0.0.3\n"
+    sign_in(browser, running)
+    paste(browser, "src", table)
+    wait_for(browser, ".mistake", "column 2 'until' has '10.0.0.3'")
+    assert texts(browser, ".offers b") == [":from", ":until", ":from..until", ":all"]
+    click(browser, ".offers button", ":from..until")
+    wait_for(browser, ".figures", "Packets237L")
+    open_link(browser, running, urlencode({"src": f":nowhere\n{table}"}))
+    click(browser, ".offers button", ":until")
+    wait_for(browser, ".figures", "Packets7L")
+    assert link(browser)["src"] == f":until\n{table}"
 
 
 def test_a_mapped_address_has_a_page_and_a_place_on_the_map(browser, running):

@@ -1,28 +1,29 @@
 """Names for addresses, from tables of prefixes and from MaxMind-format databases. Thread-safe."""
 
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from hypersum.analysis.lists.headings import LABELS
 from hypersum.analysis.lists.reader import Table
-from hypersum.analysis.lists.words import words_in
+from hypersum.analysis.lists.text import SPACES
 from hypersum.analysis.notation import (
     V4,
     Unreadable,
     address_text,
-    is_like_address,
     parse_range,
     prefix_length,
     prefixes,
+    range_text,
 )
 from hypersum.errors import HypersumError
 
 # The fields of a report that hold an address, and those that their labels get.
 LABEL_FIELDS = {"address": "label", "src": "src_label", "dst": "dst_label", "peer": "peer_label"}
 
+_NAME_HEADING = re.compile(r"(?:name|label|descr?|description|org|organi[sz]ation|owner)\Z", re.IGNORECASE)
 _MAXMIND_MARK = b"\xab\xcd\xefMaxMind.com"
 _MAXMIND_TAIL_BYTES = 128 << 10  # The format puts its mark within this much of the end.
 
@@ -78,24 +79,28 @@ class Labels:
 
 class _Prefixes:
     def __init__(self, path: Path) -> None:
-        table = Table.open(str(path), of_text=LABELS)
-        others, named = table.columns.others, table.label_column(table.grid)
-        if table.columns.width and not others:
-            raise HypersumError(
-                f"{path}: labels need a prefix and a name on each line, as in 10.1.0.0/16,lab"
-            )
-        if table.grid.is_spaced and named == [len(table.grid.header) - 1]:  # A name may have spaces.
-            named = [at for at in others if at >= named[0]]
+        table = Table.open(str(path), of_labels=True)
+        headings = [] if table.grid.form == SPACES else table.grid.headings
+        named = _name_column(headings, table.choice.places)
         names: dict[tuple[int, int], dict[int, str]] = {}
+        has_entries = False
         for (first, last), cells in table:
-            words = (cells[at].strip() for at in named or others if at < len(cells))
-            if len(cells) == 1:  # Its separator is not the file's.
-                words = (word for word in words_in(cells[0]) if not is_like_address(word))
-            name = " ".join(filter(None, words))
+            has_entries = True
+            if named is not None and any(cells[len(headings) :]):
+                raise HypersumError(
+                    f"{path}: the row of {range_text(first, last)} has more cells than there are headings: "
+                    "quote a cell that holds the separator"
+                )
+            words = cells if named is None else cells[named : named + 1]
+            name = " ".join(filter(None, map(str.strip, words)))
             for address, bits in prefixes(first, last) if name else ():
                 known = names.setdefault((len(address), bits), {})
                 number = int.from_bytes(address) >> 8 * len(address) - bits
                 known[number] = name if known.get(number, name) == name else f"{known[number]}; {name}"
+        if has_entries and not names:
+            raise HypersumError(
+                f"{path}: labels need a prefix and a name on each line, as in 10.1.0.0/16,lab"
+            )
         self._names = sorted(names.items(), reverse=True)
 
     def find(self, address: bytes, bits: int) -> str | None:
@@ -104,6 +109,15 @@ class _Prefixes:
             if width == size and length <= bits and (name := known.get(number >> 8 * size - length)):
                 return name
         return None
+
+
+def _name_column(headings: list[str], taken: Sequence[int]) -> int | None:
+    """Return the first column that is headed `name` or the like, or else one such as `Site name`."""
+    for matches in _NAME_HEADING.fullmatch, _NAME_HEADING.search:
+        for at, heading in enumerate(headings):
+            if at not in taken and matches(heading):
+                return at
+    return None
 
 
 class _Database:

@@ -27,7 +27,7 @@ LabelFiles = Annotated[
         "--labels",
         metavar="FILE",
         envvar="HYPERSUM_LABELS",
-        help="Name addresses from a CSV of prefixes and names, or a MaxMind database. May be repeated.",
+        help="Name addresses from a table of prefixes and names, or a MaxMind database. May be repeated.",
     ),
 ]
 

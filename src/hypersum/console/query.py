@@ -7,6 +7,7 @@ from ipaddress import IPv4Network, IPv6Network, ip_address, summarize_address_ra
 from typing import TypeVar
 
 from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.lists.reader import AmbiguousList
 from hypersum.analysis.notation import meanings, range_text
 from hypersum.analysis.selection import Filter, Selection, parse_hours
 from hypersum.errors import HypersumError, Unavailable
@@ -18,9 +19,11 @@ Prefix = IPv4Network | IPv6Network
 
 
 class FieldError(HypersumError):
-    def __init__(self, field: str, message: str) -> None:
+    """`offers` maps each choice of columns that may settle it to what that would select."""
+
+    def __init__(self, field: str, message: str, offers: Mapping[str, str] | None = None) -> None:
         super().__init__(message)
-        self.field = field
+        self.field, self.offers = field, offers or {}
 
 
 def read(query: Query, field: str, parse: Callable[[str], T]) -> T | None:
@@ -32,6 +35,8 @@ def read(query: Query, field: str, parse: Callable[[str], T]) -> T | None:
         return parse(text if "\n" in text else text.strip())
     except Unavailable:  # No mistake of the reader's, and the page asks again.
         raise
+    except AmbiguousList as error:  # The page has a button for each choice.
+        raise FieldError(field, error.problem if error.offers else str(error), error.offers) from None
     except (HypersumError, ValueError) as error:
         raise FieldError(field, str(error).removeprefix(f"--{field} ")) from None
 

@@ -173,7 +173,9 @@ def make_app(console: Console) -> web.Application:
             query = await _query_of(request)
             body = await asyncio.to_thread(console.answer, token, request.match_info["name"], query)
         except HypersumError as error:
-            field = {"field": error.field} if isinstance(error, FieldError) else {}
+            field: dict[str, object] = {}
+            if isinstance(error, FieldError):
+                field = {"field": error.field} | ({"offers": [*error.offers.items()]} if error.offers else {})
             return web.json_response({"error": str(error), **field}, status=error.status)
         return web.Response(body=body, content_type="application/json")
 

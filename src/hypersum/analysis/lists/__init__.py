@@ -1,8 +1,8 @@
-"""Lists of addresses as they are typed, saved and published: plain text, tables and JSON.
+"""Lists of addresses, read by a grammar: text, tables and JSON. docs/lists.md states it.
 
-A list selects every address that it names, or stops with the line and the cause. A heading decides what
-its column is. Where none does, every row has a say, and a column that may have two meanings is refused.
+Nothing here works out what a heading or a number means. A table that could be read in two ways is
+refused with its columns, and the user chooses.
 
-text -> `grid` or `documents` (rows) -> `tally` -> `columns`, with `ranges` and `lengths` -> `reader`,
-whose rows `layout` checks, and whose entries `accounts` compares with what was written
+`text` and `documents` cut a file into a `Grid` of cells. `cells` says what one cell is, `choice` reads the
+user's choice of columns and writes the advice, and `reader` joins them.
 """

@@ -1,44 +1,69 @@
-"""The entries of a list. A word is understood or refused with its line, but for a table's other columns."""
+"""The entries of a list. It selects what its grammar says, or is refused with the line and the way on."""
 
 import re
-from collections.abc import Collection, Iterable, Iterator
+import shlex
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from itertools import chain, pairwise, takewhile
+from itertools import islice, repeat
 from operator import itemgetter
 from pathlib import Path
-from socket import AF_INET, inet_pton
+from socket import AF_INET, AF_INET6, inet_pton
 
-from hypersum.analysis.lists import headings
-from hypersum.analysis.lists.accounts import Accounts
-from hypersum.analysis.lists.columns import Columns
-from hypersum.analysis.lists.documents import Json
-from hypersum.analysis.lists.grid import Grid, Text, cell_at
-from hypersum.analysis.lists.layout import FIELD_CELLS, Alignment, Fields
-from hypersum.analysis.lists.ranges import MAY_BE_RANGE
-from hypersum.analysis.lists.words import (
-    BARE,
-    DHCP_HOSTS,
-    LENGTH,
-    LIKE_LENGTH,
-    NOTHING,
-    ODD_LENGTH,
-    host_of,
-    is_block,
-    is_mask,
-    is_near,
-    starts_network,
-    with_masks,
-    words_in,
+from hypersum.analysis.lists.cells import (
+    Grid,
+    holds_address,
+    is_blank,
+    is_number,
+    mentions_address,
+    words_of,
 )
-from hypersum.analysis.notation import V4, Range, Unreadable, is_like_address, meanings, parse_range
+from hypersum.analysis.lists.choice import (
+    ALL,
+    HOST,
+    NETWORK,
+    Choice,
+    Undecided,
+    extent_beside,
+    extent_headings,
+    survey,
+)
+from hypersum.analysis.lists.documents import JSON, grid_of_json, is_json
+from hypersum.analysis.lists.text import SPACES, grid_of_text
+from hypersum.analysis.notation import (
+    MAPPED,
+    V4,
+    Range,
+    Unreadable,
+    address_text,
+    meanings,
+    parse_range,
+    prefix_range,
+)
 from hypersum.errors import HypersumError
 
 MAX_LIST_BYTES = 128 << 20  # A feed of a million rows.
 
-_JSON = re.compile(r'((?:\s*+(?:#|//)[^\r\n]*+)*+)\s*(?:\{|\[\s*[\]\["{])')
+_BATCH_ROWS = 128
 _INVISIBLE = re.compile("[\u200b-\u200f\u202a-\u202e\u2060\ufeff]")
-_NUMBER = re.compile(r"\b[0-9]").search
-_SURE_MASK = re.compile(r"255\.[0-9]+\.[0-9]+\.[0-9]+|0\.[0-9]+\.[0-9]+\.(?:3|7|15|31|63|127|255)").fullmatch
+_CHOICE_LINE = re.compile(r":(?!:)([^\r\n]+)")
+_ONE_WORD = re.compile(r"[0-9a-fA-F.:/]+").fullmatch
+_TYPED_REMARK = re.compile(r"\s(?:#|//).*")
+_WHOLE_NUMBER = re.compile(r"/?\s*([0-9]{1,10})(?:\.0)?").fullmatch  # A column with gaps is saved as floats.
+# These search cells that each follow a NUL. They miss nothing that the checks refuse, and pass mere words.
+_VALUE_START = (
+    r"\0(?:[0-9](?![0-9]{0,3}[-/][0-9]{1,2}[-/][0-9])|[^\w\0]|[a-fA-F][0-9a-fA-F]{0,3}[\[({]?:|ipv[46]-)"
+)
+_MAY_BE_VALUE = re.compile(_VALUE_START).search
+_MAY_MENTION_VALUE = re.compile(_VALUE_START + r"|[0-9][./\[({]|::|:\w*:\w*:|\w{3}:\w{3}").search
+_MAY_BE_MASK = re.compile(r"\0\s*(?:0+\.[0-9]+\.|255\.|[0-9]{3}\.0\.0\.0)").search
+
+
+class AmbiguousList(HypersumError):
+    """A list needs a choice of columns. `offers` maps each likely one to what it would select."""
+
+    def __init__(self, message: str, problem: str = "", offers: dict[str, str] | None = None) -> None:
+        super().__init__(message)
+        self.problem, self.offers = problem, offers or {}  # The message is these two, in words.
 
 
 def entries(items: Iterable[str], *, files: bool = False) -> Iterator[Range]:
@@ -46,252 +71,271 @@ def entries(items: Iterable[str], *, files: bool = False) -> Iterator[Range]:
     for item in items:
         if files and item.startswith("@"):
             yield from map(itemgetter(0), Table.open(item[1:]))
-        elif re.search(r"[\t\r\n]", item) and item.strip():
-            yield from map(itemgetter(0), Table(item, "the list"))
-        elif BARE(item) or not words_in(item):  # An unset shell variable must not quietly select nothing.
+        elif _ONE_WORD(item):
             yield from meanings(item)
-        else:
-            parts = [words_in(part) for part in re.split(r"[,;]", item)]
-            for before, words in pairwise(parts):
-                if before and words and _is_mask_of(before[-1], words[0]):
-                    raise Unreadable(
-                        f"{words[0]} may be a mask: write {before[-1]}/{words[0]}, or add /32 for a host"
-                    )
-            if len(pair := [*chain(*parts)]) == 2 and not is_mask(pair[1]) and is_block(*map(host_of, pair)):
-                raise Unreadable(
-                    f"{item.strip()!r} may be a range: write {'-'.join(pair)}, or add /32 for a host"
-                )
-            for words in parts:
-                yield from with_masks(words)
-
-
-def _is_mask_of(word: str, mask: str) -> bool:
-    return bool(_SURE_MASK(mask)) and mask not in DHCP_HOSTS and not (is_mask(word) or set(word) & set("/-:"))
+        elif re.search(r"[\t\r\n]", item) and item.strip():
+            yield from map(itemgetter(0), Table.pasted(item))
+        else:  # An unset shell variable must not quietly select nothing.
+            for word in words_of(_TYPED_REMARK.sub("", _INVISIBLE.sub("", item)), typed=True) or [item]:
+                yield from meanings(word)
 
 
 class Table:
-    """A list. Iterate for each entry and the cells of its row."""
+    """A list. Iterate for each entry and the other cells of its row."""
 
     def __init__(
-        self, text: str | Grid, name: str, column: str | None = None, of_text: Collection[str] = ()
+        self, text: str, name: str, choice: str | None, typed_as: str, *, of_labels: bool = False
     ) -> None:
-        self._name, self._line, self._is_chosen = name, 1, column is not None
-        self._column, self._of_text = column, of_text
-        with self._naming_the_line():
-            self.grid = text if isinstance(text, Grid) else _grid_of(text, column, has_labels=bool(of_text))
-            self.columns = Columns(self.grid, column, of_text)
-        self._accounts = Accounts(self.columns)
-        self._means_hosts = {at: self.columns.means_hosts(at) for at in self.columns.lengths}
+        """`typed_as` is what the user writes before `:CHOICE`. It is empty for pasted lines."""
+        self._name, self._typed_as, self._of_labels = name, typed_as, of_labels
+        self._line, self._is_chosen = 0, choice is not None
+        text = text if text.isascii() else _INVISIBLE.sub("", text)
+        text = text.replace("\r\n", "\n").replace("\r", "\n")
+        with self._explaining():
+            self.grid: Grid = grid_of_json(text) if is_json(text) else grid_of_text(text)
+            first = next(self.grid.rows(), (0, []))[1]
+            is_empty = not (first or self.grid.headings)
+            self.choice = (
+                self._only_column() if choice is None or is_empty else Choice.parse(choice, self.grid)
+            )
+            self._width = max(len(first), len(self.grid.headings) if self.grid.form != SPACES else 0)
+            if first and (last := max((*self.choice.places, self.choice.extent))) >= self._width:
+                raise Undecided(f"there is no column {last + 1}", [])
 
     @classmethod
-    def open(cls, name: str, of_text: Collection[str] = ()) -> "Table":
-        """Read `FILE` or `FILE:COLUMN`."""
-        path, column = Path(name).expanduser(), None
-        if ":" in path.name and not path.exists():
-            file_name, _, column = path.name.rpartition(":")
-            path = path.with_name(file_name)
-        return cls(read_text(path), str(path), column, of_text)
+    def open(cls, name: str, *, of_labels: bool = False) -> "Table":
+        """Read `FILE` or `FILE:CHOICE`."""
+        name, choice = split_choice(name)
+        path, typed_as = Path(name).expanduser(), name if of_labels else f"@{name}"
+        return cls(read_text(path), str(path), choice, typed_as, of_labels=of_labels)
 
-    def __iter__(self) -> Iterator[tuple[Range, list[str]]]:
-        columns = self.columns
-        is_plain = len(columns.read) < 2 and not (columns.lengths or columns.lasts or self._is_chosen)
-        place = max(columns.read, default=0)
-        is_plain &= set(self._accounts.open) <= {place}
-        is_plain &= not (self.grid.loose_extent or columns.has_extents(place))
-        fields = Fields(self.grid.header) if place or self.grid.has_arrays else None
-        with self._naming_the_line():
-            for number, cells in self._alignment() or self.grid:
-                self._line = number
-                if fields and 1 < len(cells) <= FIELD_CELLS:
-                    fields.require_entry(cells)
-                if is_plain:
-                    try:  # Most rows have one IPv4 address, and a list can have a million.
-                        address = inet_pton(AF_INET, cells[place])
-                    except (OSError, ValueError, IndexError):
-                        pass
+    @classmethod
+    def pasted(cls, text: str) -> "Table":
+        """Read lines, of which the first may be `:CHOICE`."""
+        if line := _CHOICE_LINE.match(text):
+            return cls(text[line.end() :], "the list", line[1].strip(), "")
+        return cls(text, "the list", None, "")
+
+    def __iter__(self) -> Iterator[tuple[Range, Sequence[str]]]:
+        """The entry's own cells are blank in the row that comes with it."""
+        choice, is_spaced = self.choice, self.grid.form == SPACES
+        place = max(choice.places, default=0)
+        # A list can have a million rows. Those that are plainly right skip the checks, to the same result.
+        is_plain = len(choice.places) == 1 and not choice.joint and choice.meaning != HOST
+        if self._is_chosen:
+            is_plain &= bool(choice.meaning) or set(extent_headings(self.grid)) <= {place}
+            may_stop = _MAY_BE_MASK
+        else:
+            may_stop = _MAY_BE_VALUE if self.grid.headings else _MAY_MENTION_VALUE
+        width = 0 if not is_plain else 1 if is_spaced else self._width
+        rows = self.grid.rows()
+        with self._explaining():
+            while batch := list(islice(rows, _BATCH_ROWS)):
+                quick = _plain_rows([*map(itemgetter(1), batch)], width, place, may_stop)
+                for (line, cells), (entry, others) in zip(batch, quick, strict=False):
+                    if entry:
+                        yield entry, others
                     else:
-                        if address[-1]:  # Or else it may lack its mask.
-                            yield (address, address), cells
-                            continue
-                for entry in self._entries(cells):
-                    if (key := self.grid.loose_extent) and entry[0] == entry[1]:
-                        raise Unreadable(
-                            f"{key[:40]!r} may say how far the entries reach: "
-                            "put its value in one object with its address, or else rename it"
-                        )
-                    yield entry, cells
-            self._accounts.settle_rest()
-            self._require_one_reading()
+                        self._line = line
+                        yield from self._entries([cell.strip() for cell in cells])
 
-    def _alignment(self) -> Alignment | None:
-        if not isinstance(grid := self.grid, Text):
-            return None
-        chosen = self.columns.chosen if self._column in grid.header else None
-        alignment = Alignment(grid, chosen, next(iter(self.label_column(grid)), None))
-        return alignment if alignment.matters else None
+    def _only_column(self) -> Choice:
+        """Return the first column that has an address. Each row is then checked for a rival."""
+        has_text = self.grid.form != JSON and bool(self.grid.headings)
+        for line, cells in self.grid.rows():
+            self._line = line
+            for at, cell in enumerate(cells[:1] if self.grid.form == SPACES else cells):
+                if holds_address(cell):
+                    return Choice((at,))
+            if self.grid.form == SPACES and len(cells) > 1:
+                raise Undecided("between spaces only the first word can be an entry", cells)
+            if self.grid.form != JSON:
+                cell = next(filter(mentions_address, cells))
+                raise Unreadable(f"{cell[:80]!r} is not an address: correct it, or write '# ' before a title")
+            has_text = True
+        self._line = 0
+        if has_text:
+            sample = ", ".join(self.grid.headings)[:80]
+            raise Unreadable(
+                f"it holds no address, prefix or range, but {sample!r}: "
+                "if these are the headings of an empty table, choose its column of addresses by name"
+            )
+        return Choice((0,))
 
-    def _require_one_reading(self) -> None:
-        """A remark that may be headings must make no difference."""
-        tallies = self.columns.tallies.values()
-        numeric = sum(bool(own.addresses or own.numbers or own.lengths) for own in tallies)
-        # Between spaces any sentence has cells, so some other column must be able to give an extent.
-        may_differ, has_label = numeric > self.grid.is_spaced, bool(self.label_column(self.grid))
-        for line, rows in self.grid.other_readings() if may_differ or has_label else ():
-            if (has_label and self._moves_label(rows)) or (may_differ and self._moves_entries(rows, numeric)):
-                raise Unreadable(
-                    "this remark may be headings, which would change how its rows are read: "
-                    "write it without its mark at the top of a file of its own rows, or else drop it",
-                    line,
-                )
+    def _entries(self, cells: list[str]) -> Iterator[tuple[Range, Sequence[str]]]:
+        """Read any row, with every check."""
+        choice = self.choice
+        places = choice.places or tuple(at for at, cell in enumerate(cells) if holds_address(cell))
+        if not any(cells):
+            return
+        if self._is_chosen:
+            self._require_width(cells)
+        else:
+            self._require_no_rival(cells)
+        used = {*places, choice.extent} if choice.joint else set(places)
+        others = ["" if at in used else cell for at, cell in enumerate(cells)]
+        for at in places:
+            for word in self._words(cells, at):
+                for entry in meanings(self._meant(word, cells, at)):
+                    yield entry, others
 
-    def _moves_entries(self, rows: Grid, numeric: int) -> bool:
-        own = {entry for _, cells in rows for entry in self._entries(cells)}
-        try:
-            return own != {entry for entry, _ in Table(rows, self._name, self._column, self._of_text)}
-        except HypersumError:  # It says nothing if mere words stand beside addresses that start no network.
-            texts = (cell_at(cells, at) for _, cells in rows for at in self.columns.others)
-            has_number = numeric > 1 or any(map(_NUMBER, texts))
-            return has_number or any(first == last and not first[-1] for first, last in own)
-
-    def _moves_label(self, rows: Grid) -> bool:
-        [own] = self.label_column(self.grid)
-        if (name := self.grid.heading(own)) in rows.header:
-            return rows.header.index(name) != own
-        if named := self.label_column(rows):
-            return named != [own]
-        is_table = any(headings.is_of_addresses(rows.heading(at)) for at in self.columns.read)
-        is_table &= len(rows.header) == len(next(iter(rows))[1])
-        return is_table and len(self.columns.others) > 1 and not rows.is_spaced
-
-    def label_column(self, grid: Grid) -> list[int]:
-        """Return the one that the grid's headings name as that of labels, if any."""
-        others = self.columns.others if self._of_text else []
-        named = [at for at in others if grid.heading(at).lower() in self._of_text]
-        return (named or [at for at in others if headings.is_label(grid.heading(at))])[:1]
-
-    def _entries(self, cells: list[str]) -> Iterable[Range]:
-        read = self.columns.read
-        if len(cells) == 1 and not self._is_chosen:  # As when addresses are appended to a table.
-            self._accounts.settle_row(cells, words := _address_words(cells[0]))
-            if read and len(self.grid.header) > 1:
-                self._require_extent(words, read[0])
-            return _of_words(words)
-        if not read or len(cells) <= read[0]:
+    def _require_no_rival(self, cells: list[str]) -> None:
+        """Without a choice, no other cell may be an address, a mask or a bare number."""
+        (place,) = self.choice.places
+        if self.grid.form == SPACES and len(cells) > 1:
+            raise Undecided("it has more words than an entry, and they are no remark", cells)
+        own = "".join(cells[place : place + 1])
+        # Beside a prefix of a file of labels, a number can only be part of the name.
+        minds_numbers = not is_blank(own) and not (self._of_labels and "/" in own)
+        # An address amid text is a note only under a heading, in a row that has its entry.
+        is_rival = holds_address if self.grid.headings and not is_blank(own) else mentions_address
+        for cell in cells[:place] + cells[place + 1 :]:
+            if is_rival(cell) or holds_address(cell):
+                raise Undecided(f"another column has an address or a mask too, {cell[:40]!r}", cells)
+            if minds_numbers and is_number(cell):
+                raise Undecided(f"the number {cell[:40]!r} may say how far an entry reaches", cells)
+        if place >= len(cells):
             raise Unreadable(f"{' '.join(cells)[:80]!r} has no cell in the column of addresses")
-        groups = [words for at in read if (words := self._words(cells, at))]
-        self._accounts.settle_row(cells, [*chain(*groups)])
-        if self.columns.is_named(read[-1]):
-            return [entry for words in groups for entry in _of_words(words)]
-        return _of_words([word for words in groups for word in words])
+
+    def _require_width(self, cells: list[str]) -> None:
+        """A cell too many or too few may have moved the chosen one, unless that is the first."""
+        choice = self.choice
+        if self.grid.form == SPACES or not any((*choice.places, choice.extent)):
+            return
+        if len(cells) < self._width or any(cells[self._width :]):
+            raise Unreadable(
+                f"this row has {len(cells)} cells and the table has {self._width}, so its cells may have "
+                "moved: add the missing ones, or quote a cell that holds the separator"
+            )
 
     def _words(self, cells: list[str], at: int) -> list[str]:
-        """Return a cell's entries, each with its row's length or last address."""
-        columns, cell, heading = self.columns, cell_at(cells, at), self.grid.heading(at)
-        words = [] if self._is_chosen and NOTHING(cell) else _address_words(cell)
-        if at in columns.lasts and (last := _address_words(cell_at(cells, columns.lasts[at]))):
-            if len(words) != 1 or len(last) != 1:
-                raise Unreadable("a range needs one first address and one last")
-            words = [f"{words[0]}-{last[0]}"]
-        for own in columns.lengths.get(at, ()) if words else ():
-            if not NOTHING(length := cell_at(cells, own)):
-                if self.grid.is_spaced and len(cells) < len(self.grid.header):
-                    raise Unreadable("a cell is missing, so the length can't be told: write ADDRESS/LENGTH")
-                words = [_with_length(word, length, self._means_hosts[at], heading) for word in words]
-        if all(NOTHING(cell_at(cells, own)) for own in columns.lengths.get(at, ())) and not is_mask(
-            cell_at(cells, at + 1)
-        ):
-            self._require_extent(words, at)
-        if self._is_chosen and words and at not in columns.lengths:
-            masks = (cell for own, cell in enumerate(cells) if own != at and not columns.is_named(own))
-            mask = next((cell for cell in masks if is_mask(cell) and cell not in DHCP_HOSTS), None)
-            if mask and mask == cell_at(cells, at + 1):
-                words.append(mask)
-            elif mask and not is_mask(cell_at(cells, cells.index(mask) - 1)) and cells.index(mask) > at:
-                raise Unreadable(f"the mask {mask} may belong to {words[0]}: give the columns headings")
-        return words
+        """Return a cell's entries as text, each with what the chosen column of extents adds."""
+        choice, cell = self.choice, cells[at]
+        if not choice.places:
+            cell = "\n".join(filter(holds_address, cell.split("\n")))
+        if is_blank(cell):
+            return []
+        for part in () if self.grid.form == SPACES else filter(str.strip, cell.split("\n")):
+            if not holds_address(part):
+                offers = {ALL: "only the cells that are addresses"}
+                raise Undecided(f"{part[:80]!r} is not an address", cells, offers)
+        words = [cell] if _ONE_WORD(cell) else words_of(cell)
+        if not choice.joint:
+            return words
+        extent = "".join(cells[choice.extent : choice.extent + 1])
+        return [_extended(word, choice.joint, "" if is_blank(extent) else extent) for word in words]
 
-    def _require_extent(self, words: list[str], at: int) -> None:
-        """Where other rows have an extent, an address without one must not be able to start a network."""
-        if len(words) == 1 and self.columns.has_extents(at) and (host := host_of(words[0])):
-            is_of_networks = headings.mentions_networks(self.grid.heading(at))
-            if not host[-1] % (4 if is_of_networks else 256):
-                raise Unreadable(
-                    f"{words[0]} has no length, though it may start a network: write {words[0]}/LENGTH"
-                )
+    def _meant(self, word: str, cells: list[str], at: int) -> str:
+        """Return the word, or only its address if the user has said that it means a host."""
+        choice = self.choice
+        address, slash, _ = word.partition("/")
+        if choice.meaning == HOST:
+            return address
+        if choice.meaning or (self._width == 1 and not self.grid.headings):
+            return word
+        first, last = parse_range(word)
+        if slash and parse_range(address)[0] != first:
+            name = choice.text(self.grid)
+            offers = {f"{name}={HOST}": "each host", f"{name}={NETWORK}": "their whole networks"}
+            raise Undecided(f"{word} may be one host or its network", cells, offers)
+        is_bare = first == last and not slash and self._is_chosen and choice.places and not choice.joint
+        if is_bare and (other := extent_beside(at, cells, self.grid)) is not None:
+            raise Undecided(f"column {other + 1} may say how far {word} reaches", cells)
+        return word
 
     @contextmanager
-    def _naming_the_line(self) -> Iterator[None]:
+    def _explaining(self) -> Iterator[None]:
+        """Give a refusal the list's name and the line, and a table in doubt its columns and choices."""
         try:
-            yield
+            try:
+                yield
+            except Undecided as doubt:
+                columns, offers = survey(
+                    self.grid, doubt.cells
+                )  # It may meet a row that can't be read at all.
+                problem = ". ".join(filter(None, [f"{self._where(self._line)}: {doubt}", columns]))
+                offers = doubt.offers or offers
+                raise AmbiguousList(f"{problem}. {self._advice(offers)}", problem, offers) from None
         except Unreadable as error:
-            message, *line = error.args
-            raise HypersumError(f"{self._name}, line {line[0] if line else self._line}: {message}") from None
+            message, line = (*error.args, self._line)[:2]
+            raise HypersumError(f"{self._where(line)}: {message}") from None
+
+    def _where(self, line: int) -> str:
+        return f"{self._name}, line {line}" if line else self._name
+
+    def _advice(self, offers: dict[str, str]) -> str:
+        by_hand = "ut only the wanted entries in the list, one on each line"
+        if not offers:
+            return f"P{by_hand}"
+        verb = "Write" if self._typed_as else "Start the list with the line"
+        option = "--labels " if self._of_labels else ""
+        quoted = shlex.quote if self._typed_as else str
+        ways = [
+            f"{option}{quoted(f'{self._typed_as}:{text}')} for {result}" for text, result in offers.items()
+        ]
+        return f"{verb} {', or '.join(ways)}" + (f". Or p{by_hand}" if self.grid.form == SPACES else "")
 
 
-def _grid_of(text: str, column: str | None, *, has_labels: bool) -> Grid:
-    text = text if text.isascii() else _INVISIBLE.sub("", text)
-    if not (before := _JSON.match(text)):
-        return Text(text, column, has_labels)
-    return Json("\n" * before[1].count("\n") + text[before.end(1) :] if before[1] else text, column)
+def _plain_rows(
+    table: list[list[str]], width: int, place: int, may_stop: Callable[[str], object]
+) -> Iterator[tuple[Range | None, Sequence[str]]]:
+    """Return each row's entry and other cells. The entry is None if the row needs every check."""
+    if set(map(len, table)) == {width}:
+        columns = [*zip(*table, strict=True)]
+        own, columns[place] = columns[place], ("",) * len(table)
+        if not may_stop("\0".join(["", *set().union(*columns)]).replace("\n", "\0")):
+            return zip(map(_plain_entry, own), zip(*columns, strict=True), strict=True)
+    return repeat((None, ()))
 
 
-def _address_words(cell: str) -> list[str]:
-    """Leave out text after the addresses, as in `10.0.0.1 (spare)`, unless it may change their meaning."""
-    if len(words := words_in(cell)) < 2:
-        return words
-    count = len(list(takewhile(is_like_address, words)))
-    rest = words[count:]
-    if not count or not rest or LENGTH(rest[0]):
-        return words
-    return [*words[:count], *(word for word in rest if _may_be_length(word, words[count - 1]))]
+def _plain_entry(cell: str) -> Range | None:
+    """Return the entry of a cell that is just an address, or a prefix without host bits."""
+    try:
+        if "/" not in cell and ":" not in cell:
+            address = inet_pton(AF_INET, cell)
+            return address, address
+        text, slash, length = cell.partition("/")
+        address = inet_pton(AF_INET6 if ":" in text else AF_INET, text)
+        if slash and not (length.isascii() and length.isdigit()):
+            return None
+        entry = prefix_range(address, int(length)) if slash else (address, address)
+    except (OSError, ValueError):
+        return None
+    return entry if entry[0] == address and not address.startswith(MAPPED) else None
 
 
-def _may_be_length(word: str, address: str) -> bool:
-    number = None if word.isdigit() else LIKE_LENGTH(word)
-    return bool(ODD_LENGTH(word) or (number and starts_network(host_of(address), int(number[1]))))
-
-
-def _of_words(words: list[str]) -> Iterable[Range]:
-    if len(words) == 1:
-        return meanings(words[0])
-    for ends in pairwise(b"" if is_mask(word) else host_of(word) for word in words):
-        # Among many hosts, two that are far apart can look like a block by chance.
-        if is_block(*ends) and (len(words) == 2 or is_near(ends)):
-            raise Unreadable(MAY_BE_RANGE)
-    return with_masks(words)
-
-
-def _with_length(word: str, length: str, means_host: bool | None, heading: str) -> str:
-    """Return the prefix, or an inventory's host. An entry that has a length of its own must agree."""
-    bits = number[1] if (number := LENGTH(length)) else length.removeprefix("/")
+def _extended(word: str, joint: str, extent: str) -> str:
+    """Return an entry with its last address, length or count. One that has a length already must agree."""
     first, last = own = parse_range(word)
-    prefix = f"{re.split('[-/]', word)[0]}/{bits}"
-    if (first != last or "/" in word) and parse_range(prefix) != own:
-        raise Unreadable(f"{word} doesn't agree with its row's length or mask, {length[:40]}")
-    if bits in DHCP_HOSTS[1:] and not any(first):
-        raise Unreadable(f"{word} with the mask {bits} may mean one address or all: write /32 or /0")
-    if first != last or "/" in word:
-        return prefix
-    start, end = parse_range(prefix)
-    is_link = int.from_bytes(end) - int.from_bytes(start) == 1
-    if start == first and means_host and start != end:
-        if headings.mentions_networks(heading) or (len(first) == V4 and not is_link):
-            return prefix
-        # A host may have the first address of a link or of an IPv6 network, so only its own heading tells.
-        means_host = (
-            headings.is_of_hosts(heading) or (is_link and headings.is_of_any_address(heading)) or None
-        )
-    elif start == first:
-        return prefix
-    if means_host is None:
-        raise Unreadable(
-            f"{word} with {length[:40]} may be one host or its network: "
-            "head its column host or network, or write ADDRESS/LENGTH"
-        )
-    return word if means_host else prefix
+    is_whole = first != last or "/" in word
+    if not extent:
+        if is_whole:
+            return word
+        raise Unreadable(f"nothing says how far {word} reaches: fill its row in, or write it with a length")
+    start, number = address_text(first) if is_whole else word, _WHOLE_NUMBER(extent)
+    if joint == "..":
+        joined = f"{start}-{extent}"
+    elif joint == "/" or len(first) != V4:  # Registries count IPv4 addresses, and give IPv6 a length.
+        joined = f"{start}/{number[1] if number else extent}"
+    elif number and 0 < int(number[1]) <= 2**32 - int.from_bytes(first):
+        joined = f"{start}-{address_text((int.from_bytes(first) + int(number[1]) - 1).to_bytes(V4))}"
+    else:
+        raise Unreadable(f"{extent[:40]!r} is not a number of addresses that can follow {word}")
+    if is_whole and parse_range(joined) != own:
+        raise Unreadable(f"{word} doesn't agree with its row's {extent[:40]}")
+    return word if is_whole else joined
+
+
+def split_choice(name: str) -> tuple[str, str | None]:
+    """Part `FILE:CHOICE`. A file whose own name has a colon needs no quoting."""
+    file_name, colon, choice = name.rpartition(":")
+    if not colon or Path(name).expanduser().exists():
+        return name, None
+    return file_name, choice
 
 
 def read_text(path: Path) -> str:
+    """Return a file's text, in whichever of the usual encodings it was saved."""
     text, rest, size = "", list[bytes](), 0
     with path.open("rb") as file:
         for chunk in iter(lambda: file.read(1 << 20), b""):

@@ -41,4 +41,4 @@ export async function get(name, query = {}, signal = undefined) {
   return body;
 }
 
-const failed = ({ error, field }, { status }) => Object.assign(new Error(error), { field, status, denied: status === 403 });
+const failed = ({ error, field, offers }, { status }) => Object.assign(new Error(error), { field, offers, status, denied: status === 403 });

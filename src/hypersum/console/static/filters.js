@@ -24,6 +24,17 @@ function listField(name, value, error, placeholder) {
 
 export const mistake = (error) => error && h("p", { class: "mistake", role: "alert" }, error.message);
 
+// A pasted table that needs a choice of columns gets a button for each. The choice becomes its first line.
+function offers(error) {
+  const choose = (choice) => ({ currentTarget: { form } }) => {
+    const area = form.elements[error.field];
+    area.value = `:${choice}\n${area.value.replace(/^:(?!:).*\n/, "")}`;
+    form.requestSubmit();
+  };
+  return error.offers && h("div", { class: "offers" }, error.offers.map(([choice, result]) =>
+    h("button", { type: "button", onclick: choose(choice) }, h("b", {}, `:${choice}`), ` ${result}`)));
+}
+
 const isEdited = (field) => (field.options ? !field.selectedOptions[0].defaultSelected : field.value !== field.defaultValue);
 
 // What has been typed or chosen in any of these forms, and is yet to be applied.
@@ -48,7 +59,8 @@ export function filterForm(state, error) {
       name === "hour"
         ? field(name, state[name], error, { placeholder: "0-23" })
         : listField(name, state[name], error, name === "tap" ? "all" : "addresses, prefixes"),
-      error?.field === name && mistake(error))),
+      error?.field === name && !error.offers && mistake(error))),
     h("button", { class: "primary" }, "Apply"),
-    h("a", { class: "button", href: href({ view, day, version, address, against, against_version }), onclick: clear }, "Clear"));
+    h("a", { class: "button", href: href({ view, day, version, address, against, against_version }), onclick: clear }, "Clear"),
+    error?.offers && [mistake(error), offers(error)]);
 }

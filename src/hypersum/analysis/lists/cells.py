@@ -1,0 +1,86 @@
+"""What one cell of a list is: entries, a bare number, or text."""
+
+import re
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+from hypersum.analysis.notation import Unreadable, armed, is_like_address, parse_range
+
+Row = tuple[int, list[str]]  # Its line, and its cells.
+
+# What tables write for an empty cell. An export has the last among its sources.
+is_blank = re.compile(r"[-\N{EN DASH}\N{EM DASH}]*|none|null|#?n/?a|unaddressed", re.IGNORECASE).fullmatch
+# It may be a length, a count or a last octet: `24`, `/24`, `24.0`, `(24)`, `1,024`, `.20` or `0xffffff00`.
+is_number = re.compile(
+    r"[-+/.(\[' ]*(?:[0-9]+(?:[,.' ][0-9]{3})*(?:[.,][0-9]+)?(?:e[-+]?[0-9]+)?|0x[0-9a-f]+)[)\]]?(?:\n|\Z)",
+    re.IGNORECASE,
+).match
+
+_WORD = re.compile(r"""[^\s,;|"']+""")
+_SPACED_RANGE = re.compile(
+    r"(?<=[0-9a-fA-F:])\s*[-\N{EN DASH}\N{EM DASH}]\s*(?=[0-9]+\.[0-9]+\.|\w{0,4}:\w*:)"
+)
+_SPACED_LENGTH = re.compile(r"(?<=[0-9a-fA-F:]) */ *(?=[0-9])")
+_DOTTED = re.compile(r"(?<![0-9])[0-9]{1,3}(?:\.[0-9xXO?*]{1,4}){3}")
+_SHORT_PREFIX = re.compile(r"[0-9]{1,3}(?:\.[0-9]{1,3})?/[0-9]{1,2}")
+_HOST_NAME = re.compile(r"[\w.-]+\.[a-zA-Z]{2,}\.?")
+_MASK = re.compile(r"(?:0+|255)(?:\.[0-9]+){3}|(?:128|192|224|240|248|252|254)\.0\.0\.0")
+_STIX_TEST = r"ipv[46]-addr:value\s*(?:=|ISSUBSET)\s*'([^']+)'"
+_STIX_PATTERN = re.compile(rf"\[\s*{_STIX_TEST}(?:[\s\]]+OR[\s\[]+{_STIX_TEST})*\s*\]")
+_BAR_PORT = re.compile(r"\|[0-9]{1,5}\Z")  # As MISP writes it.
+
+
+@dataclass(frozen=True)
+class Grid:
+    """A list that has been cut into cells. `rows` leaves out titles, headings and remarks."""
+
+    rows: Callable[[], Iterator[Row]]
+    form: str  # How messages name it, such as "semicolons".
+    headings: list[str] = field(default_factory=list)
+
+
+def closed_up(text: str) -> str:
+    """Return the text without the spaces inside `FIRST - LAST` and `ADDRESS / LENGTH`."""
+    return _SPACED_LENGTH.sub("/", _SPACED_RANGE.sub("-", text))
+
+
+def holds_address(cell: str) -> bool:
+    """Whether the cell, or a line of it, starts with an address, however mistyped."""
+    if "\n" in cell:
+        return any(map(holds_address, cell.split("\n")))
+    word = _WORD.search(cell)
+    if not word or _HOST_NAME.fullmatch(word[0]):  # A reverse name starts as an address does.
+        return False
+    return is_like_address(word[0]) or word[0].lstrip("[") in ("ipv4-addr:value", "ipv6-addr:value")
+
+
+def mentions_address(cell: str) -> bool:
+    """Whether anything in the cell looks like an address, even inside a URL or cut short as in `10/8`."""
+    is_dotted = _DOTTED.search(armed(cell)) or _SHORT_PREFIX.fullmatch(cell)
+    return bool(is_dotted) or any(map(is_like_address, _WORD.findall(cell)))
+
+
+def is_mask(word: str) -> bool:
+    """Whether it is written as a netmask or a wildcard mask. The two that DHCP sends from and to are not."""
+    return bool(_MASK.fullmatch(word)) and word not in ("0.0.0.0", "255.255.255.255")
+
+
+def words_of(cell: str, *, typed: bool = False) -> list[str]:
+    """Return a cell's entries as text. Commas, semicolons and lines part them, and spaces too if `typed`."""
+    if _STIX_PATTERN.fullmatch(cell):
+        return re.findall(_STIX_TEST, cell)
+    parts = re.split(r"""[\s,;"']+""" if typed else "[,;\n]", closed_up(cell))
+    words = [_BAR_PORT.sub("", word) for part in parts if (word := part.strip())]
+    for before, word in pairwise(words):
+        if is_mask(word) and not set(before) & set("/-:"):
+            raise Unreadable(f"{word} may be a mask: write {before}/{word}, or add /32 for a host")
+    return words
+
+
+def is_entries(cell: str) -> bool:
+    """Whether the cell holds entries and nothing else."""
+    try:
+        return bool([parse_range(word) for word in words_of(cell.strip())])
+    except Unreadable:
+        return False

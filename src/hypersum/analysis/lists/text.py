@@ -1,0 +1,173 @@
+"""Cuts a text file into rows of cells, and finds its separator, title, headings and remarks."""
+
+import csv
+import io
+import re
+from collections import deque
+from collections.abc import Iterable, Iterator
+from itertools import chain, dropwhile, islice
+
+from hypersum.analysis.lists.cells import (
+    Grid,
+    Row,
+    closed_up,
+    holds_address,
+    is_entries,
+    is_number,
+    mentions_address,
+)
+from hypersum.analysis.notation import Unreadable
+
+SPACES = "spaces"
+# In the order in which they are tried. A cell often holds a comma, and seldom a tab.
+SEPARATORS = {"\t": "tabs", ";": "semicolons", "|": "bars", ",": "commas"}
+SAMPLED_LINES = 1000
+
+_PIECE = 1 << 16
+_SIGNS_OF_REMARK = ("#", "//", "!", " ;", "\t;", "\n;")
+_REMARK = re.compile(r"[ \t]*(?:#|//|;(?: |$)|!)")
+_LATE_REMARK = re.compile(r"\s(?:#|//|;)")
+_ANY_REMARK = re.compile(r"#|(?<!:)//|\s;|;$")
+_ONE_WORD = re.compile(r"[0-9a-fA-F.:]+(?:/[0-9]+)?").fullmatch
+
+
+def grid_of_text(text: str) -> Grid:
+    """Return the rows from the first that has an address. Whatever stands above it is a title or headings."""
+    separator = _separator(text)
+
+    def all_rows() -> Iterator[Row]:
+        return _table_rows(text, separator) if separator else _spaced_rows(text)
+
+    above = deque[Row](maxlen=SAMPLED_LINES)
+    start, first = 0, list[str]()
+    for line, cells in all_rows():
+        if any(map(mentions_address, cells)):
+            start, first = line, cells
+            break
+        above.append((line, cells))
+    if not first:  # Headings alone are an empty list, if the user names one of them.
+        names = [name.strip(' "') for _, cells in above for name in re.split("[\t;|,]", " ".join(cells))]
+        return Grid(lambda: iter(()), SPACES, names)
+
+    def rows() -> Iterator[Row]:
+        return dropwhile(lambda row: row[0] < start, all_rows())
+
+    if not separator:
+        return Grid(rows, SPACES, [" ".join(cells) for _, cells in above][-1:])
+    remarks = [
+        _uncommented(line, separator) for line in islice(_lines(text), start - 1) if _REMARK.match(line)
+    ]
+    return Grid(rows, SEPARATORS[separator], _headings([cells for _, cells in above], remarks, first))
+
+
+def _headings(above: list[list[str]], remarks: list[list[str]], first: list[str]) -> list[str]:
+    """Return the fullest of the rows above the first, or else the last remark that is as wide as it."""
+    place = next((at for at, cell in enumerate(first) if holds_address(cell)), 0)
+    rows = [row for row in above if len(row) > max(place, 1) and row[place].strip()]
+    rows = rows or [row for row in remarks if len(row) == len(first)][-1:]
+    rows = [[cell.strip() for cell in row] for row in rows if not any(map(is_number, row))]
+    return max(rows, key=lambda row: sum(map(bool, row)), default=[])
+
+
+def _uncommented(remark: str, separator: str) -> list[str]:
+    """Return a remark's cells. Zeek writes its headings after `#fields`, and their types below them."""
+    if remark.startswith("#types\t") or mentions_address(remark):
+        return []
+    return _cells(remark.removeprefix("#fields\t").lstrip("#/! "), separator)
+
+
+def _separator(text: str) -> str:
+    """Return the first mark that parts an entry from another cell, or nothing if none does."""
+    marks = [mark for mark in SEPARATORS if mark in text]
+    marked = re.compile(f"[{''.join(marks)}]").search if marks else None
+    lines = filter(marked, _lines(text)) if marked else ()
+    for line in islice(filter(mentions_address, lines), SAMPLED_LINES):
+        for mark in () if _REMARK.match(line) else marks:
+            cells = _without_remark(_cells(line, mark))
+            if len(cells) > 1 and any(map(is_entries, cells)):
+                return mark
+    return ""
+
+
+def _cells(line: str, separator: str) -> list[str]:
+    return next(csv.reader([line[:_PIECE]], delimiter=separator, skipinitialspace=True), [])
+
+
+def _table_rows(text: str, separator: str) -> Iterator[Row]:
+    start, may_have_remark = 1, False  # The first line of the row that is being read.
+
+    def lines_of(piece: str) -> Iterable[str]:
+        nonlocal may_have_remark
+        may_have_remark = piece[0] == ";" or any(mark in piece for mark in _SIGNS_OF_REMARK)
+        return map(blank_if_remark, io.StringIO(piece)) if may_have_remark else io.StringIO(piece)
+
+    def blank_if_remark(line: str) -> str:
+        is_in_cell = reader.line_num >= start  # A quoted cell goes on, so no remark can begin.
+        return "\n" if not is_in_cell and _is_remark(line, start, separator) else line
+
+    lines = chain.from_iterable(map(lines_of, _pieces(text)))
+    reader = csv.reader(lines, delimiter=separator, skipinitialspace=True, strict=True)
+    try:
+        for cells in reader:
+            if any(cells):
+                is_marked = may_have_remark and _LATE_REMARK.search("".join(cells))
+                yield start, _without_remark(cells) if is_marked else cells
+            start = reader.line_num + 1
+    except csv.Error as error:
+        raise Unreadable(
+            f"a quoted cell is not closed where it should be, or is too long ({error})", start
+        ) from None
+
+
+def _spaced_rows(text: str) -> Iterator[Row]:
+    for number, line in enumerate(_lines(text), 1):
+        if _ONE_WORD(line):
+            yield number, [line]
+            continue
+        if (line := line.strip()).startswith('"') and line.endswith('"'):  # A spreadsheet's only column.
+            line = line[1:-1]
+        if not _is_remark(line, number, "") and (words := closed_up(_ANY_REMARK.split(line, 1)[0]).split()):
+            yield number, words
+
+
+def _is_remark(line: str, number: int, separator: str) -> bool:
+    """Whether the whole line is one. A mark that could as well be part of a row is refused."""
+    if not _REMARK.match(line):
+        return False
+    word = line.split()[0][:40]
+    if word.startswith("!") and mentions_address(line.replace("!", " ")):
+        raise Unreadable(
+            "'!' may start a remark, or make an exception: write '# ' in its place, "
+            "or move the exception to --exclude",
+            number,
+        )
+    if separator and re.match(r"#+[^#\s]", line):
+        cells = _cells(line.lstrip("#"), separator)
+        if not holds_address(cells[0]) and any(map(is_entries, cells[1:])):
+            raise Unreadable(
+                f"{word!r} may start a row or a remark: quote its cell, or write '# ' first", number
+            )
+    return True
+
+
+def _without_remark(cells: list[str]) -> list[str]:
+    """In a table a remark starts only after an address or a number, since text may hold any mark."""
+    for at, cell in enumerate(cells):
+        if (mark := _LATE_REMARK.search(cell)) and "\n" not in cell:
+            before = cell[: mark.start()].strip()
+            if is_number(before) or holds_address(before):
+                return [*cells[:at], before]
+    return cells
+
+
+def _lines(text: str) -> Iterator[str]:
+    return chain.from_iterable(piece.removesuffix("\n").split("\n") for piece in _pieces(text))
+
+
+def _pieces(text: str) -> Iterator[str]:
+    """Yield some whole lines at a time, so that a long feed is in memory only once."""
+    start = 0
+    while start < len(text):
+        end = text.find("\n", start + _PIECE) + 1 or len(text)
+        yield text[start:end]
+        start = end
