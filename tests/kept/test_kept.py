@@ -214,6 +214,7 @@ def test_windows_run_on_through_a_tap_s_files(store, options, block, monkeypatch
     monkeypatch.setattr(shapes, "BLOCK_PACKETS", block)
     monkeypatch.setattr(shapes, "SAMPLE_WORDS", 50)
     monkeypatch.setattr(spans, "RANGE_SAMPLES", 3)
+    monkeypatch.setattr(spans, "HELD_STRIPS", 20)
     monkeypatch.setattr(windows, "SPAN_BLOCKS", 2)
     rows = read(store, f"stats {DAY}..{NEXT_DAY} --window 2^8..2^13 --window 1e3,3000 {options}")
     sizes = sorted([1000, 3000, *(2**n for n in range(8, 14))])

@@ -1,4 +1,4 @@
-"""Windows take a tap's files by their first packets, and no file is taken for another that begins alike."""
+"""Windows merge files by time, each in its own order, and no file is taken for one that begins alike."""
 
 from contextlib import contextmanager
 
@@ -16,7 +16,7 @@ from hypersum.plan.receipt import VOID
 from hypersum.plan.stored import pack
 from tests.analysis.stores import frame
 from tests.analysis.test_commands import read
-from tests.kept.traffic import DAY, HEADER, NEXT_DAY, Packet, pcap
+from tests.kept.traffic import DAY, HEADER, NEXT_DAY, Packet, merged, pcap
 
 SIZE = 150
 
@@ -44,7 +44,7 @@ def links(store, selection=DAY):
 
 
 def expected(*files):
-    stream = [each for own in files for each in own]
+    stream = merged(files)
     return [len({p.src for p in stream[at : at + SIZE]}) for at in range(0, len(stream) - SIZE + 1, SIZE)]
 
 
@@ -53,16 +53,22 @@ def test_files_that_begin_within_a_second_go_by_time_and_not_by_name(tmp_path):
     assert links(built(tmp_path, files)) == expected(*files.values())
 
 
-def test_an_early_packet_does_not_move_its_file(tmp_path):
+@pytest.mark.parametrize(("name", "stray_s"), [("4.pcap", 3600), ("1.pcap", 7000)])
+def test_a_stray_time_moves_no_packet_out_of_its_file(tmp_path, name, stray_s):
     files = {f"{n}.pcap": packets(n + 1, 3660 + 60 * n) for n in range(6)}
-    files["4.pcap"][50] = packets(5, 3600)[0]
-    assert links(built(tmp_path, files)) == expected(*files.values())
+    files[name][50] = packets(5, stray_s)[0]
+    stream = [each for own in files.values() for each in own]
+    assert links(built(tmp_path, files)) == expected(stream)
 
 
-def test_a_file_that_grew_begins_where_it_first_did(tmp_path):
+def test_a_file_that_grew_is_merged_with_one_of_the_same_time(tmp_path):
     early, late, other = packets(1, 3600), packets(1, 7200, SIZE), packets(2, 5400, 90 + SIZE, 20)
     built(tmp_path, {"z.pcap": early, "a.pcap": other})
-    assert links(built(tmp_path, {"z.pcap": early + late}), f"{DAY} --hour 2") == [1, 2]
+    assert (
+        links(built(tmp_path, {"z.pcap": early + late}), f"{DAY} --hour 2")
+        == [2, 3]
+        == expected(late, other[90:])
+    )
 
 
 @contextmanager

@@ -1,5 +1,6 @@
 """Packets of every kind that `drill` must account for, each with what is true of it."""
 
+import heapq
 import random
 import struct
 from collections import defaultdict
@@ -102,6 +103,17 @@ def files(count):
 
 def pcap(packets):
     return HEADER + b"".join(each.record for each in packets)
+
+
+def merged(files):
+    """Return a tap's packets as windows take them: always the earliest of each file's next ones."""
+
+    def timed(own):
+        last_us = max(own[0].time_us, own[-1].time_us)
+        return [(min(each.time_us, last_us), each) for each in own]
+
+    files = sorted(filter(None, files), key=lambda own: own[0].time_us)
+    return [each for _, each in heapq.merge(*map(timed, files), key=lambda pair: pair[0])]
 
 
 def grouped(packets, by):

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable
-from contextlib import suppress
 from time import monotonic
 from typing import TypeVar
 
@@ -29,7 +28,6 @@ class Receipts:
         self._source, self._day, self._lock = source, manifest.day, Lock()
         self._now: list[Receipt] = []  # As the catalog last listed them.
         self._known: dict[str, Receipt] = {}  # The same, by key.
-        self._beginnings: dict[str, dict[bytes, Receipt]] = {}
         self._listed_s = -math.inf
         self.listed = listed = [
             r for run in manifest.lists for r in records.each_listed(source.part(run.part))
@@ -80,17 +78,6 @@ class Receipts:
                 if is_run and whole.key != own.key and whole.first <= own.first and own.end <= whole.end:
                     return self.use(other, action)
             raise
-
-    def beginning(self, append: Receipt) -> Receipt | None:
-        """Return a kept capture with the first packet of an append's file, which may be of an earlier day."""
-        assert append.segment.parent
-        day = min((day for day, _ in append.segment.parent.days), default=self._day)
-        with self._lock, suppress(NotFound):
-            if day not in self._beginnings:
-                kept = (other for other in self._source.receipts(day) if other.segment.is_readable)
-                self._beginnings[day] = {r.segment.head: r for r in kept if not r.segment.parent}
-            return self._beginnings[day].get(append.segment.head)
-        return None
 
     @cached
     def _numbers(self) -> dict[str, int]:

@@ -32,7 +32,7 @@ from hypersum.protocol.messages import PieceSource
 R = TypeVar("R")
 C = TypeVar("C", bound="Collector")
 
-LAYOUT = 2  # Of all jobs and their results. A reader with another is refused, or it would misread them.
+LAYOUT = 3  # Of all jobs and their results. A reader with another is refused, or it would misread them.
 MAX_PIECES = 512  # In one job. Looking in their leaves takes about a millisecond each.
 FETCHED_BYTES = 256 << 20  # The most that a job holds of its inputs. A reader's own plans need half of that.
 FRAMES_CHUNK_BYTES = 2 << 20
@@ -263,19 +263,6 @@ class Probe(Job[list[int | None]], frozen=True):
     def run(self, site: JobSite) -> list[int | None]:
         places = _places(self.filter)
         return [_in_leaves(site, leaves, places) for leaves in self.leaves]
-
-
-class FirstTime(Job[int], frozen=True):
-    """Return the microsecond of a stretch's first packet."""
-
-    stretch: Stretch
-
-    def run(self, site: JobSite) -> int:
-        site.pause()
-        batches = _batches(site, self.stretch, needs_frames=True)
-        if not (times_us := [int(batch.columns[Column.TIME_US][0]) for batch in batches if batch]):
-            raise NotFound("it has changed since it was counted")
-        return times_us[0]
 
 
 def _batches(site: JobSite, stretch: Stretch, *, needs_frames: bool) -> Iterator[Batch]:

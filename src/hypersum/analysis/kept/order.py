@@ -1,11 +1,10 @@
-"""The order of a tap's captures: files by the time of their first packet, and a file's by day and place.
+"""Which captures make up each file, in order of day and place. `merging` orders the packets themselves.
 
 A file that came in appends, or was sent again after it grew, has several receipts. Two files may begin with
 the same packet, so receipts are joined by what each continues.
 """
 
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable
 from itertools import islice
 
 from msgspec import Struct
@@ -37,7 +36,7 @@ class Capture(Struct, frozen=True, array_like=True, gc=False):
 
 
 def files_of(captures: Iterable[Capture]) -> list[list[Capture]]:
-    """Return each file's receipts in order. A receipt comes after the one that it follows."""
+    """Return each file's receipts in order, and the files by tap and earliest second."""
     files, known = list[list[Capture]](), dict[tuple[str, str], list[Capture]]()
     for one in sorted(captures, key=lambda one: one.number):
         # The same segment has a receipt in each of its days.
@@ -53,21 +52,9 @@ def files_of(captures: Iterable[Capture]) -> list[list[Capture]]:
                 part.clear()
         file += joining
         known.update({(own.tap, name): file for own in joining for name in own.names})
-    return [sorted(file, key=lambda one: (one.place, one.number)) for file in files if file]
+    files = [sorted(file, key=lambda one: (one.place, one.number)) for file in files if file]
+    return sorted(files, key=lambda file: _rank(file[0]))
 
 
-def in_order(
-    files: Sequence[list[Capture]], first_times: Callable[[list[Capture]], list[int | None]] | None
-) -> list[Capture]:
-    """`first_times` reads the microsecond at which each one's file began. Without it, the order is rough."""
-    by_tap = defaultdict[str, list[Capture]](list)
-    for first, *_ in files:
-        by_tap[first.tap].append(first)
-    rivals = [first for own in by_tap.values() if len(own) > 1 for first in own]
-    times_us = dict(zip(rivals, first_times(rivals), strict=True)) if first_times else {}
-
-    def place(file: list[Capture]) -> tuple[object, ...]:
-        first = file[0]
-        return first.tap, times_us.get(first) or first.least_s * 10**6, first.place, first.name, first.names
-
-    return [one for file in sorted(files, key=place) for one in file]
+def _rank(first: Capture) -> tuple[object, ...]:
+    return first.tap, first.least_s, first.place, first.name, first.names

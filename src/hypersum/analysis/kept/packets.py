@@ -65,7 +65,7 @@ def write_packets(view: View, file: BinaryIO, conditions: Conditions | None = No
         if found.missing and not found.selected:
             count = f" {found.expected:,}" if found.expected else ""
             raise NotFound(f"none of the{count} selected packets is still kept: {found.cause}")
-        captures = reading.captures({run.marks[CAPTURE] for run in found.runs})
+        captures = [one for file in reading.files({run.marks[CAPTURE] for run in found.runs}) for one in file]
         writer = PcapngWriter(file, [f"{capture.tap}/{capture.name}" for capture in captures])
         places = {capture.number: place for place, capture in enumerate(captures)}
         for copies in resumed(found, again, lambda own: _merged(reading.site, own.runs, places)):

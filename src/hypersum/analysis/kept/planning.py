@@ -15,7 +15,6 @@ from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.jobs import (
     MAX_PIECES,
     C,
-    FirstTime,
     Job,
     Outcome,
     Output,
@@ -90,13 +89,6 @@ class Scope(Struct, frozen=True, array_like=True):
             node = next((node for leaf in leaves for node in leaf.ref.holders if node in nodes), nodes[0])
             timely = any(self.conditions.overlaps(count.first_s, count.last_s) for count in counts)
             yield Planned(node, stretch, leaves, timely)
-
-
-def first_packet(segment: Segment, node_of: Callable[[str], str]) -> tuple[FirstTime, str]:
-    """Return the job that reads when a capture began, and the node that has that piece."""
-    source, holders = _located(segment, segment.piece_reaching(1), alone=True)
-    stretch = Stretch(Share(0, 0, 1), 0, source, b"" if segment.old else segment.head, ())
-    return FirstTime(stretch), next(map(node_of, holders), "")
 
 
 def _located(segment: Segment, index: int, *, alone: bool) -> tuple[PieceSource | bytes, tuple[str, ...]]:

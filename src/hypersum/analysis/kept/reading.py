@@ -4,9 +4,7 @@ from bisect import bisect_right
 from collections import Counter
 from collections.abc import Callable, Container, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
 from itertools import accumulate
 from typing import TYPE_CHECKING, Self, TypeVar
 
@@ -14,10 +12,10 @@ from msgspec.structs import replace
 
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.jobs import Collector, Job, Outcome, ReadPieces, Run, Share
-from hypersum.analysis.kept.order import Capture, files_of, in_order
-from hypersum.analysis.kept.planning import Plan, Plans, ReadPlans, Scope, first_packet
+from hypersum.analysis.kept.order import Capture, files_of
+from hypersum.analysis.kept.planning import Plan, Plans, ReadPlans, Scope
 from hypersum.analysis.kept.sites import Here, open_site
-from hypersum.analysis.receipts import NotKept, Receipts
+from hypersum.analysis.receipts import Receipts
 from hypersum.analysis.selection import Filter, Rollup, Selection
 from hypersum.analysis.threads import each
 from hypersum.capture.census import COUNTING_RULE
@@ -121,26 +119,10 @@ class Kept:
             return sum(m.taps[tap].packets[hour] for m, hour in periods for tap in self.taps if tap in m.taps)
         return sum(m.periods[hour].packets for m, hour in periods if hour in m.periods)
 
-    def captures(self, wanted: Container[int], *, exact: bool = False) -> list[Capture]:
-        """Return them by tap and time. To be `exact`, it reads each file's first packet."""
+    def files(self, wanted: Container[int]) -> list[list[Capture]]:
+        """Return the wanted captures of each file that has any, by tap and by the file's earliest second."""
         files = files_of(capture for plans in self._plans for capture in plans.captures)
-        files = [file for file in files if any(one.number in wanted for one in file)]
-        times = partial(each, self._first_time, workers=self._at_once) if exact else None
-        return [one for one in in_order(files, times) if one.number in wanted]
-
-    def _first_time(self, capture: Capture) -> int | None:
-        """Return None if the file's beginning isn't kept."""
-
-        def read(current: Receipt) -> int:
-            return self._run(*first_packet(current.segment, self.site.node_of))
-
-        _, listed, receipt = self._receipt(capture.number)
-        with suppress(NotKept):
-            if receipt.segment.parent and (beginning := listed.beginning(receipt)):
-                return read(beginning)
-            if not receipt.segment.parent:
-                return listed.use_or_compacted(receipt, read)
-        return None
+        return [own for file in files if (own := [one for one in file if one.number in wanted])]
 
     def retry(self, shares: Sequence[Share], collector: Collector) -> tuple[Outcome, dict[int, str]]:
         """Read pieces one by one, as the catalog now has them. Also say why any capture is gone."""

@@ -6,11 +6,13 @@ import msgspec
 import zstandard
 
 from hypersum.analysis.kept.groups import Group, Merge, Rank
-from hypersum.analysis.kept.jobs import FirstTime, Probe, ReadPieces
+from hypersum.analysis.kept.jobs import Probe, ReadPieces
+from hypersum.analysis.kept.keys import KeepKeys
 from hypersum.analysis.kept.leaves import AddRange, Recount
+from hypersum.analysis.kept.merging import SortSlice
 from hypersum.analysis.kept.packets import Copy
 from hypersum.analysis.kept.planning import Plan, ReadPlans
-from hypersum.analysis.kept.shapes import AddBlock, AddTiles, KeepKeys
+from hypersum.analysis.kept.shapes import AddBlock, AddTiles
 from hypersum.analysis.kept.spans import MeasureSpan
 from hypersum.analysis.kept.teams import Forget
 from hypersum.errors import HypersumError
@@ -19,9 +21,9 @@ from hypersum.protocol.jobs import JobSite
 
 Collectors = Group | Copy | KeepKeys | Recount
 Request = (
-    (Plan | ReadPlans[Collectors] | Probe | FirstTime | ReadPieces[Collectors] | Forget)
+    (Plan | ReadPlans[Collectors] | Probe | ReadPieces[Collectors] | Forget)
     | (Merge | Rank)
-    | (MeasureSpan | AddBlock | AddTiles)
+    | (SortSlice | MeasureSpan | AddBlock | AddTiles)
     | AddRange
 )
 _REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)

@@ -2,99 +2,47 @@
 
     pieces -> keys in order -> blocks of whole windows -> a tile for each block -> larger windows
 
-A piece's node keeps its keys, which tells the reader where every window starts. One job adds a block's
-smallest windows into each larger size in turn. Larger windows are added in the same way from the blocks'
-tiles, with a job for each range of keys. So a cell crosses the network once, however many sizes there are.
+A piece's node keeps its `keys`, and after `merging` the reader knows where every window starts. One job
+adds a block's smallest windows into each larger size in turn. Larger windows are added in the same way from
+the blocks' tiles, with a job for each range of keys. So more sizes send no more cells over the network.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import groupby, pairwise
+from itertools import pairwise
 from typing import Annotated
 
 import numpy as np
 from msgspec import Meta, Struct
 from msgspec.structs import astuple
 
-from hypersum.analysis.kept.jobs import (
-    Chosen,
-    Collector,
-    Job,
-    Output,
-    Run,
-    packed,
-    read_all,
-    read_slices,
-    require_room,
-    unpacked,
-)
+from hypersum.analysis.kept.jobs import Job, Output, Run, read_all, read_slices, require_room
+from hypersum.analysis.kept.keys import RUN_BYTES, SOURCES, PacketKeys
 from hypersum.analysis.query.distributions import NAMES, Distribution, fitted
 from hypersum.analysis.query.stats import Stats
 from hypersum.analysis.reductions import Histogram
-from hypersum.analysis.rows import rows_of, run_starts
-from hypersum.analysis.selection import Count, Rollup
-from hypersum.capture.cursor import Column
+from hypersum.analysis.rows import rows_of
+from hypersum.analysis.selection import Count
 from hypersum.errors import HypersumError
 from hypersum.matrix.add import sum_tiles
 from hypersum.matrix.cells import Cells, Words, add, concatenate, count_packets, sample_keys, transpose
-from hypersum.matrix.keys import Section, addressed_sections
+from hypersum.matrix.keys import Section
 from hypersum.matrix.tile import encode
 from hypersum.plan import records
 from hypersum.plan.stored import Ref
 from hypersum.protocol.jobs import JobSite
 
-BLOCK_PACKETS = 1 << 21  # Their IPv6 cells take 80 MB.
+BLOCK_PACKETS = 1 << 21
+BLOCK_BYTES = 40 << 20  # By `PacketKeys.weight`, which makes 2^20 packets of IPv6. A job takes 5 times that.
 BLOCK_WINDOWS = 1 << 12
-RUN_PACKETS = 1 << 18
 SAMPLE_WORDS = 1 << 14
-_SOURCES = addressed_sections(by_destination=False)
 Size = Annotated[int, Meta(ge=1, le=BLOCK_PACKETS)]
 Parts = list[tuple[Run, Count, Count]]  # Runs of keys, each with a half-open range of its packets.
 
 
-def block_packets(smallest: int) -> int:
-    return min(BLOCK_PACKETS, smallest * BLOCK_WINDOWS)
-
-
-class _Keys(Struct, frozen=True, array_like=True):
-    """Consecutive addressed packets. Each array is little-endian."""
-
-    is_v6: bytes  # A byte for each.
-    keys: tuple[bytes, bytes]  # Of each family.
-    seconds: bytes  # Each run of one second,
-    starts: bytes  # and where it starts.
-
-
-class KeepKeys(Collector, frozen=True):
-    """A run's marks are its capture, an index that orders it there, and how many it has."""
-
-    rollup: Rollup
-
-    def collect(self, batches: Chosen, output: Output) -> None:
-        for stretch, own in groupby(batches, lambda chosen: chosen[0]):
-            held, first, count = list[list[np.ndarray]](), 0, 0
-            for _, batch in own:
-                first, addressed = first if held else batch.first, ~batch.is_in(Section.UNADDRESSED)
-                keys = (
-                    batch.rolled_up(s, self.rollup).ravel() if s in batch.keys else _NONE for s in _SOURCES
-                )
-                seconds = batch.columns[Column.TIME_US][addressed] // 10**6
-                held.append([batch.is_in(Section.SRC6)[addressed], *keys, seconds])
-                if (count := count + len(held[-1][0])) >= RUN_PACKETS:
-                    output.put(_encoded(held), stretch.share.capture, first, count)
-                    held, count = [], 0
-            if count:
-                output.put(_encoded(held), stretch.share.capture, first, count)
-
-
-_NONE = np.empty(0, np.uint64)
-
-
-def _encoded(batches: Sequence[Sequence[np.ndarray]]) -> bytes:
-    is_v6, v4, v6, seconds = map(np.concatenate, zip(*batches, strict=True))
-    starts = run_starts(seconds[:, None])
-    return packed(
-        records.encode((is_v6.data, (v4.data, v6.data), seconds[starts].data, starts.astype("<i8").data))
-    )
+def block_packets(smallest: int, runs: Iterable[Run] = ()) -> int:
+    """Return how many packets of these runs, each marked with its number, one job may add up."""
+    fitting = (BLOCK_BYTES * run.marks[0] // run.weight for run in runs)
+    return min(BLOCK_PACKETS, smallest * BLOCK_WINDOWS, *fitting)
 
 
 class Shape(Struct, frozen=True, array_like=True):
@@ -122,6 +70,11 @@ class Shape(Struct, frozen=True, array_like=True):
 class Measured(Struct, frozen=True, array_like=True, gc=False):
     stats: tuple[int, ...]  # As `Stats` lists them.
     laws: dict[str, Distribution]
+
+
+class Row(Struct, frozen=True, array_like=True, gc=False):
+    seconds: tuple[int, int]  # Of a window's first and last packets.
+    measured: Measured
 
 
 class Strip(Struct, frozen=True, array_like=True):
@@ -154,14 +107,16 @@ class Measure(Struct, frozen=True, array_like=True):
         own, none = (self._binned(packets), self._binned(degrees)), (Histogram(), Histogram())
         return Shape(0, (Histogram(), *(none + own if section.by_destination else own + none)))
 
-    def joined(self, section: Section, strips: Sequence[Strip]) -> Shape:
-        """Put together all of a window's strips of one section."""
+    def joined(self, section: Section, strips: Sequence[Strip], *, is_all: bool) -> Strip:
+        """Put together a window's first strips of one section. Unless that is all, the last row may go on."""
         sums: dict[bytes, tuple[int, int]] = {}
         for address, packets, degree in (end for strip in strips for end in strip.ends):
             before = sums.get(address, (0, 0))
             sums[address] = before[0] + packets, before[1] + degree
-        ends = np.array(list(sums.values()), np.uint64).reshape(-1, 2)
-        return sum((strip.inner for strip in strips), self.of_rows(section, *ends.T))
+        last = [] if is_all or not sums else [sums.popitem()]
+        whole = np.array(list(sums.values()), np.uint64).reshape(-1, 2)
+        inner = sum((strip.inner for strip in strips), self.of_rows(section, *whole.T))
+        return Strip(inner, [(address, *counts) for address, counts in last])
 
     def finish(self, site: JobSite, shape: Shape) -> Measured:
         """A fit takes milliseconds, so it is made here and not by the reader."""
@@ -180,8 +135,8 @@ def _added_up(windows: list[Cells], ratios: Iterable[int]) -> Iterator[list[Cell
 
 
 class Block(Struct, frozen=True, array_like=True):
-    windows: list[list[Measured]]  # For each size, of each whole window.
-    seconds: list[tuple[int, int]]  # Of the first and last packet of each smallest window, or of the block.
+    rows: list[Run]  # For each size, a list of `Row` that is marked with its length.
+    seconds: tuple[int, int]  # Of its first and last packets.
     tile: Ref | None  # If that was asked for.
     samples: tuple[bytes, ...]
 
@@ -197,43 +152,54 @@ class AddBlock(Job[Block], frozen=True):
         step = self.sizes[0] if self.sizes else count
         if not 0 < count <= min(BLOCK_PACKETS, step * BLOCK_WINDOWS) or count % step:
             raise HypersumError("a block must be a few whole windows")
-        fetched = zip(read_all(site, [run for run, _, _ in self.parts]), self.parts, strict=True)
-        loaded = [_load(data, start, end) for data, (_, start, end) in fetched]
-        is_v6, v4, v6, seconds = map(np.concatenate, zip(*loaded, strict=True))
-        del loaded, fetched
-        ends_v6 = np.cumsum(is_v6.reshape(-1, step).sum(axis=1))
-        families = [(v4, np.arange(step, count + 1, step) - ends_v6), (v6, ends_v6)]
+        families, firsts_s, lasts_s = self._smallest(site, step)
         shapes = [[Shape()] * (count // size) for size in self.sizes]
         ratios = [size // before for before, size in pairwise([step, *self.sizes])]
         tiled = list[Cells]()
-        for section, (keys, ends) in zip(_SOURCES, families, strict=True):
-            smallest = [count_packets(section, own) for own in np.split(keys, ends[:-1])] if len(keys) else []
-            for side in (smallest, list(map(transpose, smallest))) if smallest else ():
-                windows = side
-                for found, windows in zip(shapes, _added_up(side, ratios), strict=True):
-                    for at, cells in enumerate(windows[: len(found)]):
-                        site.pause()
-                        found[at] += self.measure.of(cells).inner
-                tiled += [add(windows)] if self.keep else []
+        while families:
+            smallest = families.pop()
+            tiled += self._measure(site, smallest, ratios, shapes)
+            for at, cells in enumerate(smallest):  # One by one, so that both orders are never held whole.
+                smallest[at] = transpose(cells)
+            tiled += self._measure(site, smallest, ratios, shapes)
+            del smallest
+        output = Output(site)
+        for size, own in zip(self.sizes, shapes, strict=True):
+            times = zip(firsts_s[:: size // step], lasts_s[size // step - 1 :: size // step], strict=False)
+            rows = list(map(Row, times, [self.measure.finish(site, shape) for shape in own]))
+            output.put(records.encode(rows), len(rows))
         tiled.sort(key=lambda cells: cells.section)
         samples = sample_keys(tiled, SAMPLE_WORDS, offset=sum(map(len, tiled)))
-        times = zip(seconds[::step].tolist(), seconds[step - 1 :: step].tolist(), strict=True)
-        measured = [[self.measure.finish(site, shape) for shape in own] for own in shapes]
-        return Block(measured, list(times), site.keep(encode(tiled)) if self.keep else None, samples)
+        tile = site.keep(encode(tiled)) if self.keep else None
+        return Block(output.runs, (firsts_s[0], lasts_s[-1]), tile, samples)
 
+    def _smallest(self, site: JobSite, size: int) -> tuple[list[list[Cells]], list[int], list[int]]:
+        """Return each family's smallest windows, and the seconds of their first and of their last packets."""
+        fetched = zip(read_all(site, [run for run, _, _ in self.parts]), self.parts, strict=True)
+        keys = PacketKeys.joined([PacketKeys.from_bytes(data).between(*part[1:]) for data, part in fetched])
+        if keys.weight > BLOCK_BYTES + 4 * RUN_BYTES:  # The parts at its ends may be denser than their runs.
+            raise HypersumError("a block has too many IPv6 packets")
+        ends_v6 = np.cumsum(keys.is_v6.reshape(-1, size).sum(axis=1))
+        ends_v4 = np.arange(size, len(keys) + 1, size) - ends_v6
+        families = [
+            [count_packets(section, window) for window in np.split(own, ends[:-1])]
+            for section, own, ends in zip(SOURCES, (keys.v4, keys.v6), (ends_v4, ends_v6), strict=True)
+            if len(own)
+        ]
+        firsts_s, lasts_s = (keys.seconds[at::size].tolist() for at in (0, size - 1))
+        return families, firsts_s, lasts_s
 
-def _load(data: bytes, start: int, end: int) -> tuple[np.ndarray, ...]:
-    kept = records.decode(unpacked(data), _Keys)
-    is_v6 = np.frombuffer(kept.is_v6, bool)
-    v4, v6 = (
-        np.frombuffer(keys, "<u8").reshape(-1, s.words) for keys, s in zip(kept.keys, _SOURCES, strict=True)
-    )
-    first, last = np.count_nonzero(is_v6[:start]), np.count_nonzero(is_v6[:end])
-    lengths = np.diff(np.clip(np.frombuffer(kept.starts, "<i8"), start, end), append=min(end, len(is_v6)))
-    seconds = np.repeat(np.frombuffer(kept.seconds, "<i8"), lengths)
-    own = is_v6[start:end], v4[start - first : end - last], v6[first:last], seconds
-    # A view of a few packets would keep all of their run in memory.
-    return own if 2 * (end - start) > len(is_v6) else tuple(map(np.copy, own))
+    def _measure(
+        self, site: JobSite, windows: list[Cells], ratios: Sequence[int], shapes: list[list[Shape]]
+    ) -> list[Cells]:
+        """Add one section of the smallest windows to the `shapes`. Return their sum if that is to be kept."""
+        levels = _added_up(windows, ratios)
+        for found in shapes:
+            windows = next(levels)
+            for at, cells in enumerate(windows[: len(found)]):
+                site.pause()
+                found[at] += self.measure.of(cells).inner
+        return [add(windows)] if self.keep else []
 
 
 class AddTiles(Job[list[list[Strip]]], frozen=True):

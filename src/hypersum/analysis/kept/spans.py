@@ -1,12 +1,11 @@
 """A team's share of `stats --window`: a span of one tap's packets, which starts where every size does."""
 
 from bisect import bisect_right
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import accumulate, groupby, pairwise
 from typing import Annotated, ClassVar
 
-from msgspec import Meta, Struct
+from msgspec import Meta
 
 from hypersum.analysis.kept.jobs import Job, Output, Run
 from hypersum.analysis.kept.shapes import (
@@ -14,8 +13,8 @@ from hypersum.analysis.kept.shapes import (
     AddTiles,
     Block,
     Measure,
-    Measured,
     Parts,
+    Row,
     Shape,
     Size,
     Strip,
@@ -28,6 +27,7 @@ from hypersum.protocol.jobs import JobSite
 
 RANGE_SAMPLES = 192  # A job adds 3 million words of keys, which take 50 MB with their counts.
 MAX_BLOCKS = 1 << 20
+HELD_STRIPS = 1 << 14  # About how many a lead holds before it joins them. Each takes 1 to 3 kB.
 
 
 class Keys:
@@ -47,13 +47,11 @@ class Keys:
         return found
 
 
-class Row(Struct, frozen=True, array_like=True, gc=False):
-    seconds: tuple[int, int]  # Of a window's first and last packets.
-    measured: Measured
+class MeasureSpan(Job[list[list[Run]]], frozen=True):
+    """Return each size's runs, each a list of `Row` that is marked with its length.
 
-
-class MeasureSpan(Job[list[Run]], frozen=True):
-    """Return a list of `Row` for each size."""
+    It takes no core, so a node may lead many at once. So it holds no keys, and the blocks keep their rows.
+    """
 
     computes: ClassVar[bool] = False
     team: Cores
@@ -66,7 +64,7 @@ class MeasureSpan(Job[list[Run]], frozen=True):
     def packets(self) -> int:
         return sum(end - start for _, start, end in self.parts)
 
-    def run(self, site: JobSite) -> list[Run]:
+    def run(self, site: JobSite) -> list[list[Run]]:
         team, keys, output = Team(self.team, site.ask), Keys(self.parts), Output(site)
         small = tuple(size for size in self.sizes if size <= self.block_packets)
         large = self.sizes[len(small) :]
@@ -75,21 +73,13 @@ class MeasureSpan(Job[list[Run]], frozen=True):
         blocks = team.run_all(
             [AddBlock(keys.between(*own), small, self.measure, keep=own[0] < summed) for own in bounds]
         )
-        for at, size in enumerate(small):
-            step = size // small[0]
-            rows = (
-                Row((block.seconds[n * step][0], block.seconds[(n + 1) * step - 1][1]), measured)
-                for block in blocks
-                for n, measured in enumerate(block.windows[at])
-            )
-            output.put(records.encode(list(rows)))
-
         if large:
             groups = groupby(zip(bounds, blocks, strict=True), lambda block: block[0][0] // large[0])
             smallest = [[block for _, block in own] for _, own in groups][: summed // large[0]]
             for of_size in self._larger(site, team, smallest, large):
-                output.put(records.encode(of_size))
-        return output.runs
+                output.put(records.encode(of_size), len(of_size))
+        of_small = [[block.rows[at] for block in blocks] for at in range(len(small))]
+        return of_small + [[run] for run in output.runs]
 
     def _larger(
         self, site: JobSite, team: Team, smallest: list[list[Block]], sizes: Sequence[int]
@@ -99,17 +89,22 @@ class MeasureSpan(Job[list[Run]], frozen=True):
         tiles = [[block.tile for block in own if block.tile] for own in smallest]
         ratios = [size // before for before, size in pairwise([sizes[0], *sizes])]
         jobs = [AddTiles(tiles, ratios, lo, hi, self.measure) for lo, hi in pairwise([*sorted(cuts), LAST])]
-        by_section = defaultdict[Section, list[list[list[Strip]]]](list)
-        for job, strips in zip(jobs, team.run_all(jobs), strict=True):
-            by_section[Section(job.lo[0])].append(strips)
+        windows = [(at, n) for at, size in enumerate(sizes) for n in range(len(smallest) * sizes[0] // size)]
+        so_far = {window: Strip(Shape(), []) for window in windows}
+        at_once = max(HELD_STRIPS // len(windows), 1)
+        for start in range(0, len(jobs), at_once):
+            batch = jobs[start : start + at_once]
+            for number, own in groupby(zip(batch, team.run_all(batch), strict=True), lambda p: p[0].lo[0]):
+                section, (done, results) = Section(number), zip(*own, strict=True)
+                is_all = done[-1].hi[:1] != section.prefix
+                for at, n in windows:
+                    strips = [so_far[at, n], *(result[at][n] for result in results)]
+                    so_far[at, n] = self.measure.joined(section, strips, is_all=is_all)
         for at, size in enumerate(sizes):
             step, rows = size // sizes[0], []
             for n in range(len(smallest) // step):
-                parts = (
-                    self.measure.joined(s, [strips[at][n] for strips in own]) for s, own in by_section.items()
-                )
-                seconds = smallest[n * step][0].seconds[0][0], smallest[(n + 1) * step - 1][-1].seconds[-1][1]
-                rows.append(Row(seconds, self.measure.finish(site, sum(parts, Shape()))))
+                seconds = smallest[n * step][0].seconds[0], smallest[(n + 1) * step - 1][-1].seconds[1]
+                rows.append(Row(seconds, self.measure.finish(site, so_far[at, n].inner)))
             yield rows
 
     def _blocks(self, total: int, small: Sequence[int], large: Sequence[int]) -> Iterator[tuple[int, int]]:

@@ -1,8 +1,9 @@
 """The nine quantities of every N consecutive addressed packets of a tap. See `shapes` for how."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing
-from itertools import groupby
+from itertools import accumulate
 
 from msgspec import Struct
 from msgspec.structs import asdict
@@ -10,10 +11,12 @@ from msgspec.structs import asdict
 from hypersum.analysis.kept import shapes
 from hypersum.analysis.kept.conditions import as_list, second_text
 from hypersum.analysis.kept.jobs import Run
+from hypersum.analysis.kept.keys import KeepKeys, Marks
+from hypersum.analysis.kept.merging import SortSlice, in_time_order
 from hypersum.analysis.kept.reading import Reading, twice_if_need_be
 from hypersum.analysis.kept.resuming import resumed
-from hypersum.analysis.kept.shapes import KeepKeys, Measure
-from hypersum.analysis.kept.spans import Keys, MeasureSpan, Row
+from hypersum.analysis.kept.shapes import Measure, Row
+from hypersum.analysis.kept.spans import Keys, MeasureSpan
 from hypersum.analysis.query.distributions import Distribution
 from hypersum.analysis.query.stats import Stats
 from hypersum.analysis.view import View
@@ -22,7 +25,7 @@ from hypersum.errors import HypersumError, InvariantError
 from hypersum.plan import records
 
 MAX_WINDOWS = 1_000_000  # Every size from 2^17 up gives 920,000 for a day of 60 billion packets.
-MAX_SIZE = 2**32  # Which is a sum of 2,048 blocks.
+MAX_SIZE = 2**32  # Which is a sum of 2,048 blocks of IPv4.
 SPAN_BLOCKS = 32  # The least that a team gets at once, if the tap has so many.
 
 
@@ -72,21 +75,19 @@ def windows(view: View, sizes: Sequence[int], *, degrees: bool = False) -> Itera
         if by.keeps_unaddressed and not by.exclude:
             _require_few(reading.packets(), sizes)
         (found := reading.read(KeepKeys(view.selection.rollup))).require_all()
-        _require_few(sum(run.marks[2] for run in found.runs), sizes)
-        captures = reading.captures({run.marks[0] for run in found.runs}, exact=True)
-        places = {capture.number: (capture.tap, at) for at, capture in enumerate(captures)}
-        runs = sorted(found.runs, key=lambda run: (places[run.marks[0]], run.marks[1]))
+        _require_few(sum(Marks.of(run).packets for run in found.runs), sizes)
         spans = [
             (tap, *span)
-            for tap, own in groupby(runs, lambda run: places[run.marks[0]][0])
-            for span in _spans(Keys([(run, 0, run.marks[2]) for run in own]), sizes, measure)
+            for tap, runs in _in_order(reading, found.runs).items()
+            for span in _spans(Keys([(run, 0, run.marks[0]) for run in runs]), sizes, measure)
         ]
         spans.sort(key=lambda span: -span[2].packets)  # The longest jobs start first.
         measured = reading.site.lead_all([job for _, _, job in spans])
         return [
-            (size, tap, start // size, run)
+            (size, tap, start // size + before, run)
             for (tap, start, job), own in zip(spans, measured, strict=True)
-            for size, run in zip(job.sizes, own, strict=True)
+            for size, runs in zip(job.sizes, own, strict=True)
+            for run, before in zip(runs, accumulate((run.marks[0] for run in runs), initial=0), strict=False)
         ]
 
     def fetch(found: list[tuple[int, str, int, Run]]) -> Iterator[list[Window]]:
@@ -104,6 +105,22 @@ def windows(view: View, sizes: Sequence[int], *, degrees: bool = False) -> Itera
             yield from batch
 
 
+def _in_order(reading: Reading, runs: Sequence[Run]) -> dict[str, list[Run]]:
+    """Return each tap's keys in order of time, in runs that are marked with their number of packets."""
+    by_capture, files = defaultdict[int, list[Run]](list), defaultdict[str, list[list[Run]]](list)
+    for run in sorted(runs, key=lambda run: Marks.of(run).place):
+        by_capture[Marks.of(run).capture].append(run)
+    for file in reading.files(by_capture):
+        files[file[0].tap].append([run for capture in file for run in by_capture[capture.number]])
+    steps = {tap: list(in_time_order(own)) for tap, own in files.items()}
+    jobs = [step for own in steps.values() for step in own if isinstance(step, SortSlice)]
+    merged = iter(reading.site.everyone.run_all(jobs))
+    return {
+        tap: [run for step in own for run in ([step] if isinstance(step, Run) else next(merged))]
+        for tap, own in steps.items()
+    }
+
+
 def _spans(keys: Keys, sizes: Sequence[int], measure: Measure) -> Iterator[tuple[int, MeasureSpan]]:
     """Cut a tap's packets where windows of all a chain's sizes end. Yield each span's start and job."""
     for chain in _chains([size for size in sizes if size <= keys.packets]):
@@ -112,10 +129,9 @@ def _spans(keys: Keys, sizes: Sequence[int], measure: Measure) -> Iterator[tuple
         for start in range(0, total, step):
             end = min(start + step, total)
             own = tuple(size for size in chain if size <= end - start)
-            yield (
-                start,
-                MeasureSpan({"": 1}, keys.between(start, end), own, measure, shapes.block_packets(own[0])),
-            )
+            parts = keys.between(start, end)
+            block = shapes.block_packets(own[0], (run for run, _, _ in parts))
+            yield start, MeasureSpan({"": 1}, parts, own, measure, block)
 
 
 def _require_few(packets: int, sizes: Sequence[int]) -> None:
