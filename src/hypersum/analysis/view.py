@@ -6,12 +6,12 @@ a later publication never shows through. Views are immutable and thread-safe.
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from datetime import UTC, datetime
 from typing import Any, Literal, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from hypersum.analysis.caveats import Caveat, caveats, is_unfinished
 from hypersum.analysis.outline import Outline
 from hypersum.analysis.reductions import Reduction, Summarize, Take, Tally
 from hypersum.analysis.rows import Rows, joined
@@ -19,13 +19,12 @@ from hypersum.analysis.selection import Selection, days_text
 from hypersum.analysis.sites import Clustered
 from hypersum.analysis.sweep import Job, sweep
 from hypersum.analysis.threads import READERS, each
-from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import NotFound
 from hypersum.forks import Lock
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary, merge
-from hypersum.periods import DAY_S, HOURS, parse_day, start_s
+from hypersum.periods import HOURS, parse_day
 from hypersum.plan.manifest import Manifest, Part
 from hypersum.store.source import Source
 
@@ -106,39 +105,21 @@ class View:
             return {(day, None): self.where(days=(day,)) for day in days}
         return {(day, hour): self.where(days=(day,), hours=(hour,)) for day in days for hour in hours}
 
+    def notes(self) -> list[Caveat]:
+        """Return all that a reader should know before trusting the selected hours and taps."""
+        return caveats(self.source, self.selection, self.manifests)
+
     def caveats(self) -> list[str]:
-        """Say all that a reader should know before trusting the matrices."""
-        older = (
-            f"{day} was counted by rule {' and '.join(map(str, manifest.rules))}, "
-            f"and this release counts by {COUNTING_RULE}"
-            for day, manifest in self.manifests.items()
-            if min(manifest.rules, default=COUNTING_RULE) < COUNTING_RULE
-        )
-        return [*self.shortfalls(), *older]
+        """The same, a line for each."""
+        return [caveat.text for caveat in self.notes()]
 
     def shortfalls(self) -> list[str]:
         """Say why the matrices may hold less than the whole of their days."""
-        notes = []
-        for day, manifest in self.manifests.items():
-            if self.selection.so_far:
-                taken = datetime.fromtimestamp(manifest.created_s, UTC)
-                files = f"{manifest.files:,} file{'s' * (manifest.files != 1)}"
-                notes.append(f"{day} so far: a snapshot of {files}, taken {taken:%F %T} UTC")
-            elif note := published_early(manifest):
-                notes.append(note)
-            if manifest.left_out:
-                notes.append(f"{day} is incomplete: it leaves out {len(manifest.left_out):,} lost files")
-            if manifest.doubtful:
-                notes.append(
-                    f"{day} may be incomplete: records of its captures may have been lost with some disks"
-                )
-            if manifest.unsigned_taps:
-                notes.append(f"{day} may be incomplete: no sign-off from {', '.join(manifest.unsigned_taps)}")
-        return notes
+        return [caveat.text for caveat in self.notes() if caveat.is_shortfall]
 
     def is_unfinished(self, day: str) -> bool:
         """Whether the day's later hours may simply not have arrived."""
-        return not self.manifests[day].version or bool(published_early(self.manifests[day]))
+        return is_unfinished(self.manifests[day])
 
     def pages(self) -> list[Outline]:
         """Return the pages of the selected periods that have packets."""
@@ -194,17 +175,6 @@ class View:
     def _parts(self) -> list[Part]:
         periods = (m.periods.get(n) for m in self.manifests.values() for n in self.selection.periods)
         return [period.page for period in periods if period is not None]
-
-
-def published_early(manifest: Manifest) -> str | None:
-    """Say so, if a day was published before its end."""
-    if manifest.created_s >= start_s(manifest.day) + DAY_S:
-        return None
-    taken = datetime.fromtimestamp(manifest.created_s, UTC)
-    return (
-        f"{manifest.day} is incomplete: it was published at {taken:%F %R} UTC, before the day had ended. "
-        "--so-far reads what has arrived since"
-    )
 
 
 def pages_of(views: Sequence[View]) -> list[list[Outline]]:

@@ -4,7 +4,7 @@ import math
 import signal
 import sys
 from collections.abc import Iterable, Sequence
-from itertools import repeat
+from itertools import chain, repeat
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -14,6 +14,7 @@ import typer
 from hypersum.errors import HypersumError
 
 if TYPE_CHECKING:
+    from hypersum.analysis.caveats import Caveat
     from hypersum.client.cluster import Cluster
 
 STORE_VARIABLE = "HYPERSUM_STORE"
@@ -24,6 +25,8 @@ Store = Annotated[
 DayOrRange = Annotated[str, typer.Argument(metavar="DAY[..DAY]", help="A day, or every day in a range.")]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 Day = Annotated[str, typer.Argument(metavar="DAY", help="YYYY-MM-DD in UTC, today or yesterday.")]
+
+json_caveats: "list[Caveat]" = []  # Of the views that the running command has opened.
 
 
 def connect(store: Path, patience_s: float = math.inf) -> "Cluster":
@@ -60,17 +63,34 @@ def note(message: str) -> None:
 
 def print_json(value: object) -> None:
     """Print one line of JSON at once, so that a script can follow a long command."""
-    sys.stdout.write(msgspec.json.encode(value).decode() + "\n")
+    sys.stdout.write(_with_caveats(msgspec.json.encode(value), getattr(value, "day", None)).decode() + "\n")
     sys.stdout.flush()
 
 
 def print_json_list(batches: Iterable[Sequence[object]]) -> None:
     """Print one list that may not fit in memory. No batch may be empty."""
-    before = b"["
-    for batch in batches:
-        sys.stdout.buffer.write(before + msgspec.json.encode(batch)[1:-1])
-        before = b","
-    sys.stdout.buffer.write(b"]\n" if before == b"," else b"[]\n")
+    items = (b"," * bool(at) + msgspec.json.encode(batch)[1:-1] for at, batch in enumerate(batches))
+    print_json_chunks(chain([b"[" + next(items, b"")], items, [b"]\n"]))
+
+
+def print_json_chunks(chunks: Iterable[bytes]) -> None:
+    """Print an encoded list of objects."""
+    chunks, head = iter(chunks), b""
+    while len(head) < len(b"[{}") and (chunk := next(chunks, None)) is not None:
+        head += chunk
+    sys.stdout.buffer.write(_with_caveats(head, None))
+    sys.stdout.buffer.writelines(chunks)
+
+
+def _with_caveats(encoded: bytes, day: object) -> bytes:
+    """Give an object, or a list's first, the caveats of the command's days, or those of its own `day`.
+
+    A list stays a list, and a whole day's JSON has no such field, so scripts read both as before.
+    """
+    own = [caveat for caveat in json_caveats if day in (None, caveat.day)]
+    if not own or not encoded.startswith((b'{"', b'[{"')):
+        return encoded
+    return encoded.replace(b"{", b'{"caveats":' + msgspec.json.encode(own) + b",", 1)
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

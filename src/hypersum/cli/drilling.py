@@ -69,6 +69,7 @@ def packets(
     end: To = None,
 ) -> None:
     """Write the selected packets themselves in order of time, while their captures are kept."""
+    from hypersum.analysis.export.notes import noting
     from hypersum.analysis.export.pcap import packet_file
     from hypersum.analysis.kept.conditions import Conditions
     from hypersum.analysis.kept.packets import write_packets
@@ -76,7 +77,7 @@ def packets(
 
     view = choice.open()
     conditions = Conditions.parse(view.selection.days, proto=proto, port=port, start=start, end=end)
-    with packet_file(path := output_path(out), all_taps(view)) as file:
+    with noting(path := output_path(out), view.notes()), packet_file(path, all_taps(view)) as file:
         found = write_packets(view, file, conditions)
         if found.missing and path and path.is_file() and path.stat().st_size:
             raise NotFound(

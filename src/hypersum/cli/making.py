@@ -19,7 +19,6 @@ from hypersum.cli.common import (
     connect,
     count_text,
     note,
-    overlap_text,
     print_json,
     print_table,
     printable,
@@ -213,8 +212,6 @@ def _warn(result: "Ack | HypersumError") -> None:
 
         if notice := tunnel_notice(result.tunnelled, result.packets):
             note(f"{result.file}: {notice}")
-    for other in result.overlaps:
-        note(overlap_text(result.file, other))
     unaddressed = sum(result.unaddressed.values())
     if result.new_packets and unaddressed >= LARGE_UNADDRESSED_SHARE * result.packets:
         largest = sorted(result.unaddressed.items(), key=lambda item: -item[1])[:REASONS_SHOWN]

@@ -1,5 +1,6 @@
 """`tap`, `token`, `delete`, `salvage` and `discard`."""
 
+import re
 from datetime import UTC, datetime
 from enum import StrEnum
 from pathlib import Path
@@ -22,7 +23,7 @@ from hypersum.cli.common import (
     size_text,
 )
 from hypersum.errors import HypersumError
-from hypersum.periods import parse_day
+from hypersum.periods import DAY_S, parse_day
 
 SALVAGE_PATIENCE_S = 600.0
 
@@ -36,13 +37,32 @@ class Role(StrEnum):
     admin = "admin"
 
 
-def add_taps(names: Taps, store: Store) -> None:
+def add_taps(
+    names: Taps,
+    store: Store,
+    silence: Annotated[
+        str | None,
+        typer.Option(
+            metavar="TIME",
+            help="Their links really fall silent for up to this long, as in 90s, 10m or 8h. "
+            "Readers are then told only of longer gaps. 0 undoes it.",
+        ),
+    ] = None,
+) -> None:
     """Have days wait for these taps. A day is published as soon as all of them have signed it off."""
     from hypersum.protocol import api
 
     if paths := [name for name in names if "/" in name]:
         raise HypersumError(f"{paths[0]}: give a tap's name, which has no slash, and not its folder")
-    connect(store).call(api.SetTap(names[0], listed=True, others=tuple(names[1:])))
+    silence_s = None if silence is None else _parse_silence(silence)
+    connect(store).call(api.SetTap(names[0], listed=True, others=tuple(names[1:]), silence_s=silence_s))
+
+
+def _parse_silence(text: str) -> int:
+    found = re.fullmatch(r"([0-9]{1,5})([smh])", "0s" if text == "0" else text)
+    if not found or (seconds := int(found[1]) * {"s": 1, "m": 60, "h": 3600}[found[2]]) > DAY_S:
+        raise HypersumError(f"--silence {text!r} is not a time of up to 24h: write 90s, 10m, 8h or 0")
+    return seconds
 
 
 def retire_taps(names: Taps, store: Store) -> None:
@@ -59,9 +79,8 @@ def list_taps(store: Store, as_json: Json = False) -> None:
     taps = connect(store).call(api.ListTaps())
     if as_json:
         return print_json(taps)
-    print_table(
-        ["tap", "listed", "last heard"], [(t.name, t.listed, _time_text(t.last_heard_s)) for t in taps]
-    )
+    rows = [(t.name, t.listed, _time_text(t.last_heard_s), t.silence_s or None) for t in taps]
+    print_table(["tap", "listed", "last heard", "silence (s)"], rows)
 
 
 def create_token(

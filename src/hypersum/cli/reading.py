@@ -13,8 +13,8 @@ from hypersum.cli.common import (
     Store,
     count_text,
     note,
-    overlap_text,
     print_json,
+    print_json_chunks,
     print_json_list,
     print_table,
     printable,
@@ -48,8 +48,8 @@ def register(app: typer.Typer) -> None:
 
 def days(store: Store, as_json: Json = False) -> None:
     """List the published days."""
+    from hypersum.analysis.caveats import published_early
     from hypersum.analysis.store import open_source
-    from hypersum.analysis.view import published_early
 
     source = open_source(store)
     published = source.days()
@@ -80,8 +80,6 @@ def manifest(view: "View", as_json: Json = False) -> None:
         rows = [astuple(hour) for hour in shown.hours]
         headers = ("hour", "packets", "cells", "unaddressed")
         print_table(headers, [*rows, ("day", shown.packets, shown.cells, shown.unaddressed)])
-        for overlap in shown.overlaps:
-            note(f"{overlap.tap}: {overlap_text(overlap.file, overlap.other)}")
 
 
 @selects(without=("hour", *CELL_OPTIONS))
@@ -137,7 +135,8 @@ def print_cells(
         return printable(name) if name and not as_json else name
 
     write = listing.as_json if as_json else listing.as_table
-    sys.stdout.buffer.writelines(write(batches, view.selection.rollup, names, label if labels else None))
+    chunks = write(batches, view.selection.rollup, names, label if labels else None)
+    print_json_chunks(chunks) if as_json else sys.stdout.buffer.writelines(chunks)
 
 
 @selects()

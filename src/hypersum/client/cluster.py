@@ -203,7 +203,9 @@ class Cluster:
     def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
         found = self.call(api.FindManifest(day, version, so_far))
         manifest = self._manifest_at(Part(found.ref, found.digest)).without_sign_offs(found.withdrawn)
-        return replace(manifest, doubtful=found.doubtful, expired=found.expired)
+        return replace(
+            manifest, doubtful=found.doubtful, expired=found.expired, of_cluster=True, silences=found.silences
+        )
 
     def part(self, part: Part) -> bytes:
         return self.parts([part])[0]

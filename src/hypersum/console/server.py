@@ -108,12 +108,12 @@ class Console:
             self._open(source, query, side) for side in (["", "against_"] if name == "changes" else [""])
         ]
         views = [self._narrowed(whole, query) for whole in wholes]
-        # A snapshot and its caveats are those of all taps, as a page's findings are.
+        # A snapshot is that of all taps.
         manifests = [manifest for whole in wholes for manifest in whole.manifests.values()]
         if name == "pin":
             shown = {"day": manifests[0].day, "version": manifests[0].version, "files": manifests[0].files}
             return msgspec.json.encode(
-                shown | {"snapshot": _snapshot_id(manifests[0]), "caveats": wholes[0].caveats()}
+                shown | {"snapshot": _snapshot_id(manifests[0]), "caveats": views[0].caveats()}
             )
         if name not in PANELS and name != "changes":
             raise NotFound(f"the console has no panel {name!r}")
@@ -236,5 +236,6 @@ def _shorten_bad_request(record: logging.LogRecord) -> bool:
 
 def _snapshot_id(manifest: Manifest) -> str:
     """A withdrawn sign-off or a new doubt changes no cell, but it does change caveats and findings."""
-    caveats = sha256(repr((manifest.unsigned_taps, manifest.doubtful)).encode()).hexdigest()[:16]
+    marks = manifest.unsigned_taps, manifest.doubtful, manifest.silences
+    caveats = sha256(repr(marks).encode()).hexdigest()[:16]
     return f"{manifest.day}.{manifest.version}.{manifest.cutoff}.{manifest.created_s}.{caveats}"

@@ -77,9 +77,9 @@ class Days:
     async def find_manifest(self, call: api.FindManifest) -> api.Found:
         day = self._index.day(call.day)
         found = day.find(version=call.version, so_far=call.so_far)
-        return api.Found(
-            found.manifest.ref, found.manifest.digest, self._doubts.covers(day), found.withdrawn, day.expired
-        )
+        silences = {name: tap.silence_s for name, tap in self._state.taps.items() if tap.silence_s}
+        ref, digest = found.manifest.ref, found.manifest.digest
+        return api.Found(ref, digest, self._doubts.covers(day), found.withdrawn, day.expired, silences)
 
     async def list_receipts(self, call: api.ListReceipts) -> list[Listed]:
         has_more = call.start + call.after < self._index.day(call.day).receipts

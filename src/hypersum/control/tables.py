@@ -213,6 +213,8 @@ class Tables:
         if not call.listed and (unknown := [name for name in names if name not in self.taps]):
             raise NotFound(f"there is no tap {unknown[0]!r}: see `hypersum tap list`")
         taps = (self.taps.get(name) or api.Tap(name, False, 0) for name in names)
+        if call.silence_s is not None:
+            taps = (replace(tap, silence_s=call.silence_s) for tap in taps)
         yield from self._put_taps(*(replace(tap, listed=call.listed) for tap in taps))
 
     def _put_taps(self, *taps: api.Tap) -> Iterator[Effect]:

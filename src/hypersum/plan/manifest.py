@@ -80,6 +80,20 @@ class Overlap(Struct, frozen=True):
     other: str
 
 
+class Gap(Struct, frozen=True, array_like=True, gc=False):
+    """A stretch of a day in which a tap has fewer files than writers: see `plan/coverage.py`."""
+
+    start_s: int  # From midnight.
+    end_s: int  # Half-open.
+    lacking: int  # The most files that it lacks at once.
+    writers: int
+    edge_s: int = 0  # So much of each end may be an ordinary wait for the next packet.
+
+    @property
+    def length_s(self) -> int:
+        return self.end_s - self.start_s
+
+
 class Manifest(Struct, frozen=True):
     """A snapshot of the day's receipts 1 to `cutoff`."""
 
@@ -99,6 +113,9 @@ class Manifest(Struct, frozen=True):
     doubtful: bool = False  # Never stored: a cluster's reader sets it if the day may lack captures.
     format: int = FORMAT_VERSION
     expired: int = 0  # Never stored either: the first so many receipts' captures are no longer kept.
+    gaps: dict[str, tuple[Gap, ...]] | None = None  # Of the taps that have some. None before release 0.7.0.
+    of_cluster: bool = False  # Never stored: a cluster's reader sets it. Its days are meant to be whole.
+    silences: dict[str, int] = {}  # Never stored either: the seconds of each `tap add --silence`.
 
     @property
     def files(self) -> int:

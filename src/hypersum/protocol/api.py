@@ -250,6 +250,7 @@ class Found(Part, frozen=True):
     doubtful: bool = False
     withdrawn: tuple[str, ...] = ()  # Taps whose sign-offs were withdrawn after it was written.
     expired: int = 0  # The captures of the day's first so many receipts are no longer kept.
+    silences: dict[str, int] = {}  # The `silence_s` of the taps that have one.
 
 
 class ClusterStatus(Struct, frozen=True):
@@ -270,6 +271,7 @@ class Tap(Struct, frozen=True):
     last_heard_s: float
     newest_packet_s: float = 0  # The latest time in its acknowledged packets, or 0 before the first.
     live: bool = False  # It is sending its open files, so more should follow within seconds.
+    silence_s: int = 0  # The operator's word that its link falls silent for so long. No shorter gap is told.
 
     def lag_s(self, now_s: float) -> float | None:
         return max(0, now_s - self.newest_packet_s) if self.newest_packet_s else None
@@ -422,6 +424,7 @@ class SetTap(Change[None], frozen=True):
     listed: bool
     # Set in the same step, so that no day falls due in between.
     others: Annotated[tuple[Name, ...], Meta(max_length=1000)] = ()
+    silence_s: Annotated[int, Meta(ge=0, le=86400)] | None = None  # None leaves each tap's as it is.
 
     @property
     def subject(self) -> tuple[str, ...]:

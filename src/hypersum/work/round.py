@@ -13,6 +13,7 @@ from itertools import chain, count, pairwise
 from hypersum.plan import records, snapshot
 from hypersum.plan.bands import NO_HOMES, Band, Shape, Worker, plan_bands
 from hypersum.plan.compaction import Compaction
+from hypersum.plan.coverage import Coverage
 from hypersum.plan.credit import credited, repeating_heads
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Manifest, Overlap, Page, Part, Period, ReceiptList, TapHours
@@ -40,6 +41,7 @@ class Contents:
     rules: tuple[int, ...] = ()
     overlaps: tuple[Overlap, ...] = ()
     left_out: tuple[int, ...] = ()
+    coverage: Coverage | None = None  # Only a round has it: one that starts from the store works it out.
 
     @property
     def is_bare(self) -> bool:
@@ -172,7 +174,15 @@ class Round:
             [r for number, r in numbered.items() if number not in new.left_out],
             {**base.pages, **changed},
         )
-        await self.site.compute(lambda: snapshot.check(self.day, pages, added, base.pages))
+
+        def check_and_cover() -> Coverage:
+            snapshot.check(self.day, pages, added, base.pages)
+            if base.coverage and not recredited:
+                return base.coverage.adding(self.day, added)
+            included = (r for number, r in enumerate(earlier, 1) if number not in base.left_out)
+            return Coverage().adding(self.day, recredited or chain(included, added))
+
+        coverage = await self.site.compute(check_and_cover)
         self.note("checked")
         overlaps = (Overlap(r.tap, r.name, other) for r in added for other in r.overlaps)
         return Contents(
@@ -184,6 +194,7 @@ class Round:
             rules=tuple(sorted({*base.rules, *(rule for receipt in added for rule in receipt.rules)})),
             overlaps=(*base.overlaps, *overlaps)[:MAX_OVERLAPS],
             left_out=new.left_out,
+            coverage=coverage,
         )
 
     async def _add_leaves(
@@ -268,6 +279,7 @@ class Round:
             rules=contents.rules,
             overlaps=contents.overlaps,
             left_out=contents.left_out,
+            gaps=dict(contents.coverage.gaps) if contents.coverage else None,
         )
         [root] = await save_parts(self.site, f"{self.prefix}.manifest", [records.encode(manifest)])
         packets = sum(sum(tap.packets) for tap in contents.taps.values())

@@ -138,8 +138,9 @@ class Store(Public):
         many = [day] if isinstance(day, str) or not isinstance(day, Iterable) else day
         days = ",".join(each.day if isinstance(each, DayInfo) else str(each) for each in many)
         selection = Selection.parse(days, version=version and index(version), so_far=bool(so_far))
-        view = View.open(self._source, selection)
-        for caveat in () if so_far else view.shortfalls():
+        opened = Day(View.open(self._source, selection), self._max_cells)
+        if tap is not None:
+            opened = opened.tap(*[tap] if isinstance(tap, str) else tap)
+        for caveat in () if so_far else opened._view.shortfalls():
             warnings.warn(caveat, stacklevel=2)
-        whole = Day(view, self._max_cells)
-        return whole if tap is None else whole.tap(*[tap] if isinstance(tap, str) else tap)
+        return opened

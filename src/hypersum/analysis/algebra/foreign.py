@@ -21,6 +21,7 @@ import pyarrow.parquet
 from hypersum.analysis.addresses import Words, words_of
 from hypersum.analysis.algebra.assoc import Assoc
 from hypersum.analysis.algebra.terms import Held, Values, check_size, collected, extra, in_range, valued
+from hypersum.analysis.export.notes import read_notes
 from hypersum.analysis.export.pairs import digest_of, find_rest, is_leftover, rest_of
 from hypersum.analysis.export.provenance import REST_SUFFIX, is_own, noted_digest, noted_rest, noted_rollup
 from hypersum.analysis.notation import V4, V6, parse_range, prefix_length
@@ -146,6 +147,7 @@ class _Reader:
             return
         with path.open("rb") as stream:
             head = stream.read(_HEAD_BYTES)
+        self._caveats += read_notes(path)
         if head.startswith(b"PAR1"):
             self._add_parquet(path)
         elif head.startswith(b"%%MatrixMarket"):

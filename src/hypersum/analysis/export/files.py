@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.export import provenance, text
 from hypersum.analysis.export.grb import write_grb
+from hypersum.analysis.export.notes import noting
 from hypersum.analysis.export.output import is_stream, writing
 from hypersum.analysis.export.pairs import rest_of, writing_pair
 from hypersum.analysis.export.provenance import REST_SUFFIX
@@ -42,9 +43,16 @@ def export(
     each: Literal["hour", "day"] | None = None,
 ) -> Path | None:
     """Write to `out`, or to standard output. Return the file of the cells that didn't fit, if any."""
-    rollup = view.selection.rollup
     if each and kind not in ("csv", "parquet"):
         raise HypersumError(f"{kind} has no column for the {each}: use csv or parquet, or a file for each")
+    with noting(out, [] if kind == "parquet" else view.notes()):  # Parquet holds them itself.
+        return _write(view, kind, out, key, each)
+
+
+def _write(
+    view: View, kind: str, out: Path | None, key: bytes | None, each: Literal["hour", "day"] | None
+) -> Path | None:
+    rollup = view.selection.rollup
 
     def cells_of(view: View) -> Iterator[Cells]:
         if key is None:

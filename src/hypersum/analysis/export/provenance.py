@@ -33,12 +33,14 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
         "so_far": chosen.so_far,
         **({"tap": list(chosen.taps)} if chosen.taps else {}),
     }
+    gaps = {caveat.day: caveat.gaps for caveat in view.notes() if caveat.gaps}
     return {
         "hypersum.day": days_text(chosen.days),
         "hypersum.version": ",".join(str(manifest.version) for manifest in view.manifests.values()),
         "hypersum.selection": msgspec.json.encode(selection).decode(),
         "hypersum.anonymized": "true" if anonymized else "false",
         "hypersum.caveats": msgspec.json.encode(view.caveats()).decode(),
+        **({"hypersum.gaps": msgspec.json.encode(gaps).decode()} if gaps else {}),
     }
 
 

@@ -32,7 +32,7 @@ class Overview(Struct, frozen=True):
     counting_rules: tuple[int, ...]
     overlaps: tuple[Overlap, ...]
     left_out: int  # Lost files that a salvage has left out.
-    may_be_incomplete: bool
+    may_be_incomplete: bool  # For any reason.
 
 
 def overview(view: View, day: str) -> Overview:
@@ -58,5 +58,5 @@ def overview(view: View, day: str) -> Overview:
         counting_rules=manifest.rules,
         overlaps=manifest.overlaps,
         left_out=len(manifest.left_out),
-        may_be_incomplete=manifest.doubtful,
+        may_be_incomplete=bool(view.where(days=(day,)).shortfalls()),
     )

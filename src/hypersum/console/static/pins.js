@@ -48,7 +48,8 @@ export async function pinDay(day, version, state, days, signal) {
 
   // A page that is in use isn't drawn again, but a new caveat can't wait. The first of "so far" names a snapshot.
   const addCaveats = async () => {
-    const fresh = (await get("pin", { day: pin.day, version: query.version }, signal)).caveats.slice(Number(soFar));
+    const again = await get("pin", { day: pin.day, version: query.version, ...filtersOf(state) }, signal);
+    const fresh = again.caveats.slice(Number(soFar));
     notes.append(...caveats(fresh.filter((text) => ![...notes.children].some((shown) => shown.textContent === text))));
   };
   const isWrong = (all) => {

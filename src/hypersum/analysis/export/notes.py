@@ -1,0 +1,63 @@
+"""FILE.caveats.txt, which says what may be missing from an export whose format has no place for that."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+
+from hypersum.analysis.caveats import Caveat, clock_text
+from hypersum.analysis.export.output import is_stream, writing
+from hypersum.errors import HypersumError
+
+SUFFIX = ".caveats.txt"
+_DETAIL = "  "  # Begins a line that only spells out the caveat above it.
+
+
+def notes_of(export: Path) -> Path:
+    return export.with_name(export.name + SUFFIX)
+
+
+@contextmanager
+def noting(out: Path | None, caveats: Sequence[Caveat]) -> Iterator[None]:
+    """Put the caveats beside the file that the block writes, or remove those of an earlier export.
+
+    New ones come before the export and old ones go after it, so a kill never leaves it without any.
+    """
+    if out is None or is_stream(out):
+        yield
+        return
+    path = notes_of(out)
+    if not caveats:
+        yield
+        if path.is_file():
+            path.unlink()
+        return
+    if is_stream(path):
+        raise HypersumError(f"{path} is not a file, so it can't be replaced: export to another name")
+
+    def write(data: bytes) -> None:
+        with writing(path, like=(out,)) as file:
+            file.write(data)
+
+    before = path.read_bytes() if path.exists() else None
+    write("".join(f"{line}\n" for caveat in caveats for line in _lines(caveat)).encode())
+    try:
+        yield
+    except BaseException:
+        path.unlink() if before is None else write(before)
+        raise
+
+
+def _lines(caveat: Caveat) -> Iterator[str]:
+    """The recipient can't ask the store, so every tap and gap is listed."""
+    yield " ".join(caveat.text.splitlines())
+    for tap in caveat.taps:
+        times = (f" {clock_text(start_s)}-{clock_text(end_s)}" for start_s, end_s in caveat.gaps.get(tap, ()))
+        yield f"{_DETAIL}{tap}{''.join(times)}"
+
+
+def read_notes(export: Path) -> list[str]:
+    """Return the caveats that lie beside an export, if any."""
+    if not (path := notes_of(export)).is_file():
+        return []
+    lines = path.read_text("utf-8", "replace").splitlines()
+    return [line for line in lines if line and not line.startswith(_DETAIL)]
