@@ -134,8 +134,7 @@ def test_python_and_the_console_are_told(store):
     with console(store) as running:
         assert running.get("pin", day=DAY)[1]["caveats"] == [NOTE]
         assert running.get("filling", day=DAY)[1]["caveats"] == [NOTE]
-        for narrowed in {"tap": "west"}, {"hour": "3"}:
-            assert running.get("pin", day=DAY, **narrowed)[1]["caveats"] == []
+        assert running.get("pin", day=DAY, hour="3")[1]["caveats"] == []
 
 
 def test_only_the_reader_of_an_earlier_release_s_manifest_reads_the_receipts(client):

@@ -123,7 +123,7 @@ def test_so_far_still_says_that_its_day_was_deleted_when_that_fills_again(browse
 
 
 def test_a_withdrawn_sign_off_reaches_an_open_page(browser, admin, running):
-    admin.call(api.SetTap("east", listed=True))
+    admin.call(api.SetTap("east", listed=True, silence_s=DAY_S))
     send(admin, MONDAY, 3)
     admin.call(api.SignOff("east", MONDAY), busy_s=30)
     admin.publish(MONDAY)
@@ -148,6 +148,7 @@ def test_a_failed_panel_is_asked_for_again(browser, admin, running):
 @pytest.mark.parametrize("as_appends", [True, False])
 def test_filling_has_one_row_for_a_file_that_grew(browser, admin, running, tmp_path, as_appends):
     packets = [(start_s(MONDAY) + n, "10.0.0.1", "10.0.0.2", 200) for n in range(3)]
+    admin.call(api.SetTap("east", listed=True, silence_s=DAY_S))
     (path := tmp_path / "one.pcap").touch()
     chain = Chain(path, Past.GROWING)
     for count in 1, 2, 3:
@@ -159,6 +160,7 @@ def test_filling_has_one_row_for_a_file_that_grew(browser, admin, running, tmp_p
         else:
             admin.upload("east", path.name, path)
     admin.upload("east", "one.pcap", pcap([(start_s(MONDAY) + 9, "10.0.0.3", "10.0.0.2", 5)]))
+    admin.call(api.SignOff("east", MONDAY), busy_s=30)
     admin.publish(MONDAY)
     sign_in(browser, running, "view=filling")
     wait_for(browser, ".figures", "Packets included605")
@@ -212,7 +214,7 @@ def test_a_folder_that_is_built_again_with_as_many_packets_is_another_day(browse
 def signed(admin):
     """A published day that both of its taps have signed off."""
     for number, tap in enumerate(["east", "west"]):
-        admin.call(api.SetTap(tap, listed=True))
+        admin.call(api.SetTap(tap, listed=True, silence_s=DAY_S))
         admin.upload(tap, "a.pcap", pcap([(start_s(MONDAY), f"10.0.0.{number}", "10.9.9.9", 3 + number)]))
         admin.call(api.SignOff(tap, MONDAY), busy_s=30)
     admin.publish(MONDAY)

@@ -153,7 +153,7 @@ def test_an_hour_that_repeats_is_no_second_writer_and_hides_no_later_loss():
 def test_the_order_and_the_rounds_in_which_receipts_come_change_nothing():
     rng = random.Random(4)
     files = [file for n in range(3) for file in rotated(600, n, 7 * n)] + [busy("w", 0, HOUR, tap="west")]
-    files = rng.sample(files[:-1], len(files) - 10) + [files[-1], VOID]
+    files = [*rng.sample(files[:-1], len(files) - 10), files[-1], VOID]
     whole, coverage = Coverage().adding(DAY, files), Coverage()
     rng.shuffle(files)
     for at in range(0, len(files), 50):

@@ -108,12 +108,12 @@ class Console:
             self._open(source, query, side) for side in (["", "against_"] if name == "changes" else [""])
         ]
         views = [self._narrowed(whole, query) for whole in wholes]
-        # A snapshot is that of all taps.
+        # A snapshot and its caveats are those of all taps, as a page's findings are.
         manifests = [manifest for whole in wholes for manifest in whole.manifests.values()]
         if name == "pin":
             shown = {"day": manifests[0].day, "version": manifests[0].version, "files": manifests[0].files}
             return msgspec.json.encode(
-                shown | {"snapshot": _snapshot_id(manifests[0]), "caveats": views[0].caveats()}
+                shown | {"snapshot": _snapshot_id(manifests[0]), "caveats": wholes[0].caveats()}
             )
         if name not in PANELS and name != "changes":
             raise NotFound(f"the console has no panel {name!r}")

@@ -13,7 +13,7 @@ repeated safely, and answers or fails with Unavailable within `CALL_S`.
 import re
 from typing import Annotated, ClassVar, Generic, Literal, Self, TypeVar
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 from msgspec.structs import force_setattr, replace
 
 from hypersum.plan.manifest import DayInfo, Part
@@ -250,7 +250,7 @@ class Found(Part, frozen=True):
     doubtful: bool = False
     withdrawn: tuple[str, ...] = ()  # Taps whose sign-offs were withdrawn after it was written.
     expired: int = 0  # The captures of the day's first so many receipts are no longer kept.
-    silences: dict[str, int] = {}  # The `silence_s` of the taps that have one.
+    silences: dict[str, int] = field(default_factory=dict)  # The `silence_s` of the taps that have one.
 
 
 class ClusterStatus(Struct, frozen=True):

@@ -1,5 +1,8 @@
 """FILE.caveats.txt, which says what may be missing from an export whose format has no place for that."""
 
+# ruff: noqa: PTH113 (unlike pathlib's, this test doesn't raise if the name is too long)
+
+import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -28,7 +31,7 @@ def noting(out: Path | None, caveats: Sequence[Caveat]) -> Iterator[None]:
     path = notes_of(out)
     if not caveats:
         yield
-        if path.is_file():
+        if os.path.isfile(path):
             path.unlink()
         return
     if is_stream(path):
@@ -57,7 +60,7 @@ def _lines(caveat: Caveat) -> Iterator[str]:
 
 def read_notes(export: Path) -> list[str]:
     """Return the caveats that lie beside an export, if any."""
-    if not (path := notes_of(export)).is_file():
+    if not os.path.isfile(path := notes_of(export)):
         return []
     lines = path.read_text("utf-8", "replace").splitlines()
     return [line for line in lines if line and not line.startswith(_DETAIL)]
