@@ -52,6 +52,7 @@ _IP_VERSIONS = {0x0800: 4, 0x86DD: 6}
 _ERF_STEP_S = 3600  # Between a file's first records.
 _UNPACK = "unpack it, and give the captures in it"
 _CONVERT = "convert it with `editcap -F pcapng`"
+_STENOREAD = "which is not supported: write its packets as pcap with `stenoread`"
 # Where a magic stands, the magic, and what to tell the user.
 _OTHER_FORMS = (
     (257, b"ustar\0", f"a tar archive: {_UNPACK}"),
@@ -62,6 +63,8 @@ _OTHER_FORMS = (
     (0, b"snoop\0\0\0", f"a snoop capture, which is not supported: {_CONVERT}"),
     (0, b"GMBU", f"a Network Monitor capture, which is not supported: {_CONVERT}"),
     (0, b"XCP\0", f"a NetXRay capture, which is not supported: {_CONVERT}"),
+    # A block of Linux's packet ring: its version, and the size of its header.
+    (0, b"\2\0\0\0\x30\0\0\0", f"a file of Stenographer's TPACKET_V3 blocks, {_STENOREAD}"),
     (0, b"tcpdump: ", "tcpdump's messages, perhaps mixed with a capture: keep its standard error apart"),
 )
 _MATRIX_FORMS = {

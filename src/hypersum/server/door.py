@@ -147,6 +147,12 @@ class Door:
 
 
 class _Connection(web.RequestHandler):
+    """aiohttp has no public hook for a request that it can't parse, or for the time after a reply.
+
+    So this overrides `handle_error` and `finish_response`, which it doesn't document. Were it to stop
+    calling them, nothing would fail but tests/upload/test_door.py. So pyproject.toml pins its series.
+    """
+
     def __init__(self, door: Door, server: web.Server) -> None:
         super().__init__(
             server,

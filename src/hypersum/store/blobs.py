@@ -283,7 +283,7 @@ class Blobs:
                 raise Corrupt(f"{ref.blob}: {error}") from error
 
     def is_sound(self, name: str, *, from_disk: bool = False) -> bool:
-        """Only `from_disk` does it check what would be left after a restart, and not the page cache."""
+        """`from_disk` reads past the page cache, though not past ZFS's own cache: see `direct`."""
         with self.open(name) as payload:
             return matches_trailer(payload, from_disk)
 

@@ -2,6 +2,9 @@
 
 A capture is written once and seldom read. On a virtual machine, filling fresh pages of the cache with it cost
 3.5 ns a byte, which is more than counting it. Direct I/O costs 0.1 (journal/backlog.md).
+
+It is a request, and nothing says whether it was met. ZFS up to 2.2 takes it and still reads from its own
+cache, which no process can empty (journal/outside-assumptions.md).
 """
 
 import fcntl
