@@ -4,6 +4,7 @@ from itertools import count
 
 import pytest
 
+from hypersum.client import removal
 from hypersum.periods import day_of
 from tests.client.fakes import Fakes
 
@@ -31,3 +32,9 @@ def _own_state(tmp_path_factory, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("cache")))
     monkeypatch.delenv("HYPERSUM_STORE", raising=False)
+
+
+@pytest.fixture
+def as_if_rotated(monkeypatch):
+    """Have watchers take each file's writer to have begun another, for tests of what follows a removal."""
+    monkeypatch.setattr(removal, "latest_files", lambda _: set())

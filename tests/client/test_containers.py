@@ -144,6 +144,7 @@ def watch_for(cluster, spool, *times_s):
 
 
 @pytest.mark.slow
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_day_is_signed_off_once_the_same_spool_is_reached_through_another_process(container):
     cluster, midnight_s, spool = NotingCluster(), start_s(TUESDAY), container()
     enter = ["nsenter", "--mount", "--target", spool.parts[2], "sh", "-c", "echo && exec cat"]

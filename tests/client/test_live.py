@@ -139,6 +139,7 @@ def tap(tmp_path, cluster, past_day):
 
 
 @pytest.mark.parametrize("form", ["pcap", "pcap-nano-big-endian", "pcapng", "pcapng-big-endian", "erf"])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_each_whole_record_is_sent_once_while_the_file_is_open(tap, form):
     capture = Capture(tap.noon_s, form=form)
     tap.open("a.pcap")
@@ -155,6 +156,7 @@ def test_each_whole_record_is_sent_once_while_the_file_is_open(tap, form):
     assert (line.packets, line.new_packets, line.cut_short) == (600, 560, False)
 
 
+@pytest.mark.usefixtures("as_if_rotated")
 def test_interfaces_and_sections_that_come_later_in_a_pcapng_file_hold_for_later_appends(tap):
     capture, little, big = Capture(tap.noon_s, 400), forms.Ng(), forms.Ng(">")
     parts = [forms.pcapng(capture.packets[:100]), little.interface(resolution=9)]
@@ -175,6 +177,7 @@ def test_interfaces_and_sections_that_come_later_in_a_pcapng_file_hold_for_later
 
 @pytest.mark.parametrize("codec", ["gzip", "zstd"])
 @pytest.mark.parametrize("remove_sent", [False, True])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_file_that_is_compressed_at_once_is_finished_and_not_sent_again(tap, codec, remove_sent):
     tap.remove_sent, capture = remove_sent, Capture(tap.noon_s)
     tap.restart()
@@ -191,6 +194,7 @@ def test_a_file_that_is_compressed_at_once_is_finished_and_not_sent_again(tap, c
     assert tap.names() == ([] if remove_sent else names)
 
 
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_closed_file_that_differs_from_its_appends_is_not_removed_unsent(tap):
     capture = Capture(tap.noon_s)
     tap.follow(capture, [200, 600])
@@ -203,6 +207,7 @@ def test_a_closed_file_that_differs_from_its_appends_is_not_removed_unsent(tap):
     assert (tap.link.sent[2:], tap.names()) == ([("a.pcap", 0, 600)], [])
 
 
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_restart_goes_on_from_its_notes_and_removes_nothing_on_their_word(tap):
     capture = Capture(tap.noon_s)
     tap.follow(capture, [200])
@@ -250,6 +255,7 @@ def test_a_truncated_name_never_splices_two_captures(tap, restart, shared, size)
 
 
 @pytest.mark.parametrize("zeros", [0, 5000])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_power_cut_that_shortens_the_file_loses_nothing_acknowledged(tap, zeros):
     capture = Capture(tap.noon_s)
     tap.follow(capture, [200, 400, 600])
@@ -408,6 +414,7 @@ def test_each_window_of_a_chain_is_reported_once(tap):
 
 
 @pytest.mark.parametrize("seed", range(12))
+@pytest.mark.usefixtures("as_if_rotated")
 def test_any_mix_of_mishaps_counts_each_packet_once(tap, seed):
     draw, truth = random.Random(seed), Counter()
     tap.remove_sent, tap.now_s = draw.random() < 0.6, start_s(tap.day) + DAY_S + 7200
@@ -503,6 +510,7 @@ def with_another_link_type(mark):
     [with_another_link_type, lambda mark: replace(mark, ack=replace(mark.ack, days=("2020-01-0v",)))],
     ids=["link type", "day"],
 )
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_damaged_mark_is_reported_and_its_file_sent_from_the_beginning(tap, damage):
     capture = Capture(tap.noon_s)
     tap.follow(capture, [200])

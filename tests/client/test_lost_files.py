@@ -499,6 +499,7 @@ def test_an_unreadable_file_that_is_refused_while_open_holds_its_day_until_it_is
 
 @pytest.mark.parametrize(("written", "reserved"), [(0, 0), (10, 0), (24, 0), (30, 0), (0, 4096), (24, 4096)])
 @pytest.mark.parametrize("pretend", [None, pretend_hidden_writers, pretend_nfs])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_an_open_file_that_is_long_without_a_packet_holds_nothing_once_it_is_sent(
     spool, monkeypatch, written, reserved, pretend
 ):
@@ -515,6 +516,7 @@ def test_an_open_file_that_is_long_without_a_packet_holds_nothing_once_it_is_sen
 
 @pytest.mark.parametrize("is_readable", [False, True])
 @pytest.mark.parametrize("changes", [False, True])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_refused_file_that_was_renamed_and_corrected_holds_nothing_once_it_goes(
     spool, is_readable, changes
 ):
@@ -601,6 +603,7 @@ def test_a_holed_file_holds_nothing_once_its_whole_copy_is_sent_whatever_its_tim
     assert signs_monday_off(spool) == (remover != "another"), spool.notes
 
 
+@pytest.mark.usefixtures("as_if_rotated")
 def test_holed_files_are_no_series_of_dumpcaps_names(spool):
     for number in 1, 2, 3:
         name, data = f"ring_0000{number}_2027010400000{number}.pcap", capture_at(MONDAY, 300 + number)
@@ -628,6 +631,7 @@ def test_files_that_send_removes_while_the_watcher_is_stopped_hold_nothing(spool
     assert signs_monday_off(spool)
 
 
+@pytest.mark.usefixtures("as_if_rotated")
 def test_the_notes_are_on_the_disk_before_a_sent_file_is_removed(spool, monkeypatch):
     path, synced = spool.folder / "east/b.pcap", []
 
@@ -643,6 +647,7 @@ def test_the_notes_are_on_the_disk_before_a_sent_file_is_removed(spool, monkeypa
 
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("before", [0, 300])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_an_open_file_that_leaves_the_folder_is_followed_to_its_end(tap, tmp_path, before, restarts):
     tap.follow(capture := Capture(tap.noon_s), [before])
     (tap.folder / "a.pcap").rename(tmp_path / "a.pcap")
@@ -684,6 +689,7 @@ def test_a_sign_off_with_no_time_to_wait_is_asked_for_once(fakes):
     assert node.asked.count("sign-off") == 1
 
 
+@pytest.mark.usefixtures("as_if_rotated")
 def test_an_append_for_which_no_room_is_made_holds_up_no_other_tap(spool, monkeypatch):
     upload, tries, refusal = spool.upload, [], "no room is made for it"
 

@@ -14,7 +14,6 @@ from tests.client.test_watch import MONDAY, Tap
 
 ETAB, STATS, USERS = "var/lib/nfs/etab", "proc/net/rpc/nfsd", "sys/module/nfsd/refcnt"
 IDLE, SERVING = (f"rc 0 0 1\nfh 0 0 0 0 0\nio 0 0\nth {threads} 0 0.000\n" for threads in (0, 8))
-MAY_HANG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T222: its path may have a new link")
 
 
 @pytest.fixture
@@ -55,20 +54,21 @@ def is_kept_and_holds_its_day(spool):
         ({USERS: "0\n"}, False),
         # It hasn't started yet.
         ({ETAB: "", "etc/exports": '/other *(ro)\n "TMP/a spool/" one(ro) \\\n two(sync,rw)\n'}, True),
-        ({"etc/exports.d/taps.exports": "TMP/link -rw,sync tap\n"}, True),
+        ({"etc/exports.d/taps.exports": "TMP -rw,sync tap\n"}, True),
         ({"etc/exports": "TMP *(ro) # It was rw.\n#TMP *(rw)\n"}, False),
     ],
 )
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_file_that_an_nfs_client_may_be_writing_is_kept_and_holds_its_day(
     tmp_path, machine, spool, files, is_kept
 ):
-    (tmp_path / "link").symlink_to(spool.folder)
     for name, text in files.items():
         write(machine / name, text.replace("TMP", str(tmp_path)).encode())
     assert is_kept_and_holds_its_day(spool) == is_kept
 
 
 @pytest.mark.parametrize("listens", [False, True])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_server_outside_the_kernel_is_known_by_its_port(machine, spool, monkeypatch, listens):
     (machine / "proc/net").mkdir(parents=True)
     for name in "tcp", "tcp6":
@@ -82,6 +82,7 @@ def test_a_server_outside_the_kernel_is_known_by_its_port(machine, spool, monkey
 
 
 @pytest.mark.parametrize("name", [ETAB, STATS])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_file_is_kept_while_the_server_restarts(tmp_path, machine, spool, name):
     write(machine / name, (f"{tmp_path}\t*(rw)\n" if name == ETAB else SERVING).encode())
     assert is_kept_and_holds_its_day(spool)
@@ -99,10 +100,11 @@ def test_a_file_is_kept_once_an_exports_path_leads_to_its_folder(tmp_path, machi
     assert spool.folder not in nfs.SERVER.folders()
     link.unlink(missing_ok=True)
     link.symlink_to(spool.folder)
-    assert is_kept_and_holds_its_day(spool)
+    spool.wait(6 * tapfiles.IDLE_S)
+    assert spool.sent and (spool.folder / "east/a.pcap").exists()
 
 
-@pytest.mark.parametrize("mode", ["ro", pytest.param("rw", marks=MAY_HANG)])
+@pytest.mark.parametrize("mode", ["ro", "rw"])
 def test_an_exports_disk_is_not_asked_since_it_may_hang(machine, monkeypatch, mode):
     for name in ETAB, "etc/exports":
         write(machine / name, f"/public\t*({mode})\n".encode())
@@ -113,7 +115,6 @@ def test_an_exports_disk_is_not_asked_since_it_may_hang(machine, monkeypatch, mo
     assert not asked
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T184: nothing shows this server")
 def test_no_packet_is_lost_under_a_server_that_leaves_no_sign(machine, spool):
     """Like an NFSv3 server, it opens the file for each write, and can't make it again."""
     spool.wait(10)

@@ -45,6 +45,7 @@ def test_a_capture_that_is_copied_over_another_in_place_is_never_joined_to_it(ta
 
 
 @pytest.mark.parametrize("spare", [0, 2**20])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_reserved_zeros_never_finish_a_record(tap, writer, spare):
     capture = Capture(tap.noon_s)
     capture.packets[-1] = (capture.packets[-1][0], capture.packets[-1][1] + b"payload")
@@ -61,6 +62,7 @@ def test_reserved_zeros_never_finish_a_record(tap, writer, spare):
     assert (tap.names(), tap.cells()) == ([], capture.cells())
 
 
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_writer_that_fills_its_room_between_two_reads_leaves_no_hole(tap, writer, monkeypatch):
     capture, pread = Capture(tap.noon_s), os.pread
     capture.packets = [(second, frame.ljust(1000, b"U")[:1000]) for second, frame in capture.packets]

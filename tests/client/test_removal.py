@@ -37,6 +37,7 @@ def copy_with_times(path, data):
 
 
 @pytest.mark.parametrize("remove_sent", [False, True])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_another_capture_with_a_sent_files_inode_size_and_time_is_sent(tmp_path, remove_sent):
     spool = test_watch.Tap(tmp_path / "east")
     spool.restart(remove_sent=remove_sent)
@@ -83,6 +84,7 @@ def test_nothing_is_removed_where_a_lease_may_not_know_of_the_writer(tmp_path, m
 
 
 @pytest.mark.parametrize("remove_sent", [False, True])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_followed_file_that_is_spooled_again_after_its_day_was_deleted_is_sent(tap, remove_sent):
     tap.remove_sent, capture = remove_sent, Capture(tap.noon_s)
     tap.restart()
@@ -96,6 +98,7 @@ def test_a_followed_file_that_is_spooled_again_after_its_day_was_deleted_is_sent
 
 
 @pytest.mark.parametrize("codec", [None, "gzip"])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_an_open_file_that_gains_nothing_after_its_day_was_deleted_is_sent_again(tap, codec):
     capture = Capture(tap.noon_s)
     tap.open("a.pcap")
@@ -108,6 +111,7 @@ def test_an_open_file_that_gains_nothing_after_its_day_was_deleted_is_sent_again
 
 
 @pytest.mark.parametrize("followed", [False, True])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_removal_that_had_to_wait_needs_the_clusters_word_again(tap, monkeypatch, followed):
     def refuse(*_, **__):
         raise HypersumError("read-only file system")
@@ -168,6 +172,7 @@ def append_after_removal(path, data, noted):
 
 @pytest.mark.parametrize("name", ["a.pcap", "a.pcap.gz"])
 @pytest.mark.parametrize("watches", [False, True])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_file_that_a_removal_left_with_a_hole_gives_way_and_goes_only_with_its_whole_copy(
     tmp_path, watches, name, monkeypatch
 ):
@@ -202,6 +207,7 @@ def test_an_open_file_with_a_hole_and_a_file_with_other_damage_keep_their_names(
 
 
 @pytest.mark.parametrize("is_whole", [False, True])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_file_with_a_hole_goes_with_a_compressed_whole_copy_that_is_sent_first(tmp_path, is_whole):
     spool, capture = test_watch.Tap(tmp_path / "east"), Capture(10**9)
     append_after_removal(spool.folder / "a.pcap", capture.data(300), len(capture.data(200)))

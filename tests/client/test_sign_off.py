@@ -87,6 +87,7 @@ def test_an_idle_open_file_with_packets_of_the_day_is_named_once(tap):
     assert not tap.link.signed and sum("a.pcap, which is open" in note for note in tap.notes) == 1
 
 
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_stray_packet_that_is_sent_again_after_midnight_does_not_show_that_the_tap_has_moved_on(tap):
     midnight_s = start_s(tap.day) + DAY_S
     tap.now_s, capture = midnight_s - 30, Capture(midnight_s - 60, 41)
@@ -139,6 +140,7 @@ def signs_off(tap):
 
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("followed", [False, True])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_deleted_day_is_not_signed_off_until_it_has_all_its_files_again(tap, followed, restarts):
     first, second = Capture(tap.noon_s), Capture(tap.noon_s + 100, seed=1)
     tap.follow(first, [200, 600] if followed else [])
@@ -162,6 +164,7 @@ def test_a_deleted_day_is_not_signed_off_until_it_has_all_its_files_again(tap, f
 
 
 @pytest.mark.parametrize("notes", ["whole", "cut down", "of 0.5.0"])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_late_file_does_not_sign_off_a_day_that_was_deleted_after_its_sign_off(tap, notes, monkeypatch):
     monkeypatch.setattr(sent_log, "KEPT_FILES", 0 if notes == "cut down" else 10)
     tap.now_s += DAY_S
@@ -217,6 +220,7 @@ def test_a_tap_that_lost_nothing_signs_a_deleted_day_off(tap):
     assert signs_off(tap)
 
 
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_deleted_day_waits_for_a_file_that_was_credited_to_another_tap(tap):
     tap.link.upload("west", "a.pcap", data := Capture(tap.noon_s).data())
     write(tap.folder / "a.pcap", data)
@@ -245,6 +249,7 @@ def test_a_file_that_was_credited_to_another_tap_makes_up_for_none_of_this_ones(
 
 
 @pytest.mark.parametrize("followed", [False, True])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_corrected_file_takes_the_place_of_one_that_began_at_the_same_instant(tap, followed):
     tap.now_s += DAY_S
     write(tap.folder / "next.pcap", Capture(tap.now_s).data())
@@ -313,6 +318,7 @@ def test_a_stray_packet_in_a_copy_that_grows_does_not_show_that_the_tap_has_move
     assert spool.signed == [("east", MONDAY)]
 
 
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_stray_packet_in_a_backlog_does_not_show_that_the_tap_has_moved_on(tmp_path):
     spool, capture = test_watch.Tap(tmp_path / "east"), Capture(start_s(MONDAY))
     capture.packets[300] = (start_s(TUESDAY), capture.packets[300][1])

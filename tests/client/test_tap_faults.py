@@ -109,7 +109,8 @@ class Site:
         self.cluster = local.up(self.cluster.directory)
 
     def wait_until_removed(self):
-        wait_for(lambda: not any(self.spool.iterdir()), "the removal of every file")
+        wait_for(self.is_all_sent, "the acknowledgement of every packet")
+        wait_for(lambda: len(list(self.spool.iterdir())) == 1, "the removal of every file but the latest")
 
 
 @pytest.mark.slow
@@ -118,6 +119,9 @@ def test_every_removed_files_packets_are_in_the_version_that_the_sign_off_publis
     site = Site(start_cluster(5), tmp_path)
     client, truths = Cluster(site.cluster.client_file), {}
     client.call(api.SetTap("east", listed=True))
+    site.is_all_sent = lambda: all(
+        client.call(api.GetDay(day)).packets == truths[day].total() for day in truths
+    )
     faults = [site.killed, site.killed_with_damaged_notes, site.disk_full, site.clock_ahead]
     faults += [site.folder_away, site.node_paused, site.cluster_down]
 

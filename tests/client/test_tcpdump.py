@@ -63,7 +63,12 @@ def test_every_packet_counts_once_through_a_crash_and_an_outage(start_cluster, t
         time.sleep(1)  # For tcpdump to take the last packet from the kernel.
         tcpdump.send_signal(signal.SIGINT)
         assert f"{PACKETS} packets captured".encode() in tcpdump.communicate()[1]
-        wait_for(lambda: not any(folder.iterdir()), "removal of every file")
+        wait_for(
+            lambda: len({path.name.partition(".pcap")[0] for path in folder.iterdir()}) == 1, "the removals"
+        )
+        wait_for(
+            lambda: sum(day.packets for day in client.call(api.GetStatus()).days) >= PACKETS, "the last file"
+        )
         assert watcher.poll() is None
 
     days = client.call(api.GetStatus()).days

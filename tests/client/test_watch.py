@@ -67,14 +67,19 @@ def pcap(day, size=20):
     return Traffic(day, size).pcap()
 
 
+def at_dawn(day):
+    """Return a file that comes before those of `pcap`, so that they can be one writer's."""
+    return forms.pcap([(second - 6 * 3600, frame) for second, frame in Traffic(day, 20).packets])
+
+
 def test_an_open_file_is_not_removed_until_it_is_closed(tap):
     tap.restart(remove_sent=True)
     with tap.open("a.pcap", pcap(TUESDAY)):
-        tap.add("newer.pcap", pcap(TUESDAY, 5))
+        tap.add("newer.pcap", pcap(WEDNESDAY, 5))
         tap.wait(100)
-        assert (tap.sent, tap.names()) == ([("a.pcap", 20), ("newer.pcap", 5)], ["a.pcap"])
+        assert (tap.sent, tap.names()) == ([("a.pcap", 20), ("newer.pcap", 5)], ["a.pcap", "newer.pcap"])
     tap.wait()
-    assert (tap.sent[2:], tap.names()) == ([("a.pcap", 20)], [])
+    assert (tap.sent[2:], tap.names()) == ([("a.pcap", 20)], ["newer.pcap"])
 
 
 def test_a_quiet_taps_open_file_is_sent_but_neither_removed_nor_signed_off(tap):
@@ -85,7 +90,7 @@ def test_a_quiet_taps_open_file_is_sent_but_neither_removed_nor_signed_off(tap):
         assert (tap.sent, tap.names(), tap.signed) == ([("a.pcap", 8)], ["a.pcap"], [])
         file.write(traffic.pcap()[len(traffic.pcap(8)) :])
     tap.wait()
-    assert (tap.sent[1:], tap.names()) == ([("a.pcap", 20)], [])
+    assert (tap.sent[1:], tap.names()) == ([("a.pcap", 20)], ["a.pcap"])
 
 
 def test_nothing_is_removed_or_signed_off_during_hours_of_outage(tap):
@@ -97,11 +102,11 @@ def test_nothing_is_removed_or_signed_off_during_hours_of_outage(tap):
     assert (tap.names(), tap.signed) == (["a.pcap", "b.pcap"], [])
     tap.up = True
     tap.wait()
-    assert (tap.names(), tap.signed) == ([], [("east", MONDAY)])
+    assert (tap.names(), tap.signed) == (["b.pcap"], [("east", MONDAY)])
 
 
 def test_a_restart_sends_only_what_changed_and_still_signs_off(tap):
-    tap.add("a.pcap", pcap(MONDAY))
+    tap.add("a.pcap", at_dawn(MONDAY))
     tap.add("reused.pcap", pcap(MONDAY, 5))
     tap.wait()
     tap.add("reused.pcap", pcap(TUESDAY, 5))
@@ -144,7 +149,7 @@ def test_a_refused_file_is_kept_and_holds_back_only_its_own_days(tap):
     for day in (MONDAY, TUESDAY, WEDNESDAY):
         tap.add(f"{day}.pcap", pcap(day))
     tap.wait(1000)
-    assert (tap.names(), len(tap.errors), tap.signed) == (["bad.pcap"], 1, [("east", TUESDAY)])
+    assert "bad.pcap" in tap.names() and (len(tap.errors), tap.signed) == (1, [("east", TUESDAY)])
 
 
 def test_only_the_compressed_file_is_sent(tap):
@@ -160,7 +165,7 @@ def test_only_the_compressed_file_is_sent(tap):
 def test_another_users_files_are_sent_by_rotation_but_never_removed(tap, monkeypatch):
     monkeypatch.setattr(writers, "is_local", lambda _: False)
     tap.restart(remove_sent=True)
-    tap.add("a.pcap", pcap(TUESDAY))
+    tap.add("a.pcap", at_dawn(TUESDAY))
     tap.add("b.pcap", pcap(TUESDAY, 5))
     tap.wait()
     assert (tap.sent, tap.names()) == ([("a.pcap", 20), ("b.pcap", 5)], ["a.pcap", "b.pcap"])
@@ -187,7 +192,7 @@ def test_a_watcher_that_cannot_keep_notes_still_works(tap, tmp_path, monkeypatch
     tap.add("a.pcap", pcap(MONDAY))
     tap.add("b.pcap", pcap(TUESDAY))
     tap.wait()
-    assert (tap.names(), tap.signed) == ([], [("east", MONDAY)])
+    assert (tap.names(), tap.signed) == (["b.pcap"], [("east", MONDAY)])
 
 
 def test_a_folder_that_goes_missing_is_waited_for(tap):
@@ -203,7 +208,7 @@ def test_a_folder_that_goes_missing_is_waited_for(tap):
 )
 @pytest.mark.parametrize("copied", [0, 500])
 def test_a_day_waits_for_a_file_that_is_being_copied(tap, temporary, copied):
-    tap.add("a.pcap", pcap(MONDAY))
+    tap.add("a.pcap", at_dawn(MONDAY))
     tap.add("c.pcap", pcap(TUESDAY))
     with tap.open(temporary, pcap(MONDAY, 30)[:copied]) as file:
         tap.wait(3600)
@@ -239,6 +244,7 @@ def test_an_unreadable_folder_stops_no_file_and_only_delays_the_sign_off(tap, mo
 
 @pytest.mark.parametrize("remove_sent", [False, True])
 @pytest.mark.parametrize("outage_s", [0, 3600])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_compressor_that_keeps_its_input_costs_one_upload(tap, remove_sent, outage_s):
     tap.restart(remove_sent=remove_sent)
     tap.up = False
@@ -256,6 +262,7 @@ def test_a_compressor_that_keeps_its_input_costs_one_upload(tap, remove_sent, ou
 @pytest.mark.parametrize(
     "other", [Traffic(MONDAY, 20).pcap(8), Traffic(MONDAY, 20, seed=1).pcap()], ids=["start", "other"]
 )
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_file_is_sent_if_its_compressed_namesake_differs(tap, other):
     tap.restart(remove_sent=True)
     tap.add("a.pcap", pcap(MONDAY))

@@ -16,9 +16,10 @@ import pytest
 from hypersum.client import sent_log, tapfiles, watch
 from hypersum.client.sending import Sender, send
 from hypersum.errors import Denied, HypersumError
-from hypersum.periods import DAY_S
-from tests.client.commands import COMMAND, Traffic, wait_for, write
-from tests.client.test_watch import MONDAY, TUESDAY, WEDNESDAY, Tap, pcap, tap  # noqa: F401
+from hypersum.periods import DAY_S, start_s
+from tests.client.commands import COMMAND, wait_for, write
+from tests.client.test_live import Capture
+from tests.client.test_watch import MONDAY, TUESDAY, WEDNESDAY, Tap, at_dawn, pcap, tap  # noqa: F401
 
 
 def fail_with(error):
@@ -38,7 +39,7 @@ def two_days_are_sent_and_one_signed_off(tap):
     tap.add("a.pcap", pcap(MONDAY))
     tap.add("b.pcap", pcap(TUESDAY))
     tap.wait(10)
-    return (tap.names(), tap.signed) == ([], [("east", MONDAY)])
+    return (tap.names(), tap.signed) == (["b.pcap"], [("east", MONDAY)])
 
 
 def test_a_full_log_stops_nothing(tap):
@@ -58,9 +59,9 @@ def test_a_sign_off_that_is_refused_is_reported_once_and_tried_later(tap, monkey
     with monkeypatch.context() as patch:
         patch.setattr(tap, "sign_off", fail_with(HypersumError("it hasn't begun")))
         two_days_are_sent_and_one_signed_off(tap)
-        tap.add("c.pcap", pcap(TUESDAY, 5))
+        tap.add("c.pcap", pcap(WEDNESDAY, 5))
         tap.wait(1000)
-    assert (tap.names(), sum("hasn't begun" in note for note in notes)) == ([], 1)
+    assert (tap.names(), sum("hasn't begun" in note for note in notes)) == (["c.pcap"], 1)
     tap.wait(1000)
     assert tap.signed == [("east", MONDAY)]
 
@@ -121,7 +122,7 @@ def test_a_missing_folder_is_named_once_and_holds_only_the_sign_offs(tap):
     tap.watcher = watch.Watcher(sender, [tap.folder, west], remove_sent=True, clock=lambda: tap.now_s)
     west.rmdir()
     assert not two_days_are_sent_and_one_signed_off(tap)
-    assert (len(tap.sent), tap.names(), tap.signed) == (2, [], [])
+    assert (len(tap.sent), tap.names(), tap.signed) == (2, ["b.pcap"], [])
     assert sum(str(west) in note for note in notes) == 1
     west.mkdir()
     tap.wait()
@@ -131,13 +132,14 @@ def test_a_missing_folder_is_named_once_and_holds_only_the_sign_offs(tap):
 def test_a_watcher_goes_on_when_nothing_reads_its_output(cluster, past_day, tmp_path):
     reading, writing = os.pipe()
     os.write(writing, bytes(fcntl.fcntl(writing, fcntl.F_GETPIPE_SZ)))
-    first = write(tmp_path / "east/a.pcap", pcap(past_day))
+    first = write(tmp_path / "east/a.pcap", at_dawn(past_day))
     words = ["send", "--watch", "--remove-sent", first.parent, "--store", cluster.client_file]
     with (tmp_path / "notes").open("wb") as notes:
         watcher = subprocess.Popen([*COMMAND, *words], stdout=writing, stderr=notes)
     try:
-        wait_for(lambda: not first.exists(), "the first file's removal")
         second = write(tmp_path / "east/b.pcap", pcap(past_day, 30))
+        wait_for(lambda: not first.exists(), "the first file's removal")
+        write(tmp_path / "east/c.pcap", Capture(start_s(past_day) + 20 * 3600).data())
         wait_for(lambda: not second.exists(), "the second file's removal")
     finally:
         watcher.kill()
@@ -151,11 +153,11 @@ def test_a_watcher_goes_on_when_nothing_reads_its_terminal(cluster, past_day, tm
     reading, writing = pty.openpty()
     spool = tmp_path / "east"
     for number in range(150):  # Their lines are more than a terminal holds.
-        write(spool / f"{number:0200}.pcap", Traffic(past_day, 2, number).pcap())
+        write(spool / f"{number:0200}.pcap", Capture(start_s(past_day) + number, 2, number).data())
     words = ["send", "--watch", "--remove-sent", spool, "--store", cluster.client_file]
     watcher = subprocess.Popen([*COMMAND, *words], stdout=writing, stderr=subprocess.DEVNULL)
     try:
-        wait_for(lambda: not any(spool.iterdir()), "the files' removal")
+        wait_for(lambda: len(list(spool.iterdir())) == 1, "the removal of all but the latest")
     finally:
         watcher.kill()
         watcher.wait()
@@ -184,6 +186,7 @@ def test_a_link_whose_disk_goes_missing_holds_the_sign_off(tmp_path, link):
 
 @pytest.mark.parametrize("target", ["a.pcap", "snort.log.1799020800", "trace7"])
 @pytest.mark.parametrize("name", ["latest", "latest.pcap"])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_link_to_a_file_that_has_been_removed_holds_nothing(tmp_path, name, target):
     spool = Tap(tmp_path / "east")
     spool.restart(remove_sent=True)
@@ -199,7 +202,7 @@ def test_a_disk_that_is_no_longer_mounted_holds_the_days_that_it_may_have(tmp_pa
     spool = Tap(tmp_path / "east")
     mounted = {spool.folder}
     monkeypatch.setattr(tapfiles, "is_mounted", mounted.__contains__)
-    spool.add("a.pcap", pcap(MONDAY))
+    spool.add("a.pcap", at_dawn(MONDAY))
     spool.add("b.pcap.part", pcap(MONDAY, 5))
     spool.wait()
     spool.folder.rename(tmp_path / "away")
@@ -221,6 +224,7 @@ def test_a_disk_that_is_no_longer_mounted_holds_the_days_that_it_may_have(tmp_pa
 
 
 @pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_day_that_a_wrong_clock_reached_does_not_count_when_it_comes(tap, restarts):
     tap.restart(remove_sent=True)
     tap.add("wrong.pcap", pcap(TUESDAY))
@@ -252,6 +256,7 @@ def test_a_volume_that_shows_the_hosts_empty_folder_holds_the_days_of_its_disk(t
     assert tap.signed == [("east", MONDAY)]
 
 
+@pytest.mark.usefixtures("as_if_rotated")
 def test_a_day_that_a_wrong_clock_reached_does_not_count_for_a_watcher_that_starts_in_it(tap):
     tap.restart(remove_sent=True)
     tap.add("a.pcap", pcap(MONDAY))
@@ -278,6 +283,7 @@ def test_a_day_that_a_wrong_clock_reached_does_not_count_for_a_watcher_that_was_
     assert tap.signed == [("east", MONDAY)]
 
 
+@pytest.mark.usefixtures("as_if_rotated")
 def test_another_disk_with_the_same_inode_at_its_top_holds_the_days_of_the_first(tap, monkeypatch):
     monkeypatch.setattr(tapfiles, "is_mounted", tap.folder.__eq__)
     tap.restart(remove_sent=True)

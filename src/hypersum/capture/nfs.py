@@ -29,9 +29,8 @@ class Server:
         """A server that runs though no table has an export is another container's, or outside the kernel."""
         if (now_s := time.monotonic()) - self._looked_s >= LOOK_S:
             if exports := list(self._exports()):
-                # A link may come or change at any time. Following it asks the export's disk, which may hang.
-                writable = {folder for folder, is_writable in exports if is_writable}
-                self._folders |= {Path(os.path.realpath(folder)) for folder in writable}
+                # Links in their paths aren't followed, since that asks the export's disk, which may hang.
+                self._folders |= {folder for folder, is_writable in exports if is_writable}
             elif self._runs_in_the_kernel() or self._listens():
                 self._folders |= {Path("/")}
             self._looked_s = now_s

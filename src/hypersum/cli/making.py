@@ -102,7 +102,8 @@ def send(
         bool, typer.Option("--watch", help="Follow folders that tcpdump rotates into, and sign days off.")
     ] = False,
     remove_sent: Annotated[
-        bool, typer.Option("--remove-sent", help="Remove each file once it is acknowledged.")
+        bool,
+        typer.Option("--remove-sent", help="Remove acknowledged files. --watch keeps each writer's latest."),
     ] = False,
     jobs: Annotated[int, typer.Option(min=1, max=256, help="The most files to send at once.")] = 8,
     timeout_s: Timeout = 600,

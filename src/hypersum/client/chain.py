@@ -211,5 +211,6 @@ def _joined(earlier: Ack, ack: Ack) -> Ack:
         days=tuple(sorted({*earlier.days, *ack.days})),
         overlaps=tuple(dict.fromkeys((*earlier.overlaps, *ack.overlaps))),
         lives=earlier.lives | ack.lives,
+        last_s=max(earlier.last_s, ack.last_s),
         uncredited=tuple(sorted({*earlier.uncredited}.difference(ack.days).union(ack.uncredited))),
     )

@@ -32,6 +32,7 @@ from hypersum.client.upload import Unfit
 from hypersum.client.workers import each
 from hypersum.errors import ChainEnded, Corrupt, Denied, HypersumError, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
+from hypersum.plan.receipt import Parent
 
 APPEND_S = 3.0  # With a round every four seconds, this puts a packet in a snapshot within ten.
 CHECK_BYTES = 2**27  # In one step, so that checking an hour's file holds up no append.
@@ -306,26 +307,26 @@ class Following:
             self.is_busy = True
             if not check.digest:
                 break
-            is_held = check.digest == check.mark.whole and self.is_held(path, check.mark)
+            is_held = check.digest == check.mark.whole and self.is_held(path, check.mark.parent)
             del self._checks[path]
             if is_held:
                 yield path, check.mark
             else:
                 self._declined[path] = check.stamp
 
-    def is_held(self, path: Path, mark: Mark) -> bool:
+    def is_held(self, path: Path, parent: Parent) -> bool:
         """The cluster takes an append only if each of the file's days holds all the packets before it."""
         sender, tap = self._sender, self._sender.tap_of(path)
         try:
             ack = sender.cluster.upload(
-                tap, names.name_of(path), NO_RECORDS, timeout_s=sender.timeout_s, parent=mark.parent
+                tap, names.name_of(path), NO_RECORDS, timeout_s=sender.timeout_s, parent=parent
             )
         except (Unavailable, Untrusted, Denied):
             raise
         except HypersumError:
-            self._log.drop_mark(tap, mark.parent.start)
+            self._log.drop_mark(tap, parent.start)
             return False
-        return ack.receipt == mark.parent.identity.hex()
+        return ack.receipt == parent.identity.hex()
 
 
 def _sight_of(track: _Track, size: int | None = None) -> Sight:

@@ -22,13 +22,14 @@ from hypersum.capture.files import uncompressed_name
 from hypersum.client.notes_file import DEBTS
 from hypersum.client.sent_log import SentLog, Table
 from hypersum.client.series import writer_of
-from hypersum.client.tapfiles import Stamp, day_at, first_time_us, is_set_aside
+from hypersum.client.tapfiles import Stamp, day_at, first_packet, is_set_aside
 from hypersum.errors import HypersumError
 
 KEPT_CAPTURES = 10_000  # Sent ones that have left the folder.
 BLIND_S = 3.0  # Between two looks. In a longer time, a ring may have turned.
 
 CaptureKey = tuple[str, int]  # Its tap, and its first packet's time in microseconds, or 0 if it has none yet.
+Beginning = tuple[str, int, str]  # The same, and that packet's identity.
 
 
 class Copy(Struct, frozen=True):
@@ -73,6 +74,7 @@ class Sight(NamedTuple):
     path: Path
     stamp: Stamp
     codec: str
+    head: str = ""  # The identity of its first packet, if that was read.
 
     @classmethod
     def of(cls, tap: str, path: Path, stamp: Stamp, handle: Path | None = None) -> "Sight":
@@ -80,7 +82,12 @@ class Sight(NamedTuple):
         codec = None
         with suppress(OSError), (handle or path).open("rb", buffering=0) as file:
             codec = codec_of(file.read(MAGIC_BYTES))
-        return cls((tap, first_time_us(handle or path) or 0), path, stamp, codec.name if codec else "")
+        first_us, head = first_packet(handle or path)
+        return cls((tap, first_us or 0), path, stamp, codec.name if codec else "", head)
+
+    @property
+    def beginning(self) -> Beginning:
+        return *self.key, self.head
 
     def day(self, now_s: float) -> str:
         return day_at(self.key[1] / 1e6 or min(self.stamp.modified_ns / 1e9, now_s))

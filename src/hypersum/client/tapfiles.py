@@ -200,6 +200,11 @@ def _opening_of(path: Path, _: Stamp) -> Opening | None:
 
 def first_time_us(path: Path) -> int | None:
     """Return the time of a file's first packet, if it can be read and has one."""
+    return first_packet(path)[0]
+
+
+def first_packet(path: Path) -> tuple[int | None, str]:
+    """Return its time and its identity. Two capture threads may begin in the same microsecond."""
     import numpy as np
 
     from hypersum.capture.cursor import Column, Cursor, describe
@@ -209,8 +214,9 @@ def first_time_us(path: Path) -> int | None:
     with suppress(HypersumError, OSError), path.open("rb") as file:
         cursor, details = Cursor(file, None, last=True), np.empty(1, DETAIL)
         if cursor.step(1, details) and cursor.window.latest_s != UNTIMED:
-            return int(describe(cursor.records.data, details)[Column.TIME_US][0])
-    return None
+            time_us = int(describe(cursor.records.data, details)[Column.TIME_US][0])
+            return time_us, cursor.window.position.identity.hex()
+    return None, ""
 
 
 def start_of(path: Path, stamp: Stamp) -> bytes | None:

@@ -15,24 +15,26 @@ from functools import cache
 from itertools import chain
 from math import inf
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import TypeVar
 
 from hypersum.capture.files import find_captures, uncompressed_name
 from hypersum.capture.writers import Past, is_written_from
 from hypersum.client import tapfiles
 from hypersum.client.by_hand import SentByHand
-from hypersum.client.chain import Mark
 from hypersum.client.following import Following, Unsent
 from hypersum.client.gaps import Gaps
 from hypersum.client.moving_on import MovingOn
 from hypersum.client.notes_file import NotesFile
 from hypersum.client.owed import Owed, Sight
+from hypersum.client.removal import Removal
+from hypersum.client.rotations import Rotations
 from hypersum.client.sending import Outcome, Sender, Vanished
 from hypersum.client.sent_log import ANY_TAP, SentLog
 from hypersum.client.series import last_of_each_writer
 from hypersum.client.tapfiles import AHEAD_S, IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import VANISHED, Unfinished, survey
+from hypersum.client.watched import WatchedFile
 from hypersum.errors import Busy, Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.receipt import Ack
@@ -44,25 +46,8 @@ PEEK_S = 0.125
 PAUSE_S = 5.0  # After an outage.
 UNDER_WAY_S = 0.25  # Between tries of a sign-off, while another upload of its tap holds that up.
 DENIED_S = 30.0  # A refusal of the token must last this long, since a node may not have heard of it yet.
-CONFIRMED_S = 3.0  # How long the cluster's word allows a file's removal.
-
-
-@dataclass
-class _File:
-    """What is known of one content of a path. It is dropped when the stamp changes."""
-
-    stamp: Stamp
-    seen_s: float
-    state: Literal["new", "acknowledged", "refused"]
-    past: Past
-    sight: Sight
-    closed: bool = False
-    is_guessed: bool = False  # Linux won't say, so `closed` only means that its folder has a newer file.
-    is_unreadable: bool = False  # That has been reported.
-    is_named: bool = False  # As one that holds a sign-off up.
-    retry_s: float = 0
-    mark: Mark | None = None  # With this, the cluster can be asked again.
-    confirmed_s: float = -inf  # When the cluster said that it holds all of it.
+REMOVE_S = 1.0  # Between removals while a backlog is being sent.
+COVERED_S = 60  # A writer whose file ends so near midnight may have rotated there.
 
 
 @dataclass
@@ -94,7 +79,9 @@ class Watcher:
         self._moving, self._owed, self._gaps = MovingOn(clock()), Owed(self._log), Gaps(self._log)
         self._by_hand = SentByHand(sender.cluster.config.ca_certificate)
         self._following = Following(sender, self._log, self._moving, self._owed, clock)
-        self._files: dict[Path, _File] = {}
+        self._removal = Removal(sender, self._log, self._owed, self._following, clock)
+        self._rotations = Rotations(self._log)
+        self._files: dict[Path, WatchedFile] = {}
         self._unfinished: list[Unfinished] = []
         self._changes: dict[Path, int] = {}
         self._notes: set[str] = set()
@@ -102,7 +89,7 @@ class Watcher:
         self._scan_cost_s = 0.0
         self._finished: set[tuple[str, str]] = set()
         self._refusals: dict[tuple[str, str], _Refusal] = {}
-        self._has_scanned, self._stepped_s, self._ticked_s = False, clock(), time.monotonic()
+        self._scans, self._stepped_s, self._ticked_s = 0, clock(), time.monotonic()
         self._denied_s: float | None = None
 
     def close(self) -> None:
@@ -139,8 +126,7 @@ class Watcher:
             self._scan()
             self._scan_cost_s = time.process_time() - started_s
             self._follow()
-            for path, file in list(self._files.items()):
-                self._remove(path, file)
+            self._remove()
             self._sign_off()
             self._send()
             self._log.catch_up()
@@ -186,14 +172,15 @@ class Watcher:
         before, self._files = self._files, {}
         inodes = {file.stamp.inode: file for file in before.values()}
         arriving = {(item.tap or ANY_TAP, item.path.parent) for item in self._unfinished if item.stamp}
-        met = []
+        met, begun_at = [], {file.sight.beginning: file.begun_at for file in before.values()}
         for path, stamp in stamps.items():
             if not (file := before.get(path)) or file.stamp != stamp:
                 file = self._meet(path, stamp, inodes.get(stamp.inode))
+                file.begun_at = begun_at.get(file.sight.beginning, self._scans)
                 arriving.add((self._sender.tap_of(path), path.parent))
                 met += [file] * (file.state == "new")
             self._files[path] = file
-        self._has_scanned = True
+        self._scans += 1
         self._note_disks(arriving)
         if before.keys() - self._files.keys():
             self._log.keep_only(self._files)
@@ -201,12 +188,14 @@ class Watcher:
         self._ask_writers(list(asked))
         self._note_debts(met, asked.values(), began_s)
 
-    def _note_debts(self, met: Iterable[_File], changed: Iterable[_File], began_s: float) -> None:
+    def _note_debts(self, met: Sequence[WatchedFile], changed: Iterable[WatchedFile], began_s: float) -> None:
         now_s, removed = self._clock(), list(self._by_hand.news())
         self._gaps.note((sight for sight, _ in removed), now_s, is_elsewhere=lambda _: True)
         for sight, length in removed:
             self._owed.settle_removed(sight, length)
         present = [file.sight for file in self._files.values()]
+        for file in met:
+            self._rotations.note(file.sight.beginning, 0, now_s)
         self._gaps.note((file.sight for file in met), now_s, is_elsewhere=self._owed.knows, present=present)
         self._owed.look(present, began_s, now_s)
         for file in sorted(changed, key=lambda file: file.sight.codec):  # A compressor's input comes first.
@@ -248,15 +237,15 @@ class Watcher:
             file.is_guessed = writing is None
             file.closed, file.past = closed, Past.REUSED if closed else file.past
 
-    def _meet(self, path: Path, stamp: Stamp, earlier: _File | None) -> _File:
+    def _meet(self, path: Path, stamp: Stamp, earlier: WatchedFile | None) -> WatchedFile:
         """`earlier` is what the last scan found in the same inode."""
         # Nothing is removed on the log's word alone: the cluster acknowledges it again first.
         sent = not self._remove_sent and self._log.was_sent(path, stamp)
-        past = Past.EMPTIED if self._has_scanned else Past.UNKNOWN
+        past = Past.EMPTIED if self._scans else Past.UNKNOWN
         if earlier and stamp.size >= earlier.stamp.size:
             past = earlier.past
         sight = (self._owed.recall if sent else Sight.of)(self._sender.tap_of(path), path, stamp)
-        return _File(stamp, self._clock(), "acknowledged" if sent else "new", past, sight)
+        return WatchedFile(stamp, self._clock(), "acknowledged" if sent else "new", past, sight)
 
     def _follow(self) -> None:
         unsent = {
@@ -268,12 +257,12 @@ class Watcher:
             self._files[path].mark = mark
             self._acknowledge(path, self._files[path], mark.ack)
 
-    def _acknowledge(self, path: Path, file: _File, ack: Ack) -> None:
-        file.state, file.confirmed_s = "acknowledged", self._clock()
+    def _acknowledge(self, path: Path, file: WatchedFile, ack: Ack) -> None:
+        file.state, file.ack, file.confirmed_s = "acknowledged", ack, self._clock()
+        self._rotations.note(file.sight.beginning, file.last_s, file.confirmed_s)
         self._moving.note_arrival(self._sender.tap_of(path), path, ack.receipt, file.seen_s)
         self._owed.settle(file.sight, cut_short=ack.cut_short)
         self._log.record(path, file.stamp)
-        self._remove(path, file)
 
     def _send(self) -> None:
         now_s = self._clock()
@@ -289,12 +278,18 @@ class Watcher:
         ]
         originals = set(map(uncompressed_name, due))
         due = [path for path in due if path not in originals]
-        for outcome in self._sender.upload(due) if due else ():
+        if not due:
+            return
+        for outcome in self._sender.upload(due):
             if not isinstance(outcome.result, Vanished):
                 self._on_outcome(outcome, self._files[outcome.path])
                 self._sender.on_file(outcome.result)
+            if abs(self._clock() - now_s) >= REMOVE_S:
+                self._remove()
+                now_s = self._clock()
+        self._remove()
 
-    def _on_outcome(self, outcome: Outcome, file: _File) -> None:
+    def _on_outcome(self, outcome: Outcome, file: WatchedFile) -> None:
         if isinstance(outcome.result, Refused):
             file.state = "refused"
             self._owed.note_refusal(file.sight)
@@ -323,7 +318,7 @@ class Watcher:
             if last_s is not None:
                 self._moving.note_end(tap, ack.head, last_s, stamp.modified_ns / 1e9, now_s)
 
-    def _original_of(self, path: Path, file: _File) -> Path | None:
+    def _original_of(self, path: Path, file: WatchedFile) -> Path | None:
         """zstd and lz4 keep their input. It is acknowledged too, if it has the very same bytes."""
         original = uncompressed_name(path)
         if not original or not (kept := self._files.get(original)) or kept.state != "new":
@@ -334,38 +329,9 @@ class Watcher:
                 return original
         return None
 
-    def _remove(self, path: Path, file: _File) -> None:
-        now_s = self._clock()
-        if (
-            self._remove_sent
-            and file.state == "acknowledged"
-            and file.closed
-            and now_s >= max(file.retry_s, file.seen_s + SETTLE_S)
-            and not any(not f.closed and uncompressed_name(other) == path for other, f in self._files.items())
-        ):
-            confirmed = now_s - file.confirmed_s <= CONFIRMED_S
-            if file.mark and not confirmed:
-                confirmed = self._following.is_held(path, file.mark)
-            self._log.sync()
-            try:
-                if tapfiles.remove_sent(path, file.stamp, confirmed=confirmed, on_holed=self._settle_holed):
-                    del self._files[path]
-                    self._forget(path, file.mark)
-                else:
-                    file.closed = False  # The next scan will tell.
-            except HypersumError as error:
-                self._sender.on_file(error)
-                file.retry_s = self._clock() + RETRY_S
-
-    def _settle_holed(self, path: Path, stamp: Stamp) -> None:
-        self._owed.settle_removed(Sight((self._sender.tap_of(path), 0), path, stamp, ""), stamp.size)
-        self._log.sync()
-
-    def _forget(self, path: Path, mark: Mark | None) -> None:
-        """A copy that is spooled later is there to be sent again, as after a loss."""
-        self._log.forget(path)
-        if mark and not any(uncompressed_name(other) == path for other in self._files):
-            self._log.drop_mark(self._sender.tap_of(path), mark.parent.start)
+    def _remove(self) -> None:
+        if self._remove_sent:
+            self._removal.remove_due(self._files)
 
     def _sign_off(self) -> None:
         today = day_at(self._clock())
@@ -401,7 +367,7 @@ class Watcher:
             refusal.is_reported = True
             self._sender.on_note(f"{cause}; will keep trying")
 
-    def _is_being_compressed_into(self, path: Path, file: _File) -> bool:
+    def _is_being_compressed_into(self, path: Path, file: WatchedFile) -> bool:
         """Whether it is the copy that a compressor is making of an acknowledged file, which takes minutes."""
         original = uncompressed_name(path)
         if file.closed or not original or not (source := self._files.get(original)):
@@ -477,9 +443,16 @@ class Watcher:
             return False
         # The unsent files hold no packet of the day, so they needn't be acknowledged to show that it is over.
         reached = (item.day_reached(self._clock()) for item in unsent)
-        if any(later and day < later for later in chain([self._moving.reached(tap)], reached)):
-            return True
-        return self._moving.is_quiet(tap, day, (file.seen_s for file in files.values()), self._clock())
+        has_reached = any(later and day < later for later in chain([self._moving.reached(tap)], reached))
+        is_quiet = self._moving.is_quiet(tap, day, (file.seen_s for file in files.values()), self._clock())
+        if not (has_reached or is_quiet):
+            return False
+        open_keys = {file.sight.beginning for file in files.values() if not file.closed}
+        for writer in self._rotations.awaited(tap, end_s, open_keys, self._clock()):
+            if not (is_quiet and (self._clock() >= writer.overdue_s or writer.last_s >= end_s - COVERED_S)):
+                self._note_once(f"the sign-off of {day} waits for the next file of each of {tap}'s writers")
+                return False
+        return True
 
 
 def _heedless(report: Callable[[T], None], on_failure: Callable[[OSError], None]) -> Callable[[T], None]:

@@ -1,0 +1,133 @@
+"""Which files `send --watch --remove-sent` removes, and when.
+
+A file goes only after its writer has begun another. That no process has it open is not enough: a file server
+opens a file for each write, and its writer may be silent for any time in between.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from math import inf
+from pathlib import Path
+
+from hypersum.capture.files import uncompressed_name
+from hypersum.client import tapfiles
+from hypersum.client.following import Following
+from hypersum.client.owed import Beginning, Owed, Sight
+from hypersum.client.rotations import Span, may_be_latest
+from hypersum.client.sending import Sender
+from hypersum.client.sent_log import SentLog
+from hypersum.client.tapfiles import LATE_S, RETRY_S, SETTLE_S, Stamp
+from hypersum.client.watched import WatchedFile
+from hypersum.errors import HypersumError
+from hypersum.plan.receipt import Parent
+
+CONFIRMED_S = 3.0  # How long the cluster's word allows a file's removal.
+
+
+def latest_files(files: Mapping[Path, WatchedFile]) -> set[Path]:
+    """Return the files that may be their writers' latest. No writer is assumed to move to another folder."""
+    folders = defaultdict[Path, list[WatchedFile]](list)
+    for path, file in files.items():
+        folders[path.parent].append(file)
+    return {file.sight.path for folder in folders.values() for file in _latest_in(folder)}
+
+
+def _latest_in(files: Sequence[WatchedFile]) -> Iterator[WatchedFile]:
+    """A capture is known by its first packet, so a compressed or renamed copy is no new beginning."""
+    copies, empty = defaultdict[Beginning, list[WatchedFile]](list), list[WatchedFile]()
+    for file in files:
+        (copies[file.sight.beginning] if file.sight.head else empty).append(file)
+    spans = {
+        Span(first_us, max((file.last_s for file in same if file.closed), default=inf), head): same
+        for (_, first_us, head), same in copies.items()
+    }
+    latest = may_be_latest(spans)
+    # Until a closed file has been acknowledged its end is unknown, and with it how many writers there are.
+    unknown_s = min((span.first_s for span, same in spans.items() if all(map(_is_next, same))), default=inf)
+    for span, same in spans.items():
+        if span in latest or unknown_s + LATE_S < span.last_s:
+            yield from same
+    if copies:  # After a clock was set back, the capture that came last has earlier times than others.
+        yield from max(copies.values(), key=lambda same: (same[0].begun_at, same[0].stamp.modified_ns))
+    if empty:  # A file without a packet has only its own time. That can keep others, but lets none go.
+        for file in empty:
+            spans.setdefault(_moment_of(file.stamp), []).append(file)
+        for span in may_be_latest(spans):
+            yield from spans[span]
+
+
+def _is_next(file: WatchedFile) -> bool:
+    """Return whether it is about to be sent. One that has failed must not keep the spool from emptying."""
+    return file.closed and file.state == "new" and not file.retry_s
+
+
+def _moment_of(stamp: Stamp) -> Span:
+    """It is just long enough that files which were made together count as different writers'."""
+    return Span(stamp.modified_ns // 1000, stamp.modified_ns // 10**9 + LATE_S + 1)
+
+
+class Removal:
+    def __init__(
+        self, sender: Sender, log: SentLog, owed: Owed, following: Following, clock: Callable[[], float]
+    ) -> None:
+        self._sender, self._log, self._owed, self._following = sender, log, owed, following
+        self._clock = clock
+
+    def remove_due(self, files: dict[Path, WatchedFile]) -> None:
+        """Remove what may go, from its folder and from `files`."""
+        now_s = self._clock()
+        due = [
+            path
+            for path, file in files.items()
+            if file.state == "acknowledged"
+            and file.closed
+            and now_s >= max(file.retry_s, file.seen_s + SETTLE_S)
+        ]
+        if not due:
+            return
+        latest = latest_files(files)
+        being_compressed = {uncompressed_name(path) for path, file in files.items() if not file.closed}
+        self._log.sync()
+        for path in due:
+            file = files[path]
+            if path in latest:
+                file.was_latest = True
+            elif path not in being_compressed and self._remove(path, file):
+                del files[path]
+                self._log.forget(path)
+                # A copy that is spooled later is there to be sent again, as after a loss.
+                if file.mark and not any(uncompressed_name(other) == path for other in files):
+                    self._log.drop_mark(self._sender.tap_of(path), file.mark.parent.start)
+
+    def _remove(self, path: Path, file: WatchedFile) -> bool:
+        """Return whether it is gone."""
+        confirmed = self._clock() - file.confirmed_s <= CONFIRMED_S
+        if not confirmed and (parent := _as_parent(path, file)):
+            confirmed = self._following.is_held(path, parent)
+        was_latest, file.was_latest = file.was_latest, False
+        if was_latest and not confirmed and not file.is_guessed:
+            file.state = "new"  # It is too short to be asked about, or its day has been deleted meanwhile.
+            return False
+        try:
+            if tapfiles.remove_sent(path, file.stamp, confirmed=confirmed, on_holed=self._settle_holed):
+                return True
+            file.closed = False  # The next scan will tell.
+        except HypersumError as error:
+            self._sender.on_file(error)
+            file.retry_s = self._clock() + RETRY_S
+        return False
+
+    def _settle_holed(self, path: Path, stamp: Stamp) -> None:
+        self._owed.settle_removed(Sight((self._sender.tap_of(path), 0), path, stamp, ""), stamp.size)
+        self._log.sync()
+
+
+def _as_parent(path: Path, file: WatchedFile) -> Parent | None:
+    """Return what an append to the file would continue, by which the cluster can be asked about it."""
+    if file.mark:
+        return file.mark.parent
+    if file.is_guessed or not (ack := file.ack) or not (start := tapfiles.start_of(path, file.stamp)):
+        return None
+    identity = bytes.fromhex(ack.receipt)
+    days = tuple((day, identity) for day in ack.days)
+    return Parent(bytes.fromhex(ack.head), start, ack.packets, identity, ack.last_s, days)
