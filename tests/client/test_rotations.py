@@ -117,13 +117,14 @@ def test_a_quiet_threads_file_stays_while_another_thread_rotates(spool, quiet_en
     assert spool.names() == ["busy-3", "quiet-1"]
 
 
-def test_a_threads_file_without_a_packet_stays_and_one_writers_goes(spool):
-    spool.add("empty", covering(0, 1)[:24])
-    bring(spool, "a", 0, 300)
-    bring(spool, "b", 300, 600)
-    assert "empty" in spool.names()
-    bring(spool, "beside b", 400, 700)
-    assert "empty" not in spool.names()
+def test_a_file_without_a_packet_goes_once_another_has_begun(spool):
+    bring(spool, "a", -300, 0)
+    for name in "b", "c":
+        spool.add(name, covering(0, 1)[:24])
+        spool.wait(100)
+        assert spool.names() == ["a", name]
+    bring(spool, "d", 300, 600)
+    assert spool.names() == ["d"]
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -22,6 +22,7 @@ from hypersum.errors import HypersumError
 from hypersum.plan.receipt import Parent
 
 CONFIRMED_S = 3.0  # How long the cluster's word allows a file's removal.
+CLOSING_S = 3.0  # The kernel may keep a packet from its writer for a second or two.
 
 
 def latest_files(files: Mapping[Path, WatchedFile]) -> set[Path]:
@@ -49,21 +50,15 @@ def _latest_in(files: Sequence[WatchedFile]) -> Iterator[WatchedFile]:
             yield from same
     if copies:  # After a clock was set back, the capture that came last has earlier times than others.
         yield from max(copies.values(), key=lambda same: (same[0].begun_at, same[0].stamp.modified_ns))
-    if empty:  # A file without a packet has only its own time. That can keep others, but lets none go.
-        for file in empty:
-            spans.setdefault(_moment_of(file.stamp), []).append(file)
-        for span in may_be_latest(spans):
-            yield from spans[span]
+    # A file without a packet has only its own time, which is its closing if a packet made its writer rotate.
+    begun_s = max((span.first_s + CLOSING_S for span in spans), default=-inf)
+    newest_s = max((file.stamp.modified_ns / 1e9 for file in empty), default=-inf)
+    yield from (file for file in empty if file.stamp.modified_ns / 1e9 > max(begun_s, newest_s - CLOSING_S))
 
 
 def _is_next(file: WatchedFile) -> bool:
     """Return whether it is about to be sent. One that has failed must not keep the spool from emptying."""
     return file.closed and file.state == "new" and not file.retry_s
-
-
-def _moment_of(stamp: Stamp) -> Span:
-    """It is just long enough that files which were made together count as different writers'."""
-    return Span(stamp.modified_ns // 1000, stamp.modified_ns // 10**9 + LATE_S + 1)
 
 
 class Removal:
