@@ -2,6 +2,7 @@
 
 import json
 import warnings
+from itertools import product
 from unittest.mock import patch
 
 import pyarrow.parquet
@@ -13,8 +14,11 @@ from hypersum.analysis import caveats as made
 from hypersum.analysis.export.files import export
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
+from hypersum.build import build
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Unavailable
+from hypersum.generate.folder import write_files
+from hypersum.generate.traffic import Traffic, plan_files
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.manifest import Gap, Manifest, TapHours
 from hypersum.protocol import api
@@ -215,3 +219,35 @@ def test_400_taps_get_two_short_lines_and_all_are_in_the_structure():
 def test_what_a_filling_day_has_yet_to_receive_is_no_gap():
     [caveat] = told({"east": (Gap(60, 120, 1, 1), Gap(HOUR, DAY_S, 1, 1))}, version=0)
     assert caveat.gaps == {"east": [(60, 120)]}
+
+
+def test_capture_threads_get_no_warning_of_a_double_count(tmp_path):
+    (tmp_path / "east").mkdir()
+    for thread, hour in product(range(1, 5), range(3)):
+        (tmp_path / f"east/{thread}-{hour}.pcap").write_bytes(capture(DAY, hour, hour + 1, thread))
+    store = "--store", tmp_path / "store"
+    assert run("build", tmp_path / "east", "--out", store[1]).err == run("manifest", DAY, *store).err == ""
+    [line] = run("taps", DAY, *store).err.splitlines()
+    assert line.startswith("east: some files cover the same time, as threads' do")
+
+
+@pytest.mark.parametrize("command", ["send"])
+def test_a_tap_that_is_named_for_a_date_gets_one_note_of_the_option(store, tmp_path, command):
+    for day in "2026-04-01", "2026-04-02":
+        (folder := tmp_path / "north/dailylogs" / day).mkdir(parents=True)
+        (folder / "log.pcap").write_bytes(capture(day, 0, 1, 1))
+    words = (
+        command,
+        tmp_path / "north",
+        *(("--store", store) if command == "send" else ("--out", tmp_path / "out")),
+    )
+    [line] = [line for line in run(*words).err.splitlines() if "--tap" in line]
+    assert "its files count as the tap 2026-04-01" in line
+    assert "--tap" not in run(*words, "--tap", "north").err
+
+
+def test_a_generated_day_has_no_gap_though_its_bursts_fall_badly(tmp_path):
+    traffic = Traffic("2027-01-04", 1000, taps=1, seed=1)
+    write_files(traffic, plan_files(traffic), tmp_path / "taps", jobs=1)
+    build([tmp_path / "taps"], tmp_path / "store", jobs=1)
+    assert hypersum.open(tmp_path / "store").day(traffic.day).manifest.gaps == {}

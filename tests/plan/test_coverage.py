@@ -86,6 +86,16 @@ def test_one_lost_file_among_16_writers_is_a_gap(rotation_s, step_s, lost):
     assert (start, end) == (pytest.approx(times, abs=16) if step_s == 1 else times)
 
 
+@pytest.mark.parametrize(
+    ("rate", "rotation_s", "pause_s", "is_gap"),
+    [(20, 300, 10, False), (200, 300, 10, True), (20, 10, 10, True), (1, 300, 50, False), (1, 300, 60, True)],
+)
+def test_a_short_pause_is_a_gap_if_a_file_or_many_packets_would_fit(rate, rotation_s, pause_s, is_gap):
+    spans = [(at + pause_s * (at == HOUR), at + rotation_s) for at in range(0, DAY_S, rotation_s)]
+    files = [receipt(lo, [(lo, hi - 1, rate * (hi - lo))]) for lo, hi in spans if lo < hi]
+    assert gaps(files) == [(HOUR, HOUR + pause_s, 1, 1)] * is_gap
+
+
 def test_a_writer_that_ends_in_the_morning_is_missed_for_the_rest_of_the_day():
     files = [*rotated(HOUR, 0), *rotated(HOUR, 1), *rotated(HOUR, 2)[:4]]
     assert gaps(files) == [(4 * HOUR, DAY_S, 1, 3)]

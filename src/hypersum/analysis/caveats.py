@@ -160,7 +160,7 @@ def _gaps_text(day: str, gaps: Mapping[str, Sequence[Gap]]) -> str:
 
 def _tap_text(tap: str, gaps: Sequence[Gap]) -> str:
     shown = sorted(sorted(gaps, key=lambda gap: -gap.length_s)[:GAPS_SHOWN], key=lambda gap: gap.start_s)
-    times = " and ".join(f"from {clock_text(gap.start_s)} to {clock_text(gap.end_s)}" for gap in shown)
+    times = " and ".join(f"from {_clock_text(gap.start_s)} to {_clock_text(gap.end_s)}" for gap in shown)
     lacking, writers = max(gap.lacking for gap in shown), shown[0].writers
     what = f"{'up to ' * (lacking > 1)}{lacking} of its {writers} writers"
     more = len(gaps) - len(shown)
@@ -168,5 +168,9 @@ def _tap_text(tap: str, gaps: Sequence[Gap]) -> str:
     return f"{tap} has no file {f'of {what} ' * (writers > 1)}{times} UTC{rest}"
 
 
-def clock_text(seconds: int) -> str:
+def spans_text(spans: Sequence[tuple[int, int]]) -> str:
+    return " ".join(f"{_clock_text(start_s)}-{_clock_text(end_s)}" for start_s, end_s in spans)
+
+
+def _clock_text(seconds: int) -> str:
     return f"{seconds // 3600:02}:{seconds // 60 % 60:02}:{seconds % 60:02}"

@@ -119,10 +119,6 @@ def _cell(value: object) -> str:
     return "-" if value is None else printable(str(value))
 
 
-def overlap_text(file: str, other: str) -> str:
-    return f"{file} covers the same time as {other}: if one was cut from the other, those packets count twice"
-
-
 def count_text(count: int, noun: str) -> str:
     return f"{count:,} {noun}{'s' * (count != 1)}"
 

@@ -15,7 +15,6 @@ from msgspec.structs import astuple, replace
 from hypersum.cli.common import (
     Json,
     note,
-    overlap_text,
     print_json,
     print_json_list,
     print_table,
@@ -252,29 +251,23 @@ def _follow(choice: Choice, findings: "Search", state: Path, webhook: str | None
 @selects(without=CELL_OPTIONS)
 def taps(view: "View", as_json: Json = False) -> None:
     """Show each tap's packets by hour, its gaps and its clock skew."""
+    from hypersum.analysis.caveats import spans_text
     from hypersum.analysis.query.taps import taps as report
     from hypersum.capture.tunnels import tunnel_notice
 
     reports = report(view)
     for tap in reports:
-        for file, other in tap.overlaps:
-            note(f"{tap.tap}: {overlap_text(file, other)}")
+        for file, other in tap.overlaps[:1]:
+            note(f"{tap.tap}: some files cover the same time, as threads' do, such as {file} and {other}")
         if notice := tunnel_notice(tap.tunnelled, sum(tap.hours)):
             note(f"{tap.tap}: {notice}")
     if as_json:
         print_json(reports)
         return
-    rows = (
-        (r.day, r.tap, r.files, r.packets, r.skew_s, " ".join(f"{_clock(a)}-{_clock(b)}" for a, b in r.gaps))
-        for r in reports
-    )
+    rows = ((r.day, r.tap, r.files, r.packets, r.skew_s, spans_text(r.gaps)) for r in reports)
     print_table(("day", "tap", "files", "packets", "skew (s)", "gaps"), rows)
     print()
     hours = view.selection.hours
     print_table(
         ("day", "tap", *map(str, hours)), ((r.day, r.tap, *(r.hours[h] for h in hours)) for r in reports)
     )
-
-
-def _clock(seconds: int) -> str:
-    return f"{seconds // 3600:02}:{seconds // 60 % 60:02}"

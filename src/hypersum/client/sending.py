@@ -88,6 +88,7 @@ class Sender:
 
     def __post_init__(self) -> None:
         require_tap_name(self.tap)
+        self._has_doubted_tap = False
         self._unfit: dict[Path, tuple[object, api.AskForRoom]] = {}
 
     def tap_of(self, path: Path) -> str:
@@ -98,6 +99,10 @@ class Sender:
 
         Raises Unavailable, Untrusted or Denied at the end, once, if files were given up for that reason.
         """
+        files = (path for path in paths if not _names_a_descriptor(path))
+        if not (self.tap or self._has_doubted_tap) and (doubt := names.unlikely_tap(files)):
+            self._has_doubted_tap = True
+            self.on_note(doubt)
         outages: list[Unavailable | Untrusted] = []
         denials: dict[str, Denied] = {}
         large = threading.Semaphore(max(LARGE_AT_ONCE, len(os.sched_getaffinity(0)) // 2))

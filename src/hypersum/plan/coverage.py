@@ -3,6 +3,7 @@
     A file covers the time from its first packet to its last. A tap has as many writers as it had files
     open at once for three hours, or for half the time that it had any. A gap is a stretch with fewer
     files open, in which a writer would have seen over 20 packets, and which lasts 3 seconds or more.
+    Traffic comes in bursts, so one of under a minute and under half a usual file needs 1,000 packets.
 
 "Would have seen" goes by the slowest file around the stretch, so a quiet night has no gap. Only the
 receipts' times and counts are used: no name, no number of a file, and no order of arrival.
@@ -27,6 +28,7 @@ from hypersum.plan.receipt import Receipt
 
 GAP_PACKETS = 20
 MIN_GAP_S = 3
+PAUSE_S, PAUSE_PACKETS = 60, 1000
 PACE_PACKETS = 30  # The time between packets is measured over so many.
 EDGE_PACKETS = 5  # The time of so many, at each end of a gap, may be an ordinary wait for the next packet.
 ALIKE = 10  # One writer's pace seldom changes by more than this factor from a file to the next.
@@ -171,6 +173,11 @@ class _Spacing:
     def _rotation_s(self) -> float:
         return median(file.last_s - file.first_s for file in self._files)
 
+    def is_gap(self, length_s: float, spacing_s: float) -> bool:
+        if length_s < MIN_GAP_S or length_s <= GAP_PACKETS * spacing_s:
+            return False
+        return length_s >= min(PAUSE_S, self._rotation_s / 2, PAUSE_PACKETS * spacing_s)
+
     def near(self, file: _File, *, end: bool) -> float:
         first_s, last_s = file.hours[0][0], file.hours[-1][1]
         from_s = last_s if end else first_s
@@ -195,7 +202,7 @@ class _Stretch:
         self._explained_s: float = start_s  # Up to when it may be only pauses between files.
         self._files, self._logs = 0, 0.0  # Those that have begun in it, for their spacings' geometric mean.
 
-    def reach(self, at_s: int, spacing_s: float) -> None:
+    def reach(self, at_s: int, spacing_s: float, spacing: _Spacing) -> None:
         """Take in that a file begins, or with no spacing that the day ends.
 
         Slow writers' pauses between files can overlap for a whole night. So each file that begins
@@ -206,8 +213,7 @@ class _Stretch:
         if spacing_s:
             self._files, self._logs = self._files + 1, self._logs + log(spacing_s)
         self.spacing_s = max(self.before_s, exp(self._logs / self._files) if self._files else 0, spacing_s)
-        unexplained_s = at_s - self._explained_s
-        self.is_gap = unexplained_s >= MIN_GAP_S and unexplained_s > GAP_PACKETS * self.spacing_s
+        self.is_gap = spacing.is_gap(at_s - self._explained_s, self.spacing_s)
         self._explained_s = min(self._explained_s + spacing_s, at_s)
 
 
@@ -220,7 +226,7 @@ def _stretches(
     def begin(file: _File) -> float:
         spacing_s = spacing.near(file, end=False)
         for stretch in lacking:
-            stretch.reach(file.first_s, spacing_s)
+            stretch.reach(file.first_s, spacing_s, spacing)
         return spacing_s
 
     def pass_until(at_s: int) -> None:
@@ -249,7 +255,7 @@ def _stretches(
             spare += 1
     pass_until(DAY_S)
     for stretch in lacking:
-        stretch.reach(DAY_S, 0)
+        stretch.reach(DAY_S, 0, spacing)
         if stretch.is_gap:
             yield stretch, DAY_S
 

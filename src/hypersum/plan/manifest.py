@@ -73,7 +73,7 @@ class ReceiptList(Struct, frozen=True, array_like=True):
 
 
 class Overlap(Struct, frozen=True):
-    """Two files of a tap that cover the same time. Unless it saw two links, packets are counted twice."""
+    """Two files of a tap that cover the same time, as those of its capture threads do."""
 
     tap: str
     file: str

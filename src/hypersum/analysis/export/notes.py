@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
-from hypersum.analysis.caveats import Caveat, clock_text
+from hypersum.analysis.caveats import Caveat, spans_text
 from hypersum.analysis.export.output import is_stream, writing
 from hypersum.errors import HypersumError
 
@@ -54,8 +54,7 @@ def _lines(caveat: Caveat) -> Iterator[str]:
     """The recipient can't ask the store, so every tap and gap is listed."""
     yield " ".join(caveat.text.splitlines())
     for tap in caveat.taps:
-        times = (f" {clock_text(start_s)}-{clock_text(end_s)}" for start_s, end_s in caveat.gaps.get(tap, ()))
-        yield f"{_DETAIL}{tap}{''.join(times)}"
+        yield f"{_DETAIL}{tap} {spans_text(caveat.gaps.get(tap, ()))}".rstrip()
 
 
 def read_notes(export: Path) -> list[str]:

@@ -23,7 +23,7 @@ class TapReport(Struct, frozen=True):
     # None for files that were read from a folder, since they have no time of arrival.
     skew_s: int | None
     unsigned: bool  # It is listed, and had not signed the day off.
-    overlaps: list[tuple[str, str]]  # Its files that cover the same time, and so may repeat packets.
+    overlaps: list[tuple[str, str]]  # Its files that cover the same time, as those of capture threads do.
     tunnelled: dict[str, int]  # Packets whose addresses are those of a mirror tunnel, by its kind.
 
 
