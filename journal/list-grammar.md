@@ -34,13 +34,13 @@ The tests of 0.6.0 had 340 lists in their tables of cases, which favour odd ones
 
 | Now | Lists |
 | --- | --- |
-| Select the same | 55 |
+| Select the same | 56 |
 | Are refused, with choices to type | 137 |
 | Are refused, and need editing | 9 |
 | Are refused, as they were | 122 |
-| Are read, and were refused | 17 |
+| Are read, and were refused | 16 |
 
-None that both readers accept selects another set. The last 17 are the limit that the manual states: text such as `class C` is not interpreted, a JSON array of two addresses is two entries,
+None that both readers accept selects another set. The last 16 are the limit that the manual states: text such as `class C` is not interpreted, a JSON array of two addresses is two entries,
 a host name above the first address is a title, and a chosen column is the user's word. `python -m experiments.list_readers` compares the two readers.
 
 ## Speed

@@ -1,5 +1,6 @@
 """A page's figures are those of exactly what was typed, pasted or clicked."""
 
+import shutil
 import socket
 from urllib.parse import urlencode, urlsplit
 
@@ -131,6 +132,65 @@ def test_a_mapped_address_has_a_page_and_a_place_on_the_map(browser, running):
     assert [each.text for each in wait_for(browser, ".heat :is(.readout, .mistake)")] == [
         "4 packets. Click to zoom."
     ]
+
+
+def test_a_mapped_address_keeps_to_its_own_packets_on_every_page(browser, running):
+    sign_in(browser, running, f"view=host&address={MAPPED}")
+    click(browser, ".peers a", "Ports and bytes")
+    assert [cell.text for cell in wait_for(browser, ".drill td:last-child")] == ["4"]
+    open_link(browser, running, f"view=host&address={MAPPED}")
+    click(browser, ".title a", "Hunt in its row")
+    wait_for(browser, ".figures", "Packets4L")
+    open_link(browser, running, "rows=::ffff:10.0.0.0/120")
+    click(browser, ".window a", "Select")
+    wait_for(browser, ".figures", "Packets4L")
+    open_link(browser, running, f"src={MAPPED}")  # Typed, it still means both forms.
+    wait_for(browser, ".figures", "Packets204L")
+
+
+def test_a_list_that_is_too_long_is_refused_at_its_field(browser, running):
+    sign_in(browser, running)
+    fill = "arguments[0].value = '203.100.100.100\\n'.repeat(64_000); arguments[0].form.requestSubmit()"
+    browser.execute_script(fill, wait_for(browser, "[name=dst]")[0])
+    wait_for(browser, "label:has([name=dst]) .mistake", "too long")
+    click(browser, ".filters a", "Clear")
+    wait_for(browser, ".figures", "Packets1,741L")
+
+
+def test_the_address_box_applies_a_filter_that_was_typed(browser, running):
+    sign_in(browser, running)
+    type_in(browser, "src", "10.0.0.2")
+    enter(browser, "address", SERVER)
+    wait_for(browser, ".figures", "Packets received30S")
+
+
+@pytest.mark.parametrize(
+    ("asked", "field", "message"),
+    [
+        ({"fields": "colour"}, "fields", "'colour': the fields are"),
+        ({"from": "14:05", "to": "14:03"}, "to", "From must be before To"),
+    ],
+)
+def test_a_mistake_names_fields_and_not_options(running, asked, field, message):
+    _, body = running.get("drill", day=DAY, **asked)
+    assert body["field"] == field and body["error"].startswith(message)
+
+
+def test_a_click_on_an_hour_keeps_the_kind_of_finding(browser, running):
+    sign_in(browser, running)
+    click(browser, ".findings option", "scan")
+    wait_for(browser, ".hours .bar .target")[14].click()
+    wait_for(browser, ".figures", "Packets1,500L")
+    assert link(browser).items() >= {"hour": "14", "kind": "scan"}.items()
+
+
+def test_one_cause_is_given_once(browser, tmp_path):
+    store = publish(tmp_path, {(DAY, 3): USUAL})
+    shutil.rmtree(tmp_path / "captures")
+    with console(store) as running:
+        sign_in(browser, running, "tap=tap")
+        said = [each.text for each in wait_for(browser, ".content :is(.failure, .mistake)")]
+    assert said and len(said) == len(set(said))
 
 
 def test_an_overlong_token_is_refused_like_any_other_and_not_logged(browser, store, tmp_path):

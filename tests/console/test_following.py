@@ -5,6 +5,7 @@ import secrets
 import signal
 
 import pytest
+from selenium.webdriver.support.wait import WebDriverWait
 
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
@@ -72,6 +73,22 @@ def test_an_open_page_says_when_its_figures_are_no_longer_live(browser, cluster,
     finally:
         local.up(cluster.directory) if how == "stopped" else os.killpg(cluster.nodes[0].pid, signal.SIGCONT)
     wait_for(browser, ".content:not(.stale) .figures dd", "3")
+
+
+def test_a_day_that_cannot_be_reached_is_not_said_to_have_no_data(browser, cluster, admin, running):
+    send(admin, MONDAY, 3)
+    admin.publish(MONDAY)
+    sign_in(browser, running)
+    wait_for(browser, ".figures dd", "3")
+    local.down(cluster.directory)
+    try:
+        enter(browser, "src", "10.0.0.1")
+        WebDriverWait(browser, 60).until(lambda _: "Waiting for the store" in texts(browser, ".outage")[0])
+        assert texts(browser, "header option") == [f"{MONDAY} (unreachable)"]
+    finally:
+        local.up(cluster.directory)
+    wait_for(browser, ".figures dd", "3")
+    assert texts(browser, "header option") == [MONDAY]
 
 
 def test_the_picker_the_badge_and_so_far_follow_the_store(browser, admin, running):

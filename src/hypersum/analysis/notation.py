@@ -10,6 +10,7 @@ Range = tuple[bytes, bytes]  # First and last, both included: the last address h
 
 V4, V6 = 4, 16
 MAPPED = bytes(10) + b"\xff\xff"  # What an IPv4 address follows in its IPv6 form.
+ONLY_IPV6 = "%ipv6"  # After a mapped address, it leaves the IPv4 form out.
 
 _DEFANGED = re.compile(r"[\[({](?:([.:])|dot)[\])}]")
 _PORT = re.compile(r"(?:([0-9.]+)|\[([^]]+)\]):[0-9]{1,5}")
@@ -75,7 +76,8 @@ def meanings(word: str) -> tuple[Range, ...]:
     """Read a word. A log's `::ffff:192.0.2.7` means the IPv4 address, though a packet can carry it too."""
     first, last = found = parse_range(word)
     # Lists of bogons hold the whole mapped block, and don't mean all of IPv4 by it.
-    if first.startswith(MAPPED) and last.startswith(MAPPED) and prefix_length(first, last) != 96:
+    is_mapped = first.startswith(MAPPED) and last.startswith(MAPPED) and prefix_length(first, last) != 96
+    if is_mapped and ONLY_IPV6 not in word:
         return (first[-V4:], last[-V4:]), found
     return (found,)
 

@@ -19,7 +19,7 @@ from hypersum.analysis.selection import hours_text
 from hypersum.analysis.threads import each
 from hypersum.analysis.view import Totals, View
 from hypersum.console.heat import heat
-from hypersum.console.query import Query, narrowed, prefix_of, read
+from hypersum.console.query import FieldError, Query, in_a_pages_words, narrowed, prefix_of, read
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary
@@ -87,7 +87,11 @@ def drilled(view: View, query: Query) -> object:
     options = {"proto": "proto", "port": "port", "from": "start", "to": "end"}
     for field, option in options.items():  # One by one first, so that a mistake names its field.
         read(query, field, lambda text: Conditions.parse(days, **{option: text}))  # noqa: B023
-    conditions = Conditions.parse(days, **{option: read(query, f, str) for f, option in options.items()})
+    given = {option: read(query, field, str) for field, option in options.items()}
+    try:
+        conditions = Conditions.parse(days, **given)
+    except HypersumError as error:  # Each is right by itself, so the two times are in the wrong order.
+        raise FieldError("to", in_a_pages_words(error)) from None
     with drill(
         view, by, conditions, "bytes" if query.get("sort") == "bytes" else "packets", _length(query)
     ) as found:

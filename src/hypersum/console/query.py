@@ -2,13 +2,14 @@
 
 import csv
 import io
+import re
 from collections.abc import Callable, Collection, Mapping
 from ipaddress import IPv4Network, IPv6Network, ip_address, summarize_address_range
 from typing import TypeVar
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.lists.reader import AmbiguousList
-from hypersum.analysis.notation import meanings, range_text
+from hypersum.analysis.notation import ONLY_IPV6, meanings, parse_range, range_text
 from hypersum.analysis.selection import Filter, Selection, parse_hours
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.periods import HOURS, parse_day
@@ -38,7 +39,13 @@ def read(query: Query, field: str, parse: Callable[[str], T]) -> T | None:
     except AmbiguousList as error:  # The page has a button for each choice.
         raise FieldError(field, error.problem if error.offers else str(error), error.offers) from None
     except (HypersumError, ValueError) as error:
-        raise FieldError(field, str(error).removeprefix(f"--{field} ")) from None
+        raise FieldError(field, in_a_pages_words(error)) from None
+
+
+def in_a_pages_words(error: Exception) -> str:
+    """Return a command's message without its options, which a page has fields for."""
+    message = re.sub(r"\A--[a-z]+ (?=['\"])", "", str(error))
+    return re.sub(r"(?<!\S)--(from|to|hour|proto|port|by)\b", lambda option: option[1].capitalize(), message)
 
 
 def selection_of(query: Query, side: str = "") -> Selection:
@@ -87,10 +94,15 @@ def addresses_of(prefix: Prefix) -> Addresses:
 
 def narrowed(chosen: Addresses | None, to: str) -> str:
     """Return what a filter's field should hold to keep only its part in a prefix. Empty if it has none."""
-    if chosen is None:
-        return to
-    parts = _prefixes(chosen & Addresses.parse([to]))
-    return ",".join(str(part.network_address if part.num_addresses == 1 else part) for part in parts)
+    window = Addresses.of([parse_range(to)])
+    return ", ".join(map(_exact_text, _prefixes(window if chosen is None else chosen & window)))
+
+
+def _exact_text(prefix: Prefix) -> str:
+    """Return text that selects this prefix alone. A mapped one would otherwise select its IPv4 form too."""
+    first, last = prefix[0].packed, prefix[-1].packed
+    address, slash, length = range_text(first, last).partition("/")
+    return address + (ONLY_IPV6 if len(meanings(address + slash + length)) > 1 else "") + slash + length
 
 
 def _prefixes(addresses: Addresses) -> list[Prefix]:

@@ -4,6 +4,7 @@
 import { forgetToken, get, offerToken } from "./api.js";
 import { clock, h, loaded } from "./dom.js";
 import { edits } from "./filters.js";
+import { keepTablesWhole } from "./fitting.js";
 import { Frame, signInForm } from "./frame.js";
 import { current, settle } from "./link.js";
 import { openPage } from "./pages.js";
@@ -90,5 +91,6 @@ function isInUse(element) {
   return typed || !getSelection().isCollapsed || element.querySelector(".rows:hover")?.scrollTop > 0;
 }
 
+keepTablesWhole();
 addEventListener("hashchange", start);
 start();

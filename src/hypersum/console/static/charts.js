@@ -14,9 +14,9 @@ export function shade(share) {
 export const logShare = (value, least, most) => (most > least ? Math.log(value / least) / Math.log(most / least) : 0.6);
 
 export const legend = (least, most, unit) =>
-  h("div", { class: "legend" }, short(least),
+  h("div", { class: "legend" }, exact(least),
     h("i", { style: { background: `linear-gradient(to right, ${RAMP.map((colour) => `rgb(${colour})`)})` } }),
-    `${short(most)} ${unit}`);
+    `${exact(most)} ${unit}`);
 
 const label = (x, y, anchor, text) => svg("text", { x, y, "text-anchor": anchor }, text);
 const rule = (x1, x2, y) => svg("line", { x1, x2, y1: y, y2: y });
@@ -40,7 +40,9 @@ export function hourBars(values, unit, { link, chosen = () => true, height = 146
     values.map((value, hour) => {
       const x = left + hour * step;
       const size = value ? Math.max(bottom - y(value), 1) : 0;
-      return svg("a", { href: link?.(hour), class: chosen(hour) ? "bar" : "bar faded" },
+      // The page's state may have changed since, as when a kind of finding is chosen.
+      const onclick = ({ currentTarget: bar }) => bar.hasAttribute("href") && bar.setAttribute("href", link(hour));
+      return svg("a", { href: link?.(hour), onclick, class: chosen(hour) ? "bar" : "bar faded" },
         svg("title", {}, `${twoDigits(hour)}:00 UTC: ${exact(value)} ${unit}`),
         svg("rect", { class: "target", x, y: top, width: step, height: bottom - top }),
         svg("rect", { x: x + 2, y: bottom - size, width: step - 4, height: size, rx: 1.5 }),

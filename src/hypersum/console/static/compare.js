@@ -17,7 +17,7 @@ export function compareView(state, pin, other, days) {
   const swapped = { ...state, day: other.day, version: state.against_version, against: state.day, against_version: state.version };
   return [
     h("div", { class: "title compared" }, h("h1", {}, state.day), "against",
-      h("select", { "aria-label": "Against", onchange: choose }, dayOptions(days, other.day)),
+      h("select", { "aria-label": "Against", onchange: choose }, dayOptions(days.filter(({ day }) => day !== state.day || day === other.day), other.day)),
       other.badge,
       h("a", { class: "button", href: href(swapped) }, "Swap")),
     h("div", { class: "sides" },

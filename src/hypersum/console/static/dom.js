@@ -38,8 +38,20 @@ export function later(promise) {
   promise
     .catch(failure)
     .then((content) => box.replaceChildren(...[content].flat()))
-    .finally(() => box.classList.remove("loading"));
+    .finally(() => {
+      box.classList.remove("loading");
+      sayOnce(box.getRootNode());
+    });
   return box;
+}
+
+// One cause often fails all of a page's panels. Only the first of them gives it.
+function sayOnce(page) {
+  const said = new Set();
+  for (const message of page.querySelectorAll(".failure:not(.outage), .window .mistake")) {
+    if (said.has(message.textContent)) message.replaceWith(empty("Not shown, for the same reason."));
+    said.add(message.textContent);
+  }
 }
 
 // Resolves once nothing in the element is a placeholder.

@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { legend, logShare, shade } from "./charts.js";
-import { card, caveats, clock, empty, exact, failure, figures, h, short, table, twoDigits } from "./dom.js";
+import { card, caveats, clock, empty, exact, failure, figures, h, table, twoDigits } from "./dom.js";
 import { href, scope } from "./link.js";
 
 const RELOAD_MS = 3000;
@@ -70,11 +70,11 @@ function tapGrid(taps, unsigned) {
   };
   return [
     h("div", { class: "grid" },
-      h("span"), taps[0].packets.map((_, hour) => h("small", {}, twoDigits(hour))), h("span"), h("span"),
+      h("span"), taps[0].packets.map((_, hour) => h("small", { class: hour % 6 ? "minor hour" : "hour" }, twoDigits(hour))), h("span"), h("span"),
       taps.map((tap) => [
         h("span", { class: "name", title: tap.name }, tap.name),
         tap.packets.map((packets, hour) => cell(tap, packets, hour)),
-        h("b", {}, short(tap.packets.reduce((sum, packets) => sum + packets))),
+        h("b", {}, exact(tap.packets.reduce((sum, packets) => sum + packets))),
         h("small", { class: tap.awaited && "awaited" }, tap.signed_off ? "signed off" : tap.awaited ? unsigned : ""),
       ])),
     h("footer", {}, h("span", { class: "key" }, h("i", { class: "waiting" }), "acknowledged, not yet included"),
@@ -86,7 +86,7 @@ function nodes(all) {
   if (!all) return empty("This store is a folder, with no nodes.");
   const count = (state) => all.filter((node) => node.state === state).length;
   const describe = ({ id, zone, state, coordinator, used_bytes }) =>
-    [id, zone, state, coordinator && "coordinator", used_bytes != null && `${short(used_bytes)} bytes used`].filter(Boolean).join(", ");
+    [id, zone, state, coordinator && "coordinator", used_bytes != null && `${exact(used_bytes)} bytes used`].filter(Boolean).join(", ");
   return [
     h("div", { class: "machines" }, all.map((node) =>
       h("i", { class: `${node.state} ${node.coordinator ? "coordinator" : ""}`, title: describe(node) }))),

@@ -1,23 +1,25 @@
 // The filters above a view, and the way that a form shows a mistake at its field.
 
 import { h } from "./dom.js";
+import { fitField } from "./fitting.js";
 import { FILTERS, go, href } from "./link.js";
 
 const LINES_SHOWN = 4;
 
 const common = (name, error) => ({ name, spellcheck: "false", "aria-invalid": error?.field === name && "true" });
 
-export const field = (name, value, error, attributes = {}) => h("input", { ...common(name, error), value, ...attributes });
+export const field = (name, value, error, attributes = {}) =>
+  fitField(h("input", { ...common(name, error), value, oninput: ({ target }) => fitField(target), ...attributes }));
 
 // An <input> would turn a pasted list's line breaks into spaces, and so change its meaning.
 function listField(name, value, error, placeholder) {
-  const fit = () => (area.rows = area.value.split("\n", LINES_SHOWN).length);
+  const fit = () => (fitField(area).rows = area.value.split("\n", LINES_SHOWN).length);
   const onkeydown = (event) => {
     if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
     event.preventDefault();
     area.form.requestSubmit();
   };
-  const area = h("textarea", { ...common(name, error), placeholder, wrap: "off", onkeydown, oninput: fit }, value?.replace(/\r\n?/g, "\n"));
+  const area = h("textarea", { ...common(name, error), placeholder, onkeydown, oninput: fit }, value?.replace(/\r\n?/g, "\n"));
   fit();
   return area;
 }
@@ -58,7 +60,7 @@ export function filterForm(state, error) {
     Object.entries(FILTERS).map(([name, label]) => h("label", {}, label,
       name === "hour"
         ? field(name, state[name], error, { placeholder: "0-23" })
-        : listField(name, state[name], error, name === "tap" ? "all" : "addresses, prefixes"),
+        : listField(name, state[name], error, name === "tap" ? "all" : "addresses"),
       error?.field === name && !error.offers && mistake(error))),
     h("button", { class: "primary" }, "Apply"),
     h("a", { class: "button", href: href({ view, day, version, address, against, against_version }), onclick: clear }, "Clear"),

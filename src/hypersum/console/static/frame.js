@@ -1,21 +1,24 @@
 // What surrounds every view: the tabs, the day, which version is shown, and notices.
 
 import { h } from "./dom.js";
+import { edits } from "./filters.js";
 import { addressState, go, href, scope } from "./link.js";
 
 const TABS = { hunt: "Hunt", drill: "Drill", compare: "Compare", filling: "Filling" };
 
 const brand = () => [h("img", { src: "static/icon.svg", alt: "" }), "hypersum"];
 
-export function dayOptions(days, chosen) {
+// `missing` is said of a chosen day that is not among the days.
+export function dayOptions(days, chosen, missing = " (no data)") {
   const known = days.map(({ day, version }) => [day, version ? day : `${day} (filling)`]);
-  if (chosen && !days.some(({ day }) => day === chosen)) known.push([chosen, `${chosen} (no data)`]);
+  if (chosen && !days.some(({ day }) => day === chosen)) known.push([chosen, chosen + missing]);
   return known.sort().reverse().map(([day, text]) => h("option", { value: day, selected: day === chosen }, text));
 }
 
 export class Frame {
   #state;
   #shown;
+  #isListed = false; // Whether the store has said which days it has.
   #nav = h("nav");
   #picker = h("select", { "aria-label": "Day", onchange: (event) => go({ ...this.#state, day: event.target.value, version: null }) });
   #badge = h("span", { id: "version" });
@@ -27,7 +30,7 @@ export class Frame {
     this.#state = state;
     const search = (event) => {
       event.preventDefault();
-      go(addressState(this.#state, event.target.address.value.trim()));
+      go(addressState({ ...this.#state, ...edits(this.#content) }, event.target.address.value.trim()));
     };
     document.body.replaceChildren(
       h("header", {},
@@ -36,7 +39,7 @@ export class Frame {
           h("input", { name: "address", placeholder: "Go to an address or prefix", "aria-label": "Address", required: true })),
         h("button", { onclick: signOut }, "Sign out")),
       h("main", {}, this.#outage, this.#notices, this.#content));
-    this.update(null, []);
+    this.#draw(null, [], "");
   }
 
   show(element) {
@@ -47,9 +50,15 @@ export class Frame {
     if (this.#outage.textContent !== (text ?? "")) this.#outage.textContent = text;
     this.#outage.hidden = !text;
     this.#content.classList.toggle("stale", Boolean(text));
+    if (text && !this.#isListed) this.#draw(null, [], " (unreachable)");
   }
 
   update(page, days) {
+    this.#isListed = true;
+    this.#draw(page, days);
+  }
+
+  #draw(page, days, missing) {
     const state = (this.#state = page?.state ?? this.#state);
     const notices = Object.entries(page?.pins ?? {}).map(([field, pin]) => ({ field, day: pin.day, ...pin.check(days) }));
     if (page && this.#badge !== page.badge) {
@@ -57,10 +66,10 @@ export class Frame {
       this.#badge = page.badge;
     }
     // Drawing the same again would close the open picker.
-    const shown = JSON.stringify([state, notices, days.map(({ day, version }) => [day, !version])]);
+    const shown = JSON.stringify([state, notices, missing, days.map(({ day, version }) => [day, !version])]);
     if (this.#shown === (this.#shown = shown)) return;
     document.title = ["hypersum", state.day, state.address].filter(Boolean).join(" · ");
-    this.#picker.replaceChildren(...dayOptions(days, state.day));
+    this.#picker.replaceChildren(...dayOptions(days, state.day, missing));
     this.#nav.replaceChildren(...Object.entries(TABS).map(([view, label]) =>
       h("a", { href: href({ view, ...scope(state), ...(view === "filling" && { version: null }) }), "aria-current": state.view === view && "page" }, label)));
     this.#notices.replaceChildren(...notices.flatMap((each) => noticesOf(state, each)));

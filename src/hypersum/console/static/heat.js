@@ -3,6 +3,7 @@
 import { legend, logShare, shade } from "./charts.js";
 import { exact, h, svg } from "./dom.js";
 import { field as input, mistake, submitTo } from "./filters.js";
+import { breakable } from "./fitting.js";
 import { go, href } from "./link.js";
 
 const ZOOM_BITS = 4;
@@ -44,7 +45,7 @@ export function heatMap(state, { width, axes, cells }) {
     cursor.setAttribute("x", (column - (column % boxes[1])) * units[1]);
     cursor.setAttribute("y", (row - (row % boxes[0])) * units[0]);
     const value = packets.get(`${row},${column}`) ?? 0;
-    readout.textContent = `${prefix(0, row)} → ${prefix(1, column)}: ${exact(value)} packets`;
+    readout.replaceChildren(h("span", {}, breakable(prefix(0, row)), " → ", breakable(prefix(1, column)), `: ${exact(value)} packets`));
   };
   const ticks = (axis) => sides[axis] < 4 ? [0] : width === 32 ? [0, 1, 2, 3] : [0, 2];
   const tick = (axis, quarter) => prefix(axis, (quarter * sides[axis]) / 4, width);
@@ -83,8 +84,8 @@ const button = (text, target) => h("a", { class: "button", href: href(target) },
 export function windowForm(state, [rows, columns], buttons, error) {
   const whole = (window) => ({ ...state, rows: window, columns: window });
   return h("form", { class: "window", onsubmit: submitTo(state) },
-    input("rows", rows, error, { "aria-label": "Sources on the map", class: rows?.length > 18 && "long" }), "→",
-    input("columns", columns, error, { "aria-label": "Destinations on the map", class: columns?.length > 18 && "long" }),
+    input("rows", rows, error, { "aria-label": "Sources on the map" }), "→",
+    input("columns", columns, error, { "aria-label": "Destinations on the map" }),
     h("button", { hidden: true }),
     buttons, button("IPv4", whole("0.0.0.0/0")), button("IPv6", whole("::/0")),
     mistake(error));

@@ -3,6 +3,7 @@
 import { labels } from "./api.js";
 import { chosenHours, hourBars } from "./charts.js";
 import { card, figures, h, later } from "./dom.js";
+import { breakable } from "./fitting.js";
 import { href, scope } from "./link.js";
 import { list } from "./lists.js";
 
@@ -20,7 +21,7 @@ export function hostView(state, { panel }) {
       (n) => ask({ n }).then((found) => ({ entries: found[key] })), Promise.resolve({ entries: host[key] }));
     const { sent, destinations, received, sources } = host.total;
     return [
-      h("div", { class: "title" }, h("h1", {}, host.address), h("span", { class: "label" }, labels.get(host.address)),
+      h("div", { class: "title" }, h("h1", {}, breakable(host.address)), h("span", { class: "label" }, labels.get(host.address)),
         explore("Hunt in its row", "src"), explore("Hunt in its column", "dst")),
       figures(["Packets sent", sent], ["Destinations", destinations], ["Packets received", received], ["Sources", sources]),
       h("div", { class: "sides" },

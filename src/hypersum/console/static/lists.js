@@ -2,6 +2,7 @@
 
 import { labels } from "./api.js";
 import { empty, exact, h, later } from "./dom.js";
+import { breakable } from "./fitting.js";
 import { addressState, href } from "./link.js";
 
 export const [FIRST_ROWS, MAX_ROWS] = [10, 10_000];
@@ -12,9 +13,8 @@ const ADDRESSES = ["address", "src", "dst"];
 const lengths = new Map();
 addEventListener("hashchange", () => lengths.clear());
 
-// A line may break only after a colon, so an IPv6 address stays whole and readable in a narrow card.
 export const addressLink = (state, text) => [
-  h("a", { class: "address", href: href(addressState(state, text)) }, text.split(/(?<=:)(?!:)/).map((part, i) => [i > 0 && h("wbr"), part])),
+  h("a", { class: "address", href: href(addressState(state, text)) }, breakable(text)),
   labels.has(text) && [" ", h("span", { class: "label" }, labels.get(text))],
 ];
 

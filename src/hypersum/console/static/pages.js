@@ -11,7 +11,7 @@ import { fillingView } from "./filling.js";
 import { filterForm } from "./filters.js";
 import { hostView } from "./host.js";
 import { huntView } from "./hunt.js";
-import { href } from "./link.js";
+import { filtersOf, href } from "./link.js";
 import { differ, pinDay, pinLife } from "./pins.js";
 
 const VIEWS = { hunt: huntView, host: hostView, drill: drillView, compare: compareView };
@@ -43,6 +43,7 @@ export async function openPage(link, days, signal) {
   } catch (error) {
     const version = [state.version, state.against_version].some((each) => each && each !== "so-far");
     const element = error.field ? filterForm(state, error) : h("div", {}, failure(error),
+      Object.values(filtersOf(state)).some(Boolean) && state.view !== "filling" && filterForm(state),
       version && h("p", {}, h("a", { href: href({ ...state, version: null, against_version: null }) }, "Open the newest version")));
     return { ...page, error, element, isBehind: (now) => !error.field && (!(error.status < 429) || anyChange(now)) };
   }
@@ -56,6 +57,8 @@ async function pinned(state, days, signal) {
   let other = null;
   if (state.view === "compare") {
     const others = days.filter(({ day }) => day !== state.day);
+    // A day is compared with itself only across two of its versions.
+    if (state.against === state.day && (state.against_version ?? state.version) === state.version) state.against = state.against_version = null;
     state.against ||= (others.findLast(({ day }) => day < state.day) ?? others[0])?.day;
     other = state.against ? await pinDay(state.against, state.against_version, state, days, signal) : null;
     if (other) Object.assign(state, { against: other.day, against_version: other.query.version });
