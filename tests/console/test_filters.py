@@ -1,6 +1,5 @@
 """A page's figures are those of exactly what was typed, pasted or clicked."""
 
-import shutil
 import socket
 from urllib.parse import urlencode, urlsplit
 
@@ -179,18 +178,21 @@ def test_a_mistake_names_fields_and_not_options(running, asked, field, message):
 def test_a_click_on_an_hour_keeps_the_kind_of_finding(browser, running):
     sign_in(browser, running)
     click(browser, ".findings option", "scan")
-    wait_for(browser, ".hours .bar .target")[14].click()
+    wait_for(browser, ".hours .bar rect:not(.target)")[14].click()
     wait_for(browser, ".figures", "Packets1,500L")
     assert link(browser).items() >= {"hour": "14", "kind": "scan"}.items()
 
 
-def test_one_cause_is_given_once(browser, tmp_path):
-    store = publish(tmp_path, {(DAY, 3): USUAL})
-    shutil.rmtree(tmp_path / "captures")
-    with console(store) as running:
-        sign_in(browser, running, "tap=tap")
-        said = [each.text for each in wait_for(browser, ".content :is(.failure, .mistake)")]
-    assert said and len(said) == len(set(said))
+def test_one_cause_is_given_once(browser, running):
+    browser.execute_cdp_cmd("Network.enable", {})
+    browser.execute_cdp_cmd(
+        "Network.setBlockedURLs", {"urls": ["*/api/overview", "*/api/hourly", "*/api/heat"]}
+    )
+    try:
+        sign_in(browser, running)
+        assert len(wait_for(browser, ".content :is(.failure, .mistake)", "can't be reached")) == 1
+    finally:
+        browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": []})
 
 
 def test_an_overlong_token_is_refused_like_any_other_and_not_logged(browser, store, tmp_path):
