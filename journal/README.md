@@ -26,6 +26,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [close-time](close-time.md) | With separate taps, a close takes under half as long as in 0.4.0, and 7.8 s on 120 nodes with a full share. It has every series on separate machines, and the run on 959 that did not take a full day |
 | [cold-start](cold-start.md) | Workers pace their joins. A cluster of 2,000 then formed in three runs of three, where it had formed in one |
 | [console](console.md) | The console uses bearer tokens and pins each page to a version, so revocation needs no code of its own and a page never mixes versions |
+| [console-digits](console-digits.md) | A table that is too wide stacks its rows and fields fit their text, since a broken or cut number reads as another |
 | [control-majority](control-majority.md) | A majority of control nodes restarts the catalog after 15 s, so an outage that used to wait for an operator ends in 17 to 19 s |
 | [control-plane](control-plane.md) | The coordinator works in short turns and sends only changes, so at 2,000 simulated nodes it no longer stalls for long enough to be replaced |
 | [crowds](crowds.md) | Uploads reach the coordinator in batches, with their pieces packed, so it takes a full day from 954 stand-in senders in a minute where it managed 22 files a second. Bundles cut a tiny file from 36 ms to 7 |

@@ -10,6 +10,7 @@ from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.labels import Labels
 from hypersum.analysis.lists import reader
 from hypersum.analysis.lists.reader import AmbiguousList
+from hypersum.analysis.query.stats import parse_zones
 from hypersum.errors import HypersumError
 
 CLEAN = "192.0.2.0/24 2001:db8::/32 198.51.100.7"
@@ -286,6 +287,9 @@ def test_a_mapped_address_means_the_ipv4_one_but_the_whole_block_does_not():
     for written in "::ffff:10.1.2.3", "::ffff:10.1.2.3\n":
         assert list(Addresses.parse([written]).ranges(4)) == [(four, four)]
     assert not Addresses.parse(["::ffff:0:0/96"]).v4
+    assert Addresses.parse(["::ffff:10.1.2.0%ipv6/120"]) == Addresses.parse(["::ffff:10.1.2.0/120"]).family(
+        16
+    )
 
 
 def test_lines_are_counted_through_a_long_list_and_an_endless_one_is_refused(tmp_path, monkeypatch):
@@ -294,6 +298,11 @@ def test_lines_are_counted_through_a_long_list_and_an_endless_one_is_refused(tmp
     monkeypatch.setattr(reader, "MAX_LIST_BYTES", 1 << 20)
     with pytest.raises(HypersumError, match="limited to 1 MiB"):
         Addresses.parse(["@/dev/zero"], files=True)
+
+
+def test_a_zone_is_named_after_its_file_whatever_the_choice(tmp_path):
+    zones = parse_zones([f"@{save(tmp_path, GATEWAYS)}:network/mask"], files=True)
+    assert zones["list"] == Addresses.parse(TWO.split())
 
 
 def test_a_file_may_have_a_colon_in_its_name(tmp_path):

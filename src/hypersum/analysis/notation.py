@@ -12,6 +12,7 @@ V4, V6 = 4, 16
 MAPPED = bytes(10) + b"\xff\xff"  # What an IPv4 address follows in its IPv6 form.
 ONLY_IPV6 = "%ipv6"  # After a mapped address, it leaves the IPv4 form out.
 
+_LONGEST_WORD = 200  # No entry is longer, and the time to match a word grows with its square.
 _DEFANGED = re.compile(r"[\[({](?:([.:])|dot)[\])}]")
 _PORT = re.compile(r"(?:([0-9.]+)|\[([^]]+)\]):[0-9]{1,5}")
 _COLON_RANGE = re.compile(r"\A([0-9]+(?:\.[0-9]+){3}):(?=[0-9]+\.)")  # As in the Graph Challenge's zones.
@@ -69,7 +70,7 @@ def prefixes(first: bytes, last: bytes) -> list[tuple[bytes, int]]:
 
 def is_like_address(word: str) -> bool:
     """Whether a word was meant as an address, however mistyped. Dates, times and counts are not."""
-    return bool(_LIKE.fullmatch(armed(word)))
+    return bool(_LIKE.fullmatch(armed(word[:_LONGEST_WORD])))
 
 
 def meanings(word: str) -> tuple[Range, ...]:

@@ -10,6 +10,7 @@ from msgspec import Struct
 from msgspec.structs import asdict
 
 from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.lists.reader import split_choice
 from hypersum.analysis.query.distributions import Distribution, distributions, fans
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
@@ -60,7 +61,7 @@ def parse_zones(items: Sequence[str], *, files: bool = False) -> dict[str, Addre
     for item in items:
         name, named, addresses = item.partition("=")
         if item.startswith("@") or not named:
-            name, addresses = Path(item[1:]).stem if item.startswith("@") else item, item
+            name, addresses = Path(split_choice(item[1:])[0]).stem if item.startswith("@") else item, item
         if name in zones or name in (OTHER, ""):
             raise HypersumError(f"--zone {item!r}: give each zone a name of its own, and none {OTHER!r}")
         if len(zones) == MAX_ZONES:
