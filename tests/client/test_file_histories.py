@@ -1,4 +1,4 @@
-"""Whatever becomes of a spool's files, a day is signed off only when it is whole, and tidying holds none."""
+"""Whatever becomes of a spool's files, each that was seen and not sent holds its day, and no other."""
 
 import gzip
 import os
@@ -21,10 +21,7 @@ PACKETS = 300
 
 
 class History(NotingCluster):
-    """One writer, whose files are taken only once they are `sent`, or by a `ring`, or at `random`.
-
-    Only numbered names can show a file that came and went at random.
-    """
+    """One writer, whose files are taken only once they are `sent`, or by a `ring`, or at `random`."""
 
     def __init__(self, root, seed, taking):
         super().__init__()
@@ -32,7 +29,7 @@ class History(NotingCluster):
         self.is_numbered = taking == "random" or self.random.random() < 0.5
         self.remove_sent, self.now_s = self.random.random() < 0.3, start_s(TUESDAY) - 20_000.25
         self.written, self.paths, self.settled, self.notes = Counter(), {}, set(), []
-        self.file = self.watcher = None
+        self.file, self.watcher, self.seen = None, None, set()
         self.folder.mkdir()
         self.rotate()
         self.grow()
@@ -123,6 +120,7 @@ class History(NotingCluster):
 
     def step(self, seconds=1):
         if self.watcher:
+            self.seen.update(n for n, path in self.paths.items() if self.written[n] and path.exists())
             self.watcher.step()
         self.now_s += seconds
 
@@ -162,10 +160,12 @@ class History(NotingCluster):
 
 @pytest.mark.parametrize("taking", ["sent", "ring", "random"])
 @pytest.mark.parametrize("seed", range(12))
-def test_a_day_is_signed_off_only_when_whole_and_always_if_only_sent_files_go(tmp_path, seed, taking):
+def test_a_day_is_signed_off_only_with_all_files_that_were_seen_and_always_if_only_sent_files_go(
+    tmp_path, seed, taking
+):
     with closing(History(tmp_path, seed, taking)) as history:
         history.live()
     is_signed = ("east", MONDAY) in history.signed
-    assert not (is_signed and history.unsent()), history.notes
+    assert not (is_signed and history.unsent() & history.seen), history.notes
     if taking == "sent":
         assert is_signed, history.notes

@@ -4,16 +4,14 @@
 
 import gzip
 import os
-import random
 import time
 from pathlib import Path
 
 import pytest
 
-from hypersum.client import gaps, unfinished, watch
-from hypersum.client.owed import Sight
+from hypersum.client import unfinished, watch
 from hypersum.client.sending import Sender, send
-from hypersum.client.tapfiles import IDLE_S, RETRY_S, Stamp
+from hypersum.client.tapfiles import IDLE_S, RETRY_S
 from hypersum.client.upload import lack_of_room
 from hypersum.client.watch import Watcher
 from hypersum.errors import Busy
@@ -27,9 +25,6 @@ from tests.client.test_live import Capture, tap  # noqa: F401
 from tests.client.test_removal import append_after_removal
 from tests.client.test_sign_off import signs_off
 from tests.client.test_watch import MONDAY, TUESDAY
-
-LIKE_A_GAP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T203: a gap has the same names")
-FAR_BACK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T250: it passes for another run")
 
 
 def capture_at(day, second):
@@ -89,33 +84,7 @@ def signs_monday_off(spool):
     return spool.signed == [("east", MONDAY)]
 
 
-@pytest.mark.parametrize(("packets", "is_blind"), [(0, True), (300, True), (300, False)])
-def test_a_ring_that_turns_while_the_watcher_is_held_up_holds_its_day(spool, packets, is_blind):
-    data = capture_at(MONDAY, 300)
-    with spool.open("east/b.pcap", Capture(start_s(MONDAY) + 300, seed=300).data(packets)) as file:
-        os.utime(file.fileno(), (start_s(TUESDAY) - 1,) * 2)
-        spool.wait()
-        file.write(data[file.tell() :])
-    (spool.folder / "east/b.pcap").unlink()
-    spool.now_s += 12 * is_blind  # Later files have come and gone.
-    with spool.open("east/y.pcap", b""):
-        spool.wait()
-    assert signs_monday_off(spool) != is_blind
-    assert sum("wasn't looking" in note for note in spool.notes) == is_blind
-
-
-def test_a_file_that_gets_the_inode_of_a_missed_one_does_not_stand_for_it(spool, tmp_path):
-    with spool.open("east/b.pcap", b"") as file:
-        os.utime(file.fileno(), (start_s(TUESDAY) - 1,) * 2)
-        spool.wait()
-    (spool.folder / "east/b.pcap").rename(inode := tmp_path / "inode")
-    spool.restart()
-    spool.wait()
-    write(inode, capture_at(TUESDAY, 1)).rename(spool.folder / "east/other.pcap")
-    assert not signs_monday_off(spool) and "wasn't looking" in spool.notes[-1]
-
-
-def test_a_file_that_goes_while_its_upload_waits_holds_its_day(spool, monkeypatch):
+def test_a_file_that_goes_while_its_upload_waits_is_sent_all_the_same(spool, monkeypatch):
     upload = spool.upload
 
     def wait_out_an_outage(tap, name, *others, **options):
@@ -126,252 +95,7 @@ def test_a_file_that_goes_while_its_upload_waits_holds_its_day(spool, monkeypatc
 
     monkeypatch.setattr(spool, "upload", wait_out_an_outage)
     spool.add("east/b.pcap", capture_at(MONDAY, 300))
-    assert not signs_monday_off(spool) and ("b.pcap", 600) in spool.sent
-
-
-@pytest.mark.parametrize(("before", "missing", "after"), [(1, 2, 3), (900, 1, 2)])
-def test_a_number_that_dumpcaps_names_lack_holds_its_day_until_it_comes(spool, before, missing, after):
-    def add(number, second):
-        spool.add(f"east/ring_{number:05}_202701040000{second}.pcap", capture_at(MONDAY, second))
-
-    add(before, 10)
-    spool.wait()
-    spool.restart()
-    add(after, 30)
-    assert not signs_monday_off(spool) and f"file number {missing:05}," in spool.notes[-1]
-    add(missing, 20)
-    assert signs_monday_off(spool)
-
-
-@pytest.fixture(params=[1, gaps.LOOSE_FILES])
-def loose_files(request, monkeypatch):
-    """With one, files are joined into stretches at once, as a long-running watcher's earlier files are."""
-    monkeypatch.setattr(gaps, "LOOSE_FILES", request.param)
-
-
-def add_numbered(spool, number, local_time, second=None):
-    data = capture_at(MONDAY, second or 0)
-    spool.add(f"east/ring_{number:05}_20270104{local_time}.pcap", data if second else data[:24])
-
-
-@pytest.mark.parametrize("second", [30, None])
-@pytest.mark.usefixtures("loose_files")
-def test_dumpcaps_numbers_have_no_gap_when_summer_time_ends(spool, second):
-    add_numbered(spool, 7, "025000", 10)
-    add_numbered(spool, 8, "025500")
-    spool.wait()
-    add_numbered(spool, 8, "025500", 20)
-    add_numbered(spool, 9, "020000", second)
-    spool.wait()
-    add_numbered(spool, 10, "020500", 40)
-    spool.wait()
-    add_numbered(spool, 11, "030000", 50)
-    assert signs_monday_off(spool), spool.notes
-
-
-def test_a_number_that_is_missing_in_the_repeated_hour_holds_its_day_until_it_comes(spool):
-    add_numbered(spool, 7, "025500", 10)
-    spool.wait()
-    add_numbered(spool, 9, "020500", 30)
-    assert not signs_monday_off(spool)
-    add_numbered(spool, 8, "020000", 20)
-    assert signs_monday_off(spool)
-
-
-def test_a_stray_first_packet_hides_no_later_gap(spool):
-    for number, second in (1, 10), (2, 9000), (4, 40):
-        add_numbered(spool, number, f"00000{number}", second)
-        spool.wait()
-    assert not signs_monday_off(spool) and "file number 00003," in spool.notes[-1]
-
-
-@pytest.mark.parametrize("second", [50, None])
-@pytest.mark.usefixtures("loose_files")
-def test_a_later_run_of_dumpcap_fills_no_gap_of_an_earlier_one(spool, second):
-    for file in (1, "000010", 10), (3, "000030", 30), (1, "000040", 40), (2, "000050", second):
-        add_numbered(spool, *file)
-        spool.wait()
-    assert not signs_monday_off(spool) and "file number 00002," in spool.notes[-1]
-
-
-@pytest.mark.parametrize(
-    "files",
-    [
-        "A3 A4 B1 B2 B3 B5 B6",  # The gap ends where the first run does, whose file 1 was never seen.
-        "A2 A3 B1 B2 B4 C3 C4",  # And a third run seems to continue the second.
-        "A4 B1 B5 C2 C3",
-    ],
-)
-@pytest.mark.usefixtures("loose_files")
-def test_another_run_with_the_number_before_it_hides_no_gap(spool, files):
-    for second, file in enumerate(files.split(), 11):
-        add_numbered(spool, int(file[1]), f"0000{second}", second)
-        spool.wait()
-    assert not signs_monday_off(spool) and "was never seen" in spool.notes[-1]
-
-
-@pytest.mark.usefixtures("loose_files")
-def test_a_gap_is_found_though_dumpcap_is_started_again_in_the_second_of_a_rotation(spool):
-    for second, file in enumerate([(2, "000010"), (3, "000020"), (1, "000020"), (4, "000050")], 11):
-        add_numbered(spool, *file, second)
-        spool.wait()
-    assert not signs_monday_off(spool) and "file number 00003," in spool.notes[-1]
-
-
-@pytest.mark.parametrize("missing", [None, 5])
-def test_numbers_count_from_the_newest_file_even_if_an_earlier_release_sent_it(tmp_path, missing):
-    spool = test_watch.Tap(tmp_path / "east")
-    name = "ring_{0:05}_2027010400001{0}.pcap".format
-    for number in 2, 3, 4:
-        spool.add(name(number), capture_at(MONDAY, 10 + number))
-        path = spool.folder / name(number)
-        spool.watcher._log.record(path, Stamp.of(path.stat()))  # That release noted no numbers.
-    spool.add(
-        "ring_00007_20270101000000.pcap", (old := capture_at("2027-01-01", 0)) + b"\xff" * 100 + old[24:]
-    )
-    os.utime(spool.folder / "ring_00007_20270101000000.pcap", (start_s("2027-01-02") - 1,) * 2)
-    spool.wait()
-    for number in {5, 6, 7} - {missing}:
-        spool.add(name(number), capture_at(MONDAY, 10 + number))
-    spool.wait(10)
-    spool.wait(2 * IDLE_S)
-    assert len(spool.errors) == 1 and spool.signed == ([] if missing else [("east", MONDAY)])
-
-
-def test_folders_that_get_no_more_files_keep_only_their_gaps_in_the_notes(spool, monkeypatch):
-    def note(day, numbers):
-        now_s = start_s(MONDAY) + day * DAY_S
-        for number in numbers:
-            path = spool.folder / f"{day}/ring_{number:05}_2027{day:04}0000{number:02}.pcap"
-            sight = Sight(("east", (now_s + number) * 10**6), path, Stamp(number, 1, now_s * 10**9, 0), "")
-            found.note([sight], now_s, is_elsewhere=lambda _: False)
-
-    found = gaps.Gaps(log := spool.watcher._log)
-    note(0, [1, 2, 4, 5])
-    for day in range(1, 40):
-        note(day, range(1, 11))
-    assert sum(kind == "numbered" for kind, _ in log.entries) == 10 * (gaps.LOOSE_DAYS + 1)
-    assert ["file number 00003," in gap for gap in found.lost("east", MONDAY)] == [True]
-    note(0, [3])
-    assert not any(found.lost("east", MONDAY))
-    monkeypatch.setattr(gaps, "_Series", None)  # No folder is worked through for a day after its last file.
-    assert not any(found.lost("east", "2027-03-01"))
-
-
-@pytest.mark.usefixtures("loose_files")
-def test_two_runs_of_dumpcap_that_come_in_the_order_of_their_names_have_no_gap(spool):
-    for number in 1, 2, 3:
-        for second in 10 + number, 20 + number:
-            add_numbered(spool, number, f"0000{second}", second)
-            spool.wait()
-    assert signs_monday_off(spool), spool.notes
-
-
-@pytest.mark.parametrize("has_packets", [False, True])
-@pytest.mark.parametrize("restart", [3, 6, 7, 9])  # The clock is set back before the file at 7.
-@pytest.mark.usefixtures("loose_files")
-def test_a_dumpcap_that_is_started_again_in_the_repeated_hour_has_no_gap(spool, has_packets, restart):
-    spool.now_s -= 3600  # An empty file's day is that of its last change.
-    times = [f"02{minute}000" for minute in range(6)] * 2 + ["030000", "031000"]
-    for index, local_time in enumerate(["015000", *times]):
-        number = index + 1 - restart * (index >= restart)
-        add_numbered(spool, number, local_time, (10 + index) * has_packets)
-        spool.wait()
-    spool.now_s += 3600
-    assert signs_monday_off(spool), spool.notes
-
-
-@pytest.mark.usefixtures("loose_files")
-@pytest.mark.parametrize("missing", [pytest.param(None, marks=LIKE_A_GAP), 3])
-@pytest.mark.parametrize("numbers", [(1, 2, 3, 1, 4, 2), (1, 2, 3, 1, 4, 2, 5, 3, 4, 5, 6)])
-def test_a_run_that_overlaps_the_next_has_a_gap_only_if_it_lacks_a_file(spool, numbers, missing):
-    for second, number in enumerate(numbers, 11):
-        if (number, second) != (missing, 13):
-            add_numbered(spool, number, f"0000{second}", second)
-            spool.wait()
-    assert signs_monday_off(spool) == (not missing), spool.notes
-
-
-@pytest.mark.parametrize("back_s", [5, 15, pytest.param(25, marks=FAR_BACK)])
-def test_a_clock_that_is_set_back_over_several_rotations_makes_no_gap(spool, back_s):
-    for number in range(1, 11):
-        second = 3600 + 10 * number - back_s * (number > 5)
-        add_numbered(spool, number, time.strftime("%H%M%S", time.gmtime(second)), second)
-        spool.wait()
-    assert signs_monday_off(spool), spool.notes
-
-
-def test_two_runs_of_empty_files_that_come_in_the_order_of_their_names_have_no_gap(spool):
-    spool.now_s -= 3600  # An empty file's day is that of its last change.
-    for number in 1, 2, 3:
-        for second in 10 + number, 20 + number:
-            add_numbered(spool, number, f"0000{second}")
-            spool.wait()
-    spool.now_s += 3600
-    assert signs_monday_off(spool), spool.notes
-
-
-@pytest.mark.parametrize("old", [(3, 4), (4, 5)])
-@pytest.mark.usefixtures("loose_files")
-def test_a_gap_is_found_though_the_next_runs_files_come_first(spool, old):
-    for number, second in (1, 11), (1, 21), (2, 22), *((number, 10 + number) for number in old):
-        add_numbered(spool, number, f"0000{second}", second)
-        spool.wait()
-    spool.restart()
-    assert not signs_monday_off(spool) and f"file number {old[0] - 1:05}," in spool.notes[-1]
-    for number in range(2, old[0]):
-        add_numbered(spool, number, f"0000{10 + number}", 10 + number)
-    assert signs_monday_off(spool), spool.notes
-
-
-@pytest.mark.parametrize("missing", [None, 4, 5])
-@pytest.mark.parametrize(
-    "hours",
-    [(14, 15, 14, 15, 16, 17), (10, 23, 11, 12, 13, 14), (22, 23, 11, 12, 13, 14), (13, 14, 11, 12, 14, 15)],
-)
-@pytest.mark.usefixtures("loose_files")
-def test_dumpcaps_numbers_count_on_after_its_clock_is_set_back(spool, hours, missing):
-    for number, hour in enumerate(hours, 1):
-        if number != missing:
-            add_numbered(spool, number, f"{hour}000{number}", hour * 3600 + number)
-            spool.wait()
-    assert signs_monday_off(spool) == (not missing), spool.notes
-    assert not missing or f"file number {missing:05}," in spool.notes[-1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T201: they pass for an earlier run's files")
-def test_a_gap_is_found_just_where_the_clock_is_set_back_to_before_the_first_file(spool):
-    for number, hour in (1, 22), (3, 11), (4, 12):
-        add_numbered(spool, number, f"{hour}0000", hour * 3600)
-        spool.wait()
-    assert not signs_monday_off(spool)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T172: the two runs' names are interleaved")
-def test_a_gap_is_found_in_the_repeated_hour_though_dumpcap_is_started_again_in_it(spool):
-    files = (1, "015000"), (3, "024000"), (1, "025000"), (2, "020000")
-    for second, file in enumerate(files, 10):
-        add_numbered(spool, *file, second)
-        spool.wait()
-    assert not signs_monday_off(spool)
-
-
-@pytest.mark.parametrize("seed", range(20))
-def test_whole_runs_have_no_gap_in_any_order_and_one_that_lacks_a_file_has(spool, seed):
-    rng, runs = random.Random(seed), [range(1, 6), range(1, 4), range(1, 7)]
-    files = [(number, 10 * run + number) for run, numbers in enumerate(runs, 1) for number in numbers]
-    first, *rest = files
-    missing = rng.choice([file for file in rest if (file[0] + 1, file[1] + 1) in files])
-    rest.remove(missing)
-    # Some come twice, and some are from before the first.
-    rest += [*rng.sample(rest, 4), (700, 3), (702, 5)]
-    for number, second in first, *rng.sample(rest, len(rest)):
-        add_numbered(spool, number, f"0000{second:02}", second)
-        spool.wait()
-    spool.restart()  # It has named each gap once, even those that have since been filled.
-    assert not signs_monday_off(spool) and f"file number {missing[0]:05}," in spool.notes[-1]
-    add_numbered(spool, missing[0], f"0000{missing[1]}", missing[1])
-    assert signs_monday_off(spool), spool.notes
+    assert signs_monday_off(spool) and ("b.pcap", 600) in spool.sent
 
 
 def step_with_a_pause_after_the_listing(spool, monkeypatch, meanwhile):
@@ -383,20 +107,6 @@ def step_with_a_pause_after_the_listing(spool, monkeypatch, meanwhile):
     with monkeypatch.context() as patch:
         patch.setattr(watch, "survey", survey)
         spool.watcher.step()
-
-
-@pytest.mark.parametrize("packets", [0, 300])
-def test_a_ring_that_turns_inside_a_scan_holds_its_day(spool, monkeypatch, packets):
-    def turn():
-        file.close()
-        (spool.folder / "east/b.pcap").unlink()
-        spool.now_s += 12  # Later files have come and gone.
-
-    with spool.open("east/b.pcap", Capture(start_s(MONDAY) + 300, seed=300).data(packets)) as file:
-        os.utime(file.fileno(), (start_s(TUESDAY) - 1,) * 2)
-        spool.wait()
-        step_with_a_pause_after_the_listing(spool, monkeypatch, turn)
-    assert not signs_monday_off(spool) and "wasn't looking" in spool.notes[-1]
 
 
 def test_a_file_that_is_filled_inside_a_scan_and_then_compressed_holds_nothing(spool, monkeypatch):
@@ -603,17 +313,6 @@ def test_a_holed_file_holds_nothing_once_its_whole_copy_is_sent_whatever_its_tim
     assert signs_monday_off(spool) == (remover != "another"), spool.notes
 
 
-@pytest.mark.usefixtures("as_if_rotated")
-def test_holed_files_are_no_series_of_dumpcaps_names(spool):
-    for number in 1, 2, 3:
-        name, data = f"ring_0000{number}_2027010400000{number}.pcap", capture_at(MONDAY, 300 + number)
-        if number != 2:
-            add_holed(spool, name, data, start_s(MONDAY) + 3600)
-        spool.add(f"east/{name}", data)
-        spool.wait()
-    assert signs_monday_off(spool), spool.notes
-
-
 @pytest.mark.parametrize("is_compressed", [False, True])
 def test_files_that_send_removes_while_the_watcher_is_stopped_hold_nothing(spool, is_compressed):
     name, data = "east/ring_0000{0}_2027010400000{0}.pcap".format, capture_at(MONDAY, 300)
@@ -711,12 +410,3 @@ def test_an_append_for_which_no_room_is_made_holds_up_no_other_tap(spool, monkey
         refusal = ""
         spool.wait(2 * RETRY_S)
         assert (tries, spool.sent[-1]) == (["west"], ("b.pcap", 600))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T220: the numbers that are left join up")
-def test_a_gap_is_found_where_one_run_s_last_file_and_the_next_one_s_first_are_lost(spool):
-    """The runs had files 1 to 3 and 1 to 4. Only the long pause in the names shows it."""
-    for number, second in (1, 10), (2, 11), (3, 45), (4, 46):
-        add_numbered(spool, number, f"0000{second}", second)
-        spool.wait()
-    assert not signs_monday_off(spool)

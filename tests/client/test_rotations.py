@@ -195,7 +195,7 @@ def test_one_threads_later_files_do_not_stand_for_another_thread(spool):
     assert spool.signed == SIGNED
 
 
-@pytest.mark.parametrize("on_nfs", [False])
+@pytest.mark.parametrize("on_nfs", [False, True])
 def test_open_files_of_all_threads_let_the_day_go_at_once(spool, monkeypatch, on_nfs):
     if on_nfs:
         pretend_nfs(monkeypatch, spool.folder)

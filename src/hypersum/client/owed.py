@@ -2,14 +2,12 @@
 
 Each copy of a capture that is seen is owed until one that is at least as long has been acknowledged. A
 capture is known by its tap and its first packet's time, so it may come back renamed or compressed.
-A ring drops its oldest file first. So an owed file that goes while the watcher isn't looking also stands
-for those that may have come and gone after it, even if it could still be sent through its descriptor.
+Files that come and go unseen hold nothing. The cluster tells readers of the time that they leave uncovered.
 """
 
 import os
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import cache
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
@@ -21,12 +19,10 @@ from hypersum.capture.compression import MAGIC_BYTES, Content, codec_of
 from hypersum.capture.files import uncompressed_name
 from hypersum.client.notes_file import DEBTS
 from hypersum.client.sent_log import SentLog, Table
-from hypersum.client.series import writer_of
 from hypersum.client.tapfiles import Stamp, day_at, first_packet, is_set_aside
 from hypersum.errors import HypersumError
 
 KEPT_CAPTURES = 10_000  # Sent ones that have left the folder.
-BLIND_S = 3.0  # Between two looks. In a longer time, a ring may have turned.
 
 CaptureKey = tuple[str, int]  # Its tap, and its first packet's time in microseconds, or 0 if it has none yet.
 Beginning = tuple[str, int, str]  # The same, and that packet's identity.
@@ -57,7 +53,6 @@ class Debt(Struct, frozen=True):
     is_open: bool
     since: str  # The first day of which it may have packets.
     gone_on: str = ""  # The day on which it was missed.
-    hides_others: bool = False  # Then only its return settles it.
     is_refused: bool = False  # Then a corrected copy settles it, even a shorter one.
     is_corrected: bool = False  # It is settled, and kept only so that its file isn't owed anew.
     refused_ns: int = 0  # The change time of the file that was refused.
@@ -102,9 +97,7 @@ class Owed:
             for key, copies in self._sent.items()
             for copy in copies.values()
         }
-        self._keys: set[CaptureKey] = set()  # At the last look.
-        self._paths: dict[Path, Sight] = {}
-        self._looked_s: float | None = None  # When it began.
+        self._sights: list[Sight] = []  # At the last look.
 
     def recall(self, tap: str, path: Path, stamp: Stamp) -> Sight:
         """Meet a file that was sent before this start, and read it only if the notes lack its length."""
@@ -128,12 +121,7 @@ class Owed:
             is_cut = not earlier.is_open and not copy.covers(earlier.copy)
             if is_cut if key[1] else earlier.gone_on:
                 debts[min([0, *debts]) - 1] = earlier  # Its inode is now another copy's.
-        if key[1]:
-            debts = {one: replace(debt, hides_others=False) for one, debt in debts.items()}
-            is_owed = not self._is_sent(key, copy)
-        else:  # Packets may be in its writer's buffer, unless that is a compressor whose input is here.
-            is_owed = is_open and uncompressed_name(sight.path) not in self._paths
-        if is_owed:
+        if key[1] and not self._is_sent(key, copy):
             debts[inode] = Debt(os.fsencode(sight.path), copy, is_open, sight.day(now_s))
         self._debts.put(key, debts)
 
@@ -157,9 +145,6 @@ class Owed:
             return replace(copy, length=max(twins))
         return replace(copy, length=length_of(sight.path)) if may_read else copy
 
-    def knows(self, sight: Sight) -> bool:
-        return bool(sight.key[1]) and (sight.key in self._sent or sight.key in self._debts)
-
     def _is_sent(self, key: CaptureKey, copy: Copy) -> bool:
         return any(sent.covers(copy) for sent in self._sent.get(key, {}).values())
 
@@ -169,7 +154,7 @@ class Owed:
         if not (is_noted or sight.key[1] or is_set_aside(sight.path)) and _is_in_place(sight):
             # Nothing shows how early its packets are.
             debt = Debt(os.fsencode(sight.path), self._copy_of(sight, may_read=False), False, since="")
-            debt = replace(debt, is_corrected=any(_corrects(one, debt) for one in self._paths.values()))
+            debt = replace(debt, is_corrected=any(_corrects(one, debt) for one in self._sights))
         if debt:
             debt = replace(debt, is_refused=True, refused_ns=sight.stamp.changed_ns)
             self._debts.put(sight.key, debts | {sight.stamp.inode: debt})
@@ -181,23 +166,21 @@ class Owed:
             if _is_in_place(sight):
                 self._debts.put(sight.key, {one: d for one, d in debts.items() if one != sight.stamp.inode})
         else:
-            self._pay(sight, self._copy_of(sight), was_in_place=_is_in_place(sight))
+            self._pay(sight, self._copy_of(sight))
 
     def settle_removed(self, sight: Sight, length: int) -> None:
         """The same, for one that `send` has removed, or a holed one whose whole copy is acknowledged."""
         copy = Copy(sight.codec, sight.stamp.size, sight.stamp.modified_ns, length)
-        self._pay(sight, copy, was_in_place=True, may_be_old=True)
+        self._pay(sight, copy, may_be_old=True)
         debts = self._debts.get(unbegun := (sight.key[0], 0), {})
 
         def is_paid(inode: int, debt: Debt) -> bool:
-            if debt.is_unreadable(unbegun):
-                came_later = _came_later(sight, debt) and sight.stamp.changed_ns >= debt.copy.modified_ns
-                return _is_unchanged(sight, inode, debt) or (came_later and _corrects(sight, debt))
-            return _is_it(sight, inode, debt)
+            came_later = _came_later(sight, debt) and sight.stamp.changed_ns >= debt.copy.modified_ns
+            return _is_unchanged(sight, inode, debt) or (came_later and _corrects(sight, debt))
 
         self._debts.put(unbegun, {one: debt for one, debt in debts.items() if not is_paid(one, debt)})
 
-    def _pay(self, sight: Sight, copy: Copy, *, was_in_place: bool, may_be_old: bool = False) -> None:
+    def _pay(self, sight: Sight, copy: Copy, *, may_be_old: bool = False) -> None:
         key, debts = sight.key, self._debts.get(sight.key, {})
         if not key[1]:
             return
@@ -210,76 +193,48 @@ class Owed:
             for inode, debt in debts.items()
             if debt.is_refused or not copy.covers(debt.copy)
         }
-        if own := debts.get(inode := sight.stamp.inode):
-            if not was_in_place:
-                left[inode] = replace(own, copy=copy)  # The next look tells what may have gone with it.
-            elif own.copy.size == copy.size or (own.is_open and own.copy.modified_ns <= copy.modified_ns):
-                left.pop(inode, None)
+        own = debts.get(inode := sight.stamp.inode)
+        if own and (own.copy.size == copy.size or (own.is_open and own.copy.modified_ns <= copy.modified_ns)):
+            left.pop(inode, None)
         sent = self._sent.get(key, {})
         if copy.codec not in sent or copy.covers(sent[copy.codec]):
             self._sent.put(key, sent | {copy.codec: copy})
         self._debts.put(key, left)
 
-    def look(self, sights: list[Sight], began_s: float, now_s: float) -> None:
-        """Note what has gone, given all that was there at some time since `began_s`."""
-        was_blind = self._looked_s is None or abs(now_s - self._looked_s) > BLIND_S
+    def look(self, sights: list[Sight], now_s: float) -> None:
+        """Note what has gone, given all that is there."""
         keys, copies = {sight.key for sight in sights}, {(sight.key, sight.stamp.inode) for sight in sights}
-
-        @cache
-        def latest_survivors() -> dict[Path, CaptureKey]:
-            """By writer. No file that came after one of these can have been dropped by its ring."""
-            return {writer_of(one.path): one.key for one in sorted(sights) if one.key in self._keys}
 
         def what_is_left(key: CaptureKey, inode: int, debt: Debt) -> Debt | None:
             if debt.is_corrected:
                 return _while_it_stays(inode, debt, sights)
             if debt.is_unreadable(key):
                 return _what_is_left_of_unreadable(inode, debt, sights, now_s)
-            if not key[1] and (found := next((one for one in sights if _is_it(one, inode, debt)), None)):
-                if (found.key, found.stamp.inode) != (key, inode):
-                    return None
-                return replace(debt, gone_on="", hides_others=False)
-            if key[1] and (key, inode) in copies:
+            if (key, inode) in copies:
                 return replace(debt, gone_on="") if debt.gone_on else debt
-            if not debt.gone_on:
-                hides = was_blind and not (
-                    key[1] and (key in keys or latest_survivors().get(writer_of(_path_of(debt)), key) > key)
-                )
-                last_s = debt.copy.modified_ns / 1e9 if debt.is_refused and not hides else now_s
-                debt = replace(debt, gone_on=max(debt.since, day_at(min(last_s, now_s))), hides_others=hides)
-            return debt if debt.hides_others or (key[1] and not self._is_sent(key, debt.copy)) else None
+            if not key[1] or self._is_sent(key, debt.copy):
+                return None
+            last_s = min(debt.copy.modified_ns / 1e9, now_s) if debt.is_refused else now_s
+            return debt if debt.gone_on else replace(debt, gone_on=max(debt.since, day_at(last_s)))
 
         for key, debts in list(self._debts.items()):
             left = {inode: what_is_left(key, inode, debt) for inode, debt in debts.items()}
             self._debts.put(key, {inode: debt for inode, debt in left.items() if debt})
-        self._keys, self._paths, self._looked_s = keys, {sight.path: sight for sight in sights}, began_s
+        self._sights = sights
         if (surplus := len(self._sent) - len(keys) - KEPT_CAPTURES) > 0:
             for key in list(islice((key for key in self._sent if key not in keys), surplus)):
                 self._sent.put(key, None)
 
     def lost(self, tap: str, day: str) -> Iterator[str]:
-        """Each may have had packets up to the day on which it was missed, as may unseen files after it."""
+        """Each may have had packets up to the day on which it was missed."""
         for key, debts in self._debts.items():
             for debt in debts.values():
                 if key[0] == tap and debt.since <= day <= debt.gone_on:
-                    yield f"{_path_of(debt)} was removed or overwritten " + (
-                        "while the watcher wasn't looking, and later files may have gone unsent too"
-                        if debt.hides_others and (not key[1] or self._is_sent(key, debt.copy))
-                        else "before all of it was sent"
-                    )
+                    yield f"{_path_of(debt)} was removed or overwritten before all of it was sent"
 
 
 def _path_of(debt: Debt) -> Path:
     return Path(os.fsdecode(debt.path))
-
-
-def _is_it(sight: Sight, inode: int, debt: Debt) -> bool:
-    """Know a file that had no packet by its name, or by its inode, which a ring's next file may get too."""
-    path = _path_of(debt)
-    has_inode = sight.stamp.inode == inode and not debt.gone_on  # Once it has gone, any file may get that.
-    is_renamed = has_inode and writer_of(sight.path).name != writer_of(path).name
-    named = sight.path.absolute()
-    return is_renamed or path.absolute() in (named, uncompressed_name(named))
 
 
 def _corrects(sight: Sight, debt: Debt) -> bool:

@@ -1,14 +1,14 @@
 """Follows folders that tcpdump rotates into: sends their files, open or closed, and signs days off.
 
-A day is signed off when it has ended, no file may hold or yet get packets of it that aren't acknowledged,
-each file that a deletion of the day took has been sent again, and the tap has moved on: a file ends in
-a later day, or it has long been quiet.
+A day is signed off when it has ended, no known file may hold or yet get packets of it that aren't
+acknowledged, each file that a deletion of the day took has been sent again, and each of the tap's writers has
+moved on. That only decides when the day is published: the cluster tells readers what no file covers.
 Only a refused token ends a watcher. Any other trouble is reported, and sending goes on.
 """
 
 import os
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, replace
 from functools import cache
@@ -22,7 +22,6 @@ from hypersum.capture.writers import Past, is_written_from
 from hypersum.client import tapfiles
 from hypersum.client.by_hand import SentByHand
 from hypersum.client.following import Following, Unsent
-from hypersum.client.gaps import Gaps
 from hypersum.client.moving_on import MovingOn
 from hypersum.client.notes_file import NotesFile
 from hypersum.client.owed import Owed, Sight
@@ -30,7 +29,6 @@ from hypersum.client.removal import Removal
 from hypersum.client.rotations import Rotations
 from hypersum.client.sending import Outcome, Sender, Vanished
 from hypersum.client.sent_log import ANY_TAP, SentLog
-from hypersum.client.series import last_of_each_writer
 from hypersum.client.tapfiles import AHEAD_S, IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.transport import Untrusted
 from hypersum.client.unfinished import VANISHED, Unfinished, survey
@@ -76,7 +74,7 @@ class Watcher:
         sender = replace(sender, on_file=on_file, on_note=on_note)
         self._sender, self._folders, self._remove_sent, self._clock = sender, folders, remove_sent, clock
         self._log = SentLog(NotesFile(sender.cluster.config, sender.tap, folders), day_at(clock()), on_note)
-        self._moving, self._owed, self._gaps = MovingOn(clock()), Owed(self._log), Gaps(self._log)
+        self._moving, self._owed = MovingOn(clock()), Owed(self._log)
         self._by_hand = SentByHand(sender.cluster.config.ca_certificate)
         self._following = Following(sender, self._log, self._moving, self._owed, clock)
         self._removal = Removal(sender, self._log, self._owed, self._following, clock)
@@ -153,7 +151,7 @@ class Watcher:
         self._stepped_s, self._ticked_s = now_s, ticked_s
 
     def _scan(self) -> None:
-        began_s, self._changes = self._clock(), tapfiles.changes_of(self._following.folders)
+        self._changes = tapfiles.changes_of(self._following.folders)
         present = list(filter(os.path.isdir, self._folders))
         captures, skipped = find_captures(present)
         stamps, self._unfinished = survey(captures, dict(skipped), self._sender.tap_of)
@@ -186,18 +184,15 @@ class Watcher:
             self._log.keep_only(self._files)
         asked = {path: file for path, file in self._files.items() if not file.closed}
         self._ask_writers(list(asked))
-        self._note_debts(met, asked.values(), began_s)
+        self._note_debts(met, asked.values())
 
-    def _note_debts(self, met: Sequence[WatchedFile], changed: Iterable[WatchedFile], began_s: float) -> None:
-        now_s, removed = self._clock(), list(self._by_hand.news())
-        self._gaps.note((sight for sight, _ in removed), now_s, is_elsewhere=lambda _: True)
-        for sight, length in removed:
+    def _note_debts(self, met: Iterable[WatchedFile], changed: Iterable[WatchedFile]) -> None:
+        now_s = self._clock()
+        for sight, length in self._by_hand.news():
             self._owed.settle_removed(sight, length)
-        present = [file.sight for file in self._files.values()]
         for file in met:
             self._rotations.note(file.sight.beginning, 0, now_s)
-        self._gaps.note((file.sight for file in met), now_s, is_elsewhere=self._owed.knows, present=present)
-        self._owed.look(present, began_s, now_s)
+        self._owed.look([file.sight for file in self._files.values()], now_s)
         for file in sorted(changed, key=lambda file: file.sight.codec):  # A compressor's input comes first.
             if file.state == "new":
                 self._owed.note(file.sight, now_s, is_open=not file.closed)
@@ -381,30 +376,16 @@ class Watcher:
     def _name_if_idle(self, path: Path, day: str) -> None:
         """Its writer may have packets in a buffer for as long as it likes, so only an operator can tell."""
         file = self._files.get(path)
-        if not file or file.is_named or self._clock() - file.seen_s < IDLE_S:
+        if not file or file.closed or file.is_named or self._clock() - file.seen_s < IDLE_S:
             return
-        if file.is_guessed and (file.state == "acknowledged" or not file.closed):
+        reason = "is open but idle: let it be closed"
+        if file.is_guessed:
             reason = (
-                "may be open, since no newer file has its name with another timestamp: "
+                "may be open, since its folder has no newer file: "
                 "if its writer has stopped, move it out of the folder once it has been sent"
             )
-        elif not file.closed:
-            reason = "is open but idle: let it be closed"
-        else:
-            return
         file.is_named = True
         self._sender.on_note(f"the sign-off of {day} waits for {path}, which {reason}")
-
-    def _may_be_open(self, tap: str, day: str) -> Iterator[Path]:
-        """Yield what may be another writer's open file, whose buffer may hold packets of any later day."""
-        if not any(file.is_guessed for file in self._files.values()):
-            return
-        for path in last_of_each_writer({path: file.stamp.modified_ns for path, file in self._files.items()}):
-            file = self._files[path]
-            if file.is_guessed and file.closed and self._sender.tap_of(path) == tap:
-                is_earlier = file.stamp.modified_ns < (start_s(day) + DAY_S) * 10**9
-                if is_earlier or Unfinished(path, file.state, tap, file.stamp).holds(tap, day, self._clock()):
-                    yield path
 
     def _is_finished(self, tap: str, day: str) -> bool:
         end_s = start_s(day) + DAY_S
@@ -427,7 +408,6 @@ class Watcher:
                 for path, file in files.items()
                 if not file.closed and file.stamp.modified_ns < end_s * 10**9
             ),
-            self._may_be_open(tap, day),
         )
         if held := next(holding, None):
             self._name_if_idle(held, day)
@@ -435,7 +415,7 @@ class Watcher:
         if self._is_a_disk_missing(tap, day):
             return False
         unread = ["its notes could not be read"] * self._log.may_lack_holds(day)
-        if lost := next(chain(self._owed.lost(tap, day), unread, self._gaps.lost(tap, day)), None):
+        if lost := next(chain(self._owed.lost(tap, day), unread), None):
             self._note_once(
                 f"{tap} doesn't sign off {day}, since {lost}: "
                 f"bring back what is missing, or run `hypersum send --tap {tap} --done {day}`"
