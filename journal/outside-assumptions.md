@@ -25,6 +25,7 @@ So both stay. The pin lets in every fix of the 3.14 series. Without it, a later 
 ## Mirrors and recorders
 
 Geneve, GRE with Ethernet inside, and HP ERM are four more rows of the walk's table of tunnels, so it does no more work and counts as before.
+A `build` of 2^24 packets on one core of a busy machine took 2.3 to 3.1 s of user time, against 2.3 to 2.8 for 0.6.0, in six turns each.
 
 Stenographer's files are refused by name. So are new files from `netsniff-ng -w -T 0xa1e2cb12`, which claim cooked headers and keep those fields in their records.
 0.6.0 counted their packets, as unaddressed or under false addresses. Counting them right would change stored captures on a rebuild, or need a new counting rule, which marks every stored day as older.
