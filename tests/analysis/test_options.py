@@ -37,7 +37,7 @@ def store(tmp_path_factory):
 def test_an_option_that_is_repeated_is_added_up_or_refused(store):
     assert read(store, f"stats {DAY} --hour 3 --hour 14")["n_packets"] == 16
     changes = read(store, f"diff {DAY} --hour 0 --against-hour 9 --against-hour 14")
-    assert [link["against"] for link in changes] == [50, 7, 4]
+    assert [link["against"] for link in changes] == [25, 4, 2]  # The mean of the two hours.
     assert len(read(store, f"top {DAY} -n 1 -n 1")) == 1
     for option, line in {
         "--by": f"top {DAY} --by links --by=fan-in",

@@ -152,6 +152,9 @@ class Changes(Struct, frozen=True, array_like=True):
     matched: int  # Before `top` was applied.
 
 
+_Hours = Annotated[int, Meta(ge=1, le=1 << 20)]
+
+
 class Compare(Reduction[Changes], frozen=True):
     """The cells whose counts differ between two layers, of which one has at least `min_packets`."""
 
@@ -159,17 +162,26 @@ class Compare(Reduction[Changes], frozen=True):
     gone: bool = False  # or that the first lacks.
     min_packets: Count = 1
     top: Top | None = None
+    hours: tuple[_Hours, _Hours] = (1, 1)  # Of each layer. The second is scaled to the length of the first.
 
     @property
     def answer_bytes(self) -> int:
         return self.top * _ENTRY_BYTES if self.top else _ARRAY_BYTES
+
+    def _scaled(self, counts: Words) -> Words:
+        """Round to the nearest packet, but never to 0, which says that a link was absent."""
+        wanted, had = self.hours
+        if wanted == had:
+            return counts
+        whole, rest = np.divmod(counts, np.uint64(had))
+        return np.asarray(np.maximum(whole * wanted + (rest * wanted + had // 2) // had, counts > 0))
 
     def apply(self, layers: Sequence[Cells]) -> Changes:
         first = layers[0]
         both = add(layers)
         # Adding a layer to a matrix of ones on the union spreads it over the union, in one merge.
         now = add([Cells(both.section, both.keys, np.ones_like(both.counts)), first]).counts - np.uint64(1)
-        before = both.counts - now
+        before = self._scaled(both.counts - now)
         keep = (now != before) & (np.maximum(now, before) >= self.min_packets)
         if self.new or self.gone:
             keep &= (self.new & (before == 0)) | (self.gone & (now == 0))

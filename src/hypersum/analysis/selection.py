@@ -175,17 +175,20 @@ class Selection(Struct, frozen=True):
         )
 
 
-def parse_days(text: str, *, so_far: bool = False) -> tuple[str, ...]:
+def parse_days(text: str, *, so_far: bool = False, before: str | None = None) -> tuple[str, ...]:
     """Read `DAY`, `DAY..DAY` with both ends, `7d..DAY`, or several of those with commas between.
 
-    `7d` alone ends yesterday, or with `so_far` today.
+    `7d` alone ends yesterday, or with `so_far` today, or on the eve of the day `before`.
     """
+    latest = "today" if so_far else "yesterday"
+    if before:
+        latest = (date.fromisoformat(before) - timedelta(days=1)).isoformat()
     days: set[str] = set()
     for part in map(str.strip, text.split(",")):
         start, dots, end = part.partition("..")
         span = re.fullmatch(r"([0-9]{1,4})d", start)
         if not dots:
-            end = ("today" if so_far else "yesterday") if span else start
+            end = latest if span else start
         last = date.fromisoformat(parse_day(end))
         count = int(span[1]) if span else (last - date.fromisoformat(parse_day(start))).days + 1
         if not 0 < count <= min(MAX_DAYS, last.toordinal()):

@@ -88,37 +88,14 @@ def diff(
 ) -> None:
     """List the links whose packets differ between two days, in order of source."""
     from hypersum.analysis.query import listing
-    from hypersum.analysis.query.diff import changes, largest_changes
-    from hypersum.analysis.selection import days_text, parse_days, parse_hours
-    from hypersum.analysis.view import View
-    from hypersum.errors import NotFound
+    from hypersum.analysis.query.diff import changes, largest_changes, open_against, scaling_note
 
     if against is None and against_hour is None and against_version is None:
         raise typer.BadParameter("give --against, --against-hour or --against-version")
-    days = view.selection.days if against is None else parse_days(",".join(against))
-    hours = view.selection.hours if against_hour is None else parse_hours(",".join(against_hour))
-    opened = against is None or (set(days) <= view.manifests.keys() and view.selection.version is None)
-    # A snapshot never differs from itself, so its publication is meant.
-    is_itself = (
-        against and view.selection.so_far and (days, hours) == (view.selection.days, view.selection.hours)
-    )
-    if opened and against_version is None and not is_itself:
-        other = view.where(days=days, hours=hours)
-    else:
-        chosen = replace(view.selection, days=days, hours=hours, so_far=False, version=against_version)
-        try:
-            other = announced(View.open(view.source, chosen))
-        except NotFound as error:
-            if (
-                not is_itself
-                or against_version is not None
-                or not set(days) - {info.day for info in view.source.days()}
-            ):
-                raise
-            raise NotFound(
-                f"{days_text(days)} has no publication to compare its snapshot with: "
-                "give another day, or --against-hour"
-            ) from error
+    days, hours = (",".join(words) if words else None for words in (against, against_hour))
+    other = open_against(view, days, hours, against_version, announced)
+    if text := scaling_note(view, other):
+        note(text)
     columns, names = ("packets", "against", "change"), open_labels(labels)
     if n is None:
         batches = listing.compared(changes(view, other, new=new, gone=gone))

@@ -1,13 +1,19 @@
-"""The addressed cells that differ between two selections of periods."""
+"""The addressed cells that differ between two selections of periods.
 
-from collections.abc import Iterator
+If the sides differ in length, the second is scaled to the first, so that a steady link shows no change.
+"""
+
+from collections.abc import Callable, Iterator
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.analysis.query.top import best, check_length
 from hypersum.analysis.reductions import Changes, Compare
+from hypersum.analysis.selection import days_text, hours_text, parse_days, parse_hours
 from hypersum.analysis.view import View
+from hypersum.errors import HypersumError, NotFound
 from hypersum.matrix.cells import Cells, Words
 from hypersum.matrix.keys import Section, addressed_sections
 
@@ -20,6 +26,52 @@ class Change(Struct, frozen=True):
     packets: int
     against: int
     change: int
+
+
+def open_against(
+    view: View, days: str | None, hours: str | None, version: int | None, announce: Callable[[View], View]
+) -> View:
+    """Return what to compare a view with. `7d` ends before its days. `announce` gets any newly opened view.
+
+    The sides may share hours only as two versions of the same ones, since no link of those could be new.
+    """
+    own = view.selection
+    their_days = own.days if days is None else parse_days(days, before=own.days[0])
+    their_hours = own.hours if hours is None else parse_hours(hours)
+    is_same = (their_days, their_hours) == (own.days, own.hours)
+    is_other_version = is_same and (own.so_far or own.version is not None or version is not None)
+    shared_days, shared_hours = sorted({*own.days} & {*their_days}), sorted({*own.hours} & {*their_hours})
+    if shared_days and shared_hours and not is_other_version:
+        raise HypersumError(
+            f"both sides have hours {hours_text(shared_hours)} of {days_text(shared_days)}, so no link of "
+            "those could be new: give other days or hours, such as `--against 7d` for the week before"
+        )
+    is_open = days is None or (set(their_days) <= view.manifests.keys() and own.version is None)
+    if is_open and version is None and not is_same:
+        return view.where(days=their_days, hours=their_hours)
+    chosen = replace(own, days=their_days, hours=their_hours, so_far=False, version=version)
+    try:
+        return announce(View.open(view.source, chosen))
+    except NotFound as error:
+        if is_same and version is None and set(own.days) - {info.day for info in view.source.days()}:
+            raise NotFound(
+                f"{days_text(own.days)} has no publication to compare its snapshot with: "
+                "give another day, or --against-hour"
+            ) from error
+        raise
+
+
+def scaling_note(view: View, against: View) -> str | None:
+    if _hours(view) == _hours(against):
+        return None
+    return (
+        f"`against` is scaled from the {_hours(against):,} hours of {days_text(against.selection.days)} "
+        f"to the {_hours(view):,} selected"
+    )
+
+
+def _hours(view: View) -> int:
+    return len(view.selection.days) * len(view.selection.hours)
 
 
 def changes(
@@ -49,7 +101,7 @@ def largest_changes(
 
 def _compare(view: View, against: View, new: bool, gone: bool, top: int | None) -> Iterator[Changes]:
     # A threshold on each side alone would make a cell that merely grew past it look new.
-    reduction = Compare(new, gone, view.selection.min_packets, top)
+    reduction = Compare(new, gone, view.selection.min_packets, top, (_hours(view), _hours(against)))
     for section in addressed_sections(False):
         yield from view.where(min_packets=1).reduce(section, reduction, [view, against])
 
