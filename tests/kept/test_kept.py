@@ -361,7 +361,7 @@ def test_answers_outlast_a_node(start_cluster, tmp_path):
         assert keyed(read(store, f"drill {DAY} --by src,dport"), "src,dport") == grouped(TODAY, "src,dport")
         assert queried(store, "--tap east --tap west") == cells_of(TODAY)
         rows = read(store, f"stats {DAY} --window 1000")
-        assert [list(row.values())[5:] for row in rows] == [
+        assert [list(row.values())[-9:] for row in rows] == [
             graphblas_quantities(own) for _, own in expected_windows(TODAY, [1000])
         ]
 
@@ -395,6 +395,6 @@ def test_an_open_file_is_drilled_so_far(cluster, tmp_path):
     )
     assert queried(store, "--so-far --tap east") == cells_of(own)
     rows = read(store, f"stats {DAY} --so-far --window 1000")
-    assert [list(row.values())[5:] for row in rows] == [
+    assert [list(row.values())[-9:] for row in rows] == [
         graphblas_quantities(w) for _, w in expected_windows(own, [1000])
     ]
