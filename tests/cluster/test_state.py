@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from hypersum.control import events
 from hypersum.control.events import Recheck, Stage
 from hypersum.control.state import HALTED, MIGRATING, State
+from hypersum.control.upkeep import upkeep
 from hypersum.errors import HypersumError
 from hypersum.plan import records
 from hypersum.protocol import api
@@ -54,6 +55,20 @@ class Driven:
         for number in [*numbers, *numbers]:
             self.apply(events.Missed(f"n{number}"), at_s)
 
+    def beat(self, times_s, silent):
+        """Have all but the `silent` answer a heartbeat at each time. Returns the effects of the last."""
+        for at_s in times_s:
+            for number in range(len(self.state.members)):
+                self.apply(
+                    events.Missed(f"n{number}") if number in silent else echo(number, at_s), at_s - 0.5
+                )
+            effects = self.apply(events.BeatEnded(3), at_s)
+        return effects
+
+    @property
+    def out(self):
+        return [node for node, one in self.state.members.items() if one.state == "out"]
+
 
 def test_a_node_is_down_only_after_two_misses_and_some_seconds():
     driven = Driven()
@@ -71,9 +86,50 @@ def test_a_node_is_down_only_after_two_misses_and_some_seconds():
 )
 def test_a_node_is_given_up_in_time_unless_most_are_silent(silent, at_s, out):
     driven = Driven()
-    driven.silence(silent, 5)
-    driven.apply(events.BeatEnded(3), at_s)
-    assert [node for node, one in driven.state.members.items() if one.state == "out"] == out
+    driven.beat(range(1, at_s + 1), silent)
+    assert driven.out == out
+
+
+@pytest.mark.parametrize("term_s", [1, 2, 5, 25])
+def test_a_nodes_silence_adds_up_across_terms(term_s):
+    driven = Driven()
+    for counted_s in range(term_s, 61 + term_s, term_s):
+        assert not driven.out
+        driven.state = driven.reloaded()
+        assert driven.state.down == ({"n1"} if counted_s - term_s > 2.5 else set())
+        assert upkeep(driven.state, {}).waiting_s == (60 - counted_s + term_s if driven.state.down else 60)
+        driven.beat(range(1, term_s + 1), [1])
+    assert driven.out == ["n1"]
+
+
+def test_no_second_counts_in_which_most_nodes_were_not_heard():
+    driven = Driven()
+    driven.beat(range(1, 31), [1])
+    driven.beat(range(31, 500), [1, 2, 3, 4])
+    driven.beat(range(500, 510), [1, 2])
+    assert (driven.state.patience_s("n1"), driven.state.patience_s("n2")) == (20, 50)
+    driven.beat([5000], [1, 2])  # The coordinator stood still.
+    assert not driven.out
+
+
+def test_one_answer_starts_a_silence_afresh_in_later_terms_too():
+    driven = Driven()
+    driven.beat(range(1, 51), [1])
+    driven.beat([51], [])
+    driven.state = driven.reloaded()
+    assert not driven.state.down
+    driven.beat(range(1, 51), [1])
+    assert not driven.out
+
+
+def test_a_heartbeat_writes_one_number_while_nodes_are_waited_for_and_else_nothing():
+    def written(effects):
+        return [value for effect in effects if isinstance(effect, Stage) for value in effect.puts.values()]
+
+    driven = Driven()
+    assert not written(driven.beat([1, 2], []))
+    assert written(driven.beat(range(3, 10), [1, 2])) == [7]
+    assert not written(driven.beat(range(10, 100), [1, 2]))
 
 
 def test_the_same_events_give_the_same_effects():

@@ -324,3 +324,24 @@ def test_control_nodes_of_a_large_cluster_give_up_their_data(tmp_path):
         await until_exact(site)
 
     run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("term_s", [2, 8])
+def test_a_dead_nodes_copies_are_made_again_though_no_coordinator_lasts(tmp_path, term_s):
+    async def scenario(site):
+        dead = (await filled(site, days=1))[5]
+        data = [thing for thing in await promised(site) if not thing[0][0].startswith("journal/")]
+        site.destroy(dead)
+        assert at_risk(data, site.running)
+        for term in range(40 // term_s + 4):
+            coordinator = await site.coordinator()
+            if term > 1:
+                assert dead.id in (await site.health())["lost-node"]
+            await asyncio.sleep(term_s)
+            site.stop(coordinator)
+            site.boot(coordinator)
+        members = (await site.ask(api.GetStatus())).roster.members
+        assert [member.id for member in members if member.state == "out"] == [dead.id]
+        assert term_s < 8 or not at_risk(data, site.running)
+
+    run(scenario, tmp_path)

@@ -69,7 +69,7 @@ class Draining:
             return True
         # A dead node gives nothing, so waiting won't bring what others can't. One that fell silent
         # during its drain may only be rebooting, with the last copy. Neither is called drained.
-        if node in self._dead & state.down or state.is_long_gone(node, monotonic()):
+        if node in self._dead & state.down or state.is_long_gone(node):
             troubles = [redundancy.troubles[group] for group in groups if group in redundancy.troubles]
             hopeless = redundancy.has_unread or any(trouble.absent for trouble in troubles)
             return redundancy.is_current and hopeless and not any(trouble.inflow for trouble in troubles)

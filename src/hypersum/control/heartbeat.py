@@ -14,7 +14,7 @@ from itertools import chain
 from time import monotonic
 
 from hypersum.control import events
-from hypersum.control.liveness import DOWN_S
+from hypersum.control.liveness import DOWN_MISSES, DOWN_S
 from hypersum.control.speeds import STALLING, slower_than
 from hypersum.control.term import Term
 from hypersum.errors import Unavailable
@@ -158,9 +158,10 @@ class Heartbeats:
             follows_s=self._sent_s[me.id],
         )
         self._on_echo(me.id, await self._term.follower.on_heartbeat(beat))
-        # A node that has been given up on says so itself when it is back.
+        # A node that has been given up on says so itself when it is back. But each term tries it first.
         self._knocked_s = {n: at_s for n, at_s in self._knocked_s.items() if monotonic() - at_s < KNOCK_S}
-        nodes = {m.id for m in view.members if m.state == "in" or m.id not in state.down} | {*self._knocked_s}
+        tried = {node for node in state.down if state.misses.get(node, 0) >= DOWN_MISSES}
+        nodes = {m.id for m in view.members if m.state == "in" or m.id not in tried} | {*self._knocked_s}
         teams = self._teams.arrange(layout, nodes, monotonic())
         await asyncio.gather(*(self._beat_team(beat, team, direct=len(teams) == 1) for team in teams))
         self._term.handle(events.BeatEnded(self._term.follower.control_count))

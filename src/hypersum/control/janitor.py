@@ -91,7 +91,7 @@ class Janitor:
         self._epoch = self._term.commits.head.commit
 
     def upkeep(self) -> Upkeep:
-        found = upkeep(self._state, self.redundancy.troubles, monotonic())
+        found = upkeep(self._state, self.redundancy.troubles)
         unchecked = self.redundancy.unchecked()
         if monotonic() > self._routine_s + OVERDUE_S:
             unchecked = "no audit has ended for minutes, and the coordinator's log says why"

@@ -4,12 +4,13 @@ Being found down costs a node only its share of new work. Nothing is ever delete
 """
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from logging import INFO, WARNING
 from math import inf
 
 from hypersum.control.events import Effect, Log, Recheck
-from hypersum.protocol.api import NodeReport
+from hypersum.control.silences import Silences
+from hypersum.protocol.api import Member, NodeReport
 
 DOWN_MISSES, DOWN_S = 2, 2.5  # Both must be passed, so that one slow relay condemns nobody.
 
@@ -19,17 +20,19 @@ def _condition(report: NodeReport) -> tuple[object, ...]:
 
 
 class Liveness:
-    def __init__(self, steady_s: float, down: set[str]) -> None:
+    def __init__(self, steady_s: float, down: set[str], silences: Silences) -> None:
         self.reports: dict[str, NodeReport] = {}
-        self.down = down
+        self.down = down | silences.longer_than(DOWN_S)
         self.quiet: set[str] = set()  # Missed the last heartbeat, so they are asked last and not waited for.
         self.full: set[str] = set()  # They take no uploads, for lack of room or a disk that fails.
         self.misses: Counter[str] = Counter()
         self.heard_s: dict[str, float] = {}
         self._late_s: dict[str, float] = {}
-        self._started_s = steady_s
+        self._started_s = self._beat_ended_s = steady_s
+        self._silences = silences
 
     def silence_s(self, node: str, steady_s: float) -> float:
+        """Return for how long this term hasn't heard the node."""
         return steady_s - self.heard_s.get(node, self._started_s)
 
     def on_report(self, node: str, report: NodeReport, steady_s: float) -> Iterator[Effect]:
@@ -51,12 +54,15 @@ class Liveness:
     def on_heard(self, node: str, steady_s: float) -> Iterator[Effect]:
         self.heard_s[node], self.misses[node] = steady_s, 0
         self.quiet.discard(node)
+        self._silences.end(node)
         if node in self.down:
             self.down.remove(node)
             yield from (Log(INFO, f"node {node} is up"), Recheck([node]))
 
     def on_late(self, node: str, steady_s: float) -> Iterator[Effect]:
         self._late_s[node] = steady_s
+        if node not in self.down:
+            self._silences.end(node)
         return self.on_miss(node, steady_s, DOWN_S)
 
     def on_miss(self, node: str, steady_s: float, patience_s: float) -> Iterator[Effect]:
@@ -67,3 +73,18 @@ class Liveness:
         if overdue and node not in self.down:
             self.down.add(node)
             yield from (Log(WARNING, f"node {node} is down"), Recheck([node]))
+
+    def on_beat_end(self, members: Collection[Member], steady_s: float) -> None:
+        """Count this heartbeat against the nodes that missed it, if at least half in service answered."""
+        began_s, self._beat_ended_s = self._beat_ended_s, steady_s
+        if not (self.down or self.quiet):
+            return
+
+        def has_answered(node: str) -> bool:
+            last_s = max(self.heard_s.get(node, -inf), self._late_s.get(node, -inf))
+            return node not in self.down and last_s > began_s
+
+        serving = [member.id for member in members if member.state == "in"]
+        if 2 * sum(map(has_answered, serving)) >= len(serving):
+            missed = (m.id for m in members if not m.drained and (m.id in self.down or m.id in self.quiet))
+            self._silences.count({node for node in missed if not has_answered(node)}, steady_s - began_s)

@@ -18,6 +18,7 @@ from hypersum.control.events import Effect, Event, Stage
 from hypersum.control.fullness import Fullness, fullness
 from hypersum.control.liveness import Liveness
 from hypersum.control.proving import UNPROVEN, newest
+from hypersum.control.silences import Silences
 from hypersum.control.tables import Tables, under
 from hypersum.errors import Unavailable
 from hypersum.plan.bands import Shape
@@ -64,7 +65,9 @@ class State:
         self.grants: Mapping[str, Grant] = tables.grants
         self.taps: Mapping[str, api.Tap] = tables.taps
 
-        self._liveness = liveness = Liveness(steady_s, {node for node in self.members if node == absent})
+        self._silences = Silences(entries, self.members)
+        down = {node for node in self.members if node == absent}
+        self._liveness = liveness = Liveness(steady_s, down, self._silences)
         self.reports: Mapping[str, api.NodeReport] = liveness.reports
         self.down: Set[str] = liveness.down
         self.quiet: Set[str] = liveness.quiet
@@ -144,8 +147,12 @@ class State:
         """Return the other members that last had this one's address or disk, and aren't drained."""
         return self._tables.forerunners(member)
 
-    def is_long_gone(self, node: str, steady_s: float) -> bool:
-        return node in self.down and self.silence_s(node, steady_s) > self.settings.give_up_node_s
+    def patience_s(self, node: str) -> float:
+        """Return how much longer the node may be silent before it is given up on."""
+        return self.settings.give_up_node_s - self._silences.seconds(node)
+
+    def is_long_gone(self, node: str) -> bool:
+        return node in self.down and self.patience_s(node) < 0
 
     def wished_settings(self) -> dict[str, Settings]:
         return {n: r.settings for n, r in self.reports.items() if r.settings and n not in self.down}
@@ -271,6 +278,8 @@ class State:
         self.fullness = fullness(self.layout, self.reports)
         self.short_of_room, self.crowded = self.fullness.short, self.fullness.crowded
         self.clock.settle([node for node, member in self.members.items() if member.state == "in"])
+        self._liveness.on_beat_end(self.members.values(), steady_s)
+        yield from self._silences.save(self.settings.give_up_node_s)
         if self.halted:
             return
         # During a grow there are more of them than this node's own file names.
@@ -281,7 +290,7 @@ class State:
             if 2 * count > voters and (settings != self.settings or not self.settings_agreed):
                 self.settings, self.settings_agreed = settings, True
                 yield Stage({SETTINGS: settings})
-        gone = [n for n in self.down if self.members[n].state == "in" and self.is_long_gone(n, steady_s)]
+        gone = [n for n in self.down if self.members[n].state == "in" and self.is_long_gone(n)]
         for node in sorted(gone) if gone and not self.mostly_silent else ():
             yield from self._tables.put_member(replace(self.members[node], state="out"))
 

@@ -9,7 +9,7 @@ from hypersum.node.repair import SLOW_SHARE
 from hypersum.protocol.copies import Upkeep
 
 
-def upkeep(state: State, troubles: Mapping[str, Trouble], steady_s: float) -> Upkeep:
+def upkeep(state: State, troubles: Mapping[str, Trouble]) -> Upkeep:
     settings, repairs, seconds = state.settings, Counter[str](), dict[str, float]()
     for trouble in troubles.values():
         repairs.update(trouble.repairs)
@@ -17,8 +17,9 @@ def upkeep(state: State, troubles: Mapping[str, Trouble], steady_s: float) -> Up
             rate = settings.repair_bytes_per_s * (1 if trouble.repairs[node] else SLOW_SHARE)
             seconds[node] = seconds.get(node, 0) + size / rate
     stuck = sum(repairs[node] for node in state.full)
-    silences_s = [state.silence_s(node, steady_s) for node in state.down if state.members[node].state == "in"]
-    waiting_s = max(0, settings.give_up_node_s - min(silences_s)) if silences_s else 0
+    # An audit can find a node silent before a heartbeat has. Then all of the wait is still to come.
+    silent = (node for node in state.down | state.quiet if state.members[node].state == "in")
+    waiting_s = max(0, max(map(state.patience_s, silent), default=settings.give_up_node_s))
     return Upkeep(
         repairing_copies=repairs.total() - stuck,
         waiting_copies=sum(trouble.waiting for trouble in troubles.values()),
