@@ -8,7 +8,7 @@ and those before the nodes are surveyed.
 import logging
 import os
 from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from hypersum.control import events
 from hypersum.control.audit import Audit, Trouble
@@ -29,6 +29,18 @@ log = logging.getLogger(__name__)
 
 REST_S = 0.02  # Between the stretches of an audit, while a close or an upload is under way.
 MAX_WANTS = 20_000  # For one node at a time.
+
+
+def _with_unreadable_last_copies(
+    asked: Mapping[str, Stock], blobs: Iterable[str], everywhere: Collection[Stock]
+) -> set[str]:
+    """Return the `asked` nodes that list a blob which no node can read. Their copy may yet be sound."""
+    return {
+        node
+        for blob in blobs
+        for node, stock in asked.items()
+        if stock.sizes.get(blob) == 0 and not any(other.sizes.get(blob) for other in everywhere)
+    }
 
 
 class Auditor:
@@ -169,6 +181,15 @@ class Auditor:
             trouble = audit.troubles.get(group.id) or Trouble()
             # One that can't say or delete what it has is needed only while some copy isn't in its place.
             needed = {n for n in group.leaving if trouble.absent and (n not in stocks or n in failing)}
+            if trouble.absent and (asked := {n: stocks[n] for n in group.leaving if n in stocks}):
+                own = (blob for one in kept if one.group == group.id for blob in one.blobs)
+                needed |= _with_unreadable_last_copies(asked, own, stocks.values())
+            self._redundancy.last_holders[group.id] = {
+                node: min(lost.days)
+                for lost in trouble.lost
+                for node in group.leaving
+                if lost.days and node in stocks and any(blob in stocks[node].sizes for blob in lost.blobs)
+            }
             leaving = tuple(
                 node for node in group.leaving if trouble.surplus[node] or node in needed | unsure
             )

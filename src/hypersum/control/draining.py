@@ -1,5 +1,6 @@
 """Taking a node out of service. It only marks the node: the janitor moves its slots like any others."""
 
+from collections.abc import Iterable
 from time import monotonic
 
 from hypersum.control import events
@@ -74,12 +75,25 @@ class Draining:
             hopeless = redundancy.has_unread or any(trouble.absent for trouble in troubles)
             return redundancy.is_current and hopeless and not any(trouble.inflow for trouble in troubles)
         is_moving = any(trouble.orders for trouble in redundancy.troubles.values())
-        if is_moving or node in state.down or not (days := redundancy.unlistable_days()):
+        if is_moving or node in state.down or not (obstacle := self._obstacle(node, groups)):
             self._waits.pop(node, None)
         elif monotonic() > self._waits.setdefault(node, monotonic()) + SETTLE_S:
             del self._waits[node]
-            raise HypersumError(
+            raise HypersumError(obstacle)
+        return False
+
+    def _obstacle(self, node: str, groups: Iterable[str]) -> str:
+        """Return why no waiting will empty a running node, if a damaged day is the cause."""
+        redundancy = self._redundancy
+        if days := redundancy.unlistable_days():
+            return (
                 f"node {node} may hold parts of {days[0]}, whose list of them is lost: leave it on, "
                 f"heal the day or run `hypersum delete {days[0]}`, and drain it again"
             )
-        return False
+        if days := sorted(filter(None, (redundancy.last_holders.get(g, {}).get(node) for g in groups))):
+            return (
+                f"node {node} holds part of {days[0]}, of which too few copies can be read to make more: "
+                f"leave it on, check its disk, heal the day or run `hypersum delete {days[0]}`, "
+                "and drain it again"
+            )
+        return ""

@@ -83,6 +83,8 @@ class Redundancy:
         )  # Those of them that may have lost a copy, and not only moved one.
         self.holders = set(term.state.members)  # Without the new nodes that have had no blob to lose.
         self.owed_nodes: set[str] = set()  # They may have come back with copies of other groups.
+        # By group, its former nodes that have a part of something lost, each with a day that it belongs to.
+        self.last_holders: dict[str, dict[str, str]] = {}
         self.thin_groups: set[str] = set()  # As in `Audit`.
         self._survived: dict[str, int] = {}  # As in `Audit` too.
         self.urgent: set[str] = set()  # Days for which an operator is waiting.
