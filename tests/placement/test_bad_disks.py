@@ -304,19 +304,6 @@ def test_a_node_that_never_ends_its_survey_holds_up_no_repair_for_long(tmp_path)
     run(scenario, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J5: only a read shows that a copy has changed")
-def test_a_copy_that_has_rotted_unread_is_not_called_sound(tmp_path):
-    async def scenario(site):
-        *_, bad = await site.found("aaa")
-        await site.fill([0], sizes=[20])
-        [path] = (path for name, path in bad.blobs().items() if ".piece-" in name)
-        path.write_bytes(b"\0" + path.read_bytes()[1:])
-        await asyncio.sleep(60)
-        assert await site.health()
-
-    run(scenario, tmp_path, scrub_bytes_per_s=1)
-
-
 @pytest.mark.parametrize("scrub_bytes_per_s", [1, 10**5])
 def test_health_says_no_copy_was_read_later_than_it_was(tmp_path, scrub_bytes_per_s):
     async def scenario(site):

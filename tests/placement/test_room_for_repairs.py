@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import itertools
 import math
 from contextlib import contextmanager
 from unittest.mock import patch
@@ -10,10 +11,12 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.control import events
-from hypersum.errors import Corrupt, DiskFull, HypersumError
+from hypersum.errors import Corrupt, DiskFull, HypersumError, Unavailable
+from hypersum.node.captures import Captures
 from hypersum.protocol import api
 from hypersum.protocol.repairs import Repair, Want
 from hypersum.store.blobs import Blobs
+from hypersum.work.gathering import recounts_of
 from tests.placement.disks import at_risk, kept_captures, promised, until, until_exact, until_safe
 from tests.placement.site import STRIPED, capture, day_after, run
 from tests.placement.test_room import expired, fill_evenly, fill_to, leave_spare, stocked
@@ -253,7 +256,6 @@ def test_added_nodes_take_their_share_though_a_swap_of_slots_has_stalled(tmp_pat
     run(scenario, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="C231: such a copy counts as none")
 def test_a_drain_lets_no_node_go_whose_unreadable_copy_is_the_last(tmp_path):
     async def scenario(site):
         machines = await site.found("aaaaa")
@@ -266,7 +268,41 @@ def test_a_drain_lets_no_node_go_whose_unreadable_copy_is_the_last(tmp_path):
             for node in copies.keys() - {last.id}:
                 copies[node].unlink()
             await asyncio.sleep(30)
-            with pytest.raises((HypersumError, TimeoutError)):
+            with pytest.raises(HypersumError, match=f"holds part of {day_after(-1)}"):
                 await site.drain(last, patience_s=120)
+        await site.drain(last)
+        site.destroy(last)
+        await site.publish(day_after(-1), api.Rebuild)
+
+    run(scenario, tmp_path)
+
+
+def test_a_lack_of_room_to_decode_a_shard_is_not_called_a_loss(tmp_path):
+    async def scenario(site):
+        machines = await site.found("abcabc")
+        await site.fill([-1], [STRIPED])
+        coordinator = await site.coordinator()
+        index = coordinator.host.node.election.coordinator.index
+        [receipt] = (await site.on(coordinator, index.ledger(day_after(-1)))).receipts
+
+        def recount():
+            return site.on(coordinator, coordinator.host.node.pieces.count(recounts_of(receipt), None))
+
+        def remove(*shards):
+            for machine, shard in itertools.product(machines, shards):
+                if path := machine.blobs().get(receipt.segment.stored.stripes[0].shard(shard)):
+                    path.unlink()
+
+        with patch.object(Captures, "_decoded", side_effect=DiskFull("node 9 is full")):
+            remove(0)
+            with pytest.raises(Unavailable, match="node 9 is full"):
+                await recount()
+            await site.ask(api.Rebuild(day_after(-1)))
+            await asyncio.sleep(30)
+            reason = (await site.ask(api.GetDay(day_after(-1)))).waiting_for
+            assert "node 9 is full" in reason and "no copy" not in reason
+        await site.publish(day_after(-1), api.Rebuild)
+        remove(0, 1, 2)
+        assert None in await recount()
 
     run(scenario, tmp_path)

@@ -28,18 +28,20 @@ from hypersum.plan.stored import CAPTURES, Piece, Ref, Stored
 from hypersum.protocol.api import Call, Member
 from hypersum.protocol.jobs import source_of
 from hypersum.protocol.messages import (
+    Counted,
     CountPieces,
     CountStored,
     FindIdentities,
     HasBlobs,
     HelpCount,
+    Obstacle,
     PieceSource,
     Read,
     RemakeCarry,
 )
 from hypersum.store.blob_names import PARTIAL, owner_of
 from hypersum.store.pacing import paced
-from hypersum.work.pieces import first_carry
+from hypersum.work.pieces import Uncounted, first_carry
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -49,6 +51,7 @@ STUCK_S = 2.0  # A node that has finished no piece for this long offers even tho
 SLOW_S = 0.8  # For a piece, which usually takes 0.1 to 0.25 s.
 TRIES = 3  # Nodes that are asked for one piece. Any of them can fetch it, or make it from parity.
 FAILED_CARRY_S = 3.0
+SILENT = Obstacle("the nodes that could read it don't answer", is_absence=True)
 
 
 class NodePieces:
@@ -153,16 +156,23 @@ class NodePieces:
             await asyncio.to_thread(self._storage.blobs.put, blob, made[0], synced=False)
         return made[0]
 
-    async def on_count_stored(self, call: CountStored) -> Piece | None:
-        with suppress(NotFound, Corrupt, Unavailable, Refused, OSError):
+    async def on_count_stored(self, call: CountStored) -> Counted:
+        try:
             async with self.open(source := call.source, whole=True) as (stream, carry):
                 counted = await self._counting.count(
                     stream, carry, call.prefix, last=source.last, skip=call.skip
                 )
-            return Piece(0, 0, *counted)
-        return None
+        except NotFound:
+            return None
+        except (DiskFull, Corrupt, Refused) as error:
+            return Obstacle(str(error), is_absence=False)
+        except Unavailable as error:
+            return Obstacle(str(error), is_absence=True)
+        except OSError as error:
+            return Obstacle(f"the disk of node {self._follower.me.id} fails: {error}", is_absence=False)
+        return Piece(0, 0, *counted)
 
-    async def _count_here(self, job: CountStored) -> Piece | None:
+    async def _count_here(self, job: CountStored) -> Counted:
         self._jobs += 1
         try:
             async with self._turns:  # A call to itself, so that any of the node's processes may answer.
@@ -170,7 +180,7 @@ class NodePieces:
         finally:
             self._jobs -= 1
 
-    async def on_help_count(self, call: HelpCount) -> Piece | None:
+    async def on_help_count(self, call: HelpCount) -> Counted:
         return None if self._jobs >= self._follower.me.cores else await self._count_here(call.job)
 
     def _from_parity(self, job: CountStored) -> CountStored:
@@ -183,12 +193,12 @@ class NodePieces:
             stripes.append(replace(stripe, holders=slots if len(stripe.sizes) > 1 else copies))
         return replace(job, source=replace(job.source, stored=Stored(tuple(stripes))))
 
-    async def on_count_pieces(self, call: CountPieces) -> list[Piece | None]:
+    async def on_count_pieces(self, call: CountPieces) -> list[Counted]:
         """Idle neighbours take a very slow node's last jobs. Otherwise moving a piece costs more than it."""
-        follower, helped, progressed_s = self._follower, dict[int, Piece | None](), monotonic()
+        follower, helped, progressed_s = self._follower, dict[int, Counted](), monotonic()
         began_s, pace_s = monotonic(), 0.0  # The pace is from one piece to the next, lately.
 
-        async def count(job: CountStored) -> Piece | None:
+        async def count(job: CountStored) -> Counted:
             nonlocal progressed_s, pace_s
             piece = await self._count_here(job)
             pace_s, progressed_s = (pace_s + monotonic() - progressed_s) / 2, monotonic()
@@ -205,7 +215,7 @@ class NodePieces:
                     job = self._from_parity(call.jobs[at])
                     with suppress(Unavailable):
                         helped[at] = await follower.peers.call(member.endpoint, HelpCount(job))
-                    if helped[at] is None:
+                    if not isinstance(helped[at], Piece):
                         del helped[at]
                         break
                     own[at].cancel()
@@ -228,19 +238,28 @@ class NodePieces:
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
         results: list[Piece | None] = [None] * len(jobs)
         left = [at for at, job in enumerate(jobs) if job.segment.stored and job.segment.is_readable]
+        gone, obstacles = set[int](), dict[int, Obstacle]()
         for attempt in range(TRIES + 1):
             found = await self._ask_to_count(jobs, left, prefix, attempt)
             async for at in paced(left):  # In the jobs' order, so that each segment is unpacked once.
-                job, piece = jobs[at], found.pop(at, None)
-                if piece and _same_packets(piece, old := job.segment.pieces[job.index]):
+                job, piece = jobs[at], found.pop(at, SILENT)
+                if isinstance(piece, Obstacle):
+                    if at not in obstacles or not piece.is_absence:
+                        obstacles[at] = piece
+                elif piece and _same_packets(piece, old := job.segment.pieces[job.index]):
                     results[at] = replace(old, census=piece.census, leaves=piece.leaves, skip=job.skip)
+                elif attempt:  # The first try lacked what a lost carry needs.
+                    gone.add(at)
             if not (left := [at for at in left if results[at] is None]):
                 break
+        if unknown := [obstacles[at] for at in left if at not in gone]:
+            worst = min(unknown, key=lambda obstacle: obstacle.is_absence)
+            raise Uncounted(worst.cause, results, is_absence=worst.is_absence)
         return results
 
     async def _ask_to_count(
         self, jobs: Sequence[Recount], indexes: Sequence[int], prefix: str | None, attempt: int
-    ) -> dict[int, Piece | None]:
+    ) -> dict[int, Counted]:
         shares: dict[str, dict[int, CountStored]] = defaultdict(dict)
         async for at in paced(indexes):
             # Nearly all succeed at once, so the first calls leave out what a lost carry would need.
@@ -250,7 +269,7 @@ class NodePieces:
                 node = nodes[max(0, attempt - 1) % len(nodes)]
             shares[node.id][at] = CountStored(source, prefix, jobs[at].skip)
         calls = {name: CountPieces(tuple(share.values())) for name, share in shares.items()}
-        replies, found = await ask_each(self._follower, calls), dict[int, Piece | None]()
+        replies, found = await ask_each(self._follower, calls), dict[int, Counted]()
         async for name in paced(list(replies), stride=DECODED_A_TURN):  # Freeing a day's jobs takes long too.
             del calls[name]
             found.update(zip(shares.pop(name), replies.pop(name), strict=True))

@@ -1,5 +1,7 @@
 """What nodes say to each other, as MessagePack. Only the cluster's secret opens these calls."""
 
+from dataclasses import dataclass
+
 from msgspec import Struct
 
 from hypersum.capture.census import COUNTING_RULE
@@ -255,8 +257,19 @@ class PieceSource(Struct, frozen=True, array_like=True, gc=False):
     rule: int = COUNTING_RULE  # The one that the capture was taken under.
 
 
-class CountStored(Call[Piece | None], frozen=True):
-    """Return a piece's census and leaves, or None if it can't be read. See `work.pieces.Pieces`."""
+@dataclass(frozen=True)  # msgspec tells two structs apart only by tags, which a stored `Piece` lacks.
+class Obstacle:
+    """Why a node couldn't count a piece whose bytes may be sound."""
+
+    cause: str
+    is_absence: bool  # Some node didn't answer.
+
+
+Counted = Piece | Obstacle | None  # None only if every node that might have the bytes says that it hasn't.
+
+
+class CountStored(Call[Counted], frozen=True):
+    """Return a piece's census and leaves. See `work.pieces.Pieces`."""
 
     source: PieceSource
     prefix: str | None
@@ -269,7 +282,7 @@ class RemakeCarry(Call[bytes], frozen=True):
     source: PieceSource
 
 
-class HelpCount(Call[Piece | None], frozen=True):
+class HelpCount(Call[Counted], frozen=True):
     """The same for another node's piece, but only if this one has a core to spare."""
 
     job: CountStored
@@ -279,7 +292,7 @@ class HelpCount(Call[Piece | None], frozen=True):
         return True
 
 
-class CountPieces(Call[list[Piece | None]], frozen=True):
+class CountPieces(Call[list[Counted]], frozen=True):
     jobs: tuple[CountStored, ...]
 
 

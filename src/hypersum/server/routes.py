@@ -42,6 +42,7 @@ from hypersum.server.requests import decode_call, require_whole, unless_stripped
 from hypersum.store.blob_names import folder_of
 from hypersum.store.source import Scanner
 from hypersum.work.gathering import recounts_of, require_same
+from hypersum.work.pieces import Uncounted
 
 SEND_BYTES = 2**20
 CALL_SILENCE_S = 30.0  # In the middle of its body.
@@ -326,8 +327,10 @@ class Routes:
             try:
                 again = await self._node.pieces.count(recounts_of(receipt), None)
                 if None in again:
-                    raise NotFound(f"{receipt.segment.origin} has pieces that can't be read")
+                    raise NotFound("it should still be kept, but no copy was found")
                 require_same(receipt, list(filter(None, again)))
+            except Uncounted as error:  # Other nodes have been tried, so the caller isn't told to wait.
+                return door.failure_json(NotFound(f"it can't be counted again now, since {error}"))
             except Exception as error:
                 return door.failure_json(as_error(error))
             return b"null"

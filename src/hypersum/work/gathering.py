@@ -13,20 +13,22 @@ from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import VOID, Receipt
 from hypersum.plan.stored import LeafEntry, Piece, Ref
 from hypersum.store.pacing import paced
-from hypersum.work.pieces import Pieces, Recount
+from hypersum.work.pieces import Pieces, Recount, Uncounted
 
 NAMED_CAPTURES = 20
 RECEIPTS_A_TURN = 40  # Each has about 16 pieces.
 
 
 class CapturesMissing(Unavailable):
-    def __init__(self, receipts: Sequence[Receipt]) -> None:
+    def __init__(self, receipts: Sequence[Receipt], obstacle: str = "") -> None:
         self.keys = frozenset(receipt.segment.key for receipt in receipts)
         names = [f"{r.tap}/{r.name} (receipt {r.id})" for r in receipts[:NAMED_CAPTURES]]
         more = f" and {len(receipts) - len(names)} more" if len(receipts) > len(names) else ""
+        files, advice = ", ".join(names) + more, "bring their nodes back, or have the taps send them again"
         super().__init__(
-            f"no copy can be reached of {', '.join(names)}{more}: "
-            "bring their nodes back, or have the taps send them again"
+            f"{files} can't be counted again, since {obstacle}"
+            if obstacle
+            else f"no copy can be reached of {files}: {advice}"
         )
 
 
@@ -66,6 +68,7 @@ async def gather(
     salvages = may_leave_out is not None
     counted: dict[tuple[int, int, int], Piece | None] = {}  # By receipt, piece and skip. None if lost.
     lost, probing = set[int](), bool(suspects) and not salvages
+    obstacle = ""  # To a recount, other than copies that are gone or on silent nodes.
     while True:
         if salvages:
             firsts, left = _share_out_around(ledger, indexes, lost, day.receipts)
@@ -86,7 +89,10 @@ async def gather(
                     counted[key] = piece  # No other leaves can be made of it.
                 elif at not in left and (not probing or receipt.segment.key in suspects):
                     jobs[key] = Recount(receipt.segment, *key[1:])
-        results = await pieces.count(list(jobs.values()), prefix) if jobs else []
+        try:
+            results = await pieces.count(list(jobs.values()), prefix) if jobs else []
+        except Uncounted as error:
+            results, obstacle = error.pieces, obstacle if error.is_absence else str(error)
         async for (key, job), piece in paced(zip(jobs.items(), results, strict=True)):
             counted[key] = piece and checked(job, piece.within(day.day))
             if again := counted[key]:
@@ -103,7 +109,7 @@ async def gather(
             break
         kept = (receipts[at] for at in sorted(missing - lost) if at >= day.expired and not salvages)
         if silent := [receipt for receipt in kept if receipt.stored and not is_lost(receipt)]:
-            raise CapturesMissing(silent)
+            raise CapturesMissing(silent, obstacle)
         lost |= missing
     gone = (
         [at for at, receipt in receipts.items() if at in owed or receipt.segment.key in may_leave_out]
@@ -111,7 +117,7 @@ async def gather(
         else []
     )
     if missing - ledger.with_appends(gone, day.receipts):  # Those may only be on silent nodes.
-        raise CapturesMissing([receipts[at] for at in sorted(missing)])
+        raise CapturesMissing([receipts[at] for at in sorted(missing)], obstacle)
     added, leaves = dict[int, Receipt](), list[LeafEntry]()
     async for at, receipt in paced(receipts.items(), stride=RECEIPTS_A_TURN):
         own = [] if at in missing else [piece for key in wanted[at] if (piece := counted[key])]

@@ -12,7 +12,7 @@ from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Parent, Recount, Segment
 from hypersum.plan.stored import LeafEntry, Piece, Ref
 
-__all__ = ["Packer", "Pieces", "Recount", "first_carry", "sums_before"]
+__all__ = ["Packer", "Pieces", "Recount", "Uncounted", "first_carry", "sums_before"]
 
 T = TypeVar("T")
 
@@ -27,10 +27,20 @@ def first_carry(parent: Parent | None, taken_under: int = COUNTING_RULE) -> byte
     return resumed(identity=parent.identity, framing=parent.framing, **ends)
 
 
+class Uncounted(Unavailable):
+    """Some pieces couldn't be counted now, though they may be sound. The message is the cause."""
+
+    def __init__(self, cause: str, pieces: list[Piece | None], *, is_absence: bool) -> None:
+        super().__init__(cause)
+        self.pieces = pieces  # None for each that wasn't counted.
+        self.is_absence = is_absence  # Only silent nodes were in the way, and no full or failing disk.
+
+
 class Pieces(Protocol):
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
-        """Return each piece with new leaves, or None if it can't be read or no longer has its identity.
+        """Return each piece with new leaves, or None if its bytes are gone or no longer have its identity.
 
+        Raises `Uncounted` if some piece failed for another cause, which says nothing of its bytes.
         The leaves go in blobs whose names start with `prefix`, which is `<folder>/<owner>`. With no
         prefix they are dropped. The pieces have the hours of all their days.
         """

@@ -1,4 +1,4 @@
-"""C204: on disks that can't hold five more shards, one missing shard passes for a lost capture.
+"""C204: on disks that can't hold five more shards, one missing shard holds up a rebuild.
 
 Six nodes with quotas of 70 MB have one file of 60 MB, so they are under a quarter full. One node comes back
 with an empty disk. Then the day is rebuilt and verified.

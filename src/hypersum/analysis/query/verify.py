@@ -113,8 +113,6 @@ def _recount_all(source: Source, listed: Receipts, receipts: list[Receipt], repo
             listed.use(receipt, partial(_recount, source))
         except NotKept:
             expired.append(receipt)
-        except NotFound:
-            failed.append(f"{receipt.tap}/{receipt.name}: it should still be kept, but no copy was found")
         except _FAULTS as error:
             failed.append(f"{receipt.tap}/{receipt.name}: {error}")
 
