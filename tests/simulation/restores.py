@@ -135,6 +135,8 @@ class Restored(Operated):
         for member in self.members[:3]:
             change_disk(self.disks[member])
             self.start(member)
+        if (await self.ask(api.GetStatus())).halted:  # The minute below begins once a coordinator answers.
+            return
         try:
             async with asyncio.timeout(60):
                 while not (await self.ask(api.GetStatus())).halted:

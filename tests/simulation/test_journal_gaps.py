@@ -1,12 +1,12 @@
 """A high commit of one history says nothing of how much of another's journal has been found."""
 
 import asyncio
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from unittest.mock import patch
 
 import pytest
 
-from hypersum.errors import HypersumError
+from hypersum.errors import HypersumError, Unavailable
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store.blob_names import JOURNAL
@@ -17,6 +17,7 @@ from tests.simulation.test_absent_witnesses import lose_catalog, override, start
 from tests.simulation.test_old_catalogs import image_of, stop
 from tests.simulation.test_restores import FILES, publish, started
 from tests.simulation.test_side_histories import forked, packets
+from tests.simulation.whole_nodes import Cluster
 
 
 def journal(cluster):
@@ -178,11 +179,12 @@ def test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_n
         await publish(cluster, FILES[:1], DAY)
         await asyncio.sleep(6)
         go_back = image_of(cluster, *old)
-        await stop(cluster, old[1:], 10)  # So that each later blob of the journal has a copy on a new node.
+        await stop(cluster, old[3:], 10)  # Three must be up to record the joins.
         cluster.members = old + new
         unfinished = patch.object(Journal, "_checkpoint", lambda *_: asyncio.Future())
         with unfinished if "too soon" in case else nullcontext():
             await start(cluster, new, 20)
+            await stop(cluster, old[1:3], 10)  # So each later blob has a copy on a new node.
             await cluster.send(FILES[1])
             await stop(cluster, [old[0], *new], 5)
         go_back()
@@ -199,10 +201,7 @@ def test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_n
     simulate(scenario(), 0)
 
 
-COUNTED = pytest.mark.xfail(strict=True, raises=HypersumError, reason="O176: it looks like O201's wiped node")
-
-
-@pytest.mark.parametrize("is_up", [pytest.param(True, marks=COUNTED), False])
+@pytest.mark.parametrize("is_up", [True, False])
 def test_a_node_that_only_the_old_catalog_knew_is_no_bad_disk_of_the_lost_history(is_up):
     async def scenario():
         cluster = Restored(FILES, "abcabc", Settings(audit_every_s=1, give_up_node_s=10**6), piece_bytes=1024)
@@ -231,32 +230,62 @@ def test_a_node_that_only_the_old_catalog_knew_is_no_bad_disk_of_the_lost_histor
     simulate(scenario(), 0)
 
 
-UNNAMED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O201: no disk that is left names it")
+async def with_a_newcomer(give_up_node_s):
+    """A worker has joined while only two of five nodes were up. Those two have images from before."""
+    settings = Settings(audit_every_s=1, give_up_node_s=give_up_node_s)
+    cluster = Restored(FILES, "abcabc", settings, piece_bytes=1024)
+    cluster.judge.require = lambda *_: None
+    control, workers, added = cluster.members[:3], cluster.members[3:5], cluster.members[5:]
+    cluster.members = control + workers
+    await cluster.start_all()
+    await asyncio.sleep(6)
+    await stop(cluster, control[2:], 0)
+    go_back = image_of(cluster, *control[:2])
+    await asyncio.sleep(20)
+    await cluster.send(FILES[0])
+    await stop(cluster, workers, 20)
+    cluster.members = control + workers + added
+    await start(cluster, added, 20)
+    return cluster, control, workers, added, go_back
 
 
-@pytest.mark.parametrize("returns", [True, pytest.param(False, marks=UNNAMED)])
-def test_a_wiped_node_whose_join_was_lost_with_the_journals_end_is_a_bad_disk(returns):
+async def is_acknowledged(cluster, file):
+    with suppress(TimeoutError):
+        return bool(await asyncio.wait_for(cluster.send(file), 120))
+    return False
+
+
+@pytest.mark.parametrize("give_up_node_s", [10**6, 60])
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_restore_misses_nothing_that_was_acknowledged_with_a_newcomer(returns, give_up_node_s):
     async def scenario():
-        cluster = Restored(FILES, "abcabc", Settings(audit_every_s=1, give_up_node_s=10**6), piece_bytes=1024)
-        cluster.judge.require = lambda *_: None
-        control, workers, added = cluster.members[:3], cluster.members[3:5], cluster.members[5:]
-        cluster.members = control + workers
-        await cluster.start_all()
-        await asyncio.sleep(6)
-        await stop(cluster, control[2:], 0)
-        go_back = image_of(cluster, *control[:2])
-        await asyncio.sleep(20)
-        await cluster.send(FILES[0])
-        await stop(cluster, workers, 20)
-        cluster.members = control + workers + added
-        await start(cluster, added, 20)
-        await cluster.send(FILES[1])
+        cluster, control, workers, added, go_back = await with_a_newcomer(give_up_node_s)
+        files = 1 + await is_acknowledged(cluster, FILES[1])
         await stop(cluster, control[:2] + added, 5)
         go_back()
         (wiped := cluster.disks[added[0]]).swap({})
         wiped.label = None
         await start(cluster, control + added * returns, 30)
         await start(cluster, workers)
-        await is_whole_or_marked(cluster, 2)
+        await is_whole_or_marked(cluster, files)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("remedy", ["start", "drain"])
+def test_a_newcomer_counts_once_an_absent_node_is_back_or_drained(remedy):
+    async def scenario():
+        cluster, control, workers, *_ = await with_a_newcomer(10**6)
+        await stop(cluster, control[:1], 5)  # The next term must know whom the journal names.
+        await start(cluster, control[:1], 20)
+        with pytest.raises(Unavailable, match="start the absent ones, or replace or drain"):
+            await Cluster.ask_once(cluster, api.ListTaps(), through=control[1])
+        if remedy == "start":
+            await start(cluster, workers[:1], 10)
+            await cluster.ask(api.ListTaps())
+            await stop(cluster, workers[:1], 10)
+        else:
+            await cluster.ask(api.Drain(workers[0].id))
+        assert await is_acknowledged(cluster, FILES[1])
 
     simulate(scenario(), 0)

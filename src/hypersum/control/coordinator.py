@@ -18,6 +18,7 @@ from hypersum.control.doubts import DOUBT, Doubts
 from hypersum.control.first_token import settle_first_token
 from hypersum.control.heartbeat import Heartbeats
 from hypersum.control.janitor import Janitor
+from hypersum.control.journal_holders import JournalHolders
 from hypersum.control.losses import Losses
 from hypersum.control.migration import Migration
 from hypersum.control.opening import Opening
@@ -34,7 +35,6 @@ from hypersum.node.storage import Storage
 from hypersum.node.transport import outcome
 from hypersum.plan import records
 from hypersum.plan.admission import Verdict
-from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import (
     Admit,
@@ -47,9 +47,7 @@ from hypersum.protocol.messages import (
     Release,
     ReserveFrom,
 )
-from hypersum.protocol.placement import COPIES
 from hypersum.protocol.uploads import Lease
-from hypersum.protocol.witness import journal_blob
 from hypersum.store.blob_names import epoch_of
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
@@ -99,7 +97,7 @@ class Coordinator:
         )
         self.janitor = Janitor(term, self.heartbeats, index, journal, self.rounds)
         self._admin = admin = Admin(term, admin_token)
-        self._decisions = decisions
+        self._decisions, self._holders = decisions, JournalHolders(term, journal.notes)
         self._days = days = Days(term, index, self.rounds, doubts)
         losses = Losses(term.state, index, self.rounds, self.janitor.redundancy)
         self._migration = Migration(term, self.heartbeats, index, journal, pieces)
@@ -163,7 +161,7 @@ class Coordinator:
             if self.state.halted == RESTORING:
                 await self._restoring.finish(migration_owed=await self._migration.is_owed())
             group.create_task(self._opening.lift_doubts())
-            group.create_task(self.journal.run(self._save_to_journal))
+            group.create_task(self.journal.run(self._holders.save, self._holders.on_written))
             if self.state.halted == MIGRATING:
                 group.create_task(self._migration.run())
             group.create_task(self.rounds.run())
@@ -177,18 +175,6 @@ class Coordinator:
         if day and not self.state.halted and self.term.now_s() - day.last_received_s < FILLING_S:
             with suppress(HypersumError):
                 await self.index.ledger(day.day)
-
-    async def _save_to_journal(self, part: str, data: bytes) -> Ref:
-        if not self.state.is_trusted:  # A history that is known to be false leaves no trace.
-            raise Busy(self.state.halted)
-        with self.term.owner() as owner:
-            blob = journal_blob(owner, part, self.term.witness.term_id)
-            ref = await self.term.storage.save(blob, data, durable=True)
-        # Only where two nodes that are down leave fewer than three may it have fewer copies.
-        serving = (member for member in self.state.members.values() if member.state == "in")
-        if len(ref.holders) < COPIES and sum(1 for _ in serving) >= COPIES + 2:
-            self.state.require_all_copies([ref])
-        return ref
 
     async def _answer_all(self, call: AskAll) -> list[bytes]:
         """However many wait, only a few start in each turn of the loop, so commits and heartbeats go on."""

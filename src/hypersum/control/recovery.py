@@ -167,11 +167,17 @@ async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Fin
     unread = (ref for blob, ref in listing.found.items() if blob not in read)
     mute = {node for ref in unread if witness_of(ref.blob).commit > reached for node in ref.holders}
     recorded = {m.id: m for kind in (OLD + MEMBERS, MEMBERS) for m in under(entries, kind, api.Member)}
+    answered = (listing.answered & folders.answered) - mute
+    if not (gap or old or found[0].is_present):
+        # The lost journal never relied on a node that it doesn't name: see `journal_holders.py`.
+        lost = {m.id for one in found if not one.is_present for m in under(one.entries, MEMBERS, api.Member)}
+        strangers = answered - ahead.keys() - lost
+        recorded = {node: member for node, member in recorded.items() if node not in strangers}
     absent = absence(
         () if rivals and not ahead else ({**state.members, **recorded} if gap or old else recorded).values(),
         all_recorded=not (gap or old),
         joined=state.members,
-        answered=(listing.answered & folders.answered) - mute,
+        answered=answered,
         ahead=ahead,
         unaware=state.unaware,
         quorum=term.follower.quorum,

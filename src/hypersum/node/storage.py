@@ -278,14 +278,14 @@ class Storage:
             raise Unavailable(f"node {target.id} can't write: {error}") from error
         return True
 
-    def _demands(self, folder: str, unable: Set[str] = frozenset()) -> tuple[int, int]:
+    def _demands(self, layout: Layout, folder: str, unable: Set[str] = frozenset()) -> tuple[int, int]:
         """Return how many copies a blob must get now, and how many one zone may take.
 
         Publication goes on with fewer machines or zones than are promised, since tiles can be added up again.
         The journal can't be, so only a tiny cluster writes it with fewer copies. The audits make up the rest.
         Nodes that are `unable` to write count as absent.
         """
-        layout, absent = self.follower.layout, self.follower.down | unable
+        absent = self.follower.down | unable
         up = [member for member in layout.ring if member.id not in absent]
         strict = (folder == JOURNAL or unable) and len(layout.ring) > TINY_CLUSTER
         count = layout.copies if strict else max(1, min(layout.copies, len(up)))
@@ -300,8 +300,8 @@ class Storage:
 
     async def _spread(self, blob: str, data: bytes, unable: Set[str]) -> tuple[dict[str, Member], int]:
         """Return the slots that took a copy, and how many had to."""
-        (count, limit), holders = self._demands(folder := folder_of(blob), unable), dict[str, Member]()
-        put = partial(self._put, blob, data)
+        count, limit = self._demands(self.follower.layout, folder := folder_of(blob), unable)
+        holders, put = dict[str, Member](), partial(self._put, blob, data)
         for slots, machine_limit in self._tries(folder, count, limit, unable):
             done = await self.copier.spread(
                 blob, data, slots, count=count, zone_limit=limit, machine_limit=machine_limit, shortcut=put
@@ -336,7 +336,7 @@ class Storage:
         holders, count = await self._spread(blob, data, frozenset())
         unable = self.follower.full - self.follower.down - {member.id for member in holders.values()}
         if len(holders) < count and unable and self._could_be_off(unable):
-            demands = partial(self._demands, folder_of(blob))
+            demands = partial(self._demands, self.follower.layout, folder_of(blob))
             if demands(unable) != demands():
                 holders, count = await self._spread(blob, data, unable)
         if len(holders) == count:
@@ -345,6 +345,18 @@ class Storage:
         if unable:
             raise DiskFull(f"{message}, since disks are full or failing: see `hypersum health`")
         raise Unavailable(message)
+
+    async def copy_among(self, layout: Layout, blob: str, data: bytes) -> bool:
+        """Make as many copies on these nodes as a cluster of only them would. Return whether that worked."""
+        follower = self.follower
+        unable = follower.full if self._could_be_off(follower.full) else frozenset[str]()
+        count, limit = self._demands(layout, folder_of(blob), unable)
+        up = (member for member in layout.ring if member.id not in follower.down)
+        nodes = {m.id: m for m in sorted(up, key=lambda m: (m.id in follower.full, m.id in follower.quiet))}
+        done = await self.copier.spread(
+            blob, data, nodes, count=count, zone_limit=limit, shortcut=partial(self._put, blob, data)
+        )
+        return len(done) == count
 
     async def _save_one(self, blob: str, data: bytes) -> str:
         """Return the node that took it, which is this one unless its disk is full or failing."""

@@ -79,6 +79,7 @@ class Journal:
         self._writing, self._unwritten = Changes(), unwritten
         self._changed = commits.head.commit  # A new term is news too: it shows where the last one ended.
         self._blobs: dict[str, Ref] = {}
+        self.notes: Mapping[str, bytes] = {}  # All that the catalog had under `PENDING` when the term began.
         self._unnoted: dict[str, bytes] = {}
         self._noted: _Pending | None = None
         self._wanted, self._progressed = asyncio.Event(), asyncio.Condition()
@@ -96,6 +97,7 @@ class Journal:
         unwritten = Changes({key: found[key] for key in pending.keys if key in found}, pending.deletes)
         journal = commits.observer = cls(commits, lineage, pending.after, unwritten)
         journal._blobs = {key: records.decode(v, Ref) for key, v in entries.items() if key.startswith(BLOBS)}
+        journal.notes = entries
         return journal
 
     def refs(self) -> list[Ref]:
@@ -132,41 +134,47 @@ class Journal:
         """Write a new checkpoint, since a blob of the journal is lost."""
         self._broken = True
 
-    async def run(self, save: Save) -> None:
+    async def run(
+        self, save: Save, on_written: Callable[[Batch], Mapping[str, bytes]] = lambda _: {}
+    ) -> None:
+        """`on_written` hears of each new end of the journal. What it returns is committed with that end."""
+
+        async def advance(write: Callable[[], Awaitable[Batch]]) -> None:
+            batch = await self._persistently(write)
+            self.written, self._writing = batch.through, Changes()
+            self._unnoted |= on_written(batch)
+            async with self._progressed:
+                self._progressed.notify_all()
+
         async with asyncio.TaskGroup() as group:
             if not self.written:
-                await self._advance(await self._persistently(lambda: self._checkpoint(save)))
+                await advance(lambda: self._checkpoint(save))
             group.create_task(self._compact(save))
             while True:
                 if self._changed > self.written:
-                    await self._advance(await self._persistently(lambda: self._batch(save)))
+                    await advance(lambda: self._batch(save))
                 await wait_at_most(self._wanted, LAZY_S)
                 self._wanted.clear()
 
-    async def _persistently(self, write: Callable[[], Awaitable[int]]) -> int:
+    async def _persistently(self, write: Callable[[], Awaitable[Batch]]) -> Batch:
         while True:
             try:
-                through, self._failure = await write(), ""
-                return through
+                batch, self._failure = await write(), ""
+                return batch
             except (HypersumError, OSError) as error:
                 if str(error) != self._failure:
                     log.warning("can't write the journal: %s", error)
                 self._failure = str(error)
                 await asyncio.sleep(RETRY_S)
 
-    async def _advance(self, through: int) -> None:
-        self.written, self._writing = through, Changes()
-        async with self._progressed:
-            self._progressed.notify_all()
-
-    async def _batch(self, save: Save) -> int:
+    async def _batch(self, save: Save) -> Batch:
         head = self._commits.head
         self._writing, self._unwritten = self._writing.then(self._unwritten), Changes()
         batch = Batch(head.term_id, self.written, head.commit, self._lineage, self._writing)
         self._keep(_blob_key(head.commit, "batch"), await save("batch", batch.encode()))
-        return head.commit
+        return batch
 
-    async def _checkpoint(self, save: Save) -> int:
+    async def _checkpoint(self, save: Save) -> Batch:
         batch = Batch.of_catalog(await self._commits.catalog.read(""), self._lineage)
         if batch.term_id != self._commits.head.term_id:
             raise Unavailable("the coordinator has changed")
@@ -177,7 +185,7 @@ class Journal:
             del self._blobs[other]
             self._unnoted.pop(other, None)
         self._commits.stage({}, replaced[: 2 * MAX_BATCHES])
-        return batch.through
+        return batch
 
     def _keep(self, key: str, ref: Ref) -> None:
         self._blobs[key], self._unnoted[key] = ref, records.encode(ref)
