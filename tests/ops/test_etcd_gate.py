@@ -109,12 +109,8 @@ def branched(revision, *branches):
 def test_rival_histories_never_start_together():
     ours, theirs = branched(9, "a"), branched(7, "b")
     assert set(starters(waiting(ours, theirs, branched(5, "a")))) == {0, 2}
-    assert set(starters(waiting(branched(3, "b", "c"), ours, theirs))) == {0, 2}
-    assert set(starters(waiting(ours, theirs, at(3)))) == {0, 2}
-    for third in None, EMPTY:
+    for third in None, EMPTY, at(3), branched(3, "b", "c"):
         assert not starters(waiting(ours, theirs, third), 1e9)
-    # One that stayed away is no rival, though its last commits may be lost ones.
-    assert set(starters(waiting(ours, at(3), None), ABSENT_S)) == {0, 1}
     assert set(starters(waiting(ours, at(99), ours))) == {0, 2}
 
 
@@ -125,13 +121,31 @@ def test_a_member_with_commits_that_a_partial_start_went_on_without_is_a_rival()
     for present in itertools.chain(*(itertools.combinations(range(5), count) for count in (3, 4))):
         adverts = waiting(*(disk if i in present else None for i, disk in enumerate(disks)))
         assert set(starters(adverts, 1e9)) == ({0, 3, 4} if {0, 3, 4} <= set(present) else set())
-    # One that only stayed away makes a majority, as does one that took part and hadn't noted the name.
-    for other in at(19), replace(at(22), partial_starts=1):
-        assert set(starters(waiting(went_on, other, None), ABSENT_S)) == {0, 1}
-    assert not starters(waiting(went_on, at(20), None), 1e9)
-    later = branched(60, "a@20", "b@50")
-    assert set(starters(waiting(later, branched(49, "a@20"), None), ABSENT_S)) == {0, 1}
-    assert not starters(waiting(later, branched(50, "a@20"), None), 1e9)
+    # One that took part makes a majority, though it hadn't noted the name.
+    assert set(starters(waiting(went_on, replace(at(22), partial_starts=1), None), ABSENT_S)) == {0, 1}
+
+
+@pytest.mark.parametrize("revision", [3, 19, 20, 49, 50])
+def test_a_member_that_missed_a_partial_start_makes_no_majority_whatever_its_revision(revision):
+    unnamed = replace(at(19), partial_starts=1, partners=(0, 2))
+    for went_on, missed in (
+        (unnamed, at(revision)),
+        (branched(25, "a@20"), at(revision)),
+        (branched(60, "a@20", "b@50"), branched(revision, "a@20")),
+    ):
+        for adverts in (both := waiting(went_on, missed, None)), running(both, 0):
+            assert not starters(adverts, 1e9)
+            assert "same restarts" in cold_start(1, adverts, 1e9).reason
+        assert set(starters(waiting(went_on, missed, went_on))) == {0, 2}
+
+
+def test_a_crash_between_two_members_starts_does_not_part_them():
+    start = starters(waiting(at(9), at(8), None), ABSENT_S)[0]
+    first = replace(at(9), partial_starts=start.partial_starts, partners=start.partners)
+    assert set(starters(running(waiting(first, at(8), None), 0), ABSENT_S)) == {1}
+    assert set(starters(waiting(first, at(8), None), ABSENT_S)) == {0, 1}
+    # Once it has served, its partner must have noted the start, so that folder is an image.
+    assert not starters(waiting(replace(first, branches=("a@10",)), at(8), None), 1e9)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="O202: a rival with as many starts is believed")
@@ -146,12 +160,12 @@ def test_a_running_member_gives_way_only_to_a_majority_of_a_rival_history():
         return is_outvoted(own, adverts, len(adverts))
 
     went_on = branched(25, "a@20")
-    for rival in at(20), branched(25, "b@20"), branched(25, "a@21"), branched(60, "b@20", "c@50"):
+    for rival in at(19), at(20), branched(25, "b@20"), branched(25, "a@21"), branched(60, "b@20", "c@50"):
         assert gives_way(rival, went_on, went_on)
         assert not gives_way(rival, went_on, None)
         assert not gives_way(rival, went_on, went_on, None, None)
         assert not gives_way(replace(rival, founding="another"), went_on, went_on)
-    for same in at(19), replace(at(25), partial_starts=1), went_on, branched(60, "a@20", "b@50"):
+    for same in replace(at(25), partial_starts=1), went_on, branched(60, "a@20", "b@50"):
         assert not gives_way(same, went_on, went_on)
 
 

@@ -354,7 +354,7 @@ def test_a_member_that_holds_lost_commits_makes_no_majority_with_one_that_went_o
         rig.kill(0, 1)
         before, reports = len(rig.log(2)), ABSENT_S / REPORT_EVERY_S
         rig.start(0, 2)
-        await until(lambda: rig.log(2)[before:].count("neither old nor empty") > reports)
+        await until(lambda: rig.log(2)[before:].count("the same restarts") > reports)
         rig.start(1)
         assert [await rig.read(member) for member in range(3)] == [shorter] * 3
         await until(rig.disk(2).with_suffix(".discarded").exists)

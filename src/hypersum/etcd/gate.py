@@ -37,8 +37,8 @@ class Progress(Struct, frozen=True):
     peer_urls: tuple[str, ...] = ()  # By etcd's own list. After a replacement, its settings may be behind.
     listed_at: int = 0  # That list is no older than this revision.
     # A name for each of the partial starts, as etcd's log has it. Rival histories may count alike.
-    # After an @, each has the revision at which it was given.
     branches: tuple[str, ...] = ()
+    partners: tuple[int, ...] = ()  # The members with which this one began the last partial start.
 
 
 class Advert(Struct, frozen=True):
@@ -52,6 +52,7 @@ class Advert(Struct, frozen=True):
     named: int = 0  # While it runs: how many members its settings name.
     has_workers: bool = False  # One has called since its wait began.
     peer_url: str = ""  # Its own.
+    rewriting: bool = False  # Its etcd is shrinking its file, or is about to.
 
 
 class Reminder(Struct, frozen=True):
@@ -65,6 +66,7 @@ class Start(Struct, frozen=True):
     founding: str = ""  # The token of a new etcd cluster, if there is none to continue.
     invites: tuple[str, ...] = ()
     partial_starts: int = 0  # Their new number, if this is one.
+    partners: tuple[int, ...] = ()  # As in `Progress`.
 
 
 class Wait(Struct, frozen=True):
@@ -99,12 +101,19 @@ def cold_start(me: int, adverts: Sequence[Advert | None], waited_s: float) -> St
             "most control nodes have lost their etcd folders, and the rest may be behind;"
             " bring a folder back, or delete the remaining ones too and run `hypersum cluster restore`"
         )
+    if len(holders) < needed <= len(founded):
+        return Wait(
+            "the etcd folders have not been through the same restarts, so one may hold lost commits;"
+            " start the absent control nodes, or if they are gone for good, replace them, delete every etcd"
+            " folder and run `hypersum cluster restore`"
+        )
     sound = {i for i in holders if not _is_old(i, founded)}
     if not everyone:
         if len(sound) < needed:
             return Wait(
                 f"it needs {needed} control nodes whose etcd folders are neither old nor empty, or all"
-                f" {len(adverts)}; start the absent ones, or replace those that are gone for good"
+                f" {len(adverts)}; start the absent ones, or replace those that are gone for good."
+                " If one has been replaced at a new address, give this node the new cluster.toml"
             )
         if awaits_workers(me, adverts):
             return Wait(
@@ -116,16 +125,13 @@ def cold_start(me: int, adverts: Sequence[Advert | None], waited_s: float) -> St
     if me not in (holders if everyone else sound):
         return Wait("its folder is old or empty, so it catches up once the others have a leader")
 
-    branches = max(len(advert.progress.branches) for advert in holders.values())
-
-    def rank(i: int) -> tuple[bool, bool, bool, bool, int, int]:
-        advert, progress = holders[i], holders[i].progress
-        took_part = progress.partial_starts >= branches  # Or its last commits may be lost ones.
-        return advert.state == "running", i in sound, not advert.failed, took_part, progress.revision, -i
+    def rank(i: int) -> tuple[bool, bool, bool, int, int]:
+        advert = holders[i]
+        return advert.state == "running", i in sound, not advert.failed, advert.progress.revision, -i
 
     if sum(rank(i) > rank(me) for i in holders) < needed or (me in sound and waited_s > STUCK_S):
-        before = max(advert.progress.partial_starts for advert in holders.values())
-        return Start(partial_starts=0 if everyone else before + 1)
+        before = max(advert.progress.partial_starts for advert in founded.values())
+        return Start() if everyone else Start(partial_starts=before + 1, partners=tuple(sorted(sound)))
     return Wait("the control nodes that are further on start first")
 
 
@@ -151,11 +157,13 @@ def replaced(adverts: Sequence[Advert | None]) -> set[int]:
 
 
 def is_outvoted(own: Progress, adverts: Sequence[Advert | None], members: int) -> bool:
-    """Whether a majority runs on a rival history. A member that was only cut off hasn't come to the gate."""
+    """Whether a majority has gone on without this member, which was cut off and never came to the gate."""
     running = (a.progress for a in adverts if a and a.state == "running")
     lines = Counter(one.branches for one in running if one.founding == own.founding)
     return any(
-        count >= majority(members) and names != own.branches[: len(names)] and not _leads_to(own, names)
+        count >= majority(members)
+        and names != own.branches[: len(names)]
+        and (own.partial_starts < len(names) or not _begins(names, own.branches))
         for names, count in lines.items()
     )
 
@@ -240,8 +248,7 @@ def _without_rivals(holders: dict[int, Advert]) -> dict[int, Advert]:
     """Return the most members that are of one history. Raft takes rivals' logs for alike, by their terms."""
 
     def line(tip: int) -> dict[int, Advert]:
-        names = holders[tip].progress.branches
-        return {i: a for i, a in holders.items() if _leads_to(a.progress, names)}
+        return {i: a for i, a in holders.items() if _may_start_with(i, a.progress, holders[tip].progress)}
 
     def rank(tip: int) -> tuple[int, bool, int, int]:
         return len(line(tip)), holders[tip].state == "running", holders[tip].progress.revision, -tip
@@ -249,15 +256,20 @@ def _without_rivals(holders: dict[int, Advert]) -> dict[int, Advert]:
     return line(max(holders, key=rank)) if holders else {}
 
 
-def _leads_to(progress: Progress, names: tuple[str, ...]) -> bool:
-    """Whether the folder may hold a beginning of the history with these partial starts.
+def _may_start_with(member: int, own: Progress, other: Progress) -> bool:
+    """Whether the member took part in the other's partial starts. If not, it may hold lost commits.
 
-    A partial start is named after all the commits that it has kept. So a folder that missed it, and yet has
-    reached the revision of that name, holds lost ones.
+    Members begin a partial start one by one. Until it has its name, the first vouches for its partners.
     """
-    missed = (name.partition("@")[2] for name in names[progress.partial_starts :])
-    has_lost = any(at and progress.revision >= int(at) for at in missed)
-    return progress.branches == names[: len(progress.branches)] and not has_lost
+    is_partner = member in other.partners and len(other.branches) < other.partial_starts
+    took_part = own.partial_starts == other.partial_starts or (
+        is_partner and own.partial_starts < other.partial_starts
+    )
+    return took_part and _begins(other.branches, own.branches)
+
+
+def _begins(names: tuple[str, ...], first: tuple[str, ...]) -> bool:
+    return names[: len(first)] == first
 
 
 def _is_old(member: int, holders: dict[int, Advert]) -> bool:

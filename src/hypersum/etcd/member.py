@@ -189,7 +189,9 @@ class EtcdMember:
             progress = Progress(way.founding)
         if isinstance(way, Behind):
             progress = replace(progress, branches=way.branches)
-        progress = replace(progress, partial_starts=max(progress.partial_starts, way.partial_starts))
+        if way.partial_starts > progress.partial_starts:
+            partners = way.partners if isinstance(way, Start) else ()
+            progress = replace(progress, partial_starts=way.partial_starts, partners=partners)
         etcd_folder.write_progress(self._folder, progress)
         return progress
 
@@ -264,17 +266,19 @@ class EtcdMember:
                 if a and a.progress.founding == saved.founding
             }
             seen |= {i: max(seen.get(i, 0), theirs.revision) for i, theirs in known.items()}
+            partial_starts = max(len(self._branches), *counts)
             progress = Progress(
                 saved.founding,
                 max(saved.revision, status.header.revision),
                 tuple(seen.get(i, 0) for i in range(self._named)),
-                max(len(self._branches), *counts),
+                partial_starts,
                 version,
                 self._voters or saved.voters,
                 saved.needs_workers if self._needs_workers is None else self._needs_workers,
                 self._peer_urls or saved.peer_urls,
                 self._listed_at if self._peer_urls else saved.listed_at,
                 self._branches,
+                saved.partners if partial_starts == saved.partial_starts else (),
             )
             if progress != saved:
                 try:
@@ -308,6 +312,9 @@ class EtcdMember:
                 if self.is_retired(host) and not await members.answers(member):
                     await members.remove(members.own_address, member)
                     log.warning("the etcd member on %s is removed, since its node is drained and off", host)
+
+    def _announce_rewrite(self, rewriting: bool) -> None:
+        self._advert = replace(self._advert, rewriting=rewriting)
 
     def _can_be_spared(self) -> bool:
         """Whether a majority runs without this member."""
@@ -361,7 +368,7 @@ class EtcdMember:
                     await asyncio.to_thread(etcd_folder.give_up_suspect, self._folder)
                     self.waiting, self._failures = False, 0
                 if upkeep.is_over_quota(status) and led_at >= room_at:
-                    await upkeep.make_room(members, status)
+                    await upkeep.make_room(members, status, self._announce_rewrite)
                     room_at = monotonic() + AGAIN_S
                 if self._named > 1 and led_at >= count_at:
                     count_at, self._needs_workers = led_at + COUNT_EVERY_S, self.needs_workers()

@@ -5,12 +5,13 @@ import contextlib
 import logging
 import math
 import secrets
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from time import monotonic
 
 from msgspec import Struct
 
 from hypersum.errors import Corrupt, Unavailable
+from hypersum.etcd.gate import Advert
 from hypersum.etcd.members import WRITE_S, Members, Status
 from hypersum.store.etcd import BARRIER, EtcdCatalog, EtcdReply, Json, Pair, Range, Txn
 
@@ -18,6 +19,7 @@ log = logging.getLogger(__name__)
 
 ROOMY_SHARE = 0.9  # Of the quota. With less room than this leaves, the alarm would be back at once.
 REWRITE_S = 600.0  # To compact or rewrite a database of the full quota.
+TURN_POLL_S = 0.1
 PROBE_EVERY_S = 1.0
 STALLED_S = 10.0  # Longer than one probe may take, so a pause of the supervisor alone shows nothing.
 SPARED_S = 60.0  # A link that stalls commits may also hide that the others run.
@@ -106,14 +108,36 @@ def is_over_quota(status: Status) -> bool:
     return any("NOSPACE" in error for error in status.errors)
 
 
-async def make_room(members: Members, status: Status) -> None:
+@contextlib.asynccontextmanager
+async def _turn_to_rewrite(members: Members, announce: Callable[[bool], None]) -> AsyncIterator[None]:
+    """Wait until no other member is shrinking its file, since each answers no read meanwhile.
+
+    A full etcd grants no lock. So each member announces itself before it looks at the others' adverts, and
+    two can't miss each other. The later one in the settings then stands back.
+    """
+    is_announced = False
+    try:
+        while True:
+            others = [bool(advert and advert.rewriting) for advert in await members.adverts(Advert())]
+            if is_announced and not any(others):
+                break
+            announce(is_announced := not any(others[: members.me]))
+            await asyncio.sleep(TURN_POLL_S)
+        yield
+    finally:
+        announce(False)
+
+
+async def make_room(members: Members, status: Status, announce: Callable[[bool], None]) -> None:
     """Drop old revisions, shrink the file, and end the alarm, which etcd keeps even through a restart."""
     own, roomy = members.own_address, ROOMY_SHARE * members.config.etcd_quota_bytes
     if status.db_size > roomy:
-        with contextlib.suppress(Unavailable):  # Another member may have asked first.
-            compaction = {"revision": status.header.revision, "physical": True}
-            await members.post(own, "kv/compaction", compaction, Json, REWRITE_S)
-        await members.post(own, "maintenance/defragment", {}, Json, REWRITE_S)
+        async with _turn_to_rewrite(members, announce):
+            status = await members.post(own, "maintenance/status", {}, Status)
+            with contextlib.suppress(Unavailable):  # Another member may have asked first.
+                compaction = {"revision": status.header.revision, "physical": True}
+                await members.post(own, "kv/compaction", compaction, Json, REWRITE_S)
+            await members.post(own, "maintenance/defragment", {}, Json, REWRITE_S)
         status = await members.post(own, "maintenance/status", {}, Status)
     if status.db_size > roomy:
         log.error(
