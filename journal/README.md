@@ -89,6 +89,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [retries](retries.md) | One attempt's result is taken and nothing is added in place. Retries then give no wrong cell, where adding in place gave 12 million |
 | [set-of-captures](set-of-captures.md) | One rule makes a day a function of its captures, which ends the kind of bug that was about 24 of our first 38. It also says how format 1 is migrated |
 | [simulation](simulation.md) | Whole nodes run on virtual time under seeded faults, so a rare schedule costs about a second and can be replayed |
+| [silence-across-terms](silence-across-terms.md) | The catalog adds up a node's silence, in seconds in which most nodes were heard, so a dead node's copies are made again though no coordinator lasts |
 | [skew](skew.md) | Ranges are cut from samples in each round. Under a late scanner the busiest machine has 1.9 times the mean input and the largest task 2.3, against 53 times when partitioned by source |
 | [systemd](systemd.md) | Following the guide under a real systemd led to `Type=notify`, so a node that can't start no longer shows as running |
 | [sign-off-after-deletion](sign-off-after-deletion.md) | A deleted day counts the files that it took from each tap, and a watcher signs it off once it has sent as many again |
@@ -99,4 +100,6 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [tile-codec](tile-codec.md) | Each word of a key is stored as one tagged value, which makes IPv4 tiles 14 to 23% smaller than the best Parquet on skewed traffic |
 | [tile-copies](tile-copies.md) | A tile's other holders were sent only its new cells, which showed no gain in close time. [additions](additions.md) has replaced it |
 | [tls](tls.md) | Every node issues its own certificate, so joining is one command and renewal needs no operator. The price is that one machine can pose as any other |
+| [unknown-answers](unknown-answers.md) | A copy that can't be read holds its node's drain, and a recount names its obstacle, so neither passes for a loss or for nothing |
+| [who-counts](who-counts.md) | A copy of the journal counts only on a node that the journal names, and only folders with equal restarts start etcd together |
 | [watching-tcpdump](watching-tcpdump.md) | A read lease from the kernel shows that a file is closed, so the watcher never removes one that is still being written |
