@@ -7,11 +7,15 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.control.audit import Audit
+from hypersum.control.slots import Slots
+from hypersum.errors import Unavailable
 from hypersum.node.captures import Captures
+from hypersum.node.sending import Copier
 from hypersum.node.storage import Storage
 from hypersum.protocol import api
 from hypersum.protocol.config import Control
 from hypersum.protocol.messages import FoundCatalog
+from hypersum.store.blob_names import new_owner
 from tests.placement.disks import promised, sound_copies, until, until_exact
 from tests.placement.site import STRIPED, day_after, run
 from tests.placement.test_machines import held
@@ -154,5 +158,58 @@ def test_a_machine_without_room_stops_no_upload_and_is_warned_of(tmp_path):
         assert {"shared-machine", "missing-copies"} & (await site.health()).keys()
         small.foreign_bytes = 0
         await until_both_are(site, machines, 2)
+
+    run(scenario, tmp_path)
+
+
+def test_a_sender_is_offered_no_spare_on_a_machine_that_has_a_shard_or_another_spare(tmp_path):
+    async def scenario(site):
+        await found(site, f"{SIX} aa")
+        coordinator, place, offers = await site.coordinator(), Slots._place, []
+
+        def noting(*given):
+            for placement in place(*given):
+                offers.append(placement)
+                yield placement
+
+        with patch.object(Slots, "_place", noting):
+            await site.fill([-1])
+        members = coordinator.host.node.follower.layout.members
+        assert {(len(offer.targets), len(offer.spares)) for offer in offers} == {(6, 1), (3, 4)}
+        for offer in offers:
+            assert len({members[target.node].machine for target in (*offer.targets, *offer.spares)}) == 7
+
+    run(scenario, tmp_path)
+
+
+def test_a_copy_that_fails_is_not_made_beside_another():
+    slots = {name: api.Member(name, f"{name[0]}:1", "z", 1) for name in ("a1", "b1", "c1", "a2", "b2", "d1")}
+
+    async def put(target):
+        if target.id == "c1":
+            raise Unavailable("it is off")
+        return True
+
+    copying = Copier(None).spread("blob", b"", slots, count=3, zone_limit=3, machine_limit=1, shortcut=put)
+    assert asyncio.run(copying) == ["a1", "b1", "d1"]
+
+
+def test_tiles_and_the_journal_stay_apart_when_nodes_refuse_them(tmp_path):
+    async def scenario(site):
+        machines = await found(site, "aaa aaa aaa a")
+        writer, (refusing,) = machines[0][0], machines[3]
+        storage, put = writer.host.node.storage, Copier._put
+
+        async def refuse_some(copier, attempt, *given):
+            if attempt.target.id == refusing.id:
+                raise Unavailable("it is off")
+            await put(copier, attempt, *given)
+
+        with patch.object(Copier, "_put", refuse_some):
+            for folder in *map(day_after, range(20)), "journal":
+                ref = await site.on(
+                    writer, storage.save(f"{folder}/{new_owner(10**9)}.x", b"x", durable=True)
+                )
+                assert len({storage.follower.layout.member(slot).machine for slot in ref.holders}) == 3
 
     run(scenario, tmp_path)

@@ -50,3 +50,9 @@ def test_a_stripe_may_not_name_a_slot_twice():
     (slot, first), (_, second), *rest = sent(enumerate(range(6)))
     with pytest.raises(Corrupt, match="slot twice"):
         stored_as("1", [[(slot, first), (slot, second), *rest]])
+
+
+def test_a_stripe_with_two_shards_on_one_machine_is_not_taken():
+    layout = Layout([*MEMBERS, replace(MEMBERS[3], machine=MEMBERS[0].machine)], LAYOUT.groups.values())
+    assert lost_nodes([sent(enumerate((0, 1, 2, 3, 4, 5)))], layout, (), 3)
+    assert not lost_nodes([sent(enumerate((0, 1, 2, 6, 4, 5)))], layout, (), 3)
