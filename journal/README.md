@@ -76,6 +76,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [old-disks](old-disks.md) | Labels are saved at each heartbeat with the nodes that are down, so a restore tells a lagging disk from an old one. A small cluster's restart waits for all its control nodes |
 | [one-key-space](one-key-space.md) | Both orientations and all address families share one key space, so there is one kind of task and a small period is one file |
 | [pieces](pieces.md) | The sender cuts a file into pieces and runs the upload itself, so no one node limits a file's speed or costs all of it by failing |
+| [machines](machines.md) | Copies are spread over machines, not only nodes. With two nodes on each of six machines, 12 of the 15 pairs of machines took data with them, and now none does |
 | [placement-groups](placement-groups.md) | Records name slots of stored groups, and one loop moves data. No one clock, settings file or disk can now cause a deletion |
 | [pushing-slices](pushing-slices.md) | Leaves are sent to their workers while uploads still run. With other savings, a close's round on 120 machines went from 2 s to under 1.5 |
 | [quiet-nodes](quiet-nodes.md) | Everybody is told who missed the last heartbeat, so a close leaves a paused node without waiting until it is found down |

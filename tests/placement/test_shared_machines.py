@@ -15,6 +15,7 @@ from hypersum.node.storage import Storage
 from hypersum.protocol import api
 from hypersum.protocol.config import Control
 from hypersum.protocol.messages import FoundCatalog
+from hypersum.protocol.uploads import OpenUpload
 from hypersum.store.blob_names import new_owner
 from tests.placement.disks import promised, sound_copies, until, until_exact
 from tests.placement.site import STRIPED, day_after, run
@@ -211,5 +212,17 @@ def test_tiles_and_the_journal_stay_apart_when_nodes_refuse_them(tmp_path):
                     writer, storage.save(f"{folder}/{new_owner(10**9)}.x", b"x", durable=True)
                 )
                 assert len({storage.follower.layout.member(slot).machine for slot in ref.holders}) == 3
+
+    run(scenario, tmp_path)
+
+
+def test_a_sender_that_cannot_reach_one_of_three_machines_is_sent_to_the_other_two(tmp_path):
+    async def scenario(site):
+        machines = await found(site, "aaa bbb ccc")
+        avoid = frozenset(node.id for node in machines[2])
+        slots = (await site.coordinator()).host.node.election.coordinator.slots
+        ((placement,),) = slots._place_runs(OpenUpload("tap", (1,), avoid=avoid))
+        assert len(placement.targets) == 3
+        assert avoid.isdisjoint(target.node for target in placement.targets)
 
     run(scenario, tmp_path)

@@ -174,7 +174,10 @@ class Slots:
                 ranks = {s: (rank[0], load(self._turns[-1][s]), rank[2]) for s, rank in ranks.items()}
             usable = sorted(ranks, key=ranks.__getitem__)
             for shards, striped in shapes:
-                chosen = layout.choose(usable, shards, striped=striped)
+                # Copies had better share a machine than go to nodes that the sender can't reach.
+                reached = [slot for slot in usable if not ranks[slot][0]] if avoid else []
+                chosen = layout.choose(reached, shards, striped=striped) if reached else None
+                chosen = chosen or layout.choose(usable, shards, striped=striped)
                 if not chosen and striped and self._absent_zones:
                     chosen = layout.choose(usable, shards, striped=True, crowded=True)
                 if chosen:
