@@ -58,6 +58,7 @@ These are the peaks of single jobs, by `tracemalloc`, on floods in which each pa
 A block was 2^21 packets of either family, and held its keys, both orders of its smallest windows, two levels of sums and the tile. A core runs two jobs.
 A block now has at most 40 MiB of cells, and drops its keys and each order as soon as it can. The same trial then had no kill, a peak of 570 MiB, and an answer after 17 s.
 The other questions were already sized by bytes, or by rows of the widest kind.
+With the flood in the files of 16 threads, the nodes peaked at 715 MiB under `--window`, and then at 627 under `drill`, and 580 under `stats --tap` and under `packets` for a fifth of it. Each is one run.
 
 A pool from which jobs claim memory was not built. With every computing job bounded, the two turns of a core are that pool.
 A lead takes no turn, and by reading had two holes: it held every window of its span, and a strip for every pair of a range and a large window, which grows with the square of the size.
