@@ -74,7 +74,7 @@ def test_each_command_tells_on_standard_error_and_in_its_json(store, words):
     assert done.err.splitlines().count(NOTE) == 1
     printed = json.loads(done.out)
     first, *others = printed if isinstance(printed, list) else [printed]
-    assert first["caveats"] == [CAVEAT] and not any("caveats" in other for other in others)
+    assert first.popitem() == ("caveats", [CAVEAT]) and not any("caveats" in other for other in others)
     whole = run(*command, WHOLE, *options, "--json", "--store", store)
     assert whole.err == "" and "caveats" not in whole.out
 

@@ -4,6 +4,8 @@ import pytest
 
 from hypersum.analysis.store import open_source
 from hypersum.build import build
+from hypersum.periods import DAY_S
+from hypersum.protocol import api
 from tests.capture.forms import COMPRESSORS
 from tests.kept import traffic
 from tests.kept.traffic import DAY, NEXT_DAY
@@ -25,6 +27,8 @@ def fill(nodes, folder):
         cluster.upload("west", "x.pcap", traffic.pcap(FILES["west", "x.pcap"][:1234]))
         for path in sorted(write(folder).glob("*/*")):
             cluster.upload(path.parent.name, path.name, path)
+        # A few hours are all that these taps saw, so their answers are those of a folder, with no caveat.
+        cluster.call(api.SetTap("east", listed=False, others=("west",), silence_s=DAY_S))
         for day in DAY, NEXT_DAY:
             cluster.publish(day)
     return nodes.client_file

@@ -83,7 +83,7 @@ def test_three_emptied_disks_are_refused_and_if_overridden_every_reader_says_so(
         day.send(client, 30)
         client.rebuild(DAY)
         day.check(client)
-        assert "may be incomplete" in run("top", DAY, *store).err
+        assert "may be incomplete: records" in run("top", DAY, *store).err
         assert json.loads(run("manifest", DAY, "--json", *store).out)["may_be_incomplete"]
 
 

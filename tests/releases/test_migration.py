@@ -190,9 +190,9 @@ def test_every_reader_is_told_if_files_were_lost_with_an_archive(stopped):
     lose(stopped, f"{EXPIRED}/*.archive")
     store = "--store", local.up(stopped).client_file
     wait_for(lambda: versions(store[1]) == {EXPIRED: 1, MISCOUNTED: 2}, "the migration")
-    assert "may be incomplete" in run("top", EXPIRED, *store).err
+    assert "may be incomplete: records" in run("top", EXPIRED, *store).err
     assert json_lines(run("manifest", EXPIRED, "--json", *store))[0]["may_be_incomplete"]
-    assert "may be incomplete" not in run("top", MISCOUNTED, *store).err
+    assert "may be incomplete: records" not in run("top", MISCOUNTED, *store).err
 
 
 def test_a_day_whose_archive_is_lost_keeps_its_matrix_and_holds_up_no_other(stopped):

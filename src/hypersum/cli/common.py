@@ -1,5 +1,6 @@
 """Options and output that commands share. Users' text is printed as text: it can't drive a terminal."""
 
+import json
 import math
 import signal
 import sys
@@ -90,7 +91,9 @@ def _with_caveats(encoded: bytes, day: object) -> bytes:
     own = [caveat for caveat in json_caveats if day in (None, caveat.day)]
     if not own or not encoded.startswith((b'{"', b'[{"')):
         return encoded
-    return encoded.replace(b"{", b'{"caveats":' + msgspec.json.encode(own) + b",", 1)
+    # They come last, so that no other field moves. Latin-1 has a character for each byte.
+    end = json.JSONDecoder().raw_decode(encoded.decode("latin-1"), encoded.index(b"{"))[1] - 1
+    return b'%b,"caveats":%b%b' % (encoded[:end], msgspec.json.encode(own), encoded[end:])
 
 
 def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
