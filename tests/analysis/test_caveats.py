@@ -26,7 +26,7 @@ from tests.analysis.stores import pcap
 from tests.client.commands import run
 from tests.console.browsing import console
 
-DAY, WHOLE, HOUR = "2026-03-02", "2026-03-01", 3600
+DAY, WHOLE, EARLIER, HOUR = "2026-03-02", "2026-03-01", "2026-02-28", 3600
 NOTE = f"{DAY} may be incomplete: east has no file from 13:59:31 to 15:00:00 UTC"
 CAVEAT = {"day": DAY, "kind": "gaps", "text": NOTE, "taps": ["east"], "gaps": {"east": [[50371, 54000]]}}
 
@@ -47,7 +47,7 @@ def store(start_module_cluster):
     """Nobody has listed the taps. East has signed DAY off without its file of 14:00."""
     path = start_module_cluster(1).client_file
     with Cluster(path) as client:
-        for day in WHOLE, DAY:
+        for day in EARLIER, WHOLE, DAY:
             send(client, day, "west", (0, 24))
             send(client, day, "east", (0, 14), (14 + (day == DAY), 24))
             client.publish(day)
@@ -64,7 +64,7 @@ def client(store):
     "words",
     [
         *("manifest", "verify", "query", "top", "stats", "stats --each hour", "stats --window 1024", "taps"),
-        *("host", "seen --either 192.0.2.1", "drill --by tap", f"diff --against {WHOLE}"),
+        *("host", "seen --either 192.0.2.1", "drill --by tap", f"diff --against {EARLIER}"),
     ],
 )
 def test_each_command_tells_on_standard_error_and_in_its_json(store, words):

@@ -395,6 +395,7 @@ def test_an_open_file_is_drilled_so_far(cluster, tmp_path):
     )
     assert queried(store, "--so-far --tap east") == cells_of(own)
     rows = read(store, f"stats {DAY} --so-far --window 1000")
+    assert [caveat["kind"] for caveat in rows[0].pop("caveats")] == ["gaps"]  # The file begins at 21:00.
     assert [list(row.values())[-9:] for row in rows] == [
         graphblas_quantities(w) for _, w in expected_windows(own, [1000])
     ]

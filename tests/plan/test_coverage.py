@@ -178,3 +178,17 @@ def test_a_link_that_keeps_falling_silent_keeps_its_longest_gaps_of_each_hour():
     found = gaps(files)
     assert len(found) == 24 * GAPS_AN_HOUR
     assert {(hour * HOUR + 605, hour * HOUR + 630, 1, 1) for hour in range(24)} <= set(found)
+
+
+@pytest.mark.parametrize(
+    ("hours", "lost"),
+    [
+        pytest.param([(0, 4), (4, 8), (20, 24)], (8, 20), id="one run's last files and the next one's first"),
+        pytest.param([(22, 24), (0, 10), (11, 12), (12, 22)], (10, 11), id="a clock that is set back"),
+        pytest.param([(0, 1), (2, 3), (2, 3), (3, 24)], (1, 2), id="a restart in an hour that repeats"),
+        pytest.param([(0, 23)], (23, 24), id="a sign-off over a writer's buffer"),
+    ],
+)
+def test_losses_that_the_names_of_files_hide(hours, lost):
+    files = [busy(n, first * HOUR, end * HOUR) for n, (first, end) in enumerate(hours)]
+    assert gaps(files) == [(lost[0] * HOUR, lost[1] * HOUR, 1, 1)]
