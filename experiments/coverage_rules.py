@@ -133,7 +133,13 @@ def cost():
         base = timed(f"{len(day) - taps:,} files of {taps} taps, from nothing", Coverage(), day[:-taps])
         timed("  then a file or an append from each tap", base, day[-taps:])
         timed("  or from one", base, day[-1:])
-    for shape in (1, 300, 5, 5), (1, 300, 60, 60), (1, 10, 0.01, 10), (16, 300, 0.01, 0.01), (16, 300, 0.01, 60):
+    for shape in (
+        (1, 300, 5, 5),
+        (1, 300, 60, 60),
+        (1, 10, 0.01, 10),
+        (16, 300, 0.01, 0.01),
+        (16, 300, 0.01, 60),
+    ):
         day = made_up_day(np.random.default_rng(0), *shape, in_step=False)
         base = Coverage().adding(DAY, day[:-1])
         timed(f"The last of one tap's {len(day):,} files {shape}", base, day[-1:])
