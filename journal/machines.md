@@ -54,6 +54,9 @@ So an upgraded cluster is up to twice as likely as a new one to lose data with t
 | 6 and 2 | 7.2, 7.3, 6.2 s | 5.6, 5.2, 4.4 s | 1.0, 1.1, 2.1 s | 1.4, 1.9, 1.9 s |
 | 4 and 2, which now makes copies | 5.5, 5.7, 6.0 s | 6.6, 5.6, 6.7 s | 1.0, 1.1, 1.2 s | 1.2, 1.1, 1.4 s |
 
+With one machine killed 1.5 s into the same `send`, every file was acknowledged and the day verified, in two runs each. It took longer: 11.6 and 12.6 s for 7.5 and 8.0 on six machines of two nodes,
+and 12.1 and 12.4 s for 8.8 and 8.7 on three of three. Too few machines are then left for stripes, so twice the bytes are written, and a sender with no spare must ask for a new place. The two causes weren't timed apart.
+
 ## Upgrading with full disks
 
 Simulated clusters of six shapes were filled by node, and then told their machines, with the fullest disk at 45%, 60% and 78%. In all 18, the stated number equalled that found on the disks, and an upload was taken afterwards.
