@@ -183,6 +183,20 @@ def test_threads_that_begin_in_the_same_microsecond_are_two(spool):
     assert (spool.signed, spool.names()) == (SIGNED, ["1-b", "2-b"])
 
 
+def test_a_file_that_goes_unsent_is_not_made_up_for_by_one_that_began_in_its_microsecond(spool):
+    spool.up = False
+    spool.add("1-a", Capture(MIDNIGHT_S - 600, 600, seed=1).data())
+    spool.add("2-a", lost := Capture(MIDNIGHT_S - 600, 300, seed=2).data())
+    spool.wait()
+    (spool.folder / "2-a").unlink()
+    spool.up = True
+    for is_back in False, True:
+        spool.wait()
+        spool.wait(3 * IDLE_S)
+        assert spool.signed == SIGNED * is_back
+        spool.add("found", lost)
+
+
 def test_one_threads_later_files_do_not_stand_for_another_thread(spool):
     spool.now_s = MIDNIGHT_S - 100
     bring(spool, "1-a", -400, -100)

@@ -200,7 +200,8 @@ class NotesFile:
         if self._superseded:
             self.sync()
             with suppress(OSError):
-                self._superseded.with_suffix(".holds").unlink(missing_ok=True)
+                for suffix in ".holds", ".damaged":
+                    self._superseded.with_suffix(suffix).unlink(missing_ok=True)
                 self._superseded.unlink()
             self._superseded = None
 

@@ -33,6 +33,7 @@ class Copy(Struct, frozen=True):
     size: int
     modified_ns: int
     length: int  # Of its content, or 0 if it is compressed and hasn't been measured.
+    head: str = ""  # Its first packet's identity, if known. Two threads may begin in the same microsecond.
 
     def is_dated_as(self, other: "Copy") -> bool:
         """Compressors keep a file's time. A whole second may be a rounded one, and shows nothing."""
@@ -40,6 +41,8 @@ class Copy(Struct, frozen=True):
         return self.modified_ns == other.modified_ns and is_telling
 
     def covers(self, other: "Copy") -> bool:
+        if self.head and other.head and self.head != other.head:
+            return False
         if not other.size:  # Its size was taken just before its first packets came.
             return True
         if self.length and other.length:
@@ -91,7 +94,7 @@ class Sight(NamedTuple):
 class Owed:
     def __init__(self, log: SentLog) -> None:
         self._debts = Table(log, DEBTS, tuple[str, int], dict[int, Debt])  # And then by inode.
-        self._sent = Table(log, "captures", tuple[str, int], dict[str, Copy])  # The longest, by codec.
+        self._sent = Table(log, "captures", tuple[str, int], dict[str, Copy])  # The longest of each form.
         self._noted = {
             (key[0], copy.size, copy.modified_ns): (key, copy.codec)
             for key, copies in self._sent.items()
@@ -134,7 +137,7 @@ class Owed:
 
     def _copy_of(self, sight: Sight, *, may_read: bool = True) -> Copy:
         key, stamp = sight.key, sight.stamp
-        copy = Copy(sight.codec, stamp.size, stamp.modified_ns, 0 if sight.codec else stamp.size)
+        copy = Copy(sight.codec, stamp.size, stamp.modified_ns, 0 if sight.codec else stamp.size, sight.head)
         known = [*self._sent.get(key, {}).values()]
         for inode, debt in self._debts.get(key, {}).items():
             if inode != stamp.inode or debt.copy.length:
@@ -197,8 +200,8 @@ class Owed:
         if own and (own.copy.size == copy.size or (own.is_open and own.copy.modified_ns <= copy.modified_ns)):
             left.pop(inode, None)
         sent = self._sent.get(key, {})
-        if copy.codec not in sent or copy.covers(sent[copy.codec]):
-            self._sent.put(key, sent | {copy.codec: copy})
+        if (form := copy.codec + copy.head) not in sent or copy.covers(sent[form]):
+            self._sent.put(key, sent | {form: copy})
         self._debts.put(key, left)
 
     def look(self, sights: list[Sight], now_s: float) -> None:
