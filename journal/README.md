@@ -96,7 +96,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [systemd](systemd.md) | Following the guide under a real systemd led to `Type=notify`, so a node that can't start no longer shows as running |
 | [sign-off-after-deletion](sign-off-after-deletion.md) | A deleted day counts the files that it took from each tap, and a watcher signs it off once it has sent as many again |
 | [moving-on](moving-on.md) | A tap has reached the day of a file's last packet, if that time had come when the file was written |
-| [debts](debts.md) | Each copy of a capture that a watcher sees is owed until as much is acknowledged, and one that goes unwatched stands for its successors |
+| [debts](debts.md) | Each copy of a capture that a watcher sees is owed until as much is acknowledged |
 | [tap-rules](tap-rules.md) | A tap removes a file only on the cluster's fresh word, reads only what a writer has got past, and lets any doubtful file hold a sign-off |
 | [teams](teams.md) | Each worker gathers the leaves of one team, which halved the busiest worker's peers at 1,000 nodes |
 | [tile-codec](tile-codec.md) | Each word of a key is stored as one tagged value, which makes IPv4 tiles 14 to 23% smaller than the best Parquet on skewed traffic |
@@ -104,4 +104,6 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [tls](tls.md) | Every node issues its own certificate, so joining is one command and renewal needs no operator. The price is that one machine can pose as any other |
 | [unknown-answers](unknown-answers.md) | A copy that can't be read holds its node's drain, and a recount names its obstacle, so neither passes for a loss or for nothing |
 | [who-counts](who-counts.md) | A copy of the journal counts only on a node that the journal names, and only folders with equal restarts start etcd together |
+| [writers-by-time](writers-by-time.md) | Files that cover the same time are different writers'. Each one's latest file is kept and each is waited for, and names are no longer read |
+| [watchers-notes](watchers-notes.md) | A watcher's holds outlast a new authority, a shared home and damage, and a stopped pipe is acknowledged |
 | [watching-tcpdump](watching-tcpdump.md) | A read lease from the kernel shows that a file is closed, so the watcher never removes one that is still being written |
