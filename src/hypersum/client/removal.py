@@ -48,7 +48,9 @@ def _latest_in(files: Sequence[WatchedFile]) -> Iterator[WatchedFile]:
     for span, same in spans.items():
         if span in latest or unknown_s + LATE_S < span.last_s:
             yield from same
-    if copies:  # After a clock was set back, the capture that came last has earlier times than others.
+    # After a clock was set back, the current capture has earlier times than others. Unless one is known to be
+    # open, it is the one that came last.
+    if copies and all(span.last_s < inf for span in spans):
         yield from max(copies.values(), key=lambda same: (same[0].begun_at, same[0].stamp.modified_ns))
     # A file without a packet has only its own time, which is its closing if a packet made its writer rotate.
     begun_s = max((span.first_s + CLOSING_S for span in spans), default=-inf)
