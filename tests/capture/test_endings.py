@@ -246,6 +246,16 @@ def test_mirror_tunnels_are_counted_by_kind(link, write):
     assert outcome(data, [900], skip=38)["tunnelled"] == {"VXLAN": 3}
 
 
+@pytest.mark.parametrize(
+    ("protocol", "number", "kind"),
+    [(17, 6081, "Geneve"), (47, 0x6558, "GRE"), (47, 0x8949, "GRE"), (17, 7932, "HP ERM")],
+)
+def test_other_mirrors_are_named_and_still_count_by_their_outer_header(protocol, number, kind):
+    packets = [carrying(pair, own, number) for pair in (V4, V6) for own in (protocol, protocol, 6)]
+    found = agreed(pcap([(NOON, ethernet(packet)) for packet in packets]))
+    assert (found["tunnelled"], found["cells"]) == ({kind: 4}, {(HOUR, *V4): 3, (HOUR, *V6): 3})
+
+
 def test_a_tunnel_is_mentioned_when_it_has_most_packets():
     assert tunnel_notice({}, 0) is tunnel_notice({"VXLAN": 50, "TZSP": 40}, 100) is None
     assert tunnel_notice({"ERSPAN": 2, "TZSP": 97}, 100).startswith(

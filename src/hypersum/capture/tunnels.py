@@ -6,7 +6,8 @@ for addresses. That is right by the rule and useless to an analyst, so it is sai
 
 from collections.abc import Mapping
 
-KINDS = ("ERSPAN", "TZSP", "VXLAN")  # The native walk knows this order.
+# The native walk knows this order. GRE counts only where it carries whole Ethernet frames.
+KINDS = ("ERSPAN", "TZSP", "VXLAN", "Geneve", "GRE", "HP ERM")
 
 
 def tunnel_notice(tunnelled: Mapping[str, int], packets: int) -> str | None:

@@ -13,7 +13,7 @@
 enum { PCAP, PCAP_MODIFIED, PCAPNG, ERF, PCAP_OLD };
 enum { FULL, SHORT, DOUBT, HEADER, TOO_LARGE, DAMAGED, NO_INTERFACE, BAD_LINK, BAD_ERF_TYPE, DEEP, PACKET, OTHER };
 enum { TRUST_NONE, TRUST_FIRST, TRUST_ALL };
-enum { ERSPAN, TZSP, VXLAN, TUNNELS };
+enum { ERSPAN, TZSP, VXLAN, GENEVE, GRE, HP_ERM, TUNNELS };
 
 #define MAX_RECORD (16 << 20)
 #define MAX_FILLER (256 << 10)
@@ -142,7 +142,8 @@ INLINE uint64_t usual_link(int64_t link) { return link == 12 || link == 14 ? LIN
 
 /* By the low byte of GRE's payload type or UDP's destination port: all of it, the IP protocol, and the kind. */
 static const struct { uint16_t port; uint8_t protocol, kind; } MIRRORS[256] = {
-    [0xbe] = {0x88be, 47, ERSPAN}, [0xeb] = {0x22eb, 47, ERSPAN}, [0x90] = {0x9090, 17, TZSP}, [0xb5] = {0x12b5, 17, VXLAN}};
+    [0xbe] = {0x88be, 47, ERSPAN}, [0xeb] = {0x22eb, 47, ERSPAN}, [0x90] = {0x9090, 17, TZSP}, [0xb5] = {0x12b5, 17, VXLAN},
+    [0xc1] = {0x17c1, 17, GENEVE}, [0x58] = {0x6558, 47, GRE},    [0x49] = {0x8949, 47, GRE},  [0xfc] = {0x1efc, 17, HP_ERM}};
 
 /* Count a packet that carries mirrored traffic. Its IP header of `size` bytes, and 4 more, may be read. */
 INLINE void note_tunnel(Bytes ip, int64_t size, Bytes end, uint64_t *tunnelled) {
