@@ -59,7 +59,8 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [identity](identity.md) | A capture is identified by its packets, so a converted copy counts once and pieces can be counted apart. That costs 2 to 11 ns a packet |
 | [lifelike-sites](lifelike-sites.md) | `generate` has a second profile, of offices that reply and keep habits, whose routine imitates each incident |
 | [request-threads](request-threads.md) | A client's requests run on reused threads, which ended a livelock of `send` on 240 nodes. A child that is forked during a call raises |
-| [rewritten-copies](rewritten-copies.md) | A copy by `editcap` that no identity foresees is known by its packets and refused, while two taps on one link still count twice |
+| [rewritten-copies](rewritten-copies.md) | How 0.6.0 modelled `editcap` to know its copies. The next entry replaced that |
+| [shared-packets](shared-packets.md) | A file that repeats another's packets is refused. A sample of 64 packets in each receipt decides, and the files are read only if it can't |
 | [late-binding](late-binding.md) | A shard goes to the first node of its group that is ready, and small buffers let a walk stop the network. A slow tap's core and the nodes' still hold equal files above the target |
 | [last-second](last-second.md) | The hour and the day share their new cells, teams are smaller, and workers keep their tiles. Answers come 0.7 to 1.0 s after the last acknowledgement on 36 machines, 1.2 to 1.8 s on 120, and 4 s with ten times the cells |
 | [list-grammar](list-grammar.md) | Lists are read by a grammar, and a table with two readings is refused with what to type. It replaces a reader that weighed headings and values |

@@ -5,9 +5,9 @@ import fcntl
 import os
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
-from contextlib import closing, suppress
+from contextlib import asynccontextmanager, closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from io import FileIO
 from pathlib import Path
@@ -25,8 +25,9 @@ from hypersum.paths import absolute, real_path
 from hypersum.plan.bands import Shape, Worker
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
-from hypersum.plan.receipt import Ack, Segment
+from hypersum.plan.receipt import Ack
 from hypersum.plan.schedule import InputLost
+from hypersum.plan.sharing import MayRepeat
 from hypersum.plan.stored import CAPTURES
 from hypersum.store import durable, layout
 from hypersum.store.blob_names import new_owner
@@ -48,6 +49,7 @@ STDIN = Path("-")
 KEEP_VERSIONS_S = 3600
 PIPE_BYTES = 1 << 20
 SMALL_FILES, SMALL_BYTES = 4, 1 << 20
+_REPLACING = ". To count it in the other's place, `hypersum delete` their days and build those again"
 _DAMAGE = Corrupt, NotFound, InputLost
 
 
@@ -66,10 +68,14 @@ def build(
     jobs: int | None = None,
     tap: str | None = None,
     skip_refused: bool = False,
+    separate: bool = False,
     on_file: Callable[[Ack | HypersumError], None] = lambda outcome: None,
     shape: Shape = Shape(),  # noqa: B008
 ) -> BuildResult:
-    """Add captures to the store in `out`, and publish. A refused file stops that unless `skip_refused`."""
+    """Add captures to the store in `out`, and publish. A refused file stops that unless `skip_refused`.
+
+    A file that shares packets with another is refused, unless they are said to be `separate` observations.
+    """
     reuse_memory()
     captures, skipped = find_captures([Path(path) for path in paths])
     captures = [path for path in captures if not _is_stored_in(path, out)]
@@ -80,13 +86,32 @@ def build(
     if _is_a_clusters(out):
         raise HypersumError(f"{out} belongs to a cluster: use `hypersum send`, or another --out")
     durable.make_folder(out)
-    with (out / "lock").open("a") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
+    with _locked(out):
         processes = 0 if _is_small(captures, out) else jobs or len(os.sched_getaffinity(0))
         with closing(Crew(out, processes, shape.sample_stride)) as crew:
             crew.blobs.prepare()
             builder = _Builder(crew, max(1, processes), shape, BuildResult(skipped=skipped))
+            builder.separate = separate
             return asyncio.run(builder.run(captures, tap, skip_refused, on_file))
+
+
+def delete(out: Path, first: str, last: str, *, dry_run: bool = False) -> dict[str, int]:
+    """Have a folder forget its days from `first` to `last`, so that their files can be built afresh.
+
+    Returns how many captures each had. The captures themselves lie elsewhere, and stay.
+    """
+    if _is_a_clusters(out) or not (out / CATALOG_FILE).exists():
+        raise NotFound(f"{out} is no folder made by `build`: name one, or a cluster's client.toml")
+    with _locked(out), closing(Crew(out, 0, (shape := Shape()).sample_stride)) as crew:
+        crew.blobs.prepare()
+        return asyncio.run(_Builder(crew, 1, shape, BuildResult()).delete(first, last, dry_run=dry_run))
+
+
+@contextmanager
+def _locked(out: Path) -> Iterator[None]:
+    with (out / "lock").open("a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
 
 
 def _is_a_clusters(out: Path) -> bool:
@@ -146,6 +171,7 @@ async def _copy(pipe: Path, spool: IO[bytes]) -> None:
 
 class _Builder:
     index: DayIndex
+    separate = False
 
     def __init__(self, crew: Crew, jobs: int, shape: Shape, result: BuildResult) -> None:
         self.crew, self.out, self.jobs, self.shape, self.result = crew, crew.blobs.root, jobs, shape, result
@@ -157,7 +183,31 @@ class _Builder:
         skip_refused: bool,
         on_file: Callable[[Ack | HypersumError], None],
     ) -> BuildResult:
-        migrated = await self._mend()
+        async with self._writing() as changed:
+            days = await self._count_all(captures, tap, on_file)
+            if skip_refused or not self.result.refused:
+                days |= {name for name, day in self.index.days.items() if day.awaited}
+                for day in sorted(days):
+                    await self._publish(day)
+                self.result.days = [info for day in sorted(days) if (info := self.index.day(day).info())]
+            changed += (info.day for info in self.result.days)
+        return self.result
+
+    async def delete(self, first: str, last: str, *, dry_run: bool) -> dict[str, int]:
+        async with self._writing() as changed:
+            days = sorted(self.index.days.items())
+            found = {name: day.receipts for name, day in days if day.receipts and first <= name <= last}
+            for name in () if dry_run else found:
+                with suppress(*_DAMAGE):  # Its receipts name its neighbours, but it goes all the same.
+                    await self.index.ledger(name)
+                self.index.delete(name)
+                changed.append(name)
+        return found
+
+    @asynccontextmanager
+    async def _writing(self) -> AsyncIterator[list[str]]:
+        """Open the catalog as `index`, and yield a list for the days that may then have garbage."""
+        migrated, changed = await self._mend(), list[str]()
         if migrated:
             await migrate_folder(self.crew, self.result.notices.append)
         catalog = SqliteCatalog(self.out / CATALOG_FILE, shared=False)
@@ -167,12 +217,7 @@ class _Builder:
         self.index.archives_many = False  # A folder has one copy of each list, and the catalog is its spare.
         committing = asyncio.create_task(commits.run())
         try:
-            days = await self._count_all(captures, tap, on_file)
-            if skip_refused or not self.result.refused:
-                days |= {name for name, day in self.index.days.items() if day.awaited}
-                for day in sorted(days):
-                    await self._publish(day)
-                self.result.days = [info for day in sorted(days) if (info := self.index.day(day).info())]
+            yield changed
             await commits.flush()
         except Deposed:
             if committing.done():
@@ -181,8 +226,7 @@ class _Builder:
         finally:
             committing.cancel()
             await catalog.close()
-        await self._sweep(self.index.days if migrated else [info.day for info in self.result.days])
-        return self.result
+        await self._sweep(self.index.days if migrated else changed)
 
     async def _mend(self) -> bool:
         """Free the room that failed runs took, before any is needed. Return whether the folder is old."""
@@ -202,21 +246,16 @@ class _Builder:
         days: set[str] = set()
         # The largest go first, so that no core is left alone with one at the end.
         largest_first, all_bytes = sorted(captures, key=_size, reverse=True), sum(map(_size, captures))
-        # Of a capture with untimed packets and its copy, the shorter must come second. So such files wait.
-        held: dict[Path, Segment] = {}
 
-        async def count_file(path: Path, tap: str, name: str, *, lasts: bool) -> Ack | None:
+        async def count_file(path: Path, tap: str, name: str, *, lasts: bool) -> Ack:
             # A file that is much of the input gets as much of the cores.
             threads = max(1, min(self.jobs, self.jobs * _size(path) // max(1, all_bytes)))
             job = FileCount(absolute(path), tap, name, self.shape.sample_stride, threads)
             try:
-                segment = held.get(path) or await self.crew.take(job)
-                if lasts and path not in held and (segment.census.first_untimed or segment.is_dated_1970):
-                    held[path] = segment
-                    return None
+                segment = await self.crew.take(job)
                 for day in segment.days:
                     await self._require_receipts(day)
-                ack = await take_in(segment, self.crew, self.index, lasts=lasts)
+                ack = await take_in(segment, self.crew, self.index, lasts=lasts, separate=self.separate)
             except Deposed:
                 raise
             except (NotFound, Unavailable) as error:
@@ -224,7 +263,7 @@ class _Builder:
             await self.index.commits.flush()
             return ack
 
-        async def count(path: Path) -> Ack | None:
+        async def count(path: Path) -> Ack:
             if _is_file(path):
                 return await count_file(path, tap or names.tap_of(path), names.name_of(path), lasts=True)
             # Settling a capture's identity may take a second reading, which a pipe can't give.
@@ -235,17 +274,14 @@ class _Builder:
         async def take_turns(waiting: Iterator[Path], later: list[Path] | None) -> None:
             for path in waiting:
                 try:
-                    if not (ack := await count(path)):
-                        continue
+                    ack = await count(path)
                 except Refused as error:
                     # The file that it must be compared with may have moved, and be among the others.
                     is_uncompared = isinstance(error.__cause__, NotFound)
                     if later is not None and is_uncompared and _is_file(path):
                         later.append(path)
                         continue
-                    advice = (
-                        "; if it has other packets, build all the files into a new folder" * is_uncompared
-                    )
+                    advice = _REPLACING * isinstance(error, MayRepeat)
                     self.result.refused.append(refusal := Refused(f"{names.text_of(path)}: {error}{advice}"))
                     on_file(refusal)
                 else:
@@ -255,7 +291,6 @@ class _Builder:
         # More turns than workers, so that a core counts while other files' commits wait for the disk.
         waiting, later = iter(largest_first), list[Path]()
         await all_of(take_turns(waiting, later) for _ in range(2 * self.jobs + 16))
-        await take_turns(iter(sorted(held, key=lambda path: (-held[path].end, path))), later)
         await take_turns(iter(later), None)
         return days
 

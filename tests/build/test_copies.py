@@ -1,6 +1,5 @@
-"""A capture counts once with a copy that `editcap` has rewritten, or whose end a power cut has spoiled."""
+"""A capture counts once beside a copy that `editcap` has rewritten, or whose end a power cut has spoiled."""
 
-import gzip
 import random
 import shutil
 import struct
@@ -12,7 +11,7 @@ import pytest
 from hypersum.build import build
 from hypersum.errors import Refused
 from tests.capture import forms, wire
-from tests.client.commands import cells_of, run, write
+from tests.client.commands import cells_of, write
 
 DAY, PACKETS = "2027-01-04", wire.traffic(300)
 NG = forms.Ng()
@@ -62,35 +61,30 @@ needs_editcap = pytest.mark.skipif(not shutil.which("editcap"), reason="needs ed
 each_order = pytest.mark.parametrize("order", [1, -1], ids=["original first", "copy first"])
 
 
+def first_counts_and_the_rest_are_refused(tmp_path, *files):
+    first, *refusals = added(tmp_path, *files)
+    assert all("0.pcap" in str(refusal) and "--separate" in refusal for refusal in refusals), refusals
+    return first
+
+
 @needs_editcap
 @each_order
+@pytest.mark.parametrize("generations", [1, 2])
 @pytest.mark.parametrize("name", REWRITTEN)
-def test_a_copy_that_editcap_has_rewritten_counts_once(name, order, tmp_path):
-    data, packets = REWRITTEN[name]
-    assert added(tmp_path, *[data, copy_of(data, tmp_path)][::order]) == [len(packets), 0]
+def test_a_copy_that_editcap_has_rewritten_is_refused(name, generations, order, tmp_path):
+    copy, packets = REWRITTEN[name]
+    for _ in range(generations):
+        copy = copy_of(copy, tmp_path)
+    first_counts_and_the_rest_are_refused(tmp_path, *[REWRITTEN[name][0], copy][::order])
     assert cells_of(tmp_path / "out", DAY) == wire.cells(packets)
 
 
 @needs_editcap
 @each_order
-def test_a_copy_that_has_dated_its_untimed_packets_counts_once(order, tmp_path):
-    data = wire.pcapng(PACKETS) + NG.simple(PACKETS[0].frame)
-    assert added(tmp_path, *[data, copy_of(data, tmp_path)][::order]) == [len(PACKETS) + 1, 0]
-
-
-@needs_editcap
-@pytest.mark.parametrize("longer", ["original", "copy"])
-def test_one_build_takes_the_longer_of_an_untimed_capture_and_its_copy_first(longer, tmp_path):
-    blocks = [NG.simple(p.frame) if n == 55 else wire.block(p, NG) for n, p in enumerate(PACKETS)]
-    short, long = (NG.section() + NG.interface() + b"".join(blocks[:end]) for end in (280, 300))
-    short, long = (
-        (copy_of(short, tmp_path), long) if longer == "original" else (short, copy_of(long, tmp_path))
-    )
-    # The shorter one is the larger file, so it is read first.
-    paths = [write(tmp_path / "tap/a.pcap", short), write(tmp_path / "tap/b.pcap.gz", gzip.compress(long))]
-    acks = []
-    assert not build(paths, tmp_path / "out", jobs=1, on_file=acks.append).refused
-    assert [ack.new_packets for ack in acks] == [300, 0]
+def test_a_copy_that_has_dated_its_untimed_packets_is_refused(order, tmp_path):
+    data = wire.pcapng(PACKETS) + NG.simple(PACKETS[0].frame) + wire.block(PACKETS[1], NG)
+    files = [data, copy_of(data, tmp_path)][::order]
+    assert first_counts_and_the_rest_are_refused(tmp_path, *files) == len(PACKETS) + 2
 
 
 @each_order
@@ -107,29 +101,16 @@ def test_a_last_packet_whose_payload_is_overwritten_counts_once(count, zeros, or
 @needs_editcap
 @each_order
 @pytest.mark.parametrize(("name", "count"), [("2^-20", 1000), ("2^-10", 50), ("2^-32", 5000), ("nflog", 150)])
-def test_a_rewritten_copy_of_a_files_beginning_counts_once(name, count, order, tmp_path):
-    data, packets = REWRITTEN[name]
-    assert sum(added(tmp_path, *[data, beginning_of(data, count, tmp_path)][::order])) == len(packets)
-    assert cells_of(tmp_path / "out", DAY) == wire.cells(packets)
+def test_a_rewritten_copy_of_a_files_beginning_is_refused(name, count, order, tmp_path):
+    data, _ = REWRITTEN[name]
+    first_counts_and_the_rest_are_refused(tmp_path, *[data, beginning_of(data, count, tmp_path)][::order])
 
 
 @needs_editcap
 @each_order
-def test_an_early_copy_counts_once_with_the_rewritten_whole(order, tmp_path):
-    data, packets = REWRITTEN["2^-20"]
-    assert sum(added(tmp_path, *[data[:50_000], copy_of(data, tmp_path)][::order])) == len(packets)
-    assert cells_of(tmp_path / "out", DAY) == wire.cells(packets)
-
-
-@needs_editcap
-@each_order
-@pytest.mark.parametrize("name", ["2^-20", "2^-32"])
-def test_a_copy_of_a_rewritten_copy_is_refused(name, order, tmp_path):
-    data, packets = REWRITTEN[name]
-    first, refusal = added(tmp_path, *[data, copy_of(copy_of(data, tmp_path), tmp_path)][::order])
-    assert first == len(packets)
-    assert "it is another form of" in refusal
-    assert "0.pcap" in refusal
+def test_an_early_copy_does_not_count_beside_the_rewritten_whole(order, tmp_path):
+    data, _ = REWRITTEN["2^-20"]
+    first_counts_and_the_rest_are_refused(tmp_path, *[data[:50_000], copy_of(data, tmp_path)][::order])
 
 
 def in_even_binary_time(packets, first=0):
@@ -172,8 +153,7 @@ def partly_untimed(packets):
 @pytest.mark.parametrize("count", [50, 200])
 def test_a_copy_of_a_beginning_adds_no_untimed_packet_again(count, tmp_path):
     data = partly_untimed(PACKETS)
-    files = data, beginning_of(data, count, tmp_path)
-    assert added(tmp_path, *files, *files) == [len(PACKETS), 0, 0, 0]
+    assert first_counts_and_the_rest_are_refused(tmp_path, data, beginning_of(data, count, tmp_path)) == 300
 
 
 @needs_editcap
@@ -186,7 +166,7 @@ def test_a_form_that_goes_on_from_another_adds_no_untimed_packet_again(count, or
     rest = subprocess.check_output(["editcap", write(tmp_path / "long", long), "-", f"1-{count}"])
     first, refusal, last = added(tmp_path, short, long, rest)
     assert (first, last) == (count, len(PACKETS) - count)
-    assert f"`editcap IN OUT 1-{count}`" in refusal
+    assert "--separate" in refusal
 
 
 @needs_editcap
@@ -194,7 +174,7 @@ def test_a_copy_goes_on_from_an_earlier_copy_though_their_original_came_between(
     data = partly_untimed(PACKETS)
     first, refusal, last = added(tmp_path, beginning_of(data, 200, tmp_path), data, copy_of(data, tmp_path))
     assert (first, last) == (200, 100)
-    assert "1970-01-01" in refusal
+    assert "--separate" in refusal
 
 
 def test_a_file_in_binary_times_may_go_on_after_its_clock_has_fallen_back_to_1970(tmp_path):
@@ -212,31 +192,6 @@ def test_two_copies_of_one_original_count_once(order, tmp_path):
     }
     files["original"] = original.read_bytes()
     first, second, third = added(tmp_path, *map(files.get, order))
-    assert (first, third) == (len(SOUND), 0)
-    assert "it is another form of" in second if order[2] == "original" else second == 0
+    assert first == len(SOUND)
+    assert all(one == 0 or "--separate" in one for one in (second, third))
     assert cells_of(tmp_path / "out", DAY) == wire.cells(SOUND)
-
-
-@needs_editcap
-def test_a_copy_that_takes_its_originals_place_keeps_the_link_to_another(tmp_path):
-    original = write(tmp_path / "original", in_even_binary_time(SOUND))
-    acks = []
-    for form in None, "pcap", "pcapng":
-        data = (
-            subprocess.check_output(["editcap", "-F", form, original, "-"]) if form else original.read_bytes()
-        )
-        build([write(tmp_path / "tap/a.pcap", data)], tmp_path / "out", jobs=1, on_file=acks.append)
-    assert [ack.new_packets for ack in acks] == [len(SOUND), 0, 0]
-
-
-@needs_editcap
-def test_a_short_rewritten_copy_goes_to_the_tap_that_went_on_from_it(tmp_path):
-    own = in_even_binary_time(SOUND[:1000], first=7)
-    other = in_even_binary_time(SOUND[:50] + SOUND[51:1001], first=7)
-    for name, data in ("east/a", beginning_of(own, 50, tmp_path)), ("west/b", other), ("east/c", own):
-        build([write(tmp_path / f"{name}.pcapng", data)], tmp_path / "out", jobs=1)
-    for tap in "east", "west":
-        rows = run(
-            "export", DAY, "--tap", tap, "--format", "csv", "--out", "-", "--store", tmp_path / "out"
-        ).out
-        assert sum(int(row.rpartition(",")[2]) for row in rows.split()[1:]) == 1000

@@ -270,19 +270,21 @@ def test_a_damaged_list_that_alone_has_a_days_receipts_costs_only_that_days_file
     assert (cells_of(store, DAY), cells_of(store, "2027-01-05")) == (TRAFFIC.cells(200), other.cells())
 
 
-@pytest.mark.parametrize("count", [100, 101, 200])
+@pytest.mark.parametrize("count", [101, 200])
 def test_the_sound_file_is_taken_under_the_name_of_a_copy_with_a_spoiled_last_packet(spool, store, count):
     build([write(spool / "a.pcap", TRAFFIC.pcap(count)[:-2] + b"12")], store)
     spoiled = cells_of(store, DAY)
     assert not build([write(spool / "a.pcap", TRAFFIC.pcap())], store).refused
-    shared = TRAFFIC.cells(count - 1 if count > 100 else 0)
+    shared = TRAFFIC.cells(count - 1)
     assert cells_of(store, DAY) == spoiled + TRAFFIC.cells() - shared
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T38: the bytes to compare with are gone")
-def test_the_sound_file_is_taken_under_the_name_of_a_copy_that_was_spoiled_earlier(spool, store):
-    start, whole = TRAFFIC.pcap(150), TRAFFIC.pcap()
-    build([write(spool / "a.pcap", start[:-2] + b"12" + TRAFFIC.pcap(160)[len(start) :])], store)
-    spoiled = cells_of(store, DAY)
-    assert not build([write(spool / "a.pcap", whole)], store, skip_refused=True).refused
-    assert cells_of(store, DAY) == spoiled + TRAFFIC.cells() - TRAFFIC.cells(149)
+@pytest.mark.parametrize(("spoiled", "count"), [(100, 100), (150, 160)])
+def test_a_spoiled_copy_keeps_the_sound_file_out_only_until_its_day_is_deleted(spool, store, spoiled, count):
+    start = TRAFFIC.pcap(spoiled)
+    build([write(spool / "a.pcap", start[:-2] + b"12" + TRAFFIC.pcap(count)[len(start) :])], store)
+    [refusal] = build([write(spool / "a.pcap", TRAFFIC.pcap())], store).refused
+    assert "`hypersum delete`" in str(refusal)
+    run("delete", DAY, "--store", store)
+    assert not build([spool], store).refused
+    assert cells_of(store, DAY) == TRAFFIC.cells()

@@ -12,6 +12,7 @@ from hypersum.capture.census import PieceCensus
 from hypersum.capture.cursor import read_packets
 from hypersum.capture.evidence import Copies
 from hypersum.capture.pieces import count_piece
+from hypersum.capture.sample import joined
 from hypersum.errors import Refused
 from hypersum.matrix.cells import fingerprint
 from hypersum.matrix.keys import Section, reason_text
@@ -98,7 +99,7 @@ def summed(pieces):
         "cut_short": censuses[-1].cut_short,
         "left_over": censuses[-1].left_over,
         "sure": censuses[-1].sure,
-        "rewritten": censuses[-1].rewritten,
+        "sample": joined([census.sample for census in censuses]),
         "cells": sum((piece.cells for piece in pieces), Counter()),
         "tunnelled": sum((Counter(census.tunnelled) for census in censuses), Counter()),
         "windows": {

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from xxhash import xxh3_128_digest
 
-from hypersum.capture.old_digest import digest_prefix, read_start
+from hypersum.capture.old_digest import digest_prefix, read_head
 from hypersum.capture.pieces import identities, resumed
 from hypersum.native import _loops
 from tests.capture import forms
@@ -159,12 +159,12 @@ def test_order_and_link_type_matter():
 def test_the_digests_of_version_1(name):
     data, header, first = FORMATS[name](PACKETS), FORMATS[name]([]), FORMATS[name](PACKETS[:1])
     for stored in data, first, COMPRESSORS["gzip"](data):
-        assert read_start(io.BytesIO(stored))[0] == xxh3_128_digest(first[len(header) :])
+        assert read_head(io.BytesIO(stored)) == xxh3_128_digest(first[len(header) :])
         assert digest_prefix(io.BytesIO(stored), len(first)) == xxh3_128_digest(first)
-    assert read_start(io.BytesIO(header))[0] == b""
+    assert read_head(io.BytesIO(header)) == b""
     assert digest_prefix(io.BytesIO(first), len(first) + 1) is None
 
 
 def test_version_1_took_leading_filler_for_the_first_packet():
     filler = struct.pack("<4I", 0, 0, 40, 0) + b"\xff" * 40
-    assert read_start(io.BytesIO(forms.pcap([]) + filler + record()))[0] == xxh3_128_digest(filler)
+    assert read_head(io.BytesIO(forms.pcap([]) + filler + record())) == xxh3_128_digest(filler)

@@ -4,13 +4,14 @@ import asyncio
 import io
 import subprocess
 from collections import Counter
-from functools import cache
+from functools import cache, partial
 
 from msgspec.structs import replace
 
 from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
-from hypersum.capture.cursor import read_packets, read_samples
+from hypersum.capture.cursor import read_packets
 from hypersum.capture.pieces import count_piece, identities
+from hypersum.capture.searching import search
 from hypersum.errors import NotFound
 from hypersum.periods import day_of
 from hypersum.plan.ledger import Ledger
@@ -21,6 +22,7 @@ from hypersum.work.pieces import first_carry
 from tests.records.test_rule import World
 
 DAYS = "2027-01-04", "2027-01-05"
+UNTIMED_DAY = "1970-01-01"  # Where `editcap` dates the packets that have no time.
 
 
 def edited(data, form="pcapng"):
@@ -32,8 +34,12 @@ def edited(data, form="pcapng"):
 @cache
 def numbers(data, first=0, day=None, parent=None):
     """Count a capture's frames from `first` on, in one day or in all."""
-    found = read_samples(io.BytesIO(data), first_carry(parent), first, 2**32)
-    return Counter(one.frame for one in found if day in (None, day_of(one.second // 3600)))
+    return Counter(
+        bytes(run.data[at : at + size])
+        for run in read_packets(io.BytesIO(data), first_carry(parent), last=True, skip=first, end=2**32)
+        for at, size, second in run.details[["frame", "captured", "second"]].tolist()
+        if day in (None, day_of(second // 3600))
+    )
 
 
 class Days(World):
@@ -42,6 +48,7 @@ class Days(World):
     def __init__(self):
         super().__init__(0)
         self.files, self.gone, self.total, self.has_old = {}, set(), 0, False
+        self.listed_taps, self.searches = (), 0
 
     def _open(self, segment):
         if segment.upload in self.gone:
@@ -52,14 +59,17 @@ class Days(World):
         census = count_piece(stream, carry, last=True, on_leaf=id, skip=skip, sample_stride=1000)
         return Piece(0, 0, census, (), skip=skip)
 
-    async def send(self, data, parent=None, rule=COUNTING_RULE):
+    async def send(self, data, parent=None, rule=COUNTING_RULE, tap="a", separate=False):
         """Under the trusting rule, it is taken as release 0.5.0 took it. Returns the next append's parent."""
         self.files[upload := f"{len(self.files) + 1}-0"] = data
         self.has_old |= rule == TRUSTING_RULE
         piece = self._piece(io.BytesIO(data), carry := first_carry(parent, rule))
         piece = replace(piece, census=replace(piece.census, rule=rule))
-        segment = Segment(upload, "a", upload, 1.0, pack([piece]), Stored(()), parent=parent)
-        self.total += (await admit(segment, Pieces(self), self.index.offer)).new_packets
+        if rule == TRUSTING_RULE:
+            piece = replace(piece, census=replace(piece.census, sample=None))
+        segment = Segment(upload, tap, upload, 1.0, pack([piece]), Stored(()), parent=parent)
+        offer = partial(self.index.offer, listed_taps=self.listed_taps)
+        self.total += (await admit(segment, Pieces(self), offer, separate=separate)).new_packets
         *_, last = read_packets(io.BytesIO(data), carry, last=True, skip=0, end=segment.end)
         days = dict(parent.days if parent else ()) | dict.fromkeys(segment.days, segment.identity)
         latest_s = int(last.details["second"][-1])
@@ -90,8 +100,13 @@ class Pieces:
     async def count(self, jobs, prefix):
         return [self._days._piece(*self._days._open(job.segment), job.skip) for job in jobs]
 
-    async def identities(self, segment, index, after, rewritten=False):
-        return identities(*self._days._open(segment), last=True, after=after, rewritten=rewritten)
+    async def identities(self, segment, index, after):
+        return identities(*self._days._open(segment), last=True, after=after)
+
+    async def search(self, segment, index, query):
+        self._days.searches += 1
+        is_ordered = bool(segment.census.sample and segment.census.sample.is_ordered)
+        return search(*self._days._open(segment), query, last=True, is_ordered=is_ordered)
 
     async def read(self, segment, reader):
         return reader(self._days._open(segment)[0])

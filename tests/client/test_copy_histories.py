@@ -1,7 +1,6 @@
-"""Whatever has been sent, let go or deleted, a copy counts once, and no refusal's advice loses a packet."""
+"""Whatever has been sent, let go or deleted, a copy counts once or is refused."""
 
 import random
-import re
 import shutil
 from collections import Counter
 from contextlib import suppress
@@ -13,17 +12,15 @@ import pytest
 
 from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
 from hypersum.errors import ChainEnded, Refused
-from hypersum.periods import day_of, start_s
-from hypersum.plan.receipt import UNTIMED_DAY
+from hypersum.periods import start_s
 from tests.build.test_copies import NG
 from tests.capture import wire
-from tests.client.copies import DAYS, edited, with_days
+from tests.client.copies import DAYS, UNTIMED_DAY, edited, with_days
 
 pytestmark = pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
 
 COUNT, GREETINGS, FORK = 400, 5, 250
 SEEDS = 15  # For each kind of tap.
-WRAPPED_DAY = day_of((2**64 - 1) // 10**6 % 2**32 // 3600)  # That of an impossible time in a pcap.
 LENGTHS = 60, 120, 200, 300, COUNT
 FRAMES = [p.frame for p in wire.traffic(4 * COUNT) if p.pair[0] != "unaddressed"]
 
@@ -82,10 +79,7 @@ async def refusal_of(days, file, rule=COUNTING_RULE):
         await days.send(data_of(file), rule=rule)
     except Refused as refusal:
         assert await days.packets() == before
-        if cut := re.search(r"editcap IN OUT 1-(\d+)", str(refusal)):
-            dropped = file.frames(int(cut[1]))
-            assert dropped <= before, f"the cut loses packets: {refusal}"
-            assert not (file.frames() - dropped) & before, f"the cut repeats packets: {refusal}"
+        assert "--separate" in str(refusal)
         return str(refusal)
     assert await days.packets() >= file.frames(), "it is acknowledged without some packets"
     return ""
@@ -111,8 +105,7 @@ async def history(days, tap, rng, story):
     for step, kind in enumerate(kinds):
         if kind == "delete":
             story.append(day := rng.choice([UNTIMED_DAY, *DAYS]))
-            for name in (day, WRAPPED_DAY) if tap.impossible else (day,):  # See P123.
-                await days.forget(name)
+            await days.forget(day)
             is_whole = False
         elif kind == "let go":
             story.append(kind)
@@ -126,7 +119,7 @@ async def history(days, tap, rng, story):
                 parent = await days.send(data_of(File(tap, end), first), parent)
             except Refused as refusal:
                 story.append(str(refusal))
-                assert isinstance(refusal, ChainEnded) or "OUT 1-" not in story[-1] or not parent
+                assert isinstance(refusal, ChainEnded) or "--separate" in story[-1]
                 assert not (isinstance(refusal, ChainEnded) and is_whole and not has_copy), (
                     "a sound chain ends"
                 )
@@ -136,18 +129,19 @@ async def history(days, tap, rng, story):
         else:
             boot = int(rng.random() < 0.2)
             file = File(tap, rng.choice(LENGTHS), rng.choice(forms), boot)
-            file = file._replace(fork=FORK) if not boot and rng.random() < 0.15 else file
+            # Two forms that part after 250 of 400 packets have too few in common to be called copies.
+            if not boot and rng.random() < 0.15 and not (tap.bits or tap.untimed or tap.impossible):
+                file = file._replace(fork=FORK)
             has_copy |= bool(file.forms) and not boot
-            # Release 0.5.0 noted nothing of binary times: see P6. Nor of impossible ones: see P123.
-            is_old = not (step or tap.impossible or (tap.bits and file.forms)) and rng.random() < 0.3
+            # Release 0.5.0 took no sample, so a deletion leaves nothing of its packets in the deleted day.
+            is_old = not (step or tap.impossible) and rng.random() < 0.3
             story.append((*file[1:], is_old))
             story.append(refusal := await refusal_of(days, file, TRUSTING_RULE if is_old else COUNTING_RULE))
-            # Only a file's own receipt has a hash of its first frames, and not those of its appends.
-            lacks_beginning = 0 in tap.unset and UNTIMED_DAY in story
-            lacks_frames = days.has_old or ("append" in kinds[:step] and lacks_beginning)
-            if boot not in boots and not (days.gone and (file.end < 100 or lacks_frames)):
+            # Boots meet in 1970, and a capture that has gone can't be read to tell them apart.
+            if boot not in boots and not (
+                days.gone and (tap.unset or (tap.untimed and has_copy) or file.end < 100)
+            ):
                 assert not refusal, "a sound file is refused"
-            assert not (is_whole and "a day has been deleted since:" in refusal)
             boots.add(boot)
         await check_once(days, len(boots), tap)
 
@@ -205,25 +199,26 @@ def test_an_original_with_own_packets_in_1970_is_told_from_its_copy(bits, mishap
 
 
 @pytest.mark.parametrize("bits", [0, 20])
-def test_the_next_boot_is_taken_though_it_greets_as_one_that_has_gone(bits):
+def test_the_next_boot_is_taken_if_the_one_that_it_greets_as_can_be_read(bits):
     tap = Tap(bits, range(GREETINGS))
-    assert not story(File(tap, 150), None, File(tap, boot=1))
-    assert "editcap -t" in story(File(tap, 150), None, File(tap, 60, boot=1))
+    assert not story(File(tap, 150), File(tap, boot=1))
+    assert "no longer kept" in story(File(tap, 150), None, File(tap, boot=1))
+    assert "--separate" in story(File(tap, 150), None, File(tap, 60, boot=1))
 
 
-def test_a_clock_that_falls_back_to_1970_does_not_hide_the_cut():
+def test_a_clock_that_falls_back_to_1970_does_not_hide_a_copy():
     tap = Tap(0, range(300, 350), UNTIMED)
-    assert "OUT 1-380`" in story(File(tap, 200), File(tap, 380), File(tap, forms=("pcap",)))
+    assert story(File(tap, 200), File(tap, 380), File(tap, forms=("pcap",)))
 
 
 @pytest.mark.parametrize("mishaps", [[], [None]], ids=["kept", "gone"])
 @pytest.mark.parametrize("forked", [False, True])
-def test_a_cut_is_advised_only_if_all_that_it_drops_has_been_counted(forked, mishaps):
+def test_a_longer_copy_is_refused(forked, mishaps):
     tap = Tap(20)
     refusal = story(
         File(tap, 300, fork=FORK if forked else COUNT), *mishaps, File(tap, forms=("pcapng", "pcapng"))
     )
-    assert ("No cut" if forked or mishaps else "OUT 1-300`") in refusal
+    assert refusal
 
 
 def test_two_copies_that_only_their_original_links_are_not_both_taken():
@@ -235,9 +230,8 @@ def test_an_append_does_not_go_on_into_a_day_that_has_another_form():
     async def scenario(days):
         await days.send(data_of(File(tap := Tap(20), forms=("pcapng", "pcapng"))))
         await days.forget(DAYS[0])
-        parent = await days.send(data_of(File(tap, 110)))
-        with pytest.raises(ChainEnded):
-            await days.send(data_of(File(tap), 110), parent)
+        with pytest.raises(Refused, match="--separate"):
+            await days.send(data_of(File(tap), 110), await days.send(data_of(File(tap, 110))))
 
     with_days(scenario)
 
@@ -274,9 +268,8 @@ def test_an_append_does_not_go_on_into_a_day_that_has_a_decimal_copy_of_its_copy
     async def scenario(days):
         await days.send(data_of(File(tap, forms=("pcapng", "pcapng", "pcap"))))
         await days.forget(DAYS[0])
-        parent = await days.send(data_of(File(tap, 110)))
-        with pytest.raises(ChainEnded):
-            await days.send(data_of(File(tap), 110), parent)
+        with pytest.raises(Refused, match="--separate"):
+            await days.send(data_of(File(tap), 110), await days.send(data_of(File(tap, 110))))
 
     tap = Tap(20, first_tick=1234)
     with_days(scenario)
@@ -327,9 +320,8 @@ def test_an_append_does_not_go_on_into_a_day_that_has_a_dated_copy(untimed):
         await days.send(data_of(File(tap := Tap(untimed=range(untimed, untimed + 1)), forms=("pcap",))))
         for day in UNTIMED_DAY, DAYS[0]:
             await days.forget(day)
-        parent = await days.send(data_of(File(tap, 150)))
-        with suppress(ChainEnded):
-            await days.send(data_of(File(tap), 150), parent)
+        with suppress(Refused):
+            await days.send(data_of(File(tap), 150), await days.send(data_of(File(tap, 150))))
         await check_once(days, 1, tap)
 
     with_days(scenario)
@@ -340,9 +332,9 @@ def test_a_true_fork_at_the_last_packet_of_a_file_that_has_gone_is_taken():
 
 
 @pytest.mark.parametrize("mishap", [DAYS[0], File(Tap(20, is_steady=True), 300, fork=FORK)])
-def test_steady_traffic_does_not_pass_for_the_packets_that_a_cut_drops(mishap):
+def test_a_copy_of_steady_traffic_is_refused(mishap):
     tap = Tap(20, is_steady=True)
-    assert "No cut" in story(File(tap, 240), mishap, File(tap, forms=("pcapng", "pcapng")))
+    assert story(File(tap, 240), mishap, File(tap, forms=("pcapng", "pcapng")))
 
 
 @pytest.mark.parametrize("mishaps", [[], [None]], ids=["kept", "gone"])
@@ -354,17 +346,17 @@ def test_a_copy_of_an_impossible_time_is_told_from_its_original(at, order, misha
     assert story(first, *mishaps, second)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P123: a wrapped time's day is unknown")
 def test_a_packet_with_an_impossible_time_counts_once_after_a_deletion():
     tap = Tap(impossible=range(7, 8))
-    story(File(tap, 120, ("pcap",)), DAYS[0], File(tap, 120))
+    assert story(File(tap, 120, ("pcap",)), DAYS[0], File(tap, 120))
+    assert not story(File(tap, 120, ("pcap",)), DAYS[0], File(tap, 120, ("pcap",)))
 
 
-def test_a_cut_covers_later_appends_that_have_nothing_to_rewrite():
+def test_a_copy_is_refused_though_later_appends_have_nothing_to_rewrite():
     async def scenario(days):
         tap, parent = Tap(impossible=range(7, 8)), None
         for first, end in pairwise((0, 190, 370)):
             parent = await days.send(data_of(File(tap, end), first), parent)
-        assert "OUT 1-370`" in await refusal_of(days, File(tap, forms=("pcap",)))
+        assert await refusal_of(days, File(tap, forms=("pcap",)))
 
     with_days(scenario)

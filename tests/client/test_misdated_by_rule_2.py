@@ -8,8 +8,6 @@ from tests.client.copies import Pieces, with_days
 from tests.releases import alike
 from tests.releases.misdated import DAYS, capture
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="O181: no sum shows it")
-
 
 def test_a_grown_file_does_not_bring_it_into_the_second_day():
     async def scenario(days):
@@ -42,7 +40,7 @@ def test_a_resend_replaces_lost_bytes_only_if_no_packet_changes_its_day(monkeypa
 
 
 @pytest.mark.parametrize("deleted", [0, 1])
-@pytest.mark.parametrize("length", [200, 300, pytest.param(150, marks=UNSEEN)])
+@pytest.mark.parametrize("length", [200, 300, 150])
 def test_its_file_fills_both_its_days_again_but_not_just_one(length, deleted):
     async def scenario(days):
         await days.send(capture("a", 200), rule=TRUSTING_RULE)
@@ -59,7 +57,9 @@ def test_its_file_fills_both_its_days_again_but_not_just_one(length, deleted):
 @pytest.mark.parametrize("deleted", [0, 1])
 @pytest.mark.parametrize("length", [150, 200, 250, 300])
 @pytest.mark.parametrize("is_sound", [False, True])
-def test_a_file_that_has_grown_since_fills_just_one_day_only_if_it_is_sound(is_sound, length, deleted):
+def test_a_file_that_has_grown_since_fills_just_one_day_only_if_it_is_known_to_be_sound(
+    is_sound, length, deleted
+):
     def data(length):
         return alike.capture(length) if is_sound else capture("a", length)
 
@@ -68,12 +68,12 @@ def test_a_file_that_has_grown_since_fills_just_one_day_only_if_it_is_sound(is_s
         for grown in 220, 250:
             await days.send(data(grown))
         await days.forget(DAYS[deleted])
-        if not is_sound:
+        if not (is_known := is_sound and length == 200):  # Only then do the sums show how it was dated.
             with pytest.raises(Refused, match=f"first delete {DAYS[1 - deleted]} too"):
                 await days.send(data(length))
             await days.forget(DAYS[1 - deleted])
         await days.send(data(length))
-        assert days.total == (max(length, 250) if is_sound and not deleted else length)
+        assert days.total == (max(length, 250) if is_known and not deleted else length)
 
     with_days(scenario)
 
@@ -86,6 +86,11 @@ def test_a_sound_file_with_a_packet_at_midnight_is_taken(lengths, deleted):
             await days.send(alike.capture(length), rule=TRUSTING_RULE)
         for day in deleted:
             await days.forget(day)
+        if deleted and 120 < lengths[-2] < lengths[-1]:  # No sum shows on which side that packet was put.
+            with pytest.raises(Refused, match="first delete"):
+                await days.send(alike.capture(lengths[-1]))
+            for day in DAYS:
+                await days.forget(day)
         await days.send(alike.capture(lengths[-1]))
         assert days.total == lengths[-1]
 

@@ -71,14 +71,12 @@ def test_files_that_only_start_alike_both_count_whole(way, day, tmp_path):
 def test_files_of_one_tap_that_cover_the_same_time_are_named(way, day, tmp_path):
     traffic = Traffic(day, 1000)
     way.deliver(write(tmp_path / "a/whole.pcap", traffic.pcap()))
-    told = way.deliver(write(tmp_path / "a/part.pcap", forms.pcap(traffic.packets[500:])))
-    assert "whole.pcap" in told.err
+    way.deliver("--separate", write(tmp_path / "a/part.pcap", forms.pcap(traffic.packets[500:])))
     way.cells(day)
     [manifest] = json_lines(run("manifest", day, "--json", "--store", way.store))
     assert manifest["overlaps"] == [{"tap": "a", "file": "part.pcap", "other": "whole.pcap"}]
-    for command in "manifest", "taps":
-        shown = run(command, day, "--store", way.store)
-        assert "part.pcap" in shown.out + shown.err
+    shown = run("taps", day, "--store", way.store)
+    assert "part.pcap" in shown.out + shown.err
 
 
 @pytest.mark.parametrize("at_once", [False, True])
@@ -87,7 +85,9 @@ def test_each_tap_has_its_own_packets_if_their_files_begin_alike(way, day, tmp_p
     own = {"a": Traffic(day, 200), "b": Traffic(day, 200, seed=1)}
     own["b"].packets[:50], own["b"].keys[:50] = own["a"].packets[:50], own["a"].keys[:50]
     for name in order.split():
-        way.deliver(write(tmp_path / name[0] / f"{name}.pcap", own[name[0]].pcap(int(name[1:] or 200))))
+        way.deliver(
+            write(tmp_path / name[0] / f"{name}.pcap", own[name[0]].pcap(int(name[1:] or 200))), "--separate"
+        )
         if not at_once:
             way.cells(day)
     assert way.cells(day) == own["a"].cells() + own["b"].cells()

@@ -11,6 +11,7 @@ from xxhash import xxh3_128_digest
 
 from hypersum.capture.census import HourCount, PieceCensus
 from hypersum.capture.pieces import SHARED_START
+from hypersum.capture.sample import NEVER_US, Sample
 from hypersum.errors import NotFound
 from hypersum.plan.receipt import Parent, Segment
 from hypersum.plan.stored import LeafEntry, Piece, Ref, Stored, pack
@@ -95,6 +96,7 @@ class MemoryPieces:
         census = PieceCensus(
             first=first, end=end, identity=identity(packets[:end]), head=head, start=start,
             hours=tuple(hours), unaddressed={}, cut_short=False, tunnelled={},
+            sample=Sample(NEVER_US, 0, True, b""),  # Only shared beginnings are modelled.
         )  # fmt: skip
         return Piece(offset, 1, census, tuple(leaves), skip=skip)
 

@@ -37,13 +37,13 @@ def with_disks_used(share, zones="abc"):
     return cluster
 
 
-async def send(cluster, name, data, tap="a"):
+async def send(cluster, name, data, tap="a", **options):
     chunks, host = [b"", data], cluster.host(cluster.members[0])
 
     async def read():
         return chunks.pop() if chunks else b""
 
-    return await cluster.on(host, host.node.ingest.upload(tap, name, read, len(data)))
+    return await cluster.on(host, host.node.ingest.upload(tap, name, read, len(data), **options))
 
 
 def test_it_needs_room_for_a_few_files_and_not_for_a_day():

@@ -100,11 +100,11 @@ def test_uploads_are_compared_with_expired_receipts_by_the_old_digest(stopped):
     assert "no longer kept to compare with" in send("early.pcap", traffic.pcap(450), code=1).err
     for packets in 1, 50, 300, 450, 600, 1000:
         copy = as_pcapng(traffic.pcap(packets))
-        assert "in another form, the first packet of expired" in send(f"{packets}.pcapng", copy, code=1).err
+        assert "no longer kept to compare with" in send(f"{packets}.pcapng", copy, code=1).err
     assert Cluster(store).call(api.GetDay(EXPIRED)).receipts == 2
     assert json_lines(send("grown.pcap", traffic.pcap()))[0]["new_packets"] == 400
     late = Traffic(EXPIRED, 1000, seed=1)  # It begins in the same second, on the same tap.
-    run("send", write(Path("a/late.pcapng"), as_pcapng(late.pcap())), "--store", store)
+    run("send", write(Path("a/late.pcapng"), as_pcapng(late.pcap())), "--separate", "--store", store)
     run("publish", EXPIRED, "--store", store)
     assert cells_of(store, EXPIRED) == traffic.cells() + late.cells()
     assert "counted by rule 1 and 3" in run("manifest", EXPIRED, "--store", store).err

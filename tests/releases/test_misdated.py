@@ -1,6 +1,5 @@
 """A capture of format 1 keeps its old counts if a packet is now dated in another day."""
 
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -122,12 +121,11 @@ def test_such_a_file_fills_both_its_days_again_but_not_just_one(lengths, deleted
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P129: the migration couldn't read the file")
 def test_such_a_packet_counts_once_after_a_deletion_if_its_file_expired_before_the_upgrade():
     async def scenario():
         cluster = await upgraded("redated")
         await delete(cluster, EXPIRED.days[1])
-        with suppress(Refused):
+        with pytest.raises(Refused, match=f"first delete {EXPIRED.days[0]} too"):
             await send(cluster, "again.pcap", EXPIRED.capture(200))
         assert sum([(await cluster.ask(api.GetDay(day))).packets for day in EXPIRED.days]) <= 200
 

@@ -1,25 +1,23 @@
 """Whatever form a file had when it expired in format 1, no copy of it is taken for another capture."""
 
-import asyncio
 import io
 import shutil
 import subprocess
 from functools import partial
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
-from hypersum.capture.old_digest import digest_all, read_start
+from hypersum.capture.old_digest import digest_all
 from hypersum.capture.pieces import count_piece
 from hypersum.errors import Refused
-from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import UNTIMED_DAY, OldDigest, Receipt, Segment
+from hypersum.plan.receipt import OldDigest, Receipt, Segment
 from hypersum.plan.stored import Piece, pack
-from hypersum.work.old_copies import compare_with_old
 from tests.capture import wire
 from tests.capture.forms import FORMATS, NOON, Ng, traffic
 from tests.client.commands import cells_of, run, write
+from tests.client.copies import with_days
 from tests.releases.archives import unpack
 
 PACKETS = sorted(traffic(1000, hours=1)[0])  # Or editcap wouldn't recognise ERF.
@@ -37,55 +35,49 @@ FORMS = {name: FORMATS[name] for name in ("pcap", "pcap-nano-big-endian", "pcapn
 FORMS |= {"pcapng-flags": in_nanoseconds, "pcapng-comments": partial(in_nanoseconds, code=1, value=b"hello")}
 
 
-def segment_of(data, tap, name, old=None, skip=0):
-    census = count_piece(
-        io.BytesIO(data), None, last=True, on_leaf=lambda _: None, skip=skip, sample_stride=1000
-    )
-    return Segment("", tap, name, 0, pack([Piece(0, len(data), census, ())]), old=old)
+def new_packets(data, old, **options):
+    """Return what an upload adds to days in which tap a's `old` file expired in format 1."""
+    census = count_piece(io.BytesIO(old), None, last=True, on_leaf=id, sample_stride=1000)
+    census = replace(census, identity=b"", head=b"", start=b"", rule=1, sample=None)
+    digest, totals = OldDigest(*digest_all(io.BytesIO(old))), []
+    segment = Segment("", "a", "old", 0, pack([Piece(0, 0, census, ())]), old=digest)
 
+    async def scenario(days):
+        for day, own in segment.by_day():
+            (await days.index.ledger(day)).append(Receipt(own, 0, 0, own.census.hours, (1,)))
+        await days.send(data, **options)
+        totals.append(days.total)
 
-def shared(data, tap, form, packets=PACKETS):
-    """Compare with the first 600 packets, as tap a sent them in some form."""
-    old = FORMS[form](packets[:600])
-    old = segment_of(old, "a", f"00.{form.partition('-')[0]}", OldDigest(*digest_all(io.BytesIO(old))))
-    return shared_with(old, data, tap)
-
-
-def shared_with(old, data, tap):
-    async def read(_, reader):
-        return reader(io.BytesIO(data))
-
-    async def count(jobs, _):
-        return [segment_of(data, tap, "new", skip=job.skip).pieces[0] for job in jobs]
-
-    pieces = SimpleNamespace(read=read, count=count)
-    [fact] = asyncio.run(compare_with_old(pieces, segment_of(data, tap, "new"), [old], {}))
-    return fact.shared
+    with_days(scenario)
+    return totals[0]
 
 
 @pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
 @pytest.mark.parametrize("saved_as", ["pcap", "nsecpcap", "pcapng"])
 @pytest.mark.parametrize("form", FORMS)
 def test_a_conversion_of_any_length_is_refused_or_counts_once(form, saved_as, tmp_path):
+    old = FORMS[form](PACKETS[:600])
     for packets in 50, 600, 1000:
         (tmp_path / "file").write_bytes(FORMS[form](PACKETS[:packets]))
         copy = subprocess.check_output(["editcap", "-F", saved_as, tmp_path / "file", "-"])
-        # From another tap, only an equal length can show a copy whose first record can't be made again.
-        for tap in "a" if form in ("erf", "pcapng-comments") and packets != 600 else "ab":
-            if copy.startswith(FORMS[form](PACKETS[:600])):
-                assert shared(copy, tap, form) == 600
+        for tap in "ab":
+            if copy.startswith(old):
+                assert new_packets(copy, old, tap=tap) == packets - 600
                 continue
-            with pytest.raises(Refused, match="which an earlier release knew only by its bytes"):
-                shared(copy, tap, form)
+            with pytest.raises(Refused, match="no longer kept to compare with"):
+                new_packets(copy, old, tap=tap)
 
 
 @pytest.mark.parametrize("form", FORMS)
 def test_the_file_itself_is_known_and_late_files_are_taken(form):
-    assert [shared(FORMS[form](PACKETS[:packets]), "b", form) for packets in (600, 1000)] == [600, 600]
+    old = FORMS[form](PACKETS[:600])
+    assert [new_packets(FORMS[form](PACKETS[:packets]), old, tap="b") for packets in (600, 1000)] == [0, 400]
     other, last_s = traffic(500, seed=1)[0], max(second for second, _ in PACKETS[:600])
-    assert shared(FORMS[form]([(PACKETS[0][0], other[0][1]), *other]), "b", form) == 0
+    with pytest.raises(Refused, match="--separate"):
+        new_packets(FORMS[form](other), old, tap="b")
+    assert new_packets(FORMS[form](other), old, tap="b", separate=True) == 500
     following = sorted((last_s + second - NOON, frame) for second, frame in [(NOON, other[0][1]), *other])
-    assert shared(FORMS[form](following), "a", form) == 0
+    assert new_packets(FORMS[form](following), old) == 501
 
 
 def untimed_first():
@@ -101,42 +93,28 @@ def test_a_conversion_is_refused_if_the_first_packet_has_no_time(saved_as, is_co
     (path := tmp_path / "file").write_bytes(original := untimed_first())
     copy = subprocess.check_output(["editcap", "-F", saved_as, path, "-"])
     first, data = (copy, original) if is_copy_first else (original, copy)
-    old = segment_of(first, "a", "old", OldDigest(*digest_all(io.BytesIO(first))))
-    ledger = Ledger([Receipt(old.within(old.days[-1]), 0, 0, (), (), other_days=old.days[:-1])])
-    assert ledger.old_relatives(segment_of(data, "b", "new"), *read_start(io.BytesIO(data))) == [0]
-    with pytest.raises(Refused, match="it has, in another form, the first packet of old"):
-        shared_with(old, data, "b")
-    other = data.replace(PACKETS[0][1], PACKETS[0][1][::-1], 1)
-    related = ledger.old_relatives(segment_of(other, "b", "new"), *read_start(io.BytesIO(other)))
-    assert len(related) == (len(old.days) > 1)
+    with pytest.raises(Refused, match="no longer kept to compare with"):
+        new_packets(data, first, tap="b")
 
 
-def test_the_next_boot_of_a_tap_whose_clock_starts_in_1970_is_taken():
+def test_the_next_boot_of_a_tap_whose_clock_starts_in_1970_is_taken_on_its_senders_word():
     first, second = (
         [(20 + boot + n, frame) for n, (_, frame) in enumerate(traffic(30, seed=boot)[0])] for boot in (0, 1)
     )
-    assert shared(FORMS["pcapng-flags"](second), "a", "pcapng-flags", first) == 0
-    for copy in first, first[:20], first + [(50 + time_s, frame) for time_s, frame in second]:
-        with pytest.raises(Refused, match="which an earlier release knew only by its bytes"):
-            shared(FORMS["pcap"](copy), "a", "pcapng-comments", first)
+    old = FORMS["pcapng-comments"](first)
+    assert new_packets(FORMS["pcap"](second), old, separate=True) == 30
+    for data in second, first, first[:20], first + [(50 + time_s, frame) for time_s, frame in second]:
+        with pytest.raises(Refused, match="no longer kept to compare with"):
+            new_packets(FORMS["pcap"](data), old)
 
 
-@pytest.mark.parametrize(("days_later", "unset", "relatives"), [(1, 5, []), (0, 5, [0]), (1, 100, [0])])
-def test_boots_that_share_only_1970_are_not_compared(days_later, unset, relatives):
-    def boot(days):
-        packets = [(n if n < unset else NOON + 86400 * days, frame) for n, (_, frame) in enumerate(PACKETS)]
-        return FORMS["pcap"](packets)
-
-    old = segment_of(boot(0), "a", "old", OldDigest(*digest_all(io.BytesIO(boot(0)))))
-    ledger = Ledger([Receipt(old.within(UNTIMED_DAY), 0, 0, (), (), other_days=old.days[1:])])
-    assert ledger.old_relatives(segment_of(boot(days_later), "a", "new"), old.head, 0) == relatives
-
-
-def test_a_folder_takes_a_longer_file_that_began_with_one_that_has_gone(tmp_path, monkeypatch):
+def test_a_folder_takes_a_file_of_the_time_of_one_that_has_gone_if_it_is_separate(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     unpack("0.4.0")
     shutil.rmtree("captures")
     first_s = 1_799_064_003  # Of `north/first.pcap`, which has 600 of the day's 1,800 packets.
     packets = [wire.packet((first_s + n) * 10**6) for n in range(7000)]
-    run("build", write(Path("west/a.pcap"), wire.pcap(packets)), "--out", "build")
+    path = write(Path("west/a.pcap"), wire.pcap(packets))
+    assert "--separate" in run("build", path, "--out", "build", code=1).err
+    run("build", path, "--out", "build", "--separate")
     assert cells_of(Path("build"), "2027-01-04").total() == 1800 + 7000

@@ -1,6 +1,4 @@
-"""A copy of an expired capture of format 1 is known by its cells, if its first record has changed."""
-
-from contextlib import suppress
+"""A copy of an expired capture of format 1 is refused, as is any file of its time that can't be compared."""
 
 import pytest
 
@@ -22,39 +20,40 @@ def from_before_midnight(count, seed=0, first=0):
 
 
 @pytest.mark.parametrize("count", [8, 15, 20, 30])
-def test_a_copy_of_any_length_is_refused_but_other_packets_of_the_same_seconds_are_taken(count):
+def test_a_copy_of_any_length_is_refused_but_other_packets_of_the_same_seconds_can_be_separate(count):
     async def scenario():
         cluster = OldCluster(EDGES, "abc")
         cluster.start_some(range(3))
         await cluster.migrated()
-        with pytest.raises(Refused, match="which an earlier release knew only by its bytes"):
+        with pytest.raises(Refused, match=r"no longer kept to compare with.*--separate"):
             await send(cluster, "copy.pcap", from_before_midnight(count))
-        assert (await send(cluster, "late.pcap", from_before_midnight(count, seed=5))).new_packets == count
+        assert (
+            await send(cluster, "late.pcap", from_before_midnight(count, seed=5), separate=True)
+        ).new_packets == count
         assert (await cluster.reach(api.Publish(BEFORE))).included_packets == 10 + min(10, count)
 
     simulate(scenario(), 0)
 
 
-def test_a_part_from_the_middle_is_refused_from_its_own_tap_but_other_packets_are_taken():
+def test_a_part_from_the_middle_is_refused_from_its_own_tap_but_other_packets_can_be_separate():
     async def scenario():
         cluster = OldCluster(EDGES, "abc")
         cluster.start_some(range(3))
         await cluster.migrated()
-        with pytest.raises(Refused, match="which an earlier release knew only by its bytes"):
+        with pytest.raises(Refused, match=r"no longer kept to compare with.*--separate"):
             await send(cluster, "copy.pcap", from_before_midnight(8, first=3), "b")
-        await send(cluster, "late.pcap", from_before_midnight(8, seed=5, first=3), "b")
+        await send(cluster, "late.pcap", from_before_midnight(8, seed=5, first=3), "b", separate=True)
         assert (await cluster.reach(api.Publish(BEFORE))).included_packets == 15
 
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J10: another tap may have seen the same cells")
 def test_another_taps_copy_that_lacks_the_earliest_packets_is_not_counted_again():
     async def scenario():
         cluster = OldCluster(EDGES, "abc")
         cluster.start_some(range(3))
         await cluster.migrated()
-        with suppress(Refused):
+        with pytest.raises(Refused, match="--separate"):
             await send(cluster, "copy.pcap", from_before_midnight(8, first=3))
         assert (await cluster.reach(api.Publish(BEFORE))).included_packets == 10
 

@@ -2,10 +2,11 @@
 
 from msgspec import Struct
 
+from hypersum.capture.sample import Sample
+
 WINDOW_PACKETS = 100_000
 LEAF_WINDOWS = 64
 SHARED_START = 100  # Captures that share fewer packets than this merely start alike.
-PCAP_END_S = 2**32  # A copy as pcap has each second modulo this.
 IDENTITY_VERSION = 2  # Version 1 was a digest of the file's bytes: see `old_digest`.
 COUNTING_RULE = 3  # Rises whenever the same bytes would give other packets, keys or hours.
 # Receipts rest on which packets a capture has. So one that this rule or an earlier one took is always read
@@ -45,15 +46,9 @@ class PieceCensus(Struct, frozen=True, gc=False):
     left_over: int = 0  # The bytes at the end of a file that is cut short, which gave no packet.
     # If the last packet's payload may have been overwritten, the identity before that packet.
     sure: bytes = b""
-    rewritten: bytes = b""  # The identity of the copy that `editcap` would make, if that has another.
-    rewritten_head: bytes = b""  # The same for `head`.
     before_last: bytes = b""  # The identity before the last packet, which a cut may have spoiled unnoticed.
-    rewritten_start: bytes = b""  # As `rewritten`, for `start`.
-    near_heads: tuple[bytes, ...] = ()  # Beside `head`, those that copies and originals may have.
-    changeable: bool = False  # Whether it has an interface whose packets a copy may change unforeseen.
-    first_untimed: int = 0  # The number, from 1, of its first packet that has no time, if any.
-    # A sum over those of the first SHARED_START packets that it has, which no copy changes. 0 if unknown.
-    start_frames: int = 0
+    sample: Sample | None = None  # Also of skipped packets. Releases before 0.7.0 took none.
+    first_at_midnight: int = 0  # The number, from 1, of its first packet at 00:00:00.000000, if any.
 
 
 class Leaf(Struct, frozen=True):

@@ -14,9 +14,8 @@ from hypersum.capture.carry import open_carry
 from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.capture.compression import Buffers, Chunk, Content, Stream
 from hypersum.capture.records import DETAIL, NO_DETAILS, Records
-from hypersum.capture.rewriting import Sample, samples
 from hypersum.capture.streams import CHUNK_BYTES
-from hypersum.capture.window import UNTIMED, Window
+from hypersum.capture.window import UNTIMED, Sampler, Window
 from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section
 from hypersum.native import _loops
@@ -39,14 +38,20 @@ class Column(IntEnum):
 
 class Cursor:
     def __init__(
-        self, stream: Stream, carry: bytes | None, *, last: bool, buffers: Buffers | None = None
+        self,
+        stream: Stream,
+        carry: bytes | None,
+        *,
+        last: bool,
+        buffers: Buffers | None = None,
+        sampler: Sampler | None = None,
     ) -> None:
         start = open_carry(carry)
         self._chunks: Iterator[Chunk] = chain(
             Content(stream, buffers, carry=start.decoder, last=last, rule=start.rule), [b""] * last
         )
         self.records = Records(start.bookmark, start.rule)
-        self.window = Window(start.position)
+        self.window = Window(start.position, sampler=sampler)
 
     def step(self, limit: int, details: npt.NDArray[np.void] | bytearray = NO_DETAILS) -> bool:
         """Replace the window's packets with the next 1 to `limit`. False at the piece's end."""
@@ -113,9 +118,3 @@ def describe(data: Chunk, details: npt.NDArray[np.void], columns: Words | None =
     columns = np.empty((len(Column), len(details)), np.uint64) if columns is None else columns
     _loops.describe(at, data, details, columns)
     return columns
-
-
-def read_samples(stream: Stream, carry: bytes | None, first: int, end: int) -> list[Sample]:
-    """Return a whole file's packets with these indexes."""
-    runs = read_packets(stream, carry, last=True, skip=first, end=end)
-    return [sample for run in runs for sample in samples(run.data, run.details)]

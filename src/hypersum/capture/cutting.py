@@ -4,13 +4,10 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import replace
 
-import numpy as np
-
 from hypersum.capture.carry import Carry
-from hypersum.capture.census import COUNTING_RULE, SHARED_START, WINDOW_PACKETS
+from hypersum.capture.census import SHARED_START, WINDOW_PACKETS
 from hypersum.capture.compression import Chunk, NoHandOver
-from hypersum.capture.records import DETAIL, Records
-from hypersum.capture.rewriting import frames_sum, near_heads, samples, wrapped_heads
+from hypersum.capture.records import Records
 from hypersum.capture.window import UNTIMED, HourKeys, Position, Window
 
 MAX_HOURS = 2_000
@@ -35,9 +32,6 @@ class Cutter:
         # The second for packets that have none before them.
         self.first_s = None if start.position.latest_s == UNTIMED else start.position.latest_s
         self.identities: dict[int, bytes] = {}  # After 1 and SHARED_START packets, once they are passed.
-        self.rewritten: dict[int, bytes] = {}  # The same for a copy by `editcap`.
-        self.near_heads: tuple[bytes, ...] = ()
-        self.start_frames = 0
         self.tunnelled: Counter[str] = Counter()
 
     @property
@@ -53,27 +47,11 @@ class Cutter:
             end = first - first % WINDOW_PACKETS + WINDOW_PACKETS
             if first < self._skip:
                 end = min(end, self._skip)
-            room = min([end, *marks]) - first
-            if marks and self._rule == COUNTING_RULE:
-                self._walk_start(room - len(window))
-            else:
-                records.fill(window, room)
+            records.fill(window, min([end, *marks]) - first)
             if marks and window.packets == marks[0]:
                 self.identities[marks.pop(0)] = window.position.identity
-                if self._rule == COUNTING_RULE:
-                    self.rewritten[window.packets] = window.position.rewritten
             if window.packets == end or records.ended:
                 yield from self.end_window()
-
-    def _walk_start(self, limit: int) -> None:
-        """A capture's first packets are noted in ways by which its copies can be known."""
-        before, details = self.window.packets, np.empty(limit, DETAIL)
-        self.records.walk(self.window, limit, details)
-        found = list(samples(self.records.data, details[: self.window.packets - before]))
-        self.start_frames = (self.start_frames + frames_sum(found, before)) % 2**64
-        if found and not before:
-            block = self.records.data[int(details[0][0]) :]
-            self.near_heads = near_heads(found[0]) + wrapped_heads(found[0], block, self.records.framing)
 
     def end_window(self) -> Iterator[HourKeys]:
         """The packets that have been read since the last were given. A piece's end calls for this."""

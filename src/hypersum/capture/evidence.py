@@ -8,10 +8,10 @@ import numpy as np
 import numpy.typing as npt
 from msgspec import Struct
 
+from hypersum.capture.byte_order import NFLOG, PFLOG, SWAPPED_LINKS, in_other_order
 from hypersum.capture.compression import Chunk
 from hypersum.capture.cursor import Column, describe
 from hypersum.capture.records import USUAL_SNAP_LENGTH
-from hypersum.capture.rewriting import NFLOG, PFLOG, SWAPPED_LINKS, in_other_order
 from hypersum.native import _loops
 
 Numbers = npt.NDArray[np.int64]

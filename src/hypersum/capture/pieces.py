@@ -121,13 +121,8 @@ def count_piece(
         tunnelled=dict(sorted(cutter.tunnelled.items())),
         left_over=records.left_over + content.left_over,
         sure=records.sure,
-        rewritten=position.rewritten if last and start.rule == COUNTING_RULE else b"",
-        rewritten_head=cutter.rewritten.get(1, b""),
-        rewritten_start=b"" if is_start_unsure else cutter.rewritten.get(SHARED_START, b""),
-        near_heads=cutter.near_heads,
-        changeable=start.rule == COUNTING_RULE and records.changeable,
-        first_untimed=cutter.window.first_untimed if start.rule == COUNTING_RULE else 0,
-        start_frames=cutter.start_frames,
+        sample=cutter.window.sampler.sample(),
+        first_at_midnight=cutter.window.sampler.first_at_midnight,
         before_last=before.identity if 0 < before.packets == position.packets - 1 else b"",
     )
 
@@ -149,12 +144,10 @@ def _walked_ahead(parts: Iterator[HourKeys]) -> Iterator[HourKeys]:
         yield waiting.popleft()[0]
 
 
-def identities(
-    stream: Stream, carry: bytes | None, *, last: bool, after: Sequence[int], rewritten: bool = False
-) -> list[bytes]:
+def identities(stream: Stream, carry: bytes | None, *, last: bool, after: Sequence[int]) -> list[bytes]:
     """The identity after each of these rising numbers of packets, from a piece's `first` to its `end`.
 
-    It reads no further than it has to. The `rewritten` are those of a copy by `editcap`.
+    It reads no further than it has to.
     """
     cursor, found = Cursor(stream, carry, last=last), []
     window = cursor.window
@@ -163,7 +156,7 @@ def identities(
             pass
         if window.packets != packets:
             raise InvariantError(f"a piece can't give the identity after {packets:,} packets")
-        found.append(window.position.rewritten * rewritten or window.position.identity)
+        found.append(window.position.identity)
     return found
 
 

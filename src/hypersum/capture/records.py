@@ -39,7 +39,6 @@ from hypersum.capture.framing import (
     Stop,
     Trust,
 )
-from hypersum.capture.rewriting import is_changeable
 from hypersum.capture.streams import without_zeros
 from hypersum.capture.window import Position, Window
 from hypersum.errors import Refused
@@ -131,7 +130,6 @@ class Records:
         self._needed = 1 if self._begun else _PCAP_HEADER_BYTES if self._sniffed else MIN_SNIFF_BYTES
         self._big_endian = start.big_endian
         self._interfaces = bytearray(start.interfaces)
-        self._was_changeable = False  # In an earlier section.
         self._fed_all = False
         self.ready = False  # Whether `walk` can go on without another chunk.
         self.ended = False
@@ -143,11 +141,6 @@ class Records:
     @property
     def cut_short(self) -> bool:
         return self.left_over > 0
-
-    @property
-    def changeable(self) -> bool:
-        """Whether a copy may change the packets of an interface that it has met."""
-        return self._was_changeable or is_changeable(self._interfaces)
 
     @property
     def offset(self) -> int:
@@ -368,7 +361,6 @@ class Records:
             self._big_endian = block[8] == 0x1A
             if self._unpack("IH", block, 8) != (0x1A2B3C4D, 1):
                 raise self.refusal("a section header is damaged, or is not of pcapng version 1")
-            self._was_changeable = self.changeable
             self._interfaces.clear()
             return
         if len(self._interfaces) == MAX_INTERFACES * INTERFACE.size:

@@ -1,5 +1,6 @@
 """A window: the keys and seconds of consecutive packets, in buffers that the native walk fills."""
 
+import struct
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -9,6 +10,7 @@ from msgspec import Struct
 
 from hypersum.capture import tunnels
 from hypersum.capture.census import WINDOW_PACKETS
+from hypersum.capture.sample import MARK, NEVER_US, SAMPLE_MARKS, Sample, lowest
 from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section
 
@@ -38,28 +40,48 @@ class Position(Struct, frozen=True, array_like=True):
     latest_s: int = UNTIMED
     # Under the trusting rule the rest isn't used, and may be anything.
     summed: bool = False  # Whether the latest IPv4 header has a right checksum.
-    rewritten_low: int = 0  # What a copy by `editcap` would add to each half of the identity.
-    rewritten_high: int = 0
 
     def is_possible(self) -> bool:
-        fits = all(-(2**63) <= half < 2**63 for half in (self.rewritten_low, self.rewritten_high))
-        timely = UNTIMED <= self.latest_s < 2**38
-        return 0 <= self.packets < 2**48 and len(self.identity) == 16 and timely and fits
+        return 0 <= self.packets < 2**48 and len(self.identity) == 16 and UNTIMED <= self.latest_s < 2**38
+
+
+class Sampler:
+    """The walk's `Sampler`. With more `room` than usual, it keeps every mark until it is cleared."""
+
+    _HEAD = struct.Struct("<8Q")
+
+    def __init__(
+        self,
+        room: int = 2 * SAMPLE_MARKS,
+        most_rank: int = 2**32 - 1,
+        times_us: tuple[int, int] = (0, NEVER_US),
+    ) -> None:
+        self.data = memoryview(np.empty(self._HEAD.size + room * MARK.size, np.uint8).data)
+        self._HEAD.pack_into(self.data, 0, most_rank, *times_us, 0, NEVER_US, 0, False, 0)
 
     @property
-    def rewritten(self) -> bytes:
-        """The identity of a copy by `editcap`, or nothing if it is the same."""
-        change = np.array([self.rewritten_low, self.rewritten_high], "<i8")
-        return (np.frombuffer(self.identity, "<i8") + change).tobytes() if change.any() else b""
+    def marks(self) -> bytes:
+        count = self._HEAD.unpack_from(self.data)[3]
+        return bytes(self.data[self._HEAD.size :][: count * MARK.size])
+
+    @property
+    def first_at_midnight(self) -> int:
+        return int(self._HEAD.unpack_from(self.data)[-1])
+
+    def clear(self) -> None:
+        struct.pack_into("<Q", self.data, 24, 0)
+
+    def sample(self) -> Sample:
+        *_, first_us, last_us, is_unordered, _ = self._HEAD.unpack_from(self.data)
+        return Sample(first_us, last_us, not is_unordered, lowest(self.marks))
 
 
 class Window:
-    def __init__(self, after: Position, room: int = WINDOW_PACKETS) -> None:
-        # The walk's `Filled`: the keys in each of SECTIONS, the runs, a Position, `first_untimed`, and each
-        # tunnel's packets.
+    def __init__(self, after: Position, room: int = WINDOW_PACKETS, sampler: Sampler | None = None) -> None:
+        # The walk's `Filled`: the keys in each of SECTIONS, the runs, a Position, and each tunnel's packets.
         position = [after.latest_s, after.packets, *np.frombuffer(after.identity, "<i8"), after.summed]
-        position += after.rewritten_low, after.rewritten_high
-        self.filled = np.array([0, 0, 0, 0, *position, 0, *[0] * len(tunnels.KINDS)], np.int64)
+        self.filled = np.array([0, 0, 0, 0, *position, *[0] * len(tunnels.KINDS)], np.int64)
+        self.sampler = sampler or Sampler()
         # A run is consecutive packets of one second: that second, and where it starts in each section.
         self.runs = np.empty((room, 4), np.int64)
         self._fill_next([np.empty((room, section.words), np.uint64) for section in SECTIONS])
@@ -69,12 +91,12 @@ class Window:
         if keep_keys:
             used = zip(self.buffers, self.filled.tolist(), strict=False)
             self._fill_next([np.empty_like(keys) if size else keys for keys, size in used])
-        self.filled[:4] = self.filled[12:] = 0
+        self.filled[:4] = self.filled[9:] = 0
 
     def _fill_next(self, buffers: list[Words]) -> None:
         self.buffers = buffers
         # For the walk, since NumPy takes longer to lend a buffer than the walk to read a hundred packets.
-        self.views = tuple(array.data for array in (self.filled, self.runs, *buffers))
+        self.views = (*(array.data for array in (self.filled, self.runs, *buffers)), self.sampler.data)
 
     def __len__(self) -> int:
         filled = self.views[0]
@@ -92,18 +114,11 @@ class Window:
     @property
     def position(self) -> Position:
         identity = self.filled[6:8].astype("<i8").tobytes()
-        return Position(
-            self.packets, identity, self.latest_s, bool(self.filled[8]), *self.filled[9:11].tolist()
-        )
-
-    @property
-    def first_untimed(self) -> int:
-        """The number, from 1, of the first packet with no time since the position that it began at, or 0."""
-        return int(self.filled[11])
+        return Position(self.packets, identity, self.latest_s, bool(self.filled[8]))
 
     @property
     def tunnelled(self) -> dict[str, int]:
-        return {kind: n for kind, n in zip(tunnels.KINDS, self.filled[12:].tolist(), strict=True) if n}
+        return {kind: n for kind, n in zip(tunnels.KINDS, self.filled[9:].tolist(), strict=True) if n}
 
     @property
     def seconds(self) -> npt.NDArray[np.int64]:

@@ -38,6 +38,10 @@ SAME_SIGNAL_S = 0.5  # `timeout` signals a program and then its whole group, whi
 LONGEST_WAIT_S = 1e9  # Thirty years. Locks and sockets refuse much more.
 
 Tap = Annotated[str | None, typer.Option(metavar="NAME", help="The tap. The default is each file's folder.")]
+Separate = Annotated[
+    bool,
+    typer.Option("--separate", help="Count files that share packets with others, as separate observations."),
+]
 
 
 def _bounded(seconds: float) -> float:
@@ -61,6 +65,7 @@ def build(
     skip_refused: Annotated[
         bool, typer.Option("--skip-refused", help="Publish without the files that can't be read.")
     ] = False,
+    separate: Separate = False,
     as_json: Json = False,
 ) -> None:
     """Publish every day found in some captures, with no cluster. Run it again to add files."""
@@ -68,7 +73,9 @@ def build(
     from hypersum.client.sending import require_tap_name
 
     require_tap_name(tap)
-    result = build(paths, out, jobs=jobs, tap=tap, skip_refused=skip_refused, on_file=_warn)
+    result = build(
+        paths, out, jobs=jobs, tap=tap, skip_refused=skip_refused, separate=separate, on_file=_warn
+    )
     for path, reason in result.skipped:
         note(f"{path}: skipped: {reason}")
     for notice in result.notices:
@@ -105,6 +112,7 @@ def send(
         bool,
         typer.Option("--remove-sent", help="Remove acknowledged files. --watch keeps each writer's latest."),
     ] = False,
+    separate: Separate = False,
     jobs: Annotated[int, typer.Option(min=1, max=256, help="The most files to send at once.")] = 8,
     timeout_s: Timeout = 600,
     as_json: Json = False,
@@ -121,7 +129,14 @@ def send(
     if watch and (days or not paths):
         raise HypersumError("--watch takes folders, and no --done: it signs each day off by itself")
     sender = sending.Sender(
-        connect(store, timeout_s), tap, jobs, timeout_s, on_file=report, on_note=note, skips_unfit=watch
+        connect(store, timeout_s),
+        tap,
+        jobs,
+        timeout_s,
+        on_file=report,
+        on_note=note,
+        skips_unfit=watch,
+        separate=separate,
     )
     if watch and paths:
         from hypersum.cli.unblocked import unblocked_output

@@ -22,7 +22,7 @@ from hypersum.cli.common import (
     require_folder_for,
     size_text,
 )
-from hypersum.errors import HypersumError
+from hypersum.errors import HypersumError, NotFound
 from hypersum.periods import DAY_S, parse_day
 
 SALVAGE_PATIENCE_S = 600.0
@@ -148,7 +148,13 @@ def delete(
     ] = False,
     as_json: Json = False,
 ) -> None:
-    """Delete a published day from a cluster. Refuses while any of it is unpublished."""
+    """Delete a day from a folder or a cluster. A cluster refuses while any of it is unpublished."""
+    if store.is_dir():
+        if captures or give_up:
+            raise HypersumError(
+                f"{store} is a folder, which deletes only whole days: leave out --captures and --give-up"
+            )
+        return _delete_from_folder(day, store, dry_run=dry_run, as_json=as_json)
     from hypersum.analysis.threads import each
     from hypersum.protocol import api
 
@@ -168,6 +174,21 @@ def delete(
         + ("" if captures else f" and the matrices{sizes[1]}")
         + (", of a size that no audit has measured yet" if gone.unmeasured_days else "")
     )
+
+
+def _delete_from_folder(text: str, folder: Path, *, dry_run: bool, as_json: bool) -> None:
+    from hypersum import build
+
+    first, dots, last = text.partition("..")
+    if not (
+        days := build.delete(folder, parse_day(first), parse_day(last if dots else first), dry_run=dry_run)
+    ):
+        raise NotFound(f"{folder} has no captures of {text}: see `hypersum days`")
+    if as_json:
+        return print_json({"captures": sum(days.values())})
+    for day, files in days.items():
+        verb = "would delete" if dry_run else "deleted"
+        print(f"{day}: {verb} the matrices and the receipts of {count_text(files, 'capture')}")
 
 
 def salvage(day: Day, store: Store, as_json: Json = False) -> None:

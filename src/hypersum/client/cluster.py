@@ -310,10 +310,14 @@ class Cluster:
         on_sent: Callable[[int], None] = lambda _: None,
         on_retry: Callable[[HypersumError], None] = lambda _: None,
         parent: Parent | None = None,
+        separate: bool = False,
     ) -> Ack:
-        """Send a capture until it is acknowledged, or has got no further for `timeout_s`."""
+        """Send a capture until it is acknowledged, or has got no further for `timeout_s`.
+
+        One that shares packets with another is refused, unless it is said to be a `separate` observation.
+        """
         upload = Upload(
-            self._transport, self.call, self._usual, self._patience_s, timeout_s, on_sent, on_retry
+            self._transport, self.call, self._usual, self._patience_s, timeout_s, on_sent, on_retry, separate
         )
         if isinstance(body, Path):
             with body.open("rb") as file:

@@ -84,6 +84,7 @@ class Sender:
     on_note: Callable[[str], None] = lambda _: None
     on_bytes: Callable[[int], None] = lambda _: None  # Negative when an upload starts again.
     skips_unfit: bool = False  # A file for which no room is made fails at once, and holds up no other.
+    separate: bool = False  # Files that share packets with others are counted all the same.
     pipes: Pipes = field(default_factory=Pipes)
 
     def __post_init__(self) -> None:
@@ -199,7 +200,14 @@ class Sender:
                     raise lack_of_room(known[1], answer)
             name = "stdin" if path == STDIN else names.name_of(path)
             return self.cluster.upload(
-                tap, name, body, timeout_s=self.timeout_s, on_sent=on_sent, on_retry=on_retry, parent=parent
+                tap,
+                name,
+                body,
+                timeout_s=self.timeout_s,
+                on_sent=on_sent,
+                on_retry=on_retry,
+                parent=parent,
+                separate=self.separate,
             )
         except Unfit as error:
             self._unfit[path] = version, error.request

@@ -80,6 +80,7 @@ class Spreading:
         arrived: int = 0,
         parent: Parent | None = None,
         progress: Progress | None = None,
+        separate: bool = False,
     ) -> None:
         """`size` is None while it is unknown. The first `arrived` bytes can be read already."""
         self.progress = progress or Progress()
@@ -89,6 +90,7 @@ class Spreading:
         self.resumable = progress is not None  # Its driver has saved the progress.
         self.setbacks = 0  # Failures since a shard was last stored.
         self._tap, self._name, self._size, self._arrived, self._parent = tap, name, size, arrived, parent
+        self._separate = separate
         self._awaited = tap != uploads.COMPACTION
         self._opening: OpenUpload | None = None
         self._reaching: Reach | None = None
@@ -241,7 +243,7 @@ class Spreading:
         target = min(targets, key=lambda t: (max(self._mistrust(t), excused), t.node != self.own_node))
         stripes = tuple(tuple((s.target.slot, s.kept) for s in run.shards) for run in progress.runs)
         counts = () if progress.counted_whole else (p.count for run in progress.runs for p in run.pieces)
-        call = EndUpload(progress.ticket, self._name, stripes, tuple(counts), self._parent)
+        call = EndUpload(progress.ticket, self._name, stripes, tuple(counts), self._parent, self._separate)
         return Ask(target.endpoint, target.node, call)
 
     def _mistrust(self, target: Target) -> int:

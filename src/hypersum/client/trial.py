@@ -41,7 +41,6 @@ def request_for(tap: str, name: str, chunks: Iterator[Bytes], parent: Parent | N
     while stream.read1():  # What follows the last packet is stored too.
         pass
     file = Segment("", tap, name, 0, PackedPieces(census, (), b""), parent=parent)
-    keys = file.key, file.copy_key
     return AskForRoom(
-        tap, name, raw.size, sum(leaf_bytes), None, file.days, keys, file.head, file.start, file.end
+        tap, name, raw.size, sum(leaf_bytes), None, file.days, file.key, file.head, file.start, file.end
     )

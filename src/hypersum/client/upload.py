@@ -72,6 +72,7 @@ class Upload:
     timeout_s: float  # Counted only while nothing gets further.
     on_sent: Callable[[int], None]
     on_retry: Callable[[HypersumError], None]
+    separate: bool = False
 
     def __post_init__(self) -> None:
         self._events: SimpleQueue[tuple[_Attempt, Any]] = SimpleQueue()
@@ -92,7 +93,7 @@ class Upload:
             else:
                 self._source = body
             small = body.size is not None and body.size < WHOLE_BYTES
-            if small and (ack := self._send_whole(PutFile(tap, name, body.size or 0, parent))):
+            if small and (ack := self._send_whole(PutFile(tap, name, body.size or 0, parent, self.separate))):
                 self.on_sent(self._source.size)
                 return ack
             request = None
@@ -111,11 +112,20 @@ class Upload:
             # What is in memory anyway gets its places with its lease, in one call.
             arrived = self._reach(body.size + 1) if body.size and body.size <= body.memory_bytes else 0
             whole = arrived if arrived == body.size else 0
-            bookmark, spreading = None, Spreading(tap, name, body.size, arrived=whole, parent=parent)
+            bookmark, spreading = (
+                None,
+                Spreading(tap, name, body.size, arrived=whole, parent=parent, separate=self.separate),
+            )
         else:
             bookmark = Bookmark(self.transport.cluster, tap, body)
             spreading = Spreading(
-                tap, name, body.size, arrived=body.size, parent=parent, progress=bookmark.load()
+                tap,
+                name,
+                body.size,
+                arrived=body.size,
+                parent=parent,
+                progress=bookmark.load(),
+                separate=self.separate,
             )
         self._spreading, spreading.link = spreading, self.transport.link
         try:

@@ -280,7 +280,7 @@ class Coordinator:
 
         self._admin.heard(segment.tap)
         try:
-            verdict = await self.index.offer(call.offer, check, self.term.now_s())
+            verdict = await self.index.offer(call.offer, check, self.term.now_s(), self.state.listed_taps)
         except _Restarted as found:
             return Admitted(Verdict(), self.term.witness, *found.args)
         if verdict.ack:

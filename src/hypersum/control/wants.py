@@ -55,24 +55,22 @@ class Wants:
     async def _judge(self, file: AskForRoom) -> str:
         ledgers = [await self._index.ledger(day) for day in file.days if day in self._index.days]
         if monotonic() < self._rested_s:
-            if (known := self._wants.get(file.keys[0])) and known.answer and self._is_current(known):
-                self._wants[file.keys[0]] = known._replace(asked_s=monotonic())
+            if (known := self._wants.get(file.key)) and known.answer and self._is_current(known):
+                self._wants[file.key] = known._replace(asked_s=monotonic())
                 return known.answer
             return MAKING_ROOM
-        began_s, before = time.process_time(), self._wants.pop(file.keys[0], None)
+        began_s, before = time.process_time(), self._wants.pop(file.key, None)
         # It was told that it fits, and is back. Any fault or other file may be why, so that costs nothing.
         retry_s = -inf if not before else before.retry_s if before.answer else inf
         if crowding.would_make_room(self._state, {}, file, crowding.absent(self._state)):
             retry_s = min(retry_s, monotonic() + PAUSE_S)
             why = "it seems to fit, though it was refused again"
             answer = _refusal(why) if monotonic() < retry_s else ""
-        elif not file.days or any(
-            one.may_hold(file.keys, file.head, file.start, file.end) for one in ledgers
-        ):
+        elif not file.days or any(one.may_hold(file.key, file.head, file.start, file.end) for one in ledgers):
             answer = _refusal("the cluster may have all its packets already")
         else:
             answer = _refusal(why) if (why := self._why_no_room(file)) else MAKING_ROOM
-        self._wants[file.keys[0]] = _Want(file, monotonic(), answer, retry_s)
+        self._wants[file.key] = _Want(file, monotonic(), answer, retry_s)
         if len(self._wants) > MOST_WANTS:
             self._wants.popitem(last=False)
         self._rested_s = monotonic() + REST_FACTOR * (time.process_time() - began_s)

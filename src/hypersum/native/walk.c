@@ -8,6 +8,7 @@
 #include "cloned.h"
 #include "walk_frame.h"
 #include "walk_identity.h"
+#include "walk_sample.h"
 
 /* These numbers are capture.formats.Format, capture.framing.Stop and Trust, and places in capture.tunnels.KINDS. */
 enum { PCAP, PCAP_MODIFIED, PCAPNG, ERF, PCAP_OLD };
@@ -25,9 +26,8 @@ typedef struct { int64_t link, snap_length; uint64_t ticks_per_s; int64_t offset
 /* Consecutive packets with the same second, and where they start in each section's keys. */
 typedef struct { int64_t second, starts[3]; } Run;
 typedef struct { uint64_t start, frame, captured, wire, link, second, ticks, ticks_per_s, section, ip; } Detail;
-/* capture.window.Window.filled. From `second` on, it describes the capture so far, and not only this window.
- * `untimed` is the number, from 1, of the first packet that it has met with no time. */
-typedef struct { int64_t keys[3], runs, second, packets; uint64_t identity[2], summed, rewritten[2], untimed, tunnelled[TUNNELS]; } Filled;
+/* capture.window.Window.filled. From `second` on, it describes the capture so far, and not only this window. */
+typedef struct { int64_t keys[3], runs, second, packets; uint64_t identity[2], summed, tunnelled[TUNNELS]; } Filled;
 
 typedef struct {
     int64_t size; /* Of the record; after SHORT, the least that would get further. */
@@ -138,8 +138,6 @@ INLINE uint64_t microseconds(uint64_t ticks, uint64_t ticks_per_s) {
 /* Raw IP and PPP have several numbers each, and a converter writes the one that it prefers. */
 INLINE uint64_t usual_link(int64_t link) { return link == 12 || link == 14 ? LINK_RAW : link == 50 ? LINK_PPP : link; }
 
-#include "walk_rewritten.h"
-
 /* By the low byte of GRE's payload type or UDP's destination port: all of it, the IP protocol, and the kind. */
 static const struct { uint16_t port; uint8_t protocol, kind; } MIRRORS[256] = {
     [0xbe] = {0x88be, 47, ERSPAN}, [0xeb] = {0x22eb, 47, ERSPAN}, [0x90] = {0x9090, 17, TZSP}, [0xb5] = {0x12b5, 17, VXLAN},
@@ -161,9 +159,9 @@ INLINE uint64_t stamp(int ng, Bytes p) {
 INLINE int on_first_interface(Bytes p) { return load32(p, 0) == 6 && !load32(p + 8, 0); }
 
 /* What the records of a stretch share: one of the `span` stamps from `from`, and 0 or 4 bytes of VLAN tag. */
-typedef struct { uint64_t from, span, second_us, ticks_per_s; int64_t tag; } Plain;
+typedef struct { uint64_t from, span, second_us, seed, ticks_per_s; int64_t tag; } Plain;
 /* The packets so far: how many, those that wait in the batch, and the latest IPv4 header. */
-typedef struct { uint64_t packets; int64_t waiting; Batch *batch; Bytes ipv4; uint64_t *tunnelled; } Seen;
+typedef struct { uint64_t packets; int64_t waiting; Batch *batch; Bytes ipv4; uint64_t *tunnelled; Sampler *sampler; uint64_t room; } Seen;
 
 /* Step over such records, if the general loop would find them whole, beyond doubt, and IP on Ethernet.
  * Most captures hold little else, and this needs few tests. */
@@ -196,6 +194,10 @@ INLINE Bytes walk_plain(int ng, int words, Plain plain, Bytes p, Bytes end, uint
         note_tunnel(p + header + plain.tag + 14, words == 1 ? 20 : 40, p + header + captured, seen->tunnelled);
         uint64_t ticks = ng ? stamp(ng, p) - plain.from : load32(p + 4, 0);
         uint64_t time_us = plain.second_us + microseconds(ticks, plain.ticks_per_s);
+        uint64_t rank = rank_of(p + header + plain.tag + 14, words > 1, plain.seed);
+        if (!OFTEN(rank > seen->sampler->most))
+            add_mark(seen->sampler, seen->room, rank, seen->packets, time_us, p + header + plain.tag + 14, p + header + captured);
+        note_time(seen->sampler, time_us);
         uint64_t place = (uint64_t)LINK_ETHERNET << 48 | seen->packets++;
         seen->waiting = identify(seen->batch, seen->waiting, place, time_us, (uint64_t)wire << 32 | captured, p + header);
         if (words == 1) seen->ipv4 = p + header + plain.tag + 14;
@@ -205,7 +207,11 @@ INLINE Bytes walk_plain(int ng, int words, Plain plain, Bytes p, Bytes end, uint
     return p;
 }
 
-enum { DATA, INTERFACES, DETAILS, FILLED, RUNS, REASONS, KEYS4, KEYS6, BUFFERS };
+enum { DATA, INTERFACES, DETAILS, FILLED, RUNS, REASONS, KEYS4, KEYS6, SAMPLER, BUFFERS };
+
+INLINE int64_t room_for_marks(const Py_buffer *buffers) {
+    return (buffers[SAMPLER].len - (int64_t)sizeof(Sampler)) / (int64_t)sizeof(Mark);
+}
 
 /* Inlined with constants for the usual cases, whose loops then lose most of their tests. */
 INLINE int walk_records(int format, int usual, int big, int trust, const Interface *interfaces, Detail *detail,
@@ -215,7 +221,7 @@ INLINE int walk_records(int format, int usual, int big, int trust, const Interfa
     Filled *kept = buffers[FILLED].buf, filled = *kept;
     Batch batch;
     start_batch(&batch, data, end);
-    Seen seen = {filled.packets, 0, &batch, NULL, kept->tunnelled};
+    Seen seen = {filled.packets, 0, &batch, NULL, kept->tunnelled, buffers[SAMPLER].buf, room_for_marks(buffers)};
     Run *runs = buffers[RUNS].buf;
     uint64_t *reasons = buffers[REASONS].buf, *keys4 = buffers[KEYS4].buf, *keys6 = buffers[KEYS6].buf;
     Record r = {0};
@@ -250,16 +256,24 @@ INLINE int walk_records(int format, int usual, int big, int trust, const Interfa
         if (found.outcome != UNADDRESSED && r.end - ip >= ip_size + 4) note_tunnel(ip, ip_size, r.end, seen.tunnelled);
         uint64_t second_us = r.second * 1000000;
         uint64_t time_us = r.timed ? second_us + microseconds(r.ticks, r.ticks_per_s) : NO_TIME;
+        uint64_t seed = mix(r.second);
+        if (OFTEN(r.timed)) {
+            int has_ip = found.outcome != UNADDRESSED;
+            uint64_t rank = has_ip ? rank_of(ip, found.outcome == SRC6, seed) : rank_of_unaddressed(ip, r.end - ip, r.wire, seed);
+            if (!OFTEN(rank > seen.sampler->most)) add_mark(seen.sampler, seen.room, rank, seen.packets, time_us, has_ip ? ip : NULL, r.end);
+            seen.sampler->is_unordered |= second_us + 2000000 <= seen.sampler->last_us;
+            note_time(seen.sampler, time_us);
+            if (!OFTEN(time_us % (DAY_S * 1000000ull)) && time_us && !seen.sampler->first_at_midnight)
+                seen.sampler->first_at_midnight = seen.packets + 1;
+        }
         uint64_t place = usual_link(r.link) << 48 | seen.packets++;
         seen.waiting = identify(&batch, seen.waiting, place, time_us, r.wire << 32 | (r.end - r.frame), r.frame);
-        int ng = format == PCAPNG, is_rewritten = may_be_rewritten(&r, ng, big);
-        if (!OFTEN(r.timed) && !filled.untimed) filled.untimed = seen.packets;
-        if (!OFTEN(!is_rewritten)) note_rewritten(&r, ng, big, place, time_us, filled.rewritten);
+        int ng = format == PCAPNG;
         if (found.outcome == SRC4 && ip_size <= r.end - ip) seen.ipv4 = ip;
         limit--;
         int64_t tag = ip - r.frame - 14;
-        if (usual && !is_rewritten && (tag == 0 || tag == 4) && (!ng || (on_first_interface(p) && r.link == LINK_ETHERNET && r.timed))) {
-            Plain same = {ng ? stamp(ng, p) - r.ticks : (uint64_t)r.second, ng ? r.ticks_per_s : 1, second_us, r.ticks_per_s, tag};
+        if (usual && r.second % DAY_S && (tag == 0 || tag == 4) && (!ng || (on_first_interface(p) && r.link == LINK_ETHERNET && r.timed))) {
+            Plain same = {ng ? stamp(ng, p) - r.ticks : (uint64_t)r.second, ng ? r.ticks_per_s : 1, second_us, seed, r.ticks_per_s, tag};
             Bytes next = p + r.size;
             if (found.outcome == SRC6) next = walk_plain(ng, 4, same, next, end, keys6, filled.keys + SRC6, &limit, &seen);
             r.size = walk_plain(ng, 1, same, next, end, keys4, filled.keys + SRC4, &limit, &seen) - p;
@@ -284,18 +298,20 @@ static int has_room(const Py_buffer *buffers, int64_t limit) {
     const int64_t sizes[] = {sizeof(Run), 8, 8, 32};
     for (int i = 0; i < 4; i++)
         if (used[i] < 0 || used[i] > buffers[RUNS + i].len / sizes[i] - limit) return 0;
+    int64_t marks = room_for_marks(buffers);
+    if (marks <= SAMPLE_MARKS || ((const Sampler *)buffers[SAMPLER].buf)->count >= (uint64_t)marks) return 0;
     return !buffers[DETAILS].len || buffers[DETAILS].len / (int64_t)sizeof(Detail) >= limit;
 }
 
-/* walk(format, big_endian, at, limit, data, interfaces, details, filled, runs, reasons, keys4, keys6[, trust])
+/* walk(format, big_endian, at, limit, data, interfaces, details, filled, runs, reasons, keys4, keys6, sampler[, trust])
  * Appends up to `limit` packets from data[at:], and returns (stop, where, the record's size, its link type).
  * No interface may have a ticks_per_s of 0. `details` is written from its start, unless it is empty. */
 static PyObject *walk(PyObject *self, PyObject *args) {
     Py_buffer b[BUFFERS];
     Py_ssize_t at, limit;
     int format, big, stop, trust = TRUST_NONE;
-    if (!PyArg_ParseTuple(args, "ipnny*y*w*w*w*w*w*w*|i", &format, &big, &at, &limit, b, b + 1, b + 2, b + 3, b + 4,
-                          b + 5, b + 6, b + 7, &trust))
+    if (!PyArg_ParseTuple(args, "ipnny*y*w*w*w*w*w*w*w*|i", &format, &big, &at, &limit, b, b + 1, b + 2, b + 3, b + 4,
+                          b + 5, b + 6, b + 7, b + 8, &trust))
         return NULL;
     PyObject *result = NULL;
     int lacks_interface = format != PCAPNG && format != ERF && b[INTERFACES].len < (Py_ssize_t)sizeof(Interface);

@@ -121,7 +121,11 @@ class Ingest:
                 return uploads.Ending(record(segment, holders.boots))
             try:
                 ack = await admit(
-                    segment, self._pieces, lambda offer: self._offer(offer, ticket, holders), holders.have_all
+                    segment,
+                    self._pieces,
+                    lambda offer: self._offer(offer, ticket, holders),
+                    holders.have_all,
+                    separate=call.separate,
                 )
             except ShardsLost as error:
                 return uploads.Ending(None, error.nodes)
@@ -170,12 +174,14 @@ class Ingest:
         grant: bytes = b"",
         *,
         asks_for_room: bool = True,
+        separate: bool = False,
     ) -> Ack:
         """Send a whole file on. `read` returns its next bytes, b"" at its end, and raises if it is cut."""
         with NodeSpool(self.storage, size) as spool:
             try:
                 spool.require_room()
-                return await _Relay(self, Spreading(tap, name, size), spool, read, grant=grant).run()
+                spreading = Spreading(tap, name, size, separate=separate)
+                return await _Relay(self, spreading, spool, read, grant=grant).run()
             except DiskFull as error:
                 if not asks_for_room or self._trials.locked():
                     raise
@@ -194,7 +200,9 @@ class Ingest:
             spool.require_room()
             if await spool.fill(read, head.size + 1) != head.size:
                 raise HypersumError(f"it doesn't have the {head.size:,} bytes that were announced")
-            spreading = Spreading(head.tap, head.name, head.size, arrived=head.size, parent=head.parent)
+            spreading = Spreading(
+                head.tap, head.name, head.size, arrived=head.size, parent=head.parent, separate=head.separate
+            )
             return await _Relay(self, spreading, spool, read, grant=grant).run()
 
     async def on_compact(self, call: Compact) -> tuple[Segment, Boots]:

@@ -14,6 +14,8 @@ from msgspec.structs import replace
 
 from hypersum.capture.carry import can_resume
 from hypersum.capture.pieces import identities
+from hypersum.capture.sample import Query
+from hypersum.capture.searching import search
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Refused, Unavailable
 from hypersum.node.captures import Captures
 from hypersum.node.carries import is_carry
@@ -22,7 +24,6 @@ from hypersum.node.relay import DECODED_A_TURN, ask_each
 from hypersum.node.storage import MAX_READ_BYTES, Storage
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
-from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Recount, Segment
 from hypersum.plan.stored import CAPTURES, Piece, Ref, Stored
 from hypersum.protocol.api import Call, Member
@@ -38,6 +39,7 @@ from hypersum.protocol.messages import (
     PieceSource,
     Read,
     RemakeCarry,
+    SearchPiece,
 )
 from hypersum.store.blob_names import PARTIAL, owner_of
 from hypersum.store.pacing import paced
@@ -65,12 +67,6 @@ class NodePieces:
         self._jobs = 0
         self._remaking: dict[str, asyncio.Future[bytes]] = {}
         self._walks = asyncio.Semaphore(self._follower.me.cores)  # Those that make a carry again.
-
-    async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
-        return await self._storage.slice(ref, lo, hi)
-
-    async def part(self, part: Part) -> bytes:
-        return await self._storage.part(part)
 
     def _is_absent(self, member: Member) -> bool:
         return member.id in self._follower.down or member.id in self._follower.quiet
@@ -277,21 +273,23 @@ class NodePieces:
 
     async def on_find_identities(self, call: FindIdentities) -> list[bytes]:
         async with self.open(call.source) as (stream, carry):
-            return await self._counting.run(
-                partial(
-                    identities,
-                    stream,
-                    carry,
-                    last=call.source.last,
-                    after=call.after,
-                    rewritten=call.rewritten,
-                )
-            )
+            job = partial(identities, stream, carry, last=call.source.last, after=call.after)
+            return await self._counting.run(job)
 
-    async def identities(
-        self, segment: Segment, index: int, after: Sequence[int], rewritten: bool = False
-    ) -> list[bytes]:
-        call = FindIdentities(source_of(segment, index), tuple(after), rewritten)
+    async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:
+        call = FindIdentities(source_of(segment, index), tuple(after))
+        return await self._ask_holder(call, call.source)
+
+    async def on_search_piece(self, call: SearchPiece) -> bytes:
+        async with self.open(call.source) as (stream, carry):
+            job = partial(
+                search, stream, carry, call.query, last=call.source.last, is_ordered=call.is_ordered
+            )
+            return await self._counting.run(job)
+
+    async def search(self, segment: Segment, index: int, query: Query) -> bytes:
+        sample = segment.pieces[index].census.sample
+        call = SearchPiece(source_of(segment, index), query, bool(sample and sample.is_ordered))
         return await self._ask_holder(call, call.source)
 
     async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:

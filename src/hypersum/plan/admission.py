@@ -1,48 +1,44 @@
 """The answer to an offered segment: what its uploader must still find out, or what each day takes of it.
 
 Each day decides from its own ledger alone, once an append has shown its parent. Judging and recording
-happen with nothing in between, so two versions of a growing file are compared even when they arrive
-together.
+happen with nothing in between, so two files are compared even when they arrive together.
 """
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.capture.census import SHARED_START, TRUSTING_RULE, HourCount
+from hypersum.capture.census import TRUSTING_RULE
 from hypersum.capture.cutting import MAX_DAYS
 from hypersum.errors import ChainEnded, Refused
-from hypersum.periods import DAY_S
-from hypersum.plan.dated_copies import find_clash, holds
+from hypersum.periods import DAY_S, day_of
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import UNTIMED_DAY, Ack, Parent, Receipt, Segment
+from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
+from hypersum.plan.sharing import Search, searches
 from hypersum.plan.stored import Piece
 
 _AFRESH = "send the file again from its beginning"
 MAX_DIGEST_BYTES = 32
 MAX_FRAMING_BYTES = 2**22  # Enough for as many interfaces as a pcapng file may have.
 
+Around = Mapping[str, tuple[Day, Ledger]]  # The days that a decision looks at, by name.
+
 
 class Offer(Struct, frozen=True):
     segment: Segment
     whole: Mapping[str, bool] = {}  # By upload: whether an equal segment was seen with all its copies.
-    old_start: tuple[bytes, int, tuple[bytes, ...]] | None = None  # If asked: see `old_digest.read_start`.
+    old_head: bytes | None = None  # If asked: see `old_digest.read_head`.
     restored: bool = False  # It was acknowledged once, so what has become of its other days is no matter.
+    separate: bool = False  # Its sender says that any packets which it shares with others were seen twice.
+    distinct: frozenset[str] = frozenset()  # The keys of those that a search has shown to have other packets.
 
     @property
     def chain_days(self) -> list[str]:
         """The days that must hold the packets before an append."""
         days = dict(self.segment.parent.days if self.segment.parent else ())
         return [day for day in self.segment.days if day in days] if self.restored else [*days]
-
-    @property
-    def copy_days(self) -> list[str]:
-        """The further day in which a copy by `editcap` may have some of its packets."""
-        is_original = self.segment.census.first_untimed and UNTIMED_DAY not in self.segment.days
-        return [UNTIMED_DAY] if is_original and not self.restored else []
 
 
 class Verdict(Struct, frozen=True):
@@ -52,10 +48,8 @@ class Verdict(Struct, frozen=True):
     relatives: tuple[Segment, ...] = ()  # Compare it with these.
     equals: tuple[Segment, ...] = ()  # See whether these are whole.
     recounts: tuple[tuple[int, int], ...] = ()  # Count these pieces with these skips.
-    wants_old_start: bool = False
-    matrices: dict[str, Part] = {}  # The manifests of the days' publications, if a relative has format 1.
-    # By key, what the days have added of each relative. Nothing if some of them have this very capture.
-    added: dict[str, tuple[HourCount, ...]] = {}
+    wants_old_head: bool = False
+    searches: tuple[Search, ...] = ()  # Read whether it shares packets with these.
 
 
 class Decision(Struct, frozen=True):
@@ -100,31 +94,10 @@ def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
             proven |= {*receipt.other_days, *dict(own.parent.days if own.parent else ())} <= ends.keys()
     if not (proven and parent.start):
         raise ChainEnded(f"this append continues nothing that has been acknowledged: {_AFRESH}")
-    # An append doesn't know its identities in another form, but the whole file does.
-    unlike = {fact.other for fact in offer.segment.comparisons if not (fact.shared or offer.restored)}
-    for ledger in (ledgers[name] for name in offer.chain_days if unlike):
-        for other in (ledger.receipts[index].segment for index in ledger.going_on(parent)):
-            if other.key in unlike:
-                raise ChainEnded(f"{other.name} has this append's packets in another form: {_AFRESH}")
-    if not offer.restored and (form := next(_other_forms(offer, ledgers), None)):
-        raise ChainEnded(f"{form.name} may have this append's packets in another form: {_AFRESH}")
-
-
-def _other_forms(offer: Offer, ledgers: Mapping[str, Ledger]) -> Iterator[Segment]:
-    """Yield those that may have an append's packets, though no comparison would show it."""
-    append, earlier = offer.segment, [ledgers[name] for name in offer.chain_days]
-    own = {name: ledgers[name] for name in (*append.days, *offer.copy_days) if name in ledgers}
-    for name, ledger in own.items():
-        if name in offer.chain_days:
-            yield from ledger.appends_of_copies(append, earlier)
-        else:  # The capture's beginning has been judged only against the days that it is in.
-            yield from ledger.unlike_forms(append, earlier)
-    # A copy has dated an untimed packet anew, so it may have no day in common with its original.
-    for ledger in (ledgers[name] for name in offer.chain_days if name not in own):
-        for other in (ledger.receipts[index].segment for index in ledger.relatives(append)):
-            is_dated = append.is_dated_1970 or other.has_untimed(append.end)
-            if is_dated and not any(holds(one, other) for one in own.values()):
-                yield other
+    # No receipt in the file's earlier days would lead to such packets, which a copy may date otherwise.
+    steps = (abs(hour.epoch_hour // 24 - parent.latest_s // DAY_S) for hour in offer.segment.census.hours)
+    if min(steps, default=0) > 1 and not offer.restored:
+        raise ChainEnded(f"all this append's packets are days away from the one before it: {_AFRESH}")
 
 
 def _equal(offer: Offer, day: Day, ledger: Ledger, shared: Mapping[str, int]) -> int | None:
@@ -145,109 +118,93 @@ def _is_counted(segment: Segment, ledgers: Sequence[Ledger], equals: Sequence[in
     return packets >= segment.end - segment.first
 
 
-def _meets_midnight(segment: Segment) -> bool:
-    """The trusting rule didn't carry a fraction of one whole second into the second, which matters then."""
-    return any(hour.first_s and hour.first_s % DAY_S == 0 for hour in segment.census.hours)
-
-
-def _trusted_beginnings(segment: Segment, ledger: Ledger) -> Iterator[Segment]:
-    """Yield its beginnings that a day has taken by the trusting rule."""
-    shared = {fact.other: fact.shared for fact in segment.comparisons if not fact.rewritten}
-    for key, packets in (shared | {segment.key: segment.end}).items():
-        if (index := ledger.index_of(key)) is not None:
-            one = ledger.receipts[index].segment
-            if one.end == packets and one.census.rule <= TRUSTING_RULE and not one.old:
-                yield one
-
-
-def _require_only_new(
-    segment: Segment, adding: Iterable[tuple[Day, Receipt]], ledgers: Mapping[str, Ledger]
-) -> None:
-    """A day without a receipt of its beginning would add a packet that was once dated in another.
-
-    Only one that has been deleted rightly takes earlier packets again.
-    """
-    shared = {fact.other: fact.shared for fact in segment.comparisons}
-    olds = [ledger.receipts[index].segment for ledger in ledgers.values() for index in ledger.olds]
-    if _meets_midnight(segment):
-        olds += (one for ledger in ledgers.values() for one in _trusted_beginnings(segment, ledger))
-    old = max((one for one in olds if shared.get(one.key) == one.end), key=lambda one: one.end, default=None)
-    if not old or old.end < SHARED_START:
-        return
-    if (
-        sum(one.packets for day, one in adding if one.first >= old.end or not day.deleted)
-        > segment.end - old.end
-    ):
-        raise Refused(
-            f"its first {old.end:,} packets are those of {old.name} (receipt {old.id}), and an earlier "
-            f"release has dated some in another day. Send just the rest, from `editcap IN OUT 1-{old.end}`"
-        )
-
-
 def _packets(segment: Segment) -> int:
     return sum(hour.packets for hour in segment.census.hours)
 
 
-def _is_redated(old: Segment, own: Segment, new: Receipt | None) -> bool:
-    """Whether a day has another number of a whole file's packets than one that begins with it would give.
+def _taken_by_old_rule(offer: Offer, ledger: Ledger, packets: int) -> Segment | None:
+    """Return the longest that an earlier counting rule took with the upload's first so many packets."""
+    segment, family = offer.segment, ledger.family(offer.segment.head)
+    alike = (one for at in family if segment.begins_like(one := ledger.receipts[at].segment))
+    olds = (ledger.receipts[at].segment for at in (ledger.family(offer.old_head) if offer.old_head else ()))
+    found = (one for one in (*alike, *olds) if one.census.rule <= TRUSTING_RULE and one.end >= packets)
+    return max(found, key=lambda one: one.end, default=None)
 
-    `own` is the latter's part in this day, and `new` what the day is about to add of that.
+
+def _require_same_dating(offer: Offer, receipts: Mapping[str, Receipt], around: Around) -> None:
+    """Refuse to fill one side of a midnight, if an earlier release may have put a packet on the other.
+
+    Those releases dated 23:59:59 and a fraction of one whole second before midnight, and this one after.
     """
-    if old.parent or own.parent or old.end != (new.first if new else own.end):
-        return False
-    return _packets(old) != _packets(own) - (new.packets if new else 0)
-
-
-def _redated(own: Segment, new: Receipt | None, ledger: Ledger) -> Iterator[Segment]:
-    """Yield the files that an upload's part in a day shows to be redated, or that a file before it has."""
-    taken = (ledger.receipts[index] for index in ledger.family(own.head))
-    later = [one for one in taken if one.segment.census.rule > TRUSTING_RULE and not one.segment.old]
-    for file, added in (own, new), *((one.segment, one) for one in later):
-        if not file.parent:
-            yield from (old for old in _trusted_beginnings(file, ledger) if _is_redated(old, file, added))
-
-
-def _require_same_dating(
-    segment: Segment, first: int, ledger: Ledger, equal: int | None, redated: Iterable[Segment]
-) -> None:
-    """A day that has been deleted is about to take its packets from `first` on, as they are dated today.
-
-    If this ledger keeps a misdated capture of them, a packet would then be in both days, or in neither.
-    """
-    shared = {fact.other: fact.shared for fact in segment.comparisons}
-    if equal is not None:  # It isn't compared with a day that has it.
-        shared.update(ledger.shared_with(ledger.receipts[equal].segment.key))
-    marked = [one for index in ledger.olds if (one := ledger.receipts[index].segment).is_misdated]
-    for old in (*marked, *redated):
-        if (segment.end if old.key == segment.key else shared.get(old.key, 0)) > first:
+    segment = offer.segment
+    number = segment.census.first_at_midnight
+    for hour in (
+        hour for hour in segment.census.hours if number and hour.first_s % DAY_S == 0 < hour.first_s
+    ):
+        sides = day_of(hour.epoch_hour - 1), day_of(hour.epoch_hour)
+        for filled, kept in sides, sides[::-1]:
+            if not ((new := receipts.get(filled)) and new.packets and new.first < number and kept in around):
+                continue
+            if not (old := _taken_by_old_rule(offer, around[kept][1], number)):
+                continue
+            is_whole = (old.first, old.end) == (0, segment.end)
+            if is_whole and kept in segment.days and _packets(old) == _packets(segment.within(kept)):
+                continue  # It has dated this very file as this release does.
+            if filled == sides[0] and not around[filled][0].deleted:
+                continue  # That day has all that was ever dated in it.
+            remedy = (
+                f"first delete {kept} too, if you have all the files to fill that again"
+                if around[filled][0].deleted
+                else f"send just the rest, from `editcap IN OUT 1-{old.end}`"
+            )
             raise Refused(
-                f"it has the packets of {old.name} (receipt {old.id}), of which an earlier release has dated "
-                f"some in another day, and one of its days has been deleted since. To count it again, first "
-                f"delete {old.days[0]} too, if you have all the files to fill that again"
+                f"it has a packet at exactly midnight, which an earlier release may have dated in another "
+                f"day when it took {old.name} (receipt {old.id}). To count it, {remedy}"
             )
 
 
 def _uncompared(offer: Offer, ledger: Ledger) -> list[int]:
     """Return the indexes of the relatives that it has yet to be compared with."""
     compared = {fact.other for fact in offer.segment.comparisons}
-    olds = ledger.old_relatives(offer.segment, *offer.old_start) if offer.old_start else []
-    related = sorted(ledger.relatives(offer.segment) + olds)
+    olds = ledger.family(offer.old_head) if offer.old_head else ()
+    related = sorted((*ledger.relatives(offer.segment), *olds))
     return [index for index in related if ledger.receipts[index].segment.key not in compared]
 
 
-def _comparing(segment: Segment, unseen: Sequence[tuple[Day, int]], ledgers: Mapping[str, Ledger]) -> Verdict:
-    """Ask for comparisons with these receipts, each as a day has it that still keeps its bytes."""
-    found = [(ledgers[day.day].receipts[index], index >= day.expired) for day, index in unseen]
-    relatives = {one.segment.key: one.segment.expired() for one, is_kept in found if not is_kept}
-    relatives |= {one.segment.key: one.segment for one, is_kept in found if is_kept}
-    is_in_some = any(holds(ledger, segment) for ledger in ledgers.values())
-    added = dict[str, tuple[HourCount, ...]]()
-    for one, _ in found:
-        added[one.segment.key] = added.get(one.segment.key, ()) + one.hours
-    return Verdict(
-        relatives=tuple(relatives.values()),
-        added={} if is_in_some else added,
-    )
+def _as_kept(day: Day, ledger: Ledger, index: int) -> Segment:
+    segment = ledger.receipts[index].segment
+    return segment if index >= day.expired else segment.expired()
+
+
+def _best_kept(segments: Iterable[Segment]) -> tuple[Segment, ...]:
+    """Return each capture once, as a day has it that still keeps its bytes."""
+    return tuple({one.key: one for one in sorted(segments, key=lambda one: one.is_readable)}.values())
+
+
+def _others(segment: Segment, name: str, around: Around) -> Iterator[tuple[Day, Ledger, list[int]]]:
+    """Yield the receipts elsewhere of files that a deletion took from a day, unless it is one of those files.
+
+    Another form of such a file may date some packets otherwise, so it would not fit with what is left.
+    """
+    for day, ledger in (around[other] for other in around[name][0].neighbours if other in around):
+        if ledger.index_of(segment.key) is None:
+            yield day, ledger, [at for at in ledger.crossing if name in ledger.receipts[at].other_days]
+
+
+def _searches(
+    offer: Offer, name: str, new: Receipt, around: Around, listed_taps: Collection[str]
+) -> Iterator[Search]:
+    """Yield what must be read before a day adds a receipt. Raises Refused if it would count packets again."""
+    own, shared = new.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
+    # To list two taps is the operator's word that they are two observers.
+    observers = set(listed_taps) - {own.tap} if own.tap in listed_taps else set()
+    here = *around[name], around[name][1].at_same_time(own, observers)
+    for day, ledger, indexes in here, *_others(own, name, around):
+        for index in indexes:
+            other = ledger.receipts[index]
+            if (key := other.segment.key) not in offer.distinct and other.tap not in observers:
+                for search in searches(new, other, shared.get(key, 0)):
+                    yield replace(search, other=_as_kept(day, ledger, index))
 
 
 def _counted(own: Segment, first: int, recounts: set[tuple[int, int]]) -> list[Piece]:
@@ -261,29 +218,23 @@ def judge(
     offer: Offer,
     days: Mapping[str, tuple[Day, Ledger, Segment]],
     epoch: int,
-    copy_days: Sequence[tuple[Day, Ledger]] = (),
+    listed_taps: Collection[str] = (),
+    around: Around | None = None,
 ) -> Decision:
-    """Decide on an offer, given each day that it has packets in, with the segment's part in that day."""
+    """Decide on an offer, given each day that it has packets in, with the segment's part in that day.
+
+    `around` has the days of its parent too, and the `neighbours` of its own.
+    """
+    around = {**(around or {}), **{name: (day, ledger) for name, (day, ledger, _) in days.items()}}
     segment, shared = offer.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
-    if not (offer.old_start or segment.parent) and any(ledger.olds for _, ledger, _ in days.values()):
-        return Decision(Verdict(wants_old_start=True))
-    unseen, equals, recounts = list[tuple[Day, int]](), dict[str, Segment](), set[tuple[int, int]]()
+    if offer.old_head is None and not segment.parent and any(one.olds for _, one, _ in days.values()):
+        return Decision(Verdict(wants_old_head=True))
+    unseen, equals, recounts = list[Segment](), dict[str, Segment](), set[tuple[int, int]]()
     receipts, relocations, added = dict[str, Receipt](), dict[str, tuple[int, Segment]](), list[Receipt]()
     indexes = [_equal(offer, day, ledger, shared) for day, ledger, _ in days.values()]
     ledgers = {name: ledger for name, (_, ledger, _) in days.items()}
     is_counted = _is_counted(segment, list(ledgers.values()), indexes)
-    all_ledgers = ledgers | {day.day: ledger for day, ledger in copy_days}
-    clash = None if is_counted else find_clash(segment, all_ledgers)
-    is_counted |= bool(clash and clash.is_all and clash.packets == segment.end)
-    for day, ledger in copy_days:
-        if not is_counted and ledger.in_other_form(segment) is None:
-            unseen += [(day, index) for index in _uncompared(offer, ledger)]
     for (name, (day, ledger, own)), index in zip(days.items(), indexes, strict=True):
-        if (twin := ledger.in_other_form(segment) if index is None else index) is not None:
-            # The day gets no receipt for it, so the one that it has must remember what links its forms.
-            kept = ledger.receipts[twin].segment
-            if not (kept.old or segment.keys <= kept.keys) and twin >= day.expired:
-                relocations[name] = twin, kept.known_as(segment.keys)
         if index is not None:
             equal = ledger.receipts[index].segment
             if equal.upload == segment.upload:
@@ -291,19 +242,28 @@ def judge(
                 added += [] if ledger.receipts[index].resent else [ledger.receipts[index]]
             elif index < day.expired or (equal.old and not (equal.stored or equal.path)):
                 pass  # Its bytes have been let go.
-            elif equal.old and is_counted and (None in indexes or equal.is_misdated):
+            elif (
+                equal.old
+                and is_counted
+                and (None in indexes or (equal.refusal and segment.census.first_at_midnight))
+            ):
                 pass  # Only its old leaves have the packets that are now dated in another day.
             elif not equal.old and equal.census.rule <= TRUSTING_RULE and _packets(equal) != _packets(own):
                 pass  # Its bytes must go on being read by that rule, which has dated a packet otherwise.
             elif equal.upload not in offer.whole:
                 equals[equal.upload] = equal
             elif not offer.whole[equal.upload]:
-                relocations[name] = index, own if equal.old else own.known_as(equal.keys)
+                relocations[name] = index, own
             continue
-        if is_counted or twin is not None:
+        if is_counted:
             continue
-        if uncompared := _uncompared(offer, ledger):
-            unseen += [(day, index) for index in uncompared]
+        uncompared = [_as_kept(day, ledger, index) for index in _uncompared(offer, ledger)]
+        for other_day, other, crossing in _others(segment, name, around):
+            uncompared += (
+                _as_kept(other_day, other, at) for at in _uncompared(offer, other) if at in crossing
+            )
+        if uncompared:
+            unseen += uncompared
             continue
         first = ledger.first_new(segment)
         other_days = tuple(other for other in days if other != name)
@@ -311,22 +271,15 @@ def judge(
         if first > own.first or own.old:  # Otherwise it adds all, and its pieces stay packed.
             receipt = receipt.adding(first, _counted(own, first, recounts))
         added.append(receipts.setdefault(name, replace(receipt, overlaps=ledger.overlaps(receipt))))
-    if unseen or equals or recounts:
-        published = (day for day, ledger, _ in days.values() if ledger.olds)
-        matrices = {day.day: day.publication.manifest for day in published if day.publication}
-        verdict = replace(
-            _comparing(segment, unseen, all_ledgers), equals=tuple(equals.values()), matrices=matrices
-        )
-        return Decision(replace(verdict, recounts=tuple(sorted(recounts))))
-    if clash and not (is_counted or offer.restored):
-        raise clash.refusal(segment)
+    to_search = list[Search]()
+    if not (unseen or recounts or offer.separate or offer.restored):
+        for name, receipt in receipts.items():
+            to_search += _searches(offer, name, receipt, around, listed_taps)
+    if unseen or equals or recounts or to_search:
+        relatives, jobs = _best_kept(unseen), tuple(sorted(recounts))
+        return Decision(Verdict(None, relatives, tuple(equals.values()), jobs, searches=tuple(to_search)))
     if not offer.restored:
-        _require_only_new(segment, ((days[name][0], one) for name, one in receipts.items()), ledgers)
-    refills = [one.first for name, one in receipts.items() if one.packets and days[name][0].deleted]
-    if refills and not offer.restored:
-        for (name, (_, ledger, own)), index in zip(days.items(), indexes, strict=True):
-            redated = _redated(own, receipts.get(name), ledger) if _meets_midnight(segment) else ()
-            _require_same_dating(segment, min(refills), ledger, index, redated)
+        _require_same_dating(offer, receipts, around)
     overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)
     lives = ((name, day.deleted) for name, (day, _, _) in days.items() if day.deleted)
     ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps, lives)

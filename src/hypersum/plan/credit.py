@@ -11,16 +11,21 @@ from hypersum.plan.receipt import VOID, Receipt
 
 
 def repeating_heads(new: Iterable[Receipt]) -> set[bytes]:
-    """Return the heads of those that add packets which an earlier receipt has too, in either form."""
+    """Return the heads of those that add packets which an earlier receipt has too."""
     repeating = (r.segment for r in new if any(r.first < fact.shared for fact in r.segment.comparisons))
-    return {head for segment in repeating for head in (segment.head, segment.copy_head)}
+    return {segment.head for segment in repeating}
 
 
 def credited(receipts: Sequence[Receipt], heads: set[bytes]) -> list[Receipt]:
     """Return a day's receipts, with each early copy that has one of these heads under its rightful tap."""
     result = list(receipts)
+    # Release 0.6.0 also found shared beginnings under other heads.
+    facts = ((r.segment.key, fact) for r in result for fact in r.segment.comparisons)
+    linked = {key for own, fact in facts if fact.rewritten for key in (own, fact.other)}
     family = [
-        at for at, r in enumerate(result) if r is not VOID and {r.segment.head, r.segment.copy_head} & heads
+        at
+        for at, r in enumerate(result)
+        if r is not VOID and (r.segment.head in heads or (linked and r.segment.key in linked))
     ]
     family = [at for at in family if result[at].first < SHARED_START]
     shared = {

@@ -76,6 +76,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     shelved: tuple[int, int] | None = None  # Only in the catalog: see `store/layout.py`.
     # By tap, the files that its deletions took and the sum of their lengths, if all were counted.
     lost: dict[str, tuple[int, int]] | None = None
+    neighbours: tuple[str, ...] = ()  # The other days of the files that its deletions took.
 
     @property
     def newest(self) -> Snapshot | None:

@@ -5,16 +5,17 @@
 
 Whatever order captures are taken in, each adds its packets from some first one on, and the sum is the
 rule's. So nothing is ever subtracted, and a round may choose the order that needs no lost capture.
+A capture that shares packets in any other way gets no receipt without its sender's word: see `sharing.py`.
 """
 
-from bisect import insort
+from bisect import bisect_left, insort
 from collections import defaultdict
-from collections.abc import Collection, Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
-from hypersum.capture.pieces import SHARED_START
-from hypersum.plan.receipt import UNTIMED_DAY, VOID, Parent, Receipt, Segment
+from hypersum.capture.census import SHARED_START
+from hypersum.plan.receipt import VOID, Receipt, Segment
 
 ROTATION_S = 2  # A tap's consecutive files may share this much time.
 MAX_OVERLAPS = 3  # Named in one receipt.
@@ -29,25 +30,18 @@ class _Span(NamedTuple):
     name: str
 
 
-def _is_other_boot(segment: Segment, receipt: Receipt) -> bool:
-    """Whether two files have no day in common but 1970, and too few packets there to share a beginning."""
-    if not receipt.other_days or receipt.segment.days != (UNTIMED_DAY,):
-        return False
-    days, unset = set(segment.days) - {UNTIMED_DAY}, (h for h in segment.census.hours if h.epoch_hour < 24)
-    return bool(days) and days.isdisjoint(receipt.other_days) and sum(h.packets for h in unset) < SHARED_START
-
-
 class Ledger:
     """Receipt n is at index n - 1. Any two of them that are relatives have been compared."""
 
     def __init__(self, receipts: Iterable[Receipt] = ()) -> None:
         self.receipts: list[Receipt] = []
         self.olds: list[int] = []  # The indexes of those that have only the digest of format 1.
+        self.crossing: list[int] = []  # The indexes of those that have packets in other days too.
         self.chains: set[bytes] = set()  # The heads of captures whose appends may yet be compacted.
         self._indexes: dict[str, int] = {}
-        self._copies: dict[str, str] = {}  # For the key of a capture's other form, that of its receipt.
         self._families: dict[bytes, list[int]] = defaultdict(list)
-        self._near: dict[bytes, set[bytes]] = {}  # The families' heads, by each of their `other_heads`.
+        # By hour and tap: the last second, the first second and the index of each receipt, in order.
+        self._times: dict[int, dict[str, list[tuple[int, int, int]]]] = defaultdict(lambda: defaultdict(list))
         self._shared: dict[str, dict[str, int]] = {}  # The comparisons, by key and both ways round.
         self._spans: dict[tuple[str, int], dict[bytes | str, _Span]] = defaultdict(dict)  # By tap and hour.
         for receipt in receipts:
@@ -63,10 +57,13 @@ class Ledger:
         if segment.parent:
             self.chains.add(segment.head)
         self._indexes[key := segment.key] = index
-        self._note_forms(index)
+        for hour in segment.census.hours:
+            insort(self._times[hour.epoch_hour][segment.tap], (hour.last_s, hour.first_s, index))
         insort(self._families[segment.head], index)
         if segment.old and segment.head:
             self.olds.append(index)
+        if receipt.other_days:
+            self.crossing.append(index)
         for fact in segment.comparisons:
             if fact.shared and fact.other != key:
                 self._shared.setdefault(key, {})[fact.other] = fact.shared
@@ -78,16 +75,8 @@ class Ledger:
             times_s = min(own.first_s, hour.first_s), max(own.last_s, hour.last_s)
             spans[file] = _Span(*times_s, segment.head, segment.name)
 
-    def _note_forms(self, index: int) -> None:
-        segment = self.receipts[index].segment
-        if segment.has_rewritten_copy or segment.other_forms:
-            self._copies |= dict.fromkeys(segment.keys - {segment.key}, segment.key)
-        for head in segment.other_heads:
-            self._near.setdefault(head, set()).add(segment.head)
-
     def relocate(self, index: int, copy: Segment) -> None:
         self.receipts[index] = self.receipts[index].relocated(copy)
-        self._note_forms(index)
 
     def compact(self, indexes: Sequence[int], receipt: Receipt) -> None:
         """Put one receipt in the place of a run's last, and leave the others' void."""
@@ -98,6 +87,9 @@ class Ledger:
                 self._shared[other].pop(key)
             self.receipts[index] = VOID
         self._families[head] = [index for index in self._families[head] if index not in gone]
+        for hour in receipt.segment.census.hours:
+            times = self._times[hour.epoch_hour][receipt.tap]
+            times[:] = (entry for entry in times if entry[2] not in gone)
         self.receipts[indexes[-1]] = receipt
         self._note(indexes[-1])
 
@@ -112,17 +104,12 @@ class Ledger:
     def index_of(self, key: str) -> int | None:
         return self._indexes.get(key)
 
-    def in_other_form(self, segment: Segment) -> int | None:
-        """The index of a capture that `editcap` makes of this one, or makes this one of."""
-        keys = segment.copy_key, self._copies.get(segment.key), self._copies.get(segment.copy_key)
-        return next((self._indexes[key] for key in keys if key != segment.key and key in self._indexes), None)
-
-    def may_hold(self, keys: Iterable[str], head: bytes, start: bytes, end: int) -> bool:
+    def may_hold(self, key: str, head: bytes, start: bytes, end: int) -> bool:
         """Whether a capture that hasn't been compared with these might add nothing to them."""
         family = (self.receipts[index].segment for index in self.family(head))
         return (
             bool(self.olds)
-            or any(key in self._indexes or key in self._copies for key in keys)
+            or key in self._indexes
             or any(other.end >= end and (not start or other.start in (start, b"")) for other in family)
         )
 
@@ -132,76 +119,23 @@ class Ledger:
         return next((receipt for receipt in family if receipt.segment.identity == identity), None)
 
     def relatives(self, segment: Segment) -> list[int]:
-        """Return the indexes of the receipts that may hold some of a segment's packets."""
-        near = self._near_to(segment, going_on := self.going_on(segment.parent))
-        if segment.parent:
-            return [at for at, one in near if segment.forms_like(one) or at in going_on]
-        like = {at: one for at, one in near if segment.forms_like(one) or segment.may_be_form_of(one)}
-        # An append's census doesn't show what the packets before it have to rewrite.
-        chains = {(one.head, one.start) for one in like.values()}
-        return [at for at, one in near if at in like or (one.parent and (one.head, one.start) in chains)]
-
-    def unlike_forms(self, append: Segment, earlier: Sequence["Ledger"]) -> list[Segment]:
-        """Return those that may have its packets in a form that no identity of either foresees.
-
-        `earlier` are the days of the packets before it.
-        """
-        chain = list(_chain(append, earlier))
-        own = _beginning(chain) or append
-        is_dated = any(one.has_untimed(append.end) or one.is_dated_1970 for one in (*chain, append))
-        near = self._near_forms(append, own)
-        alike = (other for other in near if _may_be_form(append, other, earlier, is_dated=is_dated))
-        return [other for other in alike if not _is_distinct(own, other, earlier)]
-
-    def appends_of_copies(self, append: Segment, earlier: Sequence["Ledger"]) -> list[Segment]:
-        """Return those in its range that continue another form of its capture, in a day of its parent."""
-        chain = list(_chain(append, earlier))
-        own = _beginning(chain) or append
-        has_untimed = any(one.has_untimed(append.end) for one in (*chain, append))
-        parted = {fact.other for fact in append.comparisons if not fact.shared}
-        found = []
-        for other in self._near_forms(append, own):
-            if not other.parent:
-                continue
-            if append.forms_like(other):  # The append at which a dated copy parts may have gone with 1970.
-                is_form = has_untimed and other.key in parted and UNTIMED_DAY in dict(other.parent.days)
-            else:  # Only beginnings know their identities in another form.
-                is_form = bool((theirs := _beginning(_chain(other, earlier))) and own.forms_like(theirs))
-            found += [other] * is_form
-        return found
-
-    def _near_forms(self, append: Segment, beginning: Segment) -> list[Segment]:
-        further = (index for head in beginning.other_heads for index in self.family(head))
-        return [other for _, other in self._near_to(append, further)]
-
-    def _near_to(self, segment: Segment, further: Iterable[int] = ()) -> list[tuple[int, Segment]]:
-        """Return those with a head like its own, and these further ones, if their ranges meet its range."""
-        heads = {segment.head, *segment.other_heads, *self._near.get(segment.head, ())}
-        indexes = sorted({*further, *(index for head in heads for index in self.family(head))})
-        found = ((at, self.receipts[at].segment) for at in indexes)
-        return [(at, other) for at, other in found if other.end > segment.first and other.first < segment.end]
-
-    def going_on(self, parent: Parent | None) -> list[int]:
-        """Return the indexes of those that have all of a parent's packets, in any form, and more."""
-        if not (parent and (receipt := self.ending_with(parent.head, parent.identity))):
-            return []
-        facts = self.shared_with(receipt.segment.key)
-        indexes = (self._indexes[key] for key, packets in facts if packets == parent.packets)
-        return [index for index in indexes if self.receipts[index].segment.end > parent.packets]
-
-    def old_relatives(
-        self, segment: Segment, head: bytes, second: int, untimed_heads: Collection[bytes] = ()
-    ) -> list[int]:
-        """The same among those of format 1, for a first packet. A conversion keeps only its time, if any."""
-        olds = ((index, self.receipts[index]) for index in self.olds)
+        """Return the indexes of the receipts that begin like a segment, and whose ranges meet its range."""
+        family = ((index, self.receipts[index].segment) for index in self.family(segment.head))
         return [
             index
-            for index, old in olds
-            if not _is_other_boot(segment, old)
-            if old.segment.head in (head, *untimed_heads)
-            or old.other_days
-            or any(hour.first_s <= second <= hour.last_s for hour in old.segment.census.hours)
+            for index, other in family
+            if other.end > segment.first and other.first < segment.end and segment.begins_like(other)
         ]
+
+    def at_same_time(self, segment: Segment, except_taps: Container[str]) -> list[int]:
+        """Return the indexes of the receipts whose time meets that of a segment, in some hour."""
+        found = set[int]()
+        for hour in segment.census.hours:
+            for tap, times in self._times.get(hour.epoch_hour, {}).items():
+                if tap not in except_taps:
+                    later = times[bisect_left(times, (hour.first_s,)) :]
+                    found.update(index for _, first_s, index in later if first_s <= hour.last_s)
+        return sorted(index for index in found if self.receipts[index] is not VOID)
 
     def first_new(self, segment: Segment) -> int:
         """Return where the own packets begin of a segment that comes after all these."""
@@ -278,30 +212,3 @@ class Ledger:
         for name in takewhile(lambda _: len(found) < MAX_OVERLAPS, names):
             found[name] = None
         return tuple(found)
-
-
-def _chain(segment: Segment, ledgers: Iterable[Ledger]) -> Iterator[Segment]:
-    """Yield the files and appends in these days whose captures begin as this one's does."""
-    family = (ledger.receipts[at].segment for ledger in ledgers for at in ledger.family(segment.head))
-    return (one for one in family if one.start == segment.start)
-
-
-def _beginning(chain: Iterable[Segment]) -> Segment | None:
-    return next((one for one in chain if not one.parent), None)
-
-
-def _may_be_form(append: Segment, other: Segment, earlier: Sequence[Ledger], *, is_dated: bool) -> bool:
-    """Its chain `is_dated` if it has a packet that `editcap` dates 1970, or may have. A copy parts there."""
-    if not append.forms_like(other):
-        return is_dated or append.may_be_form_of(other)
-    ends = other.identity, *dict(other.parent.days if other.parent else ()).values()
-    met = (ledger.ending_with(other.head, identity) for ledger in earlier for identity in ends)
-    # Their first packets may be of an interface that a copy leaves as it is, and later ones of another.
-    return (is_dated or append.census.changeable or other.census.changeable) and not any(met)
-
-
-def _is_distinct(beginning: Segment, other: Segment, earlier: Sequence[Ledger]) -> bool:
-    """Two beginnings in one day have been told apart, and no rewriting changes their first frames."""
-    if (theirs := _beginning(_chain(other, earlier))) and not beginning.forms_like(theirs):
-        return True
-    return len({beginning.census.start_frames, other.census.start_frames} - {0}) > 1

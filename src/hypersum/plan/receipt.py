@@ -10,12 +10,9 @@ from collections.abc import Iterable, Iterator, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.capture.census import PCAP_END_S, WINDOW_PACKETS, HourCount, PieceCensus
+from hypersum.capture.census import WINDOW_PACKETS, HourCount, PieceCensus
 from hypersum.periods import day_of
 from hypersum.plan.stored import PackedPieces, Piece, Stored, join_hours, pack, unpack
-
-UNTIMED_DAY = "1970-01-01"  # Where `editcap` dates the packets that have no time.
-_MISDATED = "it would date packets in"  # Stored in a `refusal`, so its words are part of the format.
 
 
 class Comparison(Struct, frozen=True, array_like=True, gc=False):
@@ -23,7 +20,7 @@ class Comparison(Struct, frozen=True, array_like=True, gc=False):
 
     other: str  # The key of the segment that this one was compared with.
     shared: int  # Their first so many packets are the same. 0 if they part before their ranges meet.
-    rewritten: bool = False  # Whether that holds only for one and the copy that `editcap` makes of the other.
+    rewritten: bool = False  # From release 0.6.0: they are the same packets, but with other identities.
 
 
 class Parent(Struct, frozen=True, gc=False):
@@ -63,20 +60,14 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     old: OldDigest | None = None
     refusal: str = ""  # Why today's parser can't read a capture of format 1. Its old leaves stand for it.
     in_longer: bool = False  # Its `path` is that of a longer capture, in any form, that begins with it.
-    other_forms: tuple[str, ...] = ()  # The keys of its other originals and copies by `editcap`, as seen.
 
     @property
     def is_readable(self) -> bool:
         """Whether it is kept, and can be counted again."""
         return bool(self.stored or self.path) and not self.refusal
 
-    @property
-    def is_misdated(self) -> bool:
-        """Whether format 1 has some of its packets in another day than today's parser would."""
-        return self.refusal.startswith(_MISDATED)
-
     def as_misdated(self, where: str) -> "Segment":
-        return replace(self, refusal=self.refusal or f"{_MISDATED} {where}")
+        return replace(self, refusal=self.refusal or f"it would date packets in {where}")
 
     @property
     def pieces(self) -> tuple[Piece, ...]:
@@ -120,68 +111,9 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         """Equal segments have the same key, and a day has one receipt for them."""
         return f"{self.id}+{self.first}" if self.parent else self.id
 
-    @property
-    def copy_key(self) -> str:
-        """The key of the copy that `editcap` would make of it."""
-        return self.key if self.parent else self.census.rewritten.hex() or self.key
-
-    @property
-    def keys(self) -> set[str]:
-        """Those of every form that it is known to have."""
-        return {self.key, self.copy_key, *self.other_forms}
-
-    def known_as(self, keys: set[str]) -> "Segment":
-        return replace(self, other_forms=tuple(sorted((keys | self.keys) - {self.key, self.copy_key})))
-
-    @property
-    def has_rewritten_copy(self) -> bool:
-        """Whether that differs from it. An append doesn't know what a copy of the packets before it has."""
-        return bool(self.census.rewritten) and not self.parent
-
-    @property
-    def copy_head(self) -> bytes:
-        return self.census.rewritten_head or self.head
-
-    @property
-    def copy_start(self) -> bytes:
-        return self.census.rewritten_start or self.start
-
-    @property
-    def other_heads(self) -> set[bytes]:
-        """Those that its copies and originals may have."""
-        return {self.copy_head, *self.census.near_heads} - {self.head}
-
-    def has_untimed(self, packets: int) -> bool:
-        """Whether one of its first so many packets is known to have no time."""
-        return 0 < self.census.first_untimed <= packets
-
-    @property
-    def is_dated_1970(self) -> bool:
-        """Whether it has a packet in the second that `editcap` gives to untimed ones."""
-        return any(hour.first_s == 0 for hour in self.census.hours[:1])
-
-    def may_be_form_of(self, other: "Segment") -> bool:
-        """Whether `editcap` could be why it differs from one whose first packet is near its own."""
-        both = self.census, other.census
-        is_changeable = any(
-            one.rewritten or one.near_heads or one.changeable or one.first_untimed for one in both
-        )
-        may_wrap = any(hour.last_s >= PCAP_END_S for one in both for hour in one.hours[-1:])
-        return is_changeable or self.is_dated_1970 or may_wrap or self.head != other.head
-
-    def forms_like(self, other: "Segment") -> list[tuple[bool, bool]]:
-        """Return whether this and the other are rewritten, for each way in which they begin alike."""
-
-        def beginning(one: Segment, rewritten: bool) -> tuple[bytes, bytes]:
-            return (one.copy_head, one.copy_start) if rewritten else (one.head, one.start)
-
-        def is_alike(own_rewritten: bool, other_rewritten: bool) -> bool:
-            head, start = beginning(self, own_rewritten)
-            other_head, other_start = beginning(other, other_rewritten)
-            return head == other_head and (not start or other_start in (start, b""))
-
-        forms = [(False, False)] + [(True, False)] * self.has_rewritten_copy
-        return [form for form in forms + [(False, True)] * other.has_rewritten_copy if is_alike(*form)]
+    def begins_like(self, other: "Segment") -> bool:
+        """Whether they may share a beginning, as far as their first packet and their `start` show."""
+        return self.head == other.head and (not self.start or other.start in (self.start, b""))
 
     @property
     def origin(self) -> str:
@@ -220,7 +152,7 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
 
     def expired(self) -> "Segment":
         """Return what is remembered of a capture that is no longer kept."""
-        packed = pack([replace(piece, leaves=(), carry=None) for piece in self.pieces])
+        packed = pack([replace(piece, leaves=(), carry=None) for piece in self.pieces], self.census.sample)
         return replace(self, packed=packed, trimmed=(), stored=None, path=None)
 
     def within(self, day: str) -> "Segment":
@@ -234,7 +166,7 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     def _part(self, day: str) -> "Segment":
         return replace(
             self,
-            packed=pack([piece.within(day) for piece in self.pieces]),
+            packed=pack([piece.within(day) for piece in self.pieces], self.census.sample),
             trimmed=tuple(piece.within(day) for piece in self.trimmed),
         )
 

@@ -12,6 +12,7 @@ from msgspec import DecodeError, Meta, Raw, Struct, msgpack
 from msgspec.structs import replace
 
 from hypersum.capture.census import HourCount, PieceCensus
+from hypersum.capture.sample import Sample, joined
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.periods import DAY_S, start_s
 
@@ -112,7 +113,8 @@ class PackedPieces(Struct, frozen=True, array_like=True, gc=False):
     data: bytes
 
 
-def pack(pieces: Sequence[Piece]) -> PackedPieces:
+def pack(pieces: Sequence[Piece], sample: Sample | None = None) -> PackedPieces:
+    """Only the sum keeps marks, so pieces that have been packed before need its `sample`."""
     each = [piece.census for piece in pieces]
     census = PieceCensus(
         first=each[0].first,
@@ -127,17 +129,18 @@ def pack(pieces: Sequence[Piece]) -> PackedPieces:
         rule=each[-1].rule,
         left_over=each[-1].left_over,
         sure=each[-1].sure,
-        rewritten=each[-1].rewritten,
-        rewritten_head=b"".join(one.rewritten_head for one in each),
-        rewritten_start=b"".join(one.rewritten_start for one in each),
-        near_heads=tuple(head for one in each for head in one.near_heads),
         before_last=each[-1].before_last,
-        changeable=any(one.changeable for one in each),
-        first_untimed=next((one.first_untimed for one in each if one.first_untimed), 0),
-        start_frames=sum(one.start_frames for one in each) % 2**64,
+        sample=sample or joined([one.sample for one in each]),
+        first_at_midnight=next((one.first_at_midnight for one in each if one.first_at_midnight), 0),
     )
     rules = tuple(sorted({one.rule for one in each if one.hours}))
-    return PackedPieces(census, rules, zlib.compress(msgpack.encode(pieces), 1))
+    return PackedPieces(census, rules, zlib.compress(msgpack.encode(list(map(_unmarked, pieces))), 1))
+
+
+def _unmarked(piece: Piece) -> Piece:
+    if not (sample := piece.census.sample):
+        return piece
+    return replace(piece, census=replace(piece.census, sample=replace(sample, marks=None)))
 
 
 def _inflate(data: bytes, most: int) -> bytes:
@@ -177,9 +180,9 @@ def quoted_bytes(packed: PackedPieces) -> int:
 
 def join_hours(hours: Iterable[HourCount]) -> tuple[HourCount, ...]:
     """Add up the counts of neighbouring pieces, which come in the capture's order."""
-    joined: dict[int, HourCount] = {}
+    sums: dict[int, HourCount] = {}
     for hour in hours:
-        if before := joined.get(hour.epoch_hour):
+        if before := sums.get(hour.epoch_hour):
             *earlier, (lo, hi) = before.windows
             (next_lo, next_hi), *later = hour.windows
             middle = [(lo, next_hi)] if next_lo <= hi else [(lo, hi), (next_lo, next_hi)]
@@ -191,5 +194,5 @@ def join_hours(hours: Iterable[HourCount]) -> tuple[HourCount, ...]:
                 min(before.first_s, hour.first_s),
                 max(before.last_s, hour.last_s),
             )
-        joined[hour.epoch_hour] = hour
-    return tuple(hour for _, hour in sorted(joined.items()))
+        sums[hour.epoch_hour] = hour
+    return tuple(hour for _, hour in sorted(sums.items()))

@@ -155,7 +155,7 @@ class AskForRoom(Call[str], frozen=True):
     leaf_bytes: _Size
     held_by: Name | None  # The node that must also hold all of it, as its sender.
     days: Annotated[tuple[Day, ...], Meta(max_length=400)]
-    keys: tuple[_Key, _Key]  # Its own, and that of a copy by `editcap`. The rest is as in a `Segment` too.
+    key: _Key  # This and the rest are as in a `Segment`.
     head: _Digest
     start: _Digest
     end: _Size

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from msgspec import Struct
 
 from hypersum.capture.census import COUNTING_RULE
+from hypersum.capture.sample import Query
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import Parent, Segment
 from hypersum.plan.stored import Piece, Ref, Stored, Stripe
@@ -299,7 +300,12 @@ class CountPieces(Call[list[Counted]], frozen=True):
 class FindIdentities(Call[list[bytes]], frozen=True):
     source: PieceSource
     after: tuple[int, ...]
-    rewritten: bool = False
+
+
+class SearchPiece(Call[bytes], frozen=True):
+    source: PieceSource
+    query: Query
+    is_ordered: bool
 
 
 class HasBlobs(Call[bool], frozen=True):

@@ -116,6 +116,7 @@ class PutFile(PathHead, frozen=True):
     name: Name
     size: Annotated[int, Meta(ge=0, le=MAX_SHARD_BYTES)]
     parent: Parent | None
+    separate: bool = False
 
 
 class PutShard(PathHead, frozen=True):
@@ -194,6 +195,7 @@ class EndUpload(Call[Ending], frozen=True):
     stripes: tuple[tuple[tuple[str, bytes], ...], ...]  # Each shard's slot, and what its node replied.
     counts: tuple[bytes, ...]
     parent: Parent | None = None
+    separate: bool = False  # Take it even if it shares packets with other captures.
 
 
 class SendBundle(Call[list[Ack | None]], frozen=True):

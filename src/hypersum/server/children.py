@@ -40,7 +40,7 @@ from hypersum.store.source import Scanner
 log = logging.getLogger(__name__)
 
 # Each of these goes to the least busy child.
-JOBS = messages.Add, messages.CountStored, messages.FindIdentities
+JOBS = messages.Add, messages.CountStored, messages.FindIdentities, messages.SearchPiece
 # These stay in the child that has their connection.
 LOCAL = (
     messages.Read,

@@ -174,6 +174,7 @@ class Node:
                 messages.HelpCount: self.pieces.on_help_count,
                 messages.CountPieces: self.pieces.on_count_pieces,
                 messages.FindIdentities: self.pieces.on_find_identities,
+                messages.SearchPiece: self.pieces.on_search_piece,
                 messages.HasBlobs: self.pieces.on_has_blobs,
                 messages.ListFolders: lambda _: asyncio.to_thread(self.blobs.folders),
                 messages.Inventory: lambda call: asyncio.to_thread(self.blobs.inventory, call.folder),

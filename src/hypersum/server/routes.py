@@ -298,11 +298,18 @@ class Routes:
     async def _upload(self, request: web.Request) -> web.Response:
         tap, name = (msgspec.convert(request.match_info[part], api.Name) for part in ("tap", "file"))
         self._check_tap(request, tap)
+        if (separate := request.query.get("separate", "false")) not in ("true", "false"):
+            raise HypersumError("give separate=true or separate=false, or neither")
         door.require_timely(request)
         request[_SHARE].cover(budget.stream_bytes(request.content_length, budget.FILE_BYTES))
         try:
             upload = partial(
-                self._node.ingest.upload, tap, name, size=request.content_length, grant=_grant(request)
+                self._node.ingest.upload,
+                tap,
+                name,
+                size=request.content_length,
+                grant=_grant(request),
+                separate=separate == "true",
             )
             return unpooled_if_large(request, _json(await unless_stripped(upload, request.content.readany)))
         except Refused as error:

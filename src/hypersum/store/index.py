@@ -7,7 +7,7 @@ before it is committed.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from itertools import accumulate
 
@@ -162,7 +162,11 @@ class DayIndex:
                 self.edits[name] += 1
 
     async def offer(
-        self, offer: Offer, check: Callable[[], None] = lambda: None, now_s: float = 0
+        self,
+        offer: Offer,
+        check: Callable[[], None] = lambda: None,
+        now_s: float = 0,
+        listed_taps: Collection[str] = (),
     ) -> Verdict:
         """Record a segment if its days take it. `check` may refuse it at the moment of decision.
 
@@ -170,17 +174,22 @@ class DayIndex:
         """
         parts = {name: own async for name, own in paced(offer.segment.by_day(), stride=DAYS_A_TURN)}
         names = list(parts)
-        known = (
-            name for name in (*offer.chain_days, *offer.copy_days) if name in self.days
-        )  # A tap may name any.
-        wanted = dict.fromkeys((*names, *known))
-        while missing := [name for name in wanted if name not in self._ledgers]:
+
+        def wanted() -> dict[str, None]:
+            neighbours = (other for name in names for other in self.day(name).neighbours)
+            known = (
+                name for name in (*offer.chain_days, *neighbours) if name in self.days
+            )  # A tap may name any.
+            return dict.fromkeys((*names, *known))
+
+        while missing := [name for name in wanted() if name not in self._ledgers]:
             await asyncio.gather(*map(self.ledger, missing))
         check()
         require_parent(offer, self._ledgers)
         days = {name: (self.day(name), self._ledgers[name], own) for name, own in parts.items()}
-        further = [(self.day(name), self._ledgers.get(name, Ledger())) for name in offer.copy_days]
-        decision, puts = judge(offer, days, self.commits.head.commit + 1, further), dict[str, object]()
+        around = {name: (self.day(name), self._ledgers[name]) for name in wanted()}
+        decision = judge(offer, days, self.commits.head.commit + 1, listed_taps, around)
+        puts = dict[str, object]()
         written = [self._split(self.day(name))[0] for name in decision.receipts]
         changed = decision.receipts, decision.relocations, written
         if sum(len(records.encode(one)) for one in changed) > MAX_OFFER_BYTES:
@@ -247,12 +256,15 @@ class DayIndex:
         self.put(day, [layout.resent_key(name, one.indexes[-1] + 1) for one in compactions])
 
     def delete(self, name: str) -> None:
-        """Leave the tombstone, the last version's number and, if its ledger is loaded, each tap's loss."""
+        """Leave the tombstone, the last version's number and, if its ledger is loaded, what went with it."""
         before, lost = self.day(name), None
         if (ledger := self.loaded(name)) and (before.lost is not None or not before.deleted):
             lost = lost_with(before.lost or {}, ledger.receipts)
         epoch = max(self.commits.head.commit + 1, before.deleted) + 1  # Above that of each of its receipts.
-        day = self.days[name] = Day(name, last_version=before.last_version, deleted=epoch, lost=lost)
+        others = (other for receipt in (ledger.receipts if ledger else ()) for other in receipt.other_days)
+        neighbours = tuple(sorted({*before.neighbours, *others}))
+        day = Day(name, last_version=before.last_version, deleted=epoch, lost=lost, neighbours=neighbours)
+        self.days[name] = day
         self.edits[name] += 1
         self.evict(name)
         self._superseded.pop(name, None)

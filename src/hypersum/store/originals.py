@@ -11,10 +11,12 @@ from typing import BinaryIO, cast
 from msgspec.structs import replace
 from xxhash import xxh3_128
 
-from hypersum.capture.census import WINDOW_PACKETS, Leaf
+from hypersum.capture.census import SHARED_START, WINDOW_PACKETS, Leaf
 from hypersum.capture.cursor import Cursor
 from hypersum.capture.old_digest import read_prefix
 from hypersum.capture.pieces import beginning, count_piece, identities
+from hypersum.capture.sample import Query
+from hypersum.capture.searching import search
 from hypersum.errors import InvariantError, NotFound, Refused
 from hypersum.plan.receipt import Recount, Segment
 from hypersum.plan.stored import Piece
@@ -30,6 +32,9 @@ class _Start(io.RawIOBase):
 
     def readable(self) -> bool:
         return True
+
+    def fileno(self) -> int:
+        return self._file.fileno()
 
     def readinto(self, buffer: memoryview) -> int:  # type: ignore[override]
         size = os.readv(self._file.fileno(), [memoryview(buffer)[: self._left]])
@@ -104,23 +109,38 @@ def _changed(segment: Segment) -> NotFound:
     return NotFound(f"{segment.origin} has changed since `build` read it")
 
 
-def identities_of(segment: Segment, after: Sequence[int], rewritten: bool = False) -> list[bytes]:
+def identities_of(segment: Segment, after: Sequence[int]) -> list[bytes]:
     """Raises NotFound unless the file still holds all the segment's packets, and so vouches for these."""
     counts, carry = sorted({*after, segment.end}), beginning(segment.census.rule)
     with _reading(segment) as file:
         if segment.old:
             return []
         try:
-            found = dict(
-                zip(
-                    counts, identities(file, carry, last=True, after=counts, rewritten=rewritten), strict=True
-                )
-            )
+            found = dict(zip(counts, identities(file, carry, last=True, after=counts), strict=True))
         except (InvariantError, ValueError):  # It ends too early.
             raise _changed(segment) from None
-    if found[segment.end] != (segment.census.rewritten * rewritten or segment.identity):
+    if found[segment.end] != segment.identity:
         raise _changed(segment)
     return [found[count] for count in after]
+
+
+def search_original(segment: Segment, query: Query) -> bytes:
+    """Raises NotFound unless the file still begins as it did. To check it all would cost a reading."""
+    carry, sample = beginning(segment.census.rule), segment.census.sample
+    count, identity = (SHARED_START, segment.start) if segment.start else (1, segment.head)
+    with _reading(segment) as file:
+        try:
+            if not segment.old and identities(file, carry, last=True, after=[count]) != [identity]:
+                raise _changed(segment)
+        except (InvariantError, ValueError):  # It ends too early.
+            raise _changed(segment) from None
+        if (
+            not (segment.old or segment.in_longer)
+            and os.fstat(file.fileno()).st_size < segment.pieces[0].size
+        ):
+            raise _changed(segment)
+    with _reading(segment) as file:
+        return search(file, carry, query, last=True, is_ordered=bool(sample and sample.is_ordered))
 
 
 def count_again(

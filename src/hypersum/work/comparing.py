@@ -5,33 +5,27 @@ The identities at pieces' ends are stored. Any other costs reading one piece, wh
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
+from operator import eq
 
+from hypersum.capture.old_digest import digest_prefix
 from hypersum.capture.pieces import SHARED_START
-from hypersum.errors import NotFound, Refused
-from hypersum.plan.manifest import Part
+from hypersum.errors import NotFound
 from hypersum.plan.receipt import Comparison, Segment
-from hypersum.work.old_copies import compare_with_old
+from hypersum.plan.sharing import uncomparable
 from hypersum.work.pieces import Pieces
-from hypersum.work.rewritten_copies import SHIFT
 from hypersum.work.site import all_of
 
 PROBES = 1024  # In one reading of a piece. Two readings find the fork among a million packets.
 
 
 class _Identities:
-    """Those of one segment, by packet count. The `rewritten` are those of its copy by `editcap`."""
+    """Those of one segment, by packet count."""
 
-    def __init__(self, pieces: Pieces, segment: Segment, *, rewritten: bool = False) -> None:
-        self._read = partial(pieces.identities, rewritten=True) if rewritten else pieces.identities
-        self.segment = segment
+    def __init__(self, pieces: Pieces, segment: Segment) -> None:
+        self._read, self.segment = pieces.identities, segment
         self.ends = [piece.census.end for piece in segment.pieces]
-        if rewritten:
-            self._known = {1: segment.copy_head, segment.end: segment.census.rewritten}
-            if segment.start:
-                self._known[SHARED_START] = segment.copy_start
-            return
         self._known = {piece.census.end: piece.census.identity for piece in segment.pieces}
         self._known[1] = segment.head
         if segment.start:
@@ -54,70 +48,52 @@ class _Identities:
 
 
 async def compare(
-    pieces: Pieces, segment: Segment, relatives: Sequence[Segment], matrices: Mapping[str, Part] | None = None
+    pieces: Pieces, segment: Segment, relatives: Sequence[Segment], *, separate: bool = False
 ) -> list[Comparison]:
-    """Raises Refused if that needs the bytes of a relative that are gone."""
+    """Raises Refused if that needs a relative's bytes which are gone, unless it is `separate`."""
     own, kept = _Identities(pieces, segment), [other for other in relatives if not other.old]
     # A finished file may meet hundreds of its own live appends, and each of its pieces is read once.
     await own.after(min(segment.end, other.end) for other in kept)
-    facts = await compare_with_old(
-        pieces, segment, [other for other in relatives if other.old], matrices or {}
-    )
-    for other in kept:
+    facts = []
+    for other in relatives:
         try:
-            facts.append(await _compare(pieces, own, other))
+            if other.old:
+                shared = await _shared_with_old(pieces, segment, other)
+            else:
+                shared = await _shared(own, _Identities(pieces, other))
         except NotFound as error:
-            if fact := await _inferred(own, other, kept):
-                facts.append(fact)
-                continue
-            # So short a file is either a beginning of the other, or counts whole.
-            advice = f". If it is another capture, {SHIFT}" if segment.end < SHARED_START else ""
-            raise Refused(
-                f"it starts like {other.name} (receipt {other.id}), which is no longer kept to compare "
-                f"with: if it is an early copy of that file, it has been counted already{advice}"
-            ) from error
+            if not (shared := await _inferred(own, other, kept)) and not separate:
+                raise uncomparable(other, "starts like") from error
+        facts.append(Comparison(other.key, shared))
     return facts
 
 
-async def _inferred(own: _Identities, other: Segment, relatives: Sequence[Segment]) -> Comparison | None:
+async def _shared_with_old(pieces: Pieces, segment: Segment, other: Segment) -> int:
+    """Format 1 left only a digest of bytes, which can prove just that they all begin the upload."""
+    assert other.old
+    if await pieces.read(segment, partial(digest_prefix, size=other.old.size)) != other.old.digest:
+        raise NotFound(f"an earlier release knew {other.origin} only by its bytes")
+    return min(segment.end, other.end)
+
+
+async def _inferred(own: _Identities, other: Segment, relatives: Sequence[Segment]) -> int:
     """Return what the other shares with it, if a stored comparison with one of its beginnings shows that."""
     segment = own.segment
-    has_one_form = not (segment.has_rewritten_copy or other.has_rewritten_copy)
-    for part in relatives:
+    for part in () if other.old else relatives:
         if part.end > segment.end or await own.after([part.end]) != [part.identity]:
             continue
         for one, key in (other, part.key), (part, other.key):
             for fact in (fact for fact in one.comparisons if fact.other == key and not fact.rewritten):
-                if fact.shared == segment.end or (has_one_form and segment.first < fact.shared < part.end):
-                    return Comparison(other.key, fact.shared)
-    return None
+                if fact.shared == segment.end or segment.first < fact.shared < part.end:
+                    return fact.shared
+    return 0
 
 
-async def _compare(pieces: Pieces, own: _Identities, other: Segment) -> Comparison:
-    """One may be a part of the copy that `editcap` makes of the other, so they agree if any forms do."""
-    segment = own.segment
-    if not (forms := segment.forms_like(other)):
-        return Comparison(other.key, 0)
-    ours = own, _Identities(pieces, segment, rewritten=True)
-    theirs = _Identities(pieces, other), _Identities(pieces, other, rewritten=True)
-    pairs = [(ours[a], theirs[b]) for a, b in forms]
-    if not (same := await _shared(pairs)):
-        return Comparison(other.key, 0)
-    # If the plain forms begin alike, the search has read these identities already.
-    is_plain = forms[0] == (False, False) and await own.after([same]) == await theirs[0].after([same])
-    return Comparison(other.key, same, rewritten=not is_plain)
-
-
-async def _shared(pairs: Sequence[tuple[_Identities, _Identities]]) -> int:
-    own, theirs = pairs[0]
+async def _shared(own: _Identities, theirs: _Identities) -> int:
     segment, other = own.segment, theirs.segment
 
     async def agree(counts: Sequence[int]) -> list[bool]:
-        left = list(counts)
-        for a, b in pairs:
-            found = zip(left, *await all_of([a.after(left), b.after(left)]), strict=True)
-            left = [count for count, one, another in found if one != another]
-        return [not left or count < left[0] for count in counts]
+        return list(map(eq, *await all_of([own.after(counts), theirs.after(counts)])))
 
     same, differ = max(SHARED_START, segment.first, other.first), min(segment.end, other.end)
     if await agree([differ]) == [True]:

@@ -26,6 +26,7 @@ from msgspec.structs import replace
 
 from hypersum.capture.old_digest import digest_all
 from hypersum.capture.pieces import count_piece
+from hypersum.capture.sample import Query
 from hypersum.capture.writers import Overwritten, State
 from hypersum.errors import HypersumError, NotFound, Refused
 from hypersum.plan import records
@@ -37,7 +38,7 @@ from hypersum.store import durable
 from hypersum.store.blob_names import new_owner
 from hypersum.store.blobs import Blobs
 from hypersum.store.format1 import OldReceipt
-from hypersum.store.originals import count_again, identities_of, open_original, start_of
+from hypersum.store.originals import count_again, identities_of, open_original, search_original, start_of
 from hypersum.work.adding import perform
 from hypersum.work.pieces import Packer, Recount
 from hypersum.work.site import all_of
@@ -116,10 +117,11 @@ class Crew(_WorkerSite):
         await self._sync_leaves(filter(None, pieces))
         return pieces
 
-    async def identities(
-        self, segment: Segment, index: int, after: Sequence[int], rewritten: bool = False
-    ) -> list[bytes]:
-        return await self._run(partial(identities_of, segment, after, rewritten))
+    async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:
+        return await self._run(partial(identities_of, segment, after))
+
+    async def search(self, segment: Segment, index: int, query: Query) -> bytes:
+        return await self._run(partial(search_original, segment, query))
 
     async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
         with open_original(segment) as file:

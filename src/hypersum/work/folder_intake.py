@@ -5,11 +5,11 @@ from typing import BinaryIO, TypeVar
 
 from msgspec.structs import replace
 
+from hypersum.capture.sample import Query
 from hypersum.plan.admission import Offer
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Ack, Recount, Segment
-from hypersum.plan.stored import Piece, Ref
+from hypersum.plan.stored import Piece
 from hypersum.store.blob_names import new_owner
 from hypersum.store.index import DayIndex
 from hypersum.work.crew import Crew
@@ -18,9 +18,9 @@ from hypersum.work.intake import admit
 T = TypeVar("T")
 
 
-async def take_in(segment: Segment, crew: Crew, index: DayIndex, *, lasts: bool) -> Ack:
+async def take_in(segment: Segment, crew: Crew, index: DayIndex, *, lasts: bool, separate: bool) -> Ack:
     """A pipe's copy doesn't last, so it never takes the place of an earlier reading."""
-    ack = await admit(segment, _Reading(segment, crew, lasts), index.offer)
+    ack = await admit(segment, _Reading(segment, crew, lasts), index.offer, separate=separate)
     for day in ack.days if lasts else ():
         await _adopt_beginnings(segment, day, crew, index)
     return ack
@@ -35,19 +35,14 @@ class _Reading:
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
         return await self._crew.count(jobs, prefix)
 
-    async def identities(
-        self, segment: Segment, index: int, after: Sequence[int], rewritten: bool = False
-    ) -> list[bytes]:
-        return await self._crew.identities(segment, index, after, rewritten)
+    async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:
+        return await self._crew.identities(segment, index, after)
+
+    async def search(self, segment: Segment, index: int, query: Query) -> bytes:
+        return await self._crew.search(segment, index, query)
 
     async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
         return await self._crew.read(segment, reader)
-
-    async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
-        return await self._crew.slice(ref, lo, hi)
-
-    async def part(self, part: Part) -> bytes:
-        return await self._crew.part(part)
 
     async def is_whole(self, segment: Segment) -> bool:
         """An earlier reading gives way to one of the same path, and otherwise only if its file has gone."""
@@ -67,6 +62,7 @@ async def _adopt_beginnings(segment: Segment, day: str, crew: Crew, index: DayIn
     """What was read while the file grew lies in this one, if it has been moved or compressed since."""
     ledger, has_only_grown = await index.ledger(day), False
     facts = _old_beginnings(segment, ledger) | dict(ledger.shared_with(segment.key))
+    own = [ledger.receipts[at].segment for at in ledger.family(segment.head)]
     for key, shared in sorted(facts.items(), key=lambda fact: -fact[1]):
         at = ledger.index_of(key)
         assert at is not None
@@ -80,8 +76,8 @@ async def _adopt_beginnings(segment: Segment, day: str, crew: Crew, index: DayIn
         moved = replace(early, upload=new_owner(0), path=segment.path, in_longer=not early.old)
         if early.old and not (early.path and await crew.is_whole(moved)):  # It is known by its bytes.
             continue
-        is_either_form = not early.old and (early.has_rewritten_copy or segment.has_rewritten_copy)
-        if is_either_form and await crew.identities(segment, 0, [shared]) != [early.identity]:
-            continue
-        # It is equal to a receipt, so it isn't compared with those of format 1, and any `old_start` will do.
-        await index.offer(Offer(moved, whole={early.upload: False}, old_start=(b"", 0, ())))
+        is_rewritten = any(fact.rewritten for one in (early, *own) for fact in one.comparisons)
+        if is_rewritten and not early.old and await crew.identities(segment, 0, [shared]) != [early.identity]:
+            continue  # Release 0.6.0 also took some copies with other identities for beginnings.
+        # It is equal to a receipt, so it isn't compared with those of format 1, and any `old_head` will do.
+        await index.offer(Offer(moved, whole={early.upload: False}, old_head=b""))

@@ -7,8 +7,8 @@ from typing import BinaryIO, Protocol, TypeVar
 
 from hypersum.capture.census import COUNTING_RULE, Leaf
 from hypersum.capture.pieces import beginning, resumed
+from hypersum.capture.sample import Query
 from hypersum.errors import Unavailable
-from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Parent, Recount, Segment
 from hypersum.plan.stored import LeafEntry, Piece, Ref
 
@@ -45,24 +45,20 @@ class Pieces(Protocol):
         prefix they are dropped. The pieces have the hours of all their days.
         """
 
-    async def identities(
-        self, segment: Segment, index: int, after: Sequence[int], rewritten: bool = False
-    ) -> list[bytes]:
+    async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:
         """Return the identity after each of these packet counts, which lie in one piece.
 
         Raises NotFound if its bytes are gone for good, and Unavailable if they may yet come back.
         """
+
+    async def search(self, segment: Segment, index: int, query: Query) -> bytes:
+        """Return the marks that a query asks for of one piece. Raises as `identities` does."""
 
     async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
         """Run a blocking function on a whole capture, as it was sent."""
 
     async def is_whole(self, segment: Segment) -> bool:
         """Whether every copy or shard of it is there now."""
-
-    async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
-        """As of a `Site`, like `part`. Of some captures only the published cells are left."""
-
-    async def part(self, part: Part) -> bytes: ...
 
 
 async def sums_before(pieces: Pieces, segment: Segment, end: int) -> dict[int, tuple[int, int]]:

@@ -1,0 +1,55 @@
+# Files that share packets
+
+## The problem
+
+A `mergecap` of twelve rotated files, left beside them, gave 6,900 packets for 3,600 with status 0. Parts by `editcap -c` gave 6,200, and a snapped copy 7,200.
+Only equal identities and shared beginnings counted once. Meanwhile about 700 lines [modelled `editcap`](rewritten-copies.md) through eight generations of rounding, and still left [P6](bugs/P6.md), [P123](bugs/P123.md), [J10](bugs/J10.md) and [P182](bugs/P182.md).
+
+## The rule
+
+Identities and shared beginnings count once, as before. Any other upload is compared with each receipt of its time, and is refused if they share packets or can't be compared. `--separate` overrides that, and two listed taps aren't compared.
+
+**Only a person can decide.** Two generations of a file in binary times, both saved as pcap, are byte for byte what two taps a microsecond apart would write. A part from the middle of an expired file is what a second tap would send.
+The upload and all that is stored are the same in both readings, so any rule gives both one answer. Refusing is the safe one, since the tap keeps the file.
+
+The coordinator judges and records in one step, and asks again about any receipt that came during a reading. So of copies that arrive together, one counts.
+
+## How to compare
+
+| Design | Verdict |
+| --- | --- |
+| Read the two files, and look for the later one's first 100 packets | Exact, and needs no new field. But a file of 16 staggered threads meets 30 others, and nothing can be compared with an expired file. It is the `unsampled` column below, and is what receipts of earlier releases get |
+| A hash of the first 100 frames | It finds conversions, but no merge, part or filter |
+| A sample alone | Of a merge of 288 files, 64 marks fall in at most 64 of them. If the merge came first, the other parts would count twice |
+| The lowest hash of each second | It finds parts but no narrow filter, and grows with a file's duration. Not built |
+| **A sample, and a reading where that says nothing** | Chosen |
+
+A packet's rank is a hash of its IP header and its second, which every countable copy keeps. A receipt keeps the 64 lowest, 1,280 bytes, and so knows about every packet below its last mark.
+A file r times smaller than another has no mark below the other's last by a chance of e^(-64/r): 0.2% at 10, and 53% at 100. Then its two earliest marks are sought in the other, which is read only up to their time if it is in order. Only if one is there are the rest sought.
+Rotations don't overlap by the microsecond, so they are never compared.
+
+FIGURES
+
+## Wrong guesses
+
+- **"The same bytes within a second" is the same packet.** Keepalives on two interfaces, or a flood dealt to threads in turn, then refuse ordinary files. So times must be equal, unless the bytes are rare.
+- **Rare means once in the sample.** A copy in binary times of 300 frames, each 40 times in a second, then counted twice. A repeated frame now also matches at its own index, if it isn't dense and is in no other second.
+- **Any shared packet is enough.** A mirror's duplicates can land in two threads. Three quarters parts those from copies, which have all. It also lets two different filters of one file through.
+- **A grown file is judged whole.** It was then refused for an expired file that only its counted part overlapped.
+- **The packet at which two files part can be ignored,** as one that a cut has spoiled. A copy dates an untimed packet 1970, so if that is the last of a file, the two must have the same days.
+
+## Deleted days
+
+A copy may date a packet in another day, which outlives a deletion of the common one. The deleted day could keep each shared file's sample, but its record is rewritten with every receipt.
+So it keeps only the names of its neighbours, whose receipts have those samples anyway. Deleting a neighbour then ends the memory by itself.
+
+## Midnight
+
+Counting rules 1 and 2 dated 23:59:59 and 1,000,000 µs before midnight. Five functions compared sums to find that, and left [P129](bugs/P129.md) and [O181](bugs/O181.md). One of them went by the text of a stored message.
+Now the walk notes a packet at exactly midnight, and one function refuses to fill one side while the other has an old receipt of it. A sound file has such a packet on 1.7% of midnights at 17,000 packets a second (computed), which is half of all midnights with 40 taps.
+So the very file that the other day has is let through if its sum there is today's.
+
+## What still counts twice
+
+[Captures](../docs/captures.md#shared-packets) lists the limits. 0.6.0 knew two of those copies: one with changed times and under eight packets, and two forms that part after less than three quarters.
+A file whose last packet is the first that a conversion changes passes for one that a cut has spoiled, so that one packet counts in both.

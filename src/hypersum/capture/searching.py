@@ -1,0 +1,42 @@
+"""Reads a piece for the packets that its sample can't speak for."""
+
+from collections import Counter
+
+import numpy as np
+
+from hypersum.capture.census import WINDOW_PACKETS
+from hypersum.capture.compression import Stream
+from hypersum.capture.cursor import Cursor
+from hypersum.capture.sample import MARK, SAMPLE_MARKS, US, Mark, Query, packed_marks, read_marks
+from hypersum.capture.window import Sampler
+
+_MARK = np.dtype([("rank", "<u4"), ("content", "<u4"), ("number", "<u4"), ("time_us", "<u8")])
+assert _MARK.itemsize == MARK.size
+
+
+def search(stream: Stream, carry: bytes | None, query: Query, *, last: bool, is_ordered: bool) -> bytes:
+    """Return the marks that the query asks for. A piece that `is_ordered` is read only up to its time."""
+    probes = np.frombuffer(query.probes, _MARK)
+    most_rank = int(probes["rank"].max()) if len(probes) else 2**32 - 1
+    sampler = Sampler(WINDOW_PACKETS + 1, most_rank, (query.first_us, query.last_us))
+    cursor, found = Cursor(stream, carry, last=last, sampler=sampler), list[Mark]()
+    numbers, taken = set(probes["number"].tolist()), Counter[int]()
+    orders = {mark.order for mark in read_marks(query.probes)}
+    while cursor.step(WINDOW_PACKETS):
+        marks = np.frombuffer(sampler.marks, _MARK)
+        marks = marks[marks["number"] >= query.first]
+        sampler.clear()
+        if not len(probes):
+            found += read_marks(marks[: SAMPLE_MARKS - len(found)].tobytes())
+            if len(found) == SAMPLE_MARKS:
+                break
+        is_alike = np.isin(marks["content"], probes["content"]) | np.isin(marks["time_us"], probes["time_us"])
+        for mark in read_marks(marks[is_alike & np.isin(marks["rank"], probes["rank"])].tobytes()):
+            # Two of a kind show that it repeats, and a flood has millions.
+            if mark.order in orders or mark.number in numbers or taken[mark.content] < 2:
+                orders.discard(mark.order)
+                taken[mark.content] += 1
+                found.append(mark)
+        if is_ordered and cursor.window.latest_s >= query.last_us // US + 2:
+            break
+    return packed_marks(found)

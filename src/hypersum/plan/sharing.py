@@ -1,0 +1,162 @@
+"""Whether an upload repeats packets of a receipt, other than in a beginning that they share.
+
+    Two captures share packets if, in the time that both cover, the other has three quarters of one's.
+
+So it is with any part, merge, filtered copy or conversion, and not with two threads or two links, even if
+those have some frames in common. Their samples nearly always decide. What they leave open is a `Search`,
+for which a node reads the captures. See journal/shared-packets.md.
+"""
+
+from collections.abc import Iterator, Sequence
+
+from msgspec import Struct
+
+from hypersum.capture.census import SHARED_START, PieceCensus
+from hypersum.capture.sample import MARK, US, Mark, Sample, read_marks
+from hypersum.errors import Refused
+from hypersum.plan.ledger import ROTATION_S
+from hypersum.plan.receipt import Receipt, Segment
+
+SHARE = 3 / 4
+ENOUGH_MARKS = 8  # Fewer may agree by chance.
+MIRRORED = 2  # A mirror may give a packet so many times in a row.
+SEPARATE = "If they are separate observations, give --separate"
+
+
+class Search(Struct, frozen=True):
+    """Find out whether the packets that one of two captures has in some time are in the other."""
+
+    other: Segment
+    is_of_upload: bool  # Whether those are the upload's packets, and not the other's.
+    first_us: int
+    last_us: int
+    own_first: int  # In each of the two, the packets before this index are accounted for.
+    other_first: int
+    least: int  # Fewer packets than this show nothing.
+
+
+class MayRepeat(Refused):
+    """It has packets that have been counted, or may have."""
+
+
+def refusal(other: Segment) -> Refused:
+    return MayRepeat(
+        f"it shares packets with {other.origin} (receipt {other.id}), which has been counted: leave it out "
+        f"if it is a merge, a part or a converted copy. {SEPARATE}"
+    )
+
+
+def uncomparable(other: Segment, likeness: str) -> Refused:
+    return MayRepeat(
+        f"it {likeness} {other.origin} (receipt {other.id}), which is no longer kept to compare with: "
+        f"if it is a copy of that file, it has been counted already. {SEPARATE}"
+    )
+
+
+def times_us(census: PieceCensus) -> tuple[int, int]:
+    """Return the first and the last time of some packets. The first is the later one if there are none."""
+    if census.sample:
+        return census.sample.first_us, census.sample.last_us
+    return (census.hours[0].first_s * US, (census.hours[-1].last_s + 1) * US - 1) if census.hours else (1, 0)
+
+
+def are_found(search: Search, probes: Sequence[Mark], own: Sequence[Mark], found: Sequence[Mark]) -> bool:
+    """Whether enough of the probes are among the `found`. `own` are all the known marks of their capture.
+
+    A packet is the same if its header and its microsecond are. A conversion may have changed the time within
+    the second. Then its bytes must be rare, unlike a keepalive's or a flood's, and match one packet there.
+    """
+    orders = {mark.order for mark in found}
+
+    def is_moved(probe: Mark) -> bool:
+        ours = [mark for mark in own if mark.content == probe.content]
+        close = sum(abs(mark.number - probe.number) < SHARED_START for mark in ours)
+        if not probe.content or close > MIRRORED or any(mark.rank != probe.rank for mark in ours):
+            return False
+        theirs = [mark.number for mark in found if (mark.rank, mark.content) == (probe.rank, probe.content)]
+        return len(ours) == len(theirs) == 1 or probe.number in theirs
+
+    same = sum(probe.order in orders or (len(probes) >= ENOUGH_MARKS and is_moved(probe)) for probe in probes)
+    return len(probes) >= search.least and same >= SHARE * len(probes)
+
+
+def _ranks(marks: bytes) -> memoryview:
+    return memoryview(marks).cast("I")[:: MARK.size // 4]
+
+
+def _comparable(inner: Sample, outer: Sample, first_us: int, last_us: int) -> Iterator[Mark]:
+    """Yield the marks of one sample in a time that the other would have too, if it had their packets."""
+    assert inner.marks is not None and outer.marks is not None
+    limit = None if outer.is_complete else next(read_marks(outer.marks[-MARK.size :])).order
+    for mark in read_marks(inner.marks):
+        if limit and mark.order >= limit:
+            return
+        if first_us <= mark.time_us <= last_us:
+            yield mark
+
+
+def _decided(search: Search, ours: Sample, theirs: Sample, *, share_ranks: bool) -> bool | None:
+    """Return the answer to a search, or None if the samples don't give it."""
+    inner, outer = (ours, theirs) if search.is_of_upload else (theirs, ours)
+    comparable = _comparable(inner, outer, search.first_us, search.last_us)
+    is_exact = inner.is_complete and outer.is_complete
+    if not share_ranks:
+        return False if is_exact or any(comparable) else None
+    inner_first, outer_first = (search.own_first, search.other_first)[:: 1 if search.is_of_upload else -1]
+    probes = [mark for mark in comparable if mark.number >= inner_first]
+    found = [mark for mark in read_marks(outer.marks or b"") if mark.number >= outer_first]
+    if is_exact or len(probes) >= ENOUGH_MARKS:
+        return are_found(search, probes, list(read_marks(inner.marks or b"")), found)
+    ranks = {mark.rank for mark in found}
+    return False if sum(mark.rank in ranks for mark in probes) < SHARE * len(probes) else None
+
+
+def _days(receipt: Receipt) -> set[str]:
+    parent = receipt.segment.parent
+    return {*receipt.segment.days, *receipt.other_days, *dict(parent.days if parent else ())}
+
+
+def searches(new: Receipt, earlier: Receipt, shared: int) -> list[Search]:
+    """Return what is left to find out before a `new` receipt is added beside an `earlier` one.
+
+    The two begin with the same `shared` packets. Raises Refused if the samples show that they share others.
+    """
+    own, other = new.segment, earlier.segment
+    # The last packet of one may differ because a cut has spoiled it, but that moves it to no other day.
+    if shared and shared + 1 == min(own.end, other.end) and _days(new) != _days(earlier):
+        raise refusal(other)
+    if not new.hours:
+        return []
+    (own_from, own_to), (other_from, other_to) = times_us(own.census), times_us(other.census)
+    if new.first > own.first:  # A file that has grown is judged only by the time that it adds.
+        own_from = max(own_from, new.hours[0].first_s * US)
+    # Of an older receipt only the seconds are known, and its neighbours begin and end in the outer ones.
+    is_vague = not other.census.sample and other_to - other_from < (ROTATION_S + 1) * US
+    if not (other.census.sample or is_vague):
+        other_from, other_to = other_from + US, other_to - US
+    first_us, last_us = max(own_from, other_from), min(own_to, other_to)
+    common_us = last_us - first_us
+    is_mostly_common = 2 * common_us >= own_to - own_from, is_vague or 2 * common_us >= other_to - other_from
+    is_brief = common_us <= ROTATION_S * US and not any(is_mostly_common)  # As between two rotations.
+    if common_us < 0 or (is_brief and not common_us):
+        return []
+    skipped = shared + bool(shared)  # With the packet at which they part.
+    own_first, other_first = max(new.first, skipped), max(other.first, skipped)
+    is_same_file = own.begins_like(other) and (own.first >= other.end or other.first >= own.end)
+    if own_first >= own.end or other_first >= other.end or is_same_file:
+        return []
+    least = ENOUGH_MARKS if is_brief else 1
+    both = [Search(other, side, first_us, last_us, own_first, other_first, least) for side in (True, False)]
+    ours, theirs = own.census.sample, other.census.sample
+    if not (ours and theirs) or ours.marks is None or theirs.marks is None:
+        return [] if is_brief else both
+    share_ranks = not set(_ranks(ours.marks)).isdisjoint(_ranks(theirs.marks))
+    if is_brief and not share_ranks:
+        return []
+    answers = [_decided(search, ours, theirs, share_ranks=share_ranks) for search in both]
+    if any(answers):
+        raise refusal(other)
+    # Without a sign, a short overlap is worth a reading only within one tap, where a writer was restarted.
+    is_suspect = share_ranks or (own.tap == other.tap and answers == [None, None])
+    open_ = zip(both, answers, is_mostly_common, strict=True)
+    return [search for search, answer, mostly in open_ if answer is None and (mostly or is_suspect)]

@@ -1,0 +1,74 @@
+"""Reads two captures, where their samples can't say whether they share packets (`plan/sharing.py`)."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+
+from hypersum.capture.sample import SAMPLE_MARKS, US, Mark, Query, packed_marks, read_marks
+from hypersum.errors import NotFound, Refused
+from hypersum.plan.receipt import Segment
+from hypersum.plan.sharing import ENOUGH_MARKS, Search, are_found, refusal, times_us, uncomparable
+from hypersum.work.pieces import Pieces
+from hypersum.work.site import all_of
+
+SCOUTS = 2  # The earliest probes go first. A copy has them, and anything else is read only that far.
+
+
+async def require_distinct(pieces: Pieces, segment: Segment, searches: Sequence[Search]) -> None:
+    """Raises Refused if the upload shares packets with one of the others, or that one can't be read."""
+    probed = [(search, await _probes(pieces, segment, search)) for search in searches]
+    # A whole file may meet hundreds of appends, and is read once for all their scouts.
+    scouts = defaultdict[str, list[Mark]](list)
+    for search, probes in probed:
+        scouts[search.other.key * search.is_of_upload] += probes[:SCOUTS]
+    ranks: dict[str, set[int]] = {}
+    for search, probes in probed:
+        if (key := search.other.key * search.is_of_upload) not in ranks:
+            ranks[key] = {mark.rank for mark in await _find(pieces, segment, search, scouts[key])}
+        if any(mark.rank in ranks[key] for mark in probes[:SCOUTS]):
+            first = search.other_first if search.is_of_upload else search.own_first
+            found = [mark for mark in await _find(pieces, segment, search, probes) if mark.number >= first]
+            if are_found(search, probes, probes, found):
+                raise refusal(search.other)
+
+
+async def _probes(pieces: Pieces, segment: Segment, search: Search) -> list[Mark]:
+    """Return some of the packets that are sought, the earliest first."""
+    inner, first = (segment, search.own_first) if search.is_of_upload else (search.other, search.other_first)
+    sample, query = inner.census.sample, Query(search.first_us, search.last_us, first)
+    known = read_marks(sample.marks or b"") if sample else ()
+    marks = [
+        mark for mark in known if mark.number >= first and query.first_us <= mark.time_us <= query.last_us
+    ]
+    if len(marks) < ENOUGH_MARKS and not (sample and sample.is_complete):
+        marks = []
+        for index in _pieces_within(inner, query.first_us, query.last_us):
+            if len(marks) < SAMPLE_MARKS and inner.pieces[index].census.end > first:
+                marks += await _read(pieces, inner, index, query, search.other)
+    return sorted(marks, key=lambda mark: mark.time_us)
+
+
+async def _find(pieces: Pieces, segment: Segment, search: Search, probes: Sequence[Mark]) -> list[Mark]:
+    """Return the packets like these of the capture in which they are sought."""
+    outer, seconds = search.other if search.is_of_upload else segment, {mark.time_us // US for mark in probes}
+    if not probes:
+        return []
+    query = Query(min(seconds) * US, (max(seconds) + 1) * US - 1, probes=packed_marks(probes))
+    indexes = {index for at in seconds for index in _pieces_within(outer, at * US, (at + 1) * US - 1)}
+    found = await all_of(_read(pieces, outer, index, query, search.other) for index in sorted(indexes))
+    return [mark for marks in found for mark in marks]
+
+
+def _pieces_within(segment: Segment, first_us: int, last_us: int) -> list[int]:
+    spans = (times_us(piece.census) for piece in segment.pieces)
+    return [index for index, span in enumerate(spans) if max(first_us, span[0]) <= min(last_us, span[1])]
+
+
+async def _read(pieces: Pieces, segment: Segment, index: int, query: Query, other: Segment) -> list[Mark]:
+    try:
+        if not (segment.stored or segment.path):
+            raise NotFound(f"{segment.origin} is no longer kept")
+        return list(read_marks(await pieces.search(segment, index, query)))
+    except (NotFound, Refused) as error:  # This release may refuse a file that format 1 took.
+        if segment is not other:
+            raise
+        raise uncomparable(other, "covers the same time as") from error

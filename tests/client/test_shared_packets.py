@@ -1,0 +1,266 @@
+"""A file that repeats another's packets is refused, and a file that only covers the same time is not."""
+
+import random
+import ssl
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from functools import cache
+from http.client import HTTPSConnection
+from itertools import pairwise
+
+import pytest
+
+from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
+from hypersum.client.cluster import Cluster
+from hypersum.errors import Refused
+from hypersum.periods import start_s
+from tests.capture import forms, wire
+from tests.client.commands import cells_of, run, write
+from tests.client.copies import with_days
+from tests.client.test_identity import way  # noqa: F401
+
+# ruff: noqa: F811
+
+NOON_US = forms.NOON * 10**6
+ARP = wire.Packet(0, forms.MACS + b"\x08\x06" + bytes(28), ("unaddressed", "ethertype-0x0806"))
+KEEPALIVES = [ARP, wire.packet(0), wire.packet(0, pair=("2001:db8::1", "2001:db8::2"))]
+either_rule = pytest.mark.parametrize("rule", [COUNTING_RULE, TRUSTING_RULE], ids=["sampled", "older"])
+
+
+@cache
+def link(count=12_000, seed=0, start_us=NOON_US, span_s=120):
+    return wire.traffic(count, seed=seed, start_us=start_us + seed, step_us=span_s * 10**6 // count)
+
+
+def merged(*files):
+    return sorted(packet for packets in files for packet in packets)
+
+
+def snapped(packets, size):
+    return [
+        packet._replace(frame=packet.frame[:size], wire=packet.wire or len(packet.frame))
+        for packet in packets
+    ]
+
+
+COPIES = {
+    "merged with another link": lambda: merged(link(), link(seed=1)),
+    "joined after another link": lambda: link(seed=1) + link(),
+    "a part": lambda: link()[5000:6000],
+    "a tiny part": lambda: link()[5000:5003],
+    "one packet": lambda: link()[7001:7002],
+    "its second half, and more": lambda: link()[6000:] + link(6000, 2, NOON_US + 120 * 10**6, 60),
+    "its last four seconds, and more": lambda: link()[-400:] + link(12_000, 2, NOON_US + 120 * 10**6),
+    "without its first packets": lambda: link()[10:],
+    "without a later packet": lambda: link()[:500] + link()[501:],
+    "a narrow filter": lambda: link()[7::400],
+    "snapped": lambda: snapped(link(), 54),
+    "sorted otherwise": lambda: sorted(link(), key=lambda packet: packet.frame),
+    "a microsecond later": lambda: [packet._replace(time_us=packet.time_us + 1) for packet in link()],
+}
+
+
+@either_rule
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("name", COPIES)
+def test_a_copy_is_refused_in_either_order_unless_it_is_separate(name, order, rule):
+    async def scenario(days):
+        first, second = [link(), COPIES[name]()][::order]
+        await days.send(wire.pcap(first), rule=rule)
+        for tap in "a" if "seconds" in name else "ab":
+            with pytest.raises(Refused, match=r"shares packets with a/1-0 .*--separate"):
+                await days.send(wire.pcap(second), tap=tap)
+        assert days.total == len(first)
+        for _ in range(2):
+            await days.send(wire.pcap(second), separate=True)
+        assert days.total == len(first) + len(second) - 500 * (name == "without a later packet")
+
+    with_days(scenario)
+
+
+def test_every_part_of_a_merged_file_is_refused_however_small():
+    async def scenario(days):
+        await days.send(wire.pcap(link()), tap="all")
+        for first in range(40, len(link()), 40):
+            with suppress(Refused):
+                await days.send(wire.pcap(link()[first : first + 40]))
+        assert days.total == len(link())
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize(("name", "cause"), [("a part", "shares packets"), ("one packet", "no longer kept")])
+def test_a_copy_is_refused_after_its_original_has_gone(name, cause):
+    async def scenario(days):
+        await days.send(wire.pcap(link()))
+        days.gone |= set(days.files)
+        with pytest.raises(Refused, match=cause):
+            await days.send(wire.pcap(link()[3000:9000] if name == "a part" else COPIES[name]()))
+        await days.send(wire.pcap(link(seed=1)))
+
+    with_days(scenario)
+
+
+def test_only_two_listed_taps_may_see_the_same_packets():
+    async def scenario(days):
+        days.listed_taps = "a", "b"
+        await days.send(wire.pcap(link()))
+        for tap in "ac":
+            with pytest.raises(Refused):
+                await days.send(wire.pcap(link()[10:]), tap=tap)
+        await days.send(wire.pcap(link()[10:]), tap="b")
+        assert days.total == 2 * len(link()) - 10
+
+    with_days(scenario)
+
+
+def test_a_file_may_grow_beside_one_that_shares_only_its_earlier_packets():
+    async def scenario(days):
+        await days.send(wire.pcap(link()[:8000]))
+        await days.send(wire.pcap(link()[1000:7000]), separate=True)
+        days.gone.add("2-0")
+        await days.send(wire.pcap(link()))
+        assert days.total == 18_000
+
+    with_days(scenario)
+
+
+def dealt(packets):
+    return [packets[thread::16] for thread in range(16)]
+
+
+def at_random(frames, count=16_000, span_s=20):
+    rng = random.Random(0)
+    times = sorted(rng.sample(range(NOON_US, NOON_US + span_s * 10**6), count))
+    return [rng.choice(frames)._replace(time_us=time_us) for time_us in times]
+
+
+def steadily(frames, step_us, count=16_000):
+    return [frames[n % len(frames)]._replace(time_us=NOON_US + n * step_us) for n in range(count)]
+
+
+def with_duplicates(files, every):
+    """A mirror gives some packets twice, and the second goes to the next thread."""
+    return [merged(own, before[::every]) for before, own in pairwise([files[-1], *files])]
+
+
+THREADS = {
+    "different packets": lambda: dealt(link()),
+    "a flood at a packet a microsecond": lambda: dealt(steadily(KEEPALIVES[1:2], 1)),
+    "three frames in turn": lambda: dealt(steadily(KEEPALIVES, 997)),
+    "three frames at random": lambda: dealt(at_random(KEEPALIVES)),
+    "the same keepalives on each": lambda: [
+        [packet._replace(time_us=packet.time_us + thread) for packet in steadily(KEEPALIVES, 333_333, 300)]
+        for thread in range(16)
+    ],
+    "snapped at 14 bytes": lambda: dealt(snapped(link(), 14)),
+    "snapped at 34 bytes": lambda: dealt(snapped(at_random(link()[:50]), 34)),
+    "each packet twice": lambda: [merged(own, own) for own in dealt(link())],
+    "some packets in two threads": lambda: with_duplicates(dealt(link()), 4),
+}
+
+
+@pytest.mark.parametrize("as_appends", [False, True])
+@pytest.mark.parametrize("name", THREADS)
+def test_the_threads_of_a_tap_are_taken(name, as_appends):
+    async def scenario(days):
+        files, parents = THREADS[name](), [None] * 16
+        for first, end in pairwise((0, 100, 200, 250, None) if as_appends else (0, None)):
+            for thread, packets in enumerate(files):
+                parents[thread] = await days.send(wire.pcap(packets[first:end]), parents[thread])
+        assert days.total == sum(map(len, files))
+        if name == "different packets":
+            assert not days.searches
+
+    with_days(scenario)
+
+
+@either_rule
+def test_a_quiet_thread_is_taken_beside_a_busy_one(rule):
+    async def scenario(days):
+        await days.send(wire.pcap(link()), rule=rule)
+        await days.send(wire.pcap(link(5, seed=1)))
+        assert days.total == len(link()) + 5 and days.searches
+
+    with_days(scenario)
+
+
+@either_rule
+@pytest.mark.parametrize("frames", [KEEPALIVES[:1], link()], ids=["one frame", "many"])
+def test_rotations_are_taken_in_any_order_without_a_reading(frames, rule):
+    async def scenario(days):
+        packets = merged(*[steadily(frames, 9973, 4000)] * 2)  # A rotation parts a mirror's two copies.
+        files = [packets[first:end] for first, end in pairwise((0, 1001, 2001, 5001, 7001, 8000))]
+        for own in files[::2]:
+            await days.send(wire.pcap(own), rule=rule)
+        days.gone |= set(days.files)
+        for own in files[1::2]:
+            await days.send(wire.pcap(own))
+        assert (days.total, days.searches) == (8000, 0)
+
+    with_days(scenario)
+
+
+def test_a_merge_beside_its_parts_is_refused_until_it_is_called_separate(way, day, tmp_path):
+    packets = link(start_us=start_s(day) * 10**6)
+    for first in range(0, len(packets), 1000):
+        write(tmp_path / f"east/{first}.pcap", wire.pcap(packets[first : first + 1000]))
+    way.deliver(tmp_path / "east")
+    for name, data in ("merge", wire.pcapng(packets)), ("tiny", wire.pcap(packets[1500:1503])):
+        refusal = way.deliver_despite_refusals(write(tmp_path / f"copies/{name}.pcap", data)).err
+        assert f"{name}.pcap: it shares packets with" in refusal and "--separate" in refusal
+    assert way.cells(day) == wire.cells(packets)
+    way.deliver(tmp_path / "copies", "--separate")
+    assert way.cells(day) == wire.cells(packets + packets[1000:] + packets[1500:1503])
+
+
+def test_of_copies_that_arrive_together_one_counts(cluster, day):
+    def send(first):
+        with suppress(Refused):
+            return client.upload("east", f"{first}.pcap", wire.pcap(packets[first:])).new_packets
+
+    client, packets = Cluster(cluster.client_file), link(start_us=start_s(day) * 10**6)
+    with ThreadPoolExecutor(8) as pool:
+        [counted] = filter(None, pool.map(send, range(8)))
+    assert client.publish(day, 60).included_packets == counted
+
+
+def test_a_plain_put_can_be_called_separate(cluster, day):
+    def put(query):
+        trusted = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
+        with closing(HTTPSConnection(cluster.nodes[0].address, context=trusted, timeout=60)) as connection:
+            headers = {"Authorization": f"Bearer {client.config.token}"}
+            connection.request("PUT", f"/v1/captures/east/part.pcap{query}", wire.pcap(packets[10:]), headers)
+            return connection.getresponse().status
+
+    client, packets = Cluster(cluster.client_file), link(100, start_us=start_s(day) * 10**6)
+    client.upload("east", "whole.pcap", wire.pcap(packets))
+    statuses = [put(query) for query in ("", "?separate=false", "?separate=yes", "?separate=true")]
+    assert statuses == [422, 422, 400, 200]
+
+
+def test_a_refused_copy_stays_on_its_tap_and_holds_the_sign_off(cluster, day, tmp_path):
+    packets, store = link(start_us=start_s(day) * 10**6), ("--store", cluster.client_file)
+    run("send", write(tmp_path / "east/whole.pcap", wire.pcap(packets)), "--remove-sent", *store)
+    part = write(tmp_path / "east/part.pcap", wire.pcap(packets[50:60]))
+    told = run("send", part.parent, "--remove-sent", "--done", day, *store, code=1).err
+    assert "has not signed off" in told and "--separate" in told and part.exists()
+
+
+def test_a_folder_forgets_a_deleted_day_and_keeps_the_others(tmp_path):
+    days, store = ("2027-01-04", "2027-01-05"), tmp_path / "store"
+    first, second = (link(1000, start_us=start_s(day) * 10**6) for day in days)
+    copy = write(tmp_path / "east/copy.pcap", wire.pcap(first[10:]))
+    run("build", copy, write(tmp_path / "east/next.pcap", wire.pcap(second)), "--out", store)
+    copy.unlink()
+    whole = write(tmp_path / "east/whole.pcap", wire.pcap(first))
+    assert "would delete" in run("delete", days[0], "--dry-run", "--store", store).out
+    assert "hypersum delete" in run("build", whole, "--out", store, code=1).err
+    assert "only whole days" in run("delete", days[0], "--captures", "--store", store, code=1).err
+    run("delete", f"2027-01-01..{days[0]}", "--store", store)
+    assert days[0] not in run("days", "--store", store).out
+    assert not any(path.is_file() for path in (store / "blobs" / days[0]).rglob("*"))
+    assert "has no captures" in run("delete", days[0], "--store", store, code=1).err
+    run("build", whole.parent, "--out", store)
+    assert [cells_of(store, day) for day in days] == [wire.cells(first), wire.cells(second)]
+    run("verify", f"{days[0]}..{days[1]}", "--deep", "--store", store)
