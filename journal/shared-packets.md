@@ -28,7 +28,7 @@ A packet's rank is a hash of its IP header and its second, which every countable
 A file r times smaller than another has no mark below the other's last by a chance of e^(-64/r): 0.2% at 10, and 53% at 100. Then its two earliest marks are sought in the other, which is read only up to their time if it is in order. Only if one is there are the rest sought.
 Rotations don't overlap by the microsecond, so they are never compared.
 
-FIGURES
+
 
 ## Wrong guesses
 

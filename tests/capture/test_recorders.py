@@ -1,9 +1,19 @@
 """Files of recorders that can't be counted are refused by name."""
 
 import struct
+import subprocess
+import sys
 
+import pytest
+
+from hypersum.analysis.store import open_source
+from hypersum.build import build
+from hypersum.capture import records
+from hypersum.errors import HypersumError
+from hypersum.periods import day_of
+from tests.analysis.test_commands import read
 from tests.capture.forms import COMPRESSORS
-from tests.capture.test_endings import FRAME, NOON, agreed, outcome
+from tests.capture.test_endings import FRAME, NOON, agreed, outcome, pcap
 
 
 def test_stenographers_blocks_are_refused_by_name():
@@ -12,3 +22,35 @@ def test_stenographers_blocks_are_refused_by_name():
     packet = struct.pack("<6I2H", 0, NOON, 0, len(FRAME), len(FRAME), 1, 82, 96).ljust(82, b"\0")
     data = (block + packet + FRAME).ljust(4096, b"\0")
     assert "Stenographer" in agreed(data, 1001) and "`stenoread`" in outcome(COMPRESSORS["gzip"](data))
+
+
+def netsniff_cooked(order="<"):
+    """Its link type says cooked, but each frame starts at its IP header."""
+    record = struct.pack(order + "4I", NOON, 0, *[len(FRAME) - 14] * 2) + bytes(8) + FRAME[14:]
+    return pcap([], 113, order=order, magic=0xA1E2CB12) + record * 3
+
+
+@pytest.mark.parametrize("order", "<>")
+def test_a_new_file_of_netsniffs_cooked_records_is_refused_by_name(tmp_path, order):
+    (path := tmp_path / "a.pcap").write_bytes(netsniff_cooked(order))
+    found = subprocess.run(
+        [sys.executable, "-m", "hypersum", "build", path, "--out", tmp_path / "store"], capture_output=True
+    )
+    assert found.returncode == 1 and b"netsniff-ng's own format with cooked headers" in found.stderr
+
+
+def test_a_cluster_refuses_it_too(cluster):
+    with open_source(cluster.client_file) as client, pytest.raises(HypersumError, match="netsniff-ng"):
+        client.upload("east", "a.pcap.gz", COMPRESSORS["gzip"](netsniff_cooked()))
+
+
+def test_one_that_was_stored_is_still_read_as_it_was(tmp_path, monkeypatch):
+    (path := tmp_path / "a.pcap").write_bytes(netsniff_cooked())
+    with monkeypatch.context() as earlier_release:
+        earlier_release.setattr(records, "misread_form", lambda *_: "")
+        build([path], store := tmp_path / "store", jobs=1)
+    day = day_of(NOON // 3600)
+    assert read(store, f"verify {day} --deep")["recounted"] == 1
+    assert [(row["src"], row["packets"]) for row in read(store, f"drill {day} --by src")] == [
+        ("unaddressed", 3)
+    ]

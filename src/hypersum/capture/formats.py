@@ -25,12 +25,13 @@ class Format(IntEnum):
     PCAP_OLD = 4  # Before version 2.4, a record's two lengths could be in the other order.
 
 
+_NETSNIFF_MAGIC, _LINK_COOKED = bytes.fromhex("a1e2cb12"), 113
 # Each magic gives the format and the ticks in a second, and is reversed in a little-endian file.
 PCAP_MAGICS = {
     bytes.fromhex("a1b2c3d4"): (Format.PCAP, 10**6),
     bytes.fromhex("a1b23c4d"): (Format.PCAP, 10**9),
     bytes.fromhex("a1b2cd34"): (Format.PCAP_MODIFIED, 10**6),
-    bytes.fromhex("a1e2cb12"): (Format.PCAP_MODIFIED, 10**9),  # netsniff-ng
+    _NETSNIFF_MAGIC: (Format.PCAP_MODIFIED, 10**9),
 }
 SECTION_MAGIC = b"\n\r\r\n"
 _MAGICS = {SECTION_MAGIC: Format.PCAPNG} | {
@@ -96,6 +97,19 @@ def sniff_size(head: bytes, *, trusting: bool = False) -> int:
 def other_form(head: bytes) -> str | None:
     """What a file is and what to do with it, if it is an archive or a capture that can't be read."""
     return next((text for at, magic, text in _OTHER_FORMS if head.startswith(magic, at)), None)
+
+
+def misread_form(magic: bytes, link: int) -> str:
+    """What a pcap file is and what to do with it, if the walk would give its packets false addresses.
+
+    Earlier releases stored such files, and those must still be read as they were. Only `admit` refuses one.
+    """
+    if _NETSNIFF_MAGIC not in (magic, magic[::-1]) or link != _LINK_COOKED:
+        return ""
+    return (
+        "netsniff-ng's own format with cooked headers, which is not supported: "
+        "capture without `-w`, or without `-T 0xa1e2cb12`"
+    )
 
 
 def matrix_form(head: bytes) -> str | None:

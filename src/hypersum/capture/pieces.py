@@ -110,6 +110,7 @@ def count_piece(
     # Two copies that differ in their last packet must still find each other.
     is_start_unsure = records.sure and position.packets == SHARED_START
     return PieceCensus(
+        misread_form=records.misread_form,
         first=start.position.packets,
         end=position.packets,
         identity=position.identity,

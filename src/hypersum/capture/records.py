@@ -27,6 +27,7 @@ from hypersum.capture.formats import (
     format_of,
     is_text,
     matrix_form,
+    misread_form,
     other_form,
     sniff_size,
 )
@@ -133,6 +134,7 @@ class Records:
         self._fed_all = False
         self.ready = False  # Whether `walk` can go on without another chunk.
         self.ended = False
+        self.misread_form = ""  # Known only where the file's header is read.
         self.left_over = 0  # The bytes at the file's end that are no whole record.
         self.sure = b""  # The identity before the last packet, if that one's payload may be overwritten.
         self.before_last = Position()  # Before the last record.
@@ -350,6 +352,7 @@ class Records:
         if minor < 4 and self._format == Format.PCAP:
             self._format = Format.PCAP_OLD
         # The field's high bits describe the frame check sequence.
+        self.misread_form = misread_form(magic, link & 0xFFFF)
         self._interfaces += INTERFACE.pack(link & 0xFFFF, snap_length, ticks_per_s, 0)
         self.at, self._needed, self._begun = _PCAP_HEADER_BYTES, 1, True
 

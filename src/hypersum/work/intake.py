@@ -30,6 +30,8 @@ async def admit(
     One that is `restored` has been acknowledged already, so it isn't refused for sharing packets.
     Nor is one whose sender says that it is a `separate` observation.
     """
+    if segment.census.misread_form and not restored:
+        raise Refused(f"offset 0: it is {segment.census.misread_form}")
     whole, old_head, distinct = dict[str, bool](), None, frozenset[str]()
     unreadable: object = None
     lost = Unavailable("the upload has lost some of its pieces: send it again")
