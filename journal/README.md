@@ -58,6 +58,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [hunt](hunt.md) | `hunt` judges every row of every hour on the nodes, so it finds scans far too small for a top list |
 | [identity](identity.md) | A capture is identified by its packets, so a converted copy counts once and pieces can be counted apart. That costs 2 to 11 ns a packet |
 | [lifelike-sites](lifelike-sites.md) | `generate` has a second profile, of offices that reply and keep habits, whose routine imitates each incident |
+| [like-with-like](like-with-like.md) | A `--from` or `--to` outside the selected days is refused, and the sides of a `diff` share no hour and are scaled to one length |
 | [request-threads](request-threads.md) | A client's requests run on reused threads, which ended a livelock of `send` on 240 nodes. A child that is forked during a call raises |
 | [rewritten-copies](rewritten-copies.md) | How 0.6.0 modelled `editcap` to know its copies. The next entry replaced that |
 | [shared-packets](shared-packets.md) | A file that repeats another's packets is refused. A sample of 64 packets in each receipt decides, and the files are read only if it can't |
@@ -77,6 +78,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [node-memory](node-memory.md) | Large replies are sent from files, so 500 readers no longer take a node past its limit of memory |
 | [old-disks](old-disks.md) | Labels are saved at each heartbeat with the nodes that are down, so a restore tells a lagging disk from an old one. A small cluster's restart waits for all its control nodes |
 | [one-key-space](one-key-space.md) | Both orientations and all address families share one key space, so there is one kind of task and a small period is one file |
+| [outside-assumptions](outside-assumptions.md) | No process can read past ZFS's cache, aiohttp has no public hook for the door's two overrides, and two recorders' files are refused by name |
 | [pieces](pieces.md) | The sender cuts a file into pieces and runs the upload itself, so no one node limits a file's speed or costs all of it by failing |
 | [machines](machines.md) | Copies are spread over machines, not only nodes. With two nodes on each of six machines, 12 of the 15 pairs of machines took data with them, and now none does |
 | [placement-groups](placement-groups.md) | Records name slots of stored groups, and one loop moves data. No one clock, settings file or disk can now cause a deletion |
@@ -108,3 +110,4 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [writers-by-time](writers-by-time.md) | Files that cover the same time are different writers'. Each one's latest file is kept and each is waited for, and names are no longer read |
 | [watchers-notes](watchers-notes.md) | A watcher's holds outlast a new authority, a shared home and damage, and a stopped pipe is acknowledged |
 | [watching-tcpdump](watching-tcpdump.md) | A read lease from the kernel shows that a file is closed, so the watcher never removes one that is still being written |
+| [window-order](window-order.md) | Windows merge a tap's overlapping files by time, in slices, and their jobs are sized by bytes, which took an IPv6 block from 562 to 205 MiB |
