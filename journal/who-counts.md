@@ -24,6 +24,11 @@ An operator's drain does count at once, or nothing could revive a cluster that h
 
 The cost: with two of five nodes up, a new machine no longer resumes uploads. The refusal says to start, replace or drain an absent node.
 
+Sending 10 million packets to six nodes took 2.2, 2.5 and 2.6 s, against 2.8, 2.8 and 2.3 s for 0.6.0, and the close 1.0, 0.9 and 1.1 s, against 1.2, 1.2 and 1.1 s. Those runs alternated on four busy cores, and include other changes.
+
+The simulation's sweeps found one failure, seed 22 of `drains`, and it was the judge's. Its catalog dropped so many reads that no term got loaded for a minute, which the judge took for a catalog that lacked nothing.
+That minute now begins with a coordinator's first answer, and the same schedule then passed. A read that the rule had added to each term's start was removed too.
+
 ## Cold starts
 
 A *partial start* is one that a majority of etcd's members makes without the rest. A member that missed it may hold commits that the others went on without ([O173](bugs/O173.md)).
