@@ -58,7 +58,7 @@ class BuildResult:
     days: list[DayInfo] = field(default_factory=list)  # Those that the files touch, if published.
     refused: list[HypersumError] = field(default_factory=list)
     skipped: list[tuple[Path, str]] = field(default_factory=list)
-    notices: list[str] = field(default_factory=list)  # Of an older folder's migration, or of damage.
+    notices: list[str] = field(default_factory=list)  # Of a migration, of damage, or of a tap's name.
 
 
 def build(
@@ -91,6 +91,8 @@ def build(
         with closing(Crew(out, processes, shape.sample_stride)) as crew:
             crew.blobs.prepare()
             builder = _Builder(crew, max(1, processes), shape, BuildResult(skipped=skipped))
+            if not tap and (doubt := names.unlikely_tap(filter(_is_file, captures))):
+                builder.result.notices.append(doubt)
             builder.separate = separate
             return asyncio.run(builder.run(captures, tap, skip_refused, on_file))
 

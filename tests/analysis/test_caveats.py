@@ -231,7 +231,7 @@ def test_capture_threads_get_no_warning_of_a_double_count(tmp_path):
     assert line.startswith("east: some files cover the same time, as threads' do")
 
 
-@pytest.mark.parametrize("command", ["send"])
+@pytest.mark.parametrize("command", ["build", "send"])
 def test_a_tap_that_is_named_for_a_date_gets_one_note_of_the_option(store, tmp_path, command):
     for day in "2026-04-01", "2026-04-02":
         (folder := tmp_path / "north/dailylogs" / day).mkdir(parents=True)
