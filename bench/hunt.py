@@ -1,15 +1,22 @@
-"""Count what `hunt` misses among planted events of many sizes, and its false alarms on quiet days.
+"""Count what `hunt` misses among planted events, and its false alarms on quiet days.
 
-    python -m bench.hunt [--packets 2e7] [--seeds 5]
+    python -m bench.hunt [--packets 2e7] [--seeds 5] [--only steady|offices|campus] [--sizes 1,4,16]
 
-Each seed gives a network with seven quiet days. The last is hunted as it is, and again with the events,
-each time with and without the days before it.
+steady: each seed gives a one-way network with seven quiet days. The last is hunted as it is, and again
+with events of many sizes, each time with and without the days before it. What recurs counts as found.
+
+offices, campus: each seed and size gives two weeks of a two-way network. Each day of the second is hunted
+as it is, and three of them again with an incident of each kind. Only news counts.
 """
 
 import argparse
+import os
 from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from ipaddress import ip_network
 from itertools import count
+from statistics import mean
 
 import numpy as np
 
@@ -17,7 +24,7 @@ from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
 from hypersum.periods import HOURS
-from tests.analysis import planted
+from tests.analysis import lifelike, planted
 from tests.analysis.stores import Memory
 
 *EARLIER, DAY = (f"2027-01-0{n}" for n in range(1, 8))
@@ -53,11 +60,55 @@ def wide(address: str, bits: int) -> str:
     return f"200.{address.split('.')[2]}.0.0/{bits}"
 
 
+def lifelike_week(
+    name: str, size: int, seed: int
+) -> tuple[list[int], list[int], list[tuple[str, list[int]]]]:
+    """Return the findings of each quiet day, the same without `--home`, and each incident's places."""
+    (make, home), store = lifelike.NETWORKS[name], Memory()
+    quiet, homeless, places = [], [], []
+    for n, day in enumerate(lifelike.days_from("2027-01-04", 14)):
+        if n in (7, 9, 12):  # A Monday, a Wednesday and a Saturday.
+            *traffic, incidents = make(day, seed, size, planted=True)
+            places += lifelike.ranks(
+                lifelike.news(store.publish(day, *traffic), day, home), incidents
+            ).items()
+        store.publish(day, *make(day, seed, size, planted=False)[:2])
+        if n >= 7:
+            quiet.append(len(lifelike.news(store, day, home)))
+            homeless.append(len(lifelike.news(store, day, None)))
+    return quiet, homeless, places
+
+
+def two_way(name: str, size: int, seeds: range, jobs: int) -> None:
+    with ProcessPoolExecutor(jobs) as pool:
+        weeks = list(pool.map(partial(lifelike_week, name, size), seeds))
+    quiet, homeless, places = ([each for week in weeks for each in week[n]] for n in range(3))
+    print(f"{name}, size {size}: {len(quiet)} quiet days have {mean(quiet):.2f} findings", end=" ")
+    print(f"(at most {max(quiet)}), and {mean(homeless):.2f} without --home")
+    first = sum(bool(own) and own[0] <= 10 for _, own in places)
+    print(f"  of {len(places)} incidents, {first} are in the first ten")
+    print("  later:", dict(Counter(kind for kind, own in places if own and own[0] > 10)), end="; ")
+    print("missed:", dict(Counter(kind for kind, own in places if not own)), end="; ")
+    print("listed twice:", dict(Counter(kind for kind, own in places if len(own) > 1)), flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--packets", type=lambda text: int(float(text)), default=20_000_000)
     parser.add_argument("--seeds", type=int, default=5)
+    parser.add_argument("--first-seed", type=int, default=0, help="Of the two-way networks.")
+    parser.add_argument("--only", choices=["steady", *lifelike.NETWORKS])
+    parser.add_argument("--sizes", default="1,4,16", help="Offices, or hundreds of people.")
     options = parser.parse_args()
+    if options.only in (None, "steady"):
+        steady(options)
+    seeds = range(options.first_seed, options.first_seed + options.seeds)
+    for name in lifelike.NETWORKS:
+        for size in options.sizes.split(",") if options.only in (None, name) else ():
+            two_way(name, int(size), seeds, len(os.sched_getaffinity(0)))
+
+
+def steady(options: argparse.Namespace) -> None:
     found: Counter[tuple[str, int, int]] = Counter()
     alarms: dict[tuple[str, int], list[str]] = defaultdict(list)
     for seed in range(options.seeds):

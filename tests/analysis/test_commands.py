@@ -98,15 +98,15 @@ def test_top_and_stats(store, tmp_path):
 
 
 def test_a_finding_s_command_shows_it(store):
-    (finding,) = (f for f in read(store, f"hunt {DAY}") if f["kind"] == "scan")
+    (finding,) = (f for f in read(store, f"hunt {DAY} --all") if f["kind"] == "scan")
     assert finding.keys() >= {"kind", "address", "hours", "value", "baseline", "why", "command"}
     shown = read(store, finding["command"].removeprefix("hypersum "))
     cells = oracle.select(TRAFFIC, DAY, hours_text(finding["hours"]), src=[SCANNER])
     assert [(row["src"], row["proto"], row["dport"]) for row in shown] == [(SCANNER, "253", None)]
     assert (shown[0]["packets"], shown[0]["bytes"]) == (sum(cells.values()), 34 * sum(cells.values()))
     for narrower in f"--ignore {SCANNER}", "--hour 11-23", "--dst 10.0.0.0/8":
-        assert not [f for f in read(store, f"hunt {DAY} {narrower}") if f["kind"] == "scan"]
-    (part,) = (f for f in read(store, f"hunt {DAY} --dst 172.17.0.0/25") if f["kind"] == "scan")
+        assert not [f for f in read(store, f"hunt {DAY} --all {narrower}") if f["kind"] == "scan"]
+    (part,) = (f for f in read(store, f"hunt {DAY} --all --dst 172.17.0.0/25") if f["kind"] == "scan")
     shown = read(store, part["command"].removeprefix("hypersum "))
     assert shown[0]["packets"] == part["value"] == 128
 

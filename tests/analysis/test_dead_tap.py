@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hypersum.analysis.hunt.findings import quiet_taps
 from hypersum.analysis.hunt.follow import Follower
 from hypersum.analysis.hunt.search import hunt
+from hypersum.analysis.hunt.taps import quiet_taps
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
@@ -241,7 +241,7 @@ def hunt_of_offices(tmp_path, earlier, today):
         ({"east": office(50) | dict.fromkeys(range(4), 40_000)}, ("quiet-tap", "west")),
         (
             {"east": office(50), "west": office(50), "new": dict.fromkeys(HOURS, 500)},
-            ("change", "10.1.110.0/24"),
+            ("beacon", "10.0.110.1"),
         ),
     ],
 )
@@ -255,7 +255,7 @@ def test_a_weekend_is_no_baseline_for_a_short_working_day(has_lost):
     """A sound Wednesday in a store that began on Saturday, or a Monday that lacks one office's traffic."""
     busy = [*[(13, 13)] * 5, (0, 0), (0, 0), (11, 0)] if has_lost else [(n, n) for n in (0, 0, 13, 13, 11)]
     store, hosts = Memory(), np.arange(50)
-    for at, offices in enumerate(busy, 1):
+    for at, offices in enumerate(busy, 2 if has_lost else 7):
         hours = {
             hour: [
                 ipv4_cells(site + hosts, site + hosts, 100 if 8 <= hour < 8 + length else 3)
@@ -263,7 +263,7 @@ def test_a_weekend_is_no_baseline_for_a_short_working_day(has_lost):
             ]
             for hour in HOURS
         }
-        store.publish(day := f"2020-03-0{at}", hours)
+        store.publish(day := f"2020-03-{at:02}", hours)
     changes = [each for each in hunt(View.open(store, Selection((day,)))) if each.kind == "change"]
     assert {(each.address, each.recurring) for each in changes} == (
         {("10.0.2.0/24", False)} if has_lost else set()

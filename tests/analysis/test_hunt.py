@@ -81,22 +81,20 @@ def test_earlier_days_show_slow_events_and_rank_the_habitual_last(quiet):
     assert [f.recurring for f in found] == [False] * 3 + [True] * (len(found) - 3)
 
 
-def test_a_finding_that_goes_on_is_reported_every_day(quiet):
+def test_a_finding_that_goes_on_keeps_its_id_and_is_news_for_three_more_days(quiet):
     store, days = Memory(tile_cells=30_000), [f"2027-01-{n:02}" for n in range(1, 13)]
     link = {h: ipv4_cells([0xC6120101], 0xC6120201, 5000 + 300 * (h % 5)) for h in HOURS}
     for n, day in enumerate(days):
-        events = [planted.slow_scan("198.18.0.1", 1440, day), planted.Event("", "", link)] if n >= 5 else []
+        events = [planted.slow_scan("198.18.0.1", 360, day), planted.Event("", "", link)] if n >= 5 else []
         store.publish(day, planted.with_events(quiet[(*EARLIER, DAY)[n % 3]], events))
-    for day in days[5], days[6], days[9], days[11]:
-        found = hunt(View.open(store, Selection((day,))))
-        assert {(f.kind, f.address, f.recurring) for f in found} == {
-            (kind, address, day != days[5])
-            for kind, address in [
-                ("scan", "198.18.0.1"),
-                ("flood", "198.18.2.1"),
-                ("change", "198.18.1.0/24"),
-            ]
-        }
+    first, *later, old = (hunt(View.open(store, Selection((days[n],)))) for n in (5, 6, 8, 11))
+    assert {(f.kind, f.address, f.since) for f in first} == {
+        ("scan", "198.18.0.1", None),
+        ("transfer", "198.18.1.1", None),
+    }
+    for found in later:
+        assert {(f.id, f.since, f.recurring) for f in found} == {(f.id, days[5], False) for f in first}
+    assert [(f.kind, f.address, f.recurring) for f in old] == [("scan", "198.18.0.1", True)]
 
 
 def test_a_scan_that_adds_up_over_days_but_not_a_host_that_keeps_its_peers(quiet):
@@ -105,7 +103,7 @@ def test_a_scan_that_adds_up_over_days_but_not_a_host_that_keeps_its_peers(quiet
         events = [planted.slow_scan("198.18.0.1", 150, day), planted.slow_scan("198.18.1.1", 150, DAY)]
         store.publish(day, planted.with_events(quiet[day], events))
     assert [(f.kind, f.address, f.value, f.recurring) for f in findings(store)] == [
-        ("scan", "198.18.0.1", 450, False)
+        ("scan", "198.18.0.1", 150, True)
     ]
 
 
@@ -124,7 +122,7 @@ def test_a_carpet_bombed_prefix_is_one_finding(quiet, event):
     (found,) = findings(store_with(quiet, [event], []))
     totals = [int(cells.counts.sum()) for cells in event.cells.values()]
     assert (found.kind, found.address, found.hours) == (*event[:2], list(event.cells))
-    assert found.value == (sum(totals) if len(totals) == len(HOURS) else max(totals))
+    assert found.value == max(totals)
 
 
 def test_a_sweep_of_a_prefix_is_no_carpet(quiet):
@@ -208,7 +206,10 @@ def changes(store):
 def test_a_small_scan_does_not_hide_a_transfer_from_its_subnet(quiet, scanner):
     transfer = planted.Event("", "", {14: ipv4_cells([0xC61207C8], 0x0B000001, 60_000)})
     events = [planted.subnet("198.18.7.0", 2400, HOURS), transfer, planted.scan(scanner, 120)]
-    assert changes(store_with(quiet, events)) == {"198.18.7.0/24": [14]}
+    assert sorted((f.kind, f.address, f.hours) for f in findings(store_with(quiet, events))) == [
+        ("scan", scanner, [14]),
+        ("transfer", "198.18.7.200", [14]),
+    ]
 
 
 def test_a_scan_explains_its_subnets_rise_but_not_its_fall(quiet):
@@ -242,12 +243,14 @@ WEEK = [*(f"2026-12-{n}" for n in range(28, 32)), "2027-01-01", *EARLIER]
 SMALL = {hour: [ipv4_cells([1], 2, 10_000 + 100 * hour**2)] for hour in HOURS}
 
 
-@pytest.mark.parametrize("also_on", [(0, 6), (0, 5, 6), (0, 1, 6)])
-def test_an_event_that_most_earlier_days_lack_is_found_whichever_had_it(also_on):
-    store, event = Memory(), planted.subnet("198.18.7.0", 3000, HOURS)
+@pytest.mark.parametrize("also_on", [(), (0, 6), (0, 5, 6), (0, 1, 6), (3,)])
+def test_an_event_is_news_unless_any_earlier_day_had_it(also_on):
+    store, event = Memory(), planted.subnet("198.18.7.0", 3000, range(3, 6))
     for n, day in enumerate([*WEEK, DAY]):
         store.publish(day, planted.with_events(SMALL, [event] * (n in also_on or day == DAY)))
-    assert changes(store) == {"198.18.7.0/24": list(HOURS)}
+    assert [(f.address, f.hours, f.recurring) for f in findings(store)] == [
+        ("198.18.7.0/24", [3, 4, 5], bool(also_on))
+    ]
 
 
 def test_a_slow_scan_is_found_among_thousands_that_might_be_one():
@@ -260,7 +263,7 @@ def test_a_slow_scan_is_found_among_thousands_that_might_be_one():
         }
         scan = planted.slow_scan("198.18.0.1", (300, 30, 90)[n], day)
         store.publish(day, planted.with_events(SMALL, [scan, planted.Event("", "", passing)]))
-    assert [(f.address, f.value) for f in findings(store) if f.kind == "scan"] == [("198.18.0.1", 420)]
+    assert [(f.address, f.value) for f in findings(store) if f.kind == "scan"] == [("198.18.0.1", 90)]
 
 
 @pytest.mark.parametrize(("count", "is_cut"), [(140, False), (420, True)])
@@ -304,13 +307,13 @@ def test_hours_of_stray_packets_make_no_flood_of_the_others(counts, has_earlier)
 def test_an_earlier_day_with_hours_of_stray_packets_is_still_a_baseline():
     store, notes = lone_tap(lone_tap(Memory(), EARLIER[1], falling(8, 1)), DAY, falling(24, 0)), []
     hunt(View.open(store, Selection((DAY,))), on_baseline=notes.append)
-    assert notes == [f"{DAY}: compared hour with hour, and with {EARLIER[1]}"]
+    assert notes[0] == f"{DAY}: compared hour with hour, and with {EARLIER[1]}"
 
 
 @pytest.mark.parametrize(("usual", "hours"), [(5, 1), (5, 4), (500, 10)])
 def test_a_flood_does_not_make_strays_of_a_small_networks_hours(usual, hours):
     counts = {hour: 10**6 if hour < hours else usual for hour in HOURS}
-    assert ("flood", list(range(hours))) in kinds(lone_tap(Memory(), DAY, counts))
+    assert ("transfer", list(range(hours))) in kinds(lone_tap(Memory(), DAY, counts))
 
 
 @pytest.mark.parametrize(("hour", "trickle"), [(14, 400), (14, 6000), (5, 400)])

@@ -10,7 +10,9 @@ import numpy as np
 import pytest
 
 from hypersum.analysis import scan, sweep
-from hypersum.analysis.hunt.signals import MIN_PEERS, Rules, Survey
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.hunt.events import Day, Frame
+from hypersum.analysis.hunt.survey import Survey
 from hypersum.analysis.query.distributions import fitted
 from hypersum.analysis.query.host import host
 from hypersum.analysis.query.stats import stats
@@ -152,16 +154,8 @@ def test_prefixes_are_looked_up_to_the_ends_of_the_key_space(section, bits):
     assert found.degree.tolist() == [list(map(len, row)) for row in inside]
 
 
-@pytest.mark.parametrize("least", [2000, 2079])
-def test_a_survey_sees_the_smallest_surges_wherever_they_lie_among_its_samples(least):
-    for offset in range(1, MIN_PEERS + 2):
-        src = np.repeat([1, 2, 3, 4, 5, 6], [offset, MIN_PEERS, 1, MIN_PEERS - 1, MIN_PEERS - 1, 1])
-        counts = np.where(src == 4, -(-least // (MIN_PEERS - 1)), 1)
-        cells = ipv4_cells(src << 8, np.arange(len(src)), counts)
-        layers = [cells, *[cells[:0]] * 23, cells]
-        seen = Survey(Rules(tuple(range(24)), least, 0.1)).apply(layers)
-        assert (seen.hosts.addresses[:, 0] >> 8).tolist() == [1, 2, 6]
-        assert (seen.subnets.addresses[:, 0] >> 8).tolist() == [1, 4, 6]
+def survey(hours):
+    return Survey(Frame((Day(0, False, hours),), hours, Addresses(), 0.1))
 
 
 def test_a_long_list_of_sources(hours):
@@ -182,7 +176,7 @@ def test_a_long_list_of_sources(hours):
         pack(Scan(Section.SRC4, WHOLE, REFS, Take(10**9))),
         pack(Together((Scan(Section.SRC4, WHOLE, REFS, Take()),) * (MAX_TOGETHER + 1))),
         pack(Together((Scan(Section.SRC4, WHOLE * 2, REFS, Take()),))),
-        pack(Scan(Section.SRC4, WHOLE, REFS, Survey(Rules((99,), 1, 0.1)))),
+        pack(Scan(Section.SRC4, WHOLE, REFS, survey((99,)))),
     ],
     ids=range(10),
 )
@@ -199,12 +193,12 @@ def test_a_damaged_request_gets_an_answer_or_a_refusal():
         Tally(3),
         Tabulate(),
         Compare(),
-        Survey(Rules(tuple(range(24)), 1, 0.1)),
+        survey(tuple(range(24))),
     ]
     chosen, rng, answered = Selection.parse(DAY, dst=["0.0.0.0/27"], rollup="31"), random.Random(0), 0
     for _ in range(3000):
         reduction = rng.choice(reductions)
-        layers = REFS * (24 if isinstance(reduction, Survey) and rng.random() < 0.2 else 2)
+        layers = REFS * (25 if isinstance(reduction, Survey) and rng.random() < 0.2 else 2)
         request = bytearray(pack(Scan(Section.SRC4, WHOLE, layers, reduction, chosen.filter, chosen.rollup)))
         request[rng.randrange(len(request))] = rng.choice([0, 1, 2, 0x7F, 0xFF, rng.randrange(256)])
         try:

@@ -5,7 +5,7 @@ import io
 
 import pytest
 
-from hypersum.analysis.hunt.signals import MIN_PEERS
+from hypersum.analysis.hunt.rules import MIN_PEERS
 from hypersum.build import build
 from tests.analysis.stores import publish
 from tests.client.commands import wait_for as eventually
@@ -202,9 +202,11 @@ def test_600_findings_are_counted_and_filtered_and_show_their_hours(browser, tmp
         }
         traffic[TUESDAY, 15 + n % 5] |= reach(f"100.65.{n}.1", f"30.{n}.{{}}.{{}}") if n < 198 else {}
     with console(publish(tmp_path, traffic)) as running:
-        found = running.get("findings", day=TUESDAY)[1]["found"]
+        found = running.get("findings", day=TUESDAY, all=1)[1]["found"]
         assert [sum(each["kind"] == kind for each in found) for kind in ("scan", "flood")] == [400, 200]
         sign_in(browser, running)
+        wait_for(browser, ".findings .count", f"{sum(not each['recurring'] for each in found)} findings")
+        click(browser, ".findings a", "Also what recurs")
         wait_for(browser, ".findings .count", f"{len(found)} findings")
         assert "192.0.2.2 hours 3-8" in " ".join(items := texts(browser, ".findings li"))
         assert [item for item in items if item.startswith("scan 192.0.2.1 hour 20 · recurring")]

@@ -18,7 +18,7 @@ import msgspec
 import numpy as np
 from msgspec import Meta, Struct
 
-from hypersum.analysis.hunt.signals import Survey
+from hypersum.analysis.hunt.survey import Survey
 from hypersum.analysis.reductions import (
     Bin,
     Compare,

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from hypersum.cli.common import Store, note
+from hypersum.cli.hunting import Home, KnownFile, Watch
 from hypersum.cli.selection import LabelFiles, open_labels
 from hypersum.errors import HypersumError
 
@@ -21,6 +22,9 @@ def console(
     certificate: Annotated[Path | None, typer.Option(help="A PEM certificate chain, for TLS.")] = None,
     key: Annotated[Path | None, typer.Option(help="Its private key, if it is in another file.")] = None,
     labels: LabelFiles = None,
+    home: Home = None,
+    known: KnownFile = None,
+    watch: Watch = None,
 ) -> None:
     """Serve a web page for watching a day fill, and for hunting in it."""
     import asyncio
@@ -28,6 +32,7 @@ def console(
     import socket
     import ssl
 
+    from hypersum.analysis.hunt.site import Site
     from hypersum.console.server import Console, serve
 
     tls = None
@@ -42,7 +47,7 @@ def console(
         ) from None
     if not tls and not all(address.is_loopback for address in addresses):
         raise HypersumError(f"on {host}, tokens would cross the network in the clear: add --certificate")
-    server = Console(store, open_labels(labels))
+    server = Console(store, open_labels(labels), Site.read(home, known, watch))
 
     def announce(bound_port: int) -> None:
         name = socket.gethostname() if addresses[0].is_unspecified else f"[{host}]" if ":" in host else host

@@ -5,7 +5,7 @@ import os
 import shlex
 import signal
 import sys
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -37,6 +37,16 @@ from hypersum.paths import real_path
 if TYPE_CHECKING:
     from hypersum.analysis.hunt.follow import Search
     from hypersum.analysis.view import View
+
+_SET = "ADDRESS|PREFIX|@FILE"
+Home = Annotated[
+    list[str] | None,
+    typer.Option(metavar=_SET, help="The site's own addresses, which give findings a direction."),
+]
+KnownFile = Annotated[
+    Path | None, typer.Option(metavar="FILE", help="Findings to dismiss, as rows of kind,address,peer,until.")
+]
+Watch = Annotated[list[str] | None, typer.Option(metavar=_SET, help="Report any contact with these.")]
 
 
 def register(app: typer.Typer) -> None:
@@ -132,6 +142,10 @@ def seen(choice: Choice, labels: LabelFiles = None, as_json: Json = False) -> No
 def hunt(
     choice: Choice,
     baseline: Annotated[str, typer.Option(metavar="Nd", help="Earlier days to compare with.")] = "7d",
+    home: Home = None,
+    known: KnownFile = None,
+    watch: Watch = None,
+    everything: Annotated[bool, typer.Option("--all", help="Also list what earlier days had too.")] = False,
     ignore: Annotated[
         list[str] | None,
         typer.Option(metavar="ADDRESS|PREFIX|@FILE", help="The same as --exclude."),
@@ -147,8 +161,9 @@ def hunt(
     labels: LabelFiles = None,
     as_json: Json = False,
 ) -> None:
-    """Find scans, floods, hourly beacons, changed subnets and quiet taps."""
-    from hypersum.analysis.hunt import search, signals
+    """Find what is new: scans, floods, transfers, beacons, changes, quiet taps and contacts with a feed."""
+    from hypersum.analysis.hunt import search
+    from hypersum.analysis.hunt.site import Site
 
     if not follow and (state or (webhook and webhook != os.environ.get("HYPERSUM_WEBHOOK"))):
         raise typer.BadParameter("--webhook and --state go with --follow")
@@ -161,18 +176,20 @@ def hunt(
     named = any(word.startswith("--store") for word in sys.argv)
     ending = f" --store {shlex.quote(str(choice.store))}" if named else ""
     days, names = search.parse_baseline(baseline), open_labels(labels)
-    note_once = cache(note)
+    note_once, site = cache(note), Site.read(home, known, watch)
+    look = partial(search.hunt, baseline_days=days, site=site, recurring=everything, narrowed=options)
 
     def findings(view: "View") -> list[dict[str, Any]]:
-        if follow:  # A new finding must not rank below a list's worth that were reported long ago.
-            found = search.hunt(view, days, most=signals.MAX_CANDIDATES, narrowed=options, on_note=note_once)
+        if follow:
+            found = look(view, most=search.MAX_FOLLOWED, on_note=note_once)
         else:
-            found = search.hunt(view, days, narrowed=options, on_note=note, on_baseline=note)
+            found = look(view, on_note=note, on_baseline=note)
         return list(names.added_to([replace(each, command=each.command + ending) for each in found]))
 
     if follow:
         taps = [word for tap in choice.tap or () for word in ("--tap", tap)]
         identity = [str(real_path(choice.store)), choice.days, choice.hour, options + taps, days, webhook]
+        identity += [watch] if watch else []  # A snapshot that was hunted without it is hunted again.
         _follow(choice, findings, state or _state_file(identity), webhook)
         return
     view = choice.open(narrow=lambda whole, taps: search.of_taps(whole, taps, days))
@@ -184,10 +201,15 @@ def _print_findings(findings: list[dict[str, Any]]) -> None:
 
     for rank, found in enumerate(findings, 1):
         again = ", as on earlier days" if found["recurring"] else ""
+        way = f", {found['direction']}" if found["direction"] else ""
         hours = f"{'hour' if len(found['hours']) == 1 else 'hours'} {hours_text(found['hours'])}"
         label = f" ({found['label']})" if found.get("label") else ""
         peer = f"; {found['peer']} is {found['peer_label']}" if found.get("peer_label") else ""
-        print(printable(f"{rank}. {found['kind']} {found['address']}{label}, {found['day']} {hours}{again}"))
+        print(
+            printable(
+                f"{rank}. {found['kind']} {found['address']}{label}{way}, {found['day']} {hours}{again}"
+            )
+        )
         print("  ", printable(found["why"] + peer))
         print("  ", printable(found["command"]))
     if not findings:

@@ -9,6 +9,7 @@ from msgspec import to_builtins
 from msgspec.structs import asdict
 
 from hypersum.analysis.hunt import search as hunt
+from hypersum.analysis.hunt.site import Site
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.drill import drill, parse_fields
 from hypersum.analysis.labels import LABEL_FIELDS, Labels
@@ -68,9 +69,11 @@ def ranking(view: View, query: Query) -> object:
     return {"entries": top.top(view, query.get("by", ""), _length(query))}
 
 
-def findings(view: View, _: Query) -> object:
+def findings(view: View, query: Query, site: Site | None = None) -> object:
     notes: list[str] = []
-    found = hunt.hunt(view, on_note=notes.append, on_baseline=notes.append)
+    found = hunt.hunt(
+        view, site=site, recurring=bool(query.get("all")), on_note=notes.append, on_baseline=notes.append
+    )
     spans = [{"hours_text": hours_text(finding.hours)} for finding in found]
     return {"found": [asdict(one) | span for one, span in zip(found, spans, strict=True)], "notes": notes}
 

@@ -13,6 +13,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Hashable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import Generic, TypeVar
@@ -22,13 +23,14 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from msgspec import structs
 
+from hypersum.analysis.hunt.site import Site
 from hypersum.analysis.labels import Labels
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.console.access import OWN_REFUSED, Access
 from hypersum.console.days import Day, days
 from hypersum.console.filling import FollowedCluster, filling
-from hypersum.console.panels import PANELS, changes, labelled
+from hypersum.console.panels import PANELS, changes, findings, labelled
 from hypersum.console.query import FieldError, Query, read, selection_of, taps_of
 from hypersum.errors import Denied, HypersumError, NotFound
 from hypersum.periods import parse_day
@@ -82,7 +84,8 @@ class Recent(Generic[T]):
 
 
 class Console:
-    def __init__(self, store: Path, labels: Labels) -> None:
+    def __init__(self, store: Path, labels: Labels, site: Site | None = None) -> None:
+        self._panels = PANELS | {"findings": partial(findings, site=site)}
         self.access, self._labels = Access(store), labels
         self._followed = open_source(store) if store.is_dir() else FollowedCluster(store)
         self._days: Recent[list[Day]] = Recent(KEPT_LOOKS)
@@ -119,7 +122,11 @@ class Console:
             raise NotFound(f"the console has no panel {name!r}")
 
         def work_out() -> bytes:
-            found = changes(views[0], views[1], query) if name == "changes" else PANELS[name](views[0], query)
+            found = (
+                changes(views[0], views[1], query)
+                if name == "changes"
+                else self._panels[name](views[0], query)
+            )
             return msgspec.json.encode(labelled(found, self._labels))
 
         baseline = []

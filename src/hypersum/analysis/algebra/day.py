@@ -14,9 +14,11 @@ import numpy.strings  # noqa: F401
 
 import hypersum.protocol.placement  # noqa: F401
 from hypersum.analysis.algebra.assoc import Assoc
+from hypersum.analysis.algebra.keys import Keys, written
 from hypersum.analysis.algebra.terms import Stored, Term
 from hypersum.analysis.hunt import search as hunt
 from hypersum.analysis.hunt.findings import Finding
+from hypersum.analysis.hunt.site import Known, Site
 from hypersum.analysis.kept.conditions import Conditions, Items
 from hypersum.analysis.kept.drill import drill, parse_fields
 from hypersum.analysis.kept.groups import Sort
@@ -99,10 +101,23 @@ class Day(Assoc):
                 )
             return list(found.rows)
 
-    def hunt(self, baseline_days: int = 7) -> list[Finding]:
-        """Warns if findings may be missing, as when more stand out than are listed."""
+    def hunt(
+        self,
+        baseline_days: int = 7,
+        *,
+        home: Keys | None = None,
+        known: str | PathLike[str] | None = None,
+        watch: Keys | None = None,
+        recurring: bool = False,
+    ) -> list[Finding]:
+        """Find what is new, as `hypersum hunt` does, and with `recurring` what earlier days had too.
+
+        Warns if findings may be missing, as when more stand out than are listed.
+        """
         notes: list[str] = []
-        found = hunt.hunt(self._view, baseline_days, on_note=notes.append)
+        ours, feed = (None if keys is None else written(keys) for keys in (home, watch))
+        site = Site(ours, Known() if known is None else Known.read(Path(known)), feed)
+        found = hunt.hunt(self._view, baseline_days, site=site, recurring=recurring, on_note=notes.append)
         for note in notes:
             warnings.warn(note, stacklevel=2)
         return found

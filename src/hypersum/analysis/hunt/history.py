@@ -1,55 +1,110 @@
-"""A day's hours and the days before it, and how to look a few rows up in them."""
+"""A day and the days before it: which of them can be compared, and how to look a few rows up in them."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from datetime import date
+from statistics import median_high
 
 import numpy as np
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses, Words
-from hypersum.analysis.reductions import Tabulate
+from hypersum.analysis.hunt.events import Day, Event, Frame, with_busiest_peer
+from hypersum.analysis.hunt.ordinary import STRAY_SHARE
+from hypersum.analysis.reductions import Tabulate, Take
 from hypersum.analysis.rows import Rows, find, joined, prefix_ends
 from hypersum.analysis.selection import Filter, Lengths
 from hypersum.analysis.view import View
+from hypersum.matrix.cells import concatenate
 from hypersum.matrix.keys import Section
+from hypersum.periods import HOURS, WHOLE_DAY
+from hypersum.plan.manifest import Manifest
+
+Note = Callable[[str], None]
+SATURDAY = 5
+
+
+def weekday(day: str) -> int:
+    return date.fromisoformat(day).weekday()
+
+
+def is_weekend(day: str) -> bool:
+    return weekday(day) >= SATURDAY
+
+
+def calendar(manifests: Sequence[Manifest]) -> tuple[Day, ...]:
+    """Describe the hunted day and the earlier ones. An hour with next to nothing was not captured."""
+    packets = [[m.periods[h].packets if h in m.periods else 0 for h in HOURS] for m in manifests]
+    weekends = [is_weekend(manifest.day) for manifest in manifests]
+    days = []
+    for manifest, own, weekend in zip(manifests, packets, weekends, strict=True):
+        like = [hours for hours, other in zip(packets, weekends, strict=True) if other == weekend]
+        usual = [median_high(hour) for hour in zip(*like, strict=True)]
+        age = (date.fromisoformat(manifests[0].day) - date.fromisoformat(manifest.day)).days
+        days.append(Day(age, weekend, tuple(h for h in HOURS if STRAY_SHARE * own[h] > usual[h])))
+    return tuple(days)
+
+
+def section_of(address: bytes, by_destination: bool) -> Section:
+    return next(
+        section
+        for section in list(Section)[1:]
+        if (section.address_size, section.by_destination) == (len(address), by_destination)
+    )
 
 
 @dataclass(frozen=True)
 class History:
-    view: View
-    earlier: Sequence[View]  # The latest first.
+    views: Sequence[View]  # One for each of the frame's days.
+    frame: Frame
+
+    def name(self, day: int = 0) -> str:
+        return self.views[day].selection.days[0]
+
+    def period(self, period: int, day: int = 0) -> View:
+        return self.views[day] if period == WHOLE_DAY else self.views[day].where(hours=(period,))
 
     @property
-    def today(self) -> list[View]:
-        """Each hour, and then the whole day."""
-        return [*self.view.split("hour").values(), self.view]
+    def hours(self) -> list[View]:
+        return [self.period(hour) for hour in HOURS]
 
     @property
-    def all(self) -> View:
-        """The sum of the day and the earlier days."""
-        manifests = {
-            day: manifest for view in (self.view, *self.earlier) for day, manifest in view.manifests.items()
-        }
-        days = replace(self.view.selection, days=tuple(sorted(manifests)), version=None)
-        return View(self.view.source, days, manifests)
+    def earlier(self) -> View:
+        """The sum of the earlier days."""
+        manifests = {day: manifest for view in self.views[1:] for day, manifest in view.manifests.items()}
+        return View(self.views[1].source, replace(self.views[1].selection, days=(*manifests,)), manifests)
 
-    def within(self, by: Filter) -> View:
-        return self.view.where(filter=self.view.selection.filter & by)
+    def with_peer(self, event: Event) -> Event:
+        """Name the other end of a transfer whose row no single scan held."""
+        section = section_of(event.address, event.by_destination)
+        view = between(self.period(event.peak, event.day), section, Addresses.of([event.range]))
+        tops = [cells for piece in view.reduce(section, Take(1)) for cells in piece.cells()]
+        return with_busiest_peer(event, concatenate(tops), self.frame)
 
-    def look_up(
-        self,
-        section: Section,
-        prefixes: Words,
-        lengths: Lengths,
-        layers: Sequence[View],
-        dst: Addresses | None = None,
-    ) -> Rows:
-        """Tabulate these rows, which are in order, with a column for each layer."""
-        out = Rows(prefixes, *np.zeros((2, len(prefixes), len(layers)), np.uint64))
-        if len(prefixes) and layers:
-            wanted = Addresses.covering([prefix_ends(prefixes, lengths)])
-            view = self.within(Filter(dst=wanted) if section.by_destination else Filter(wanted, dst))
-            for part in joined(view.reduce(section, Tabulate(lengths), layers)):
-                at, found = find(prefixes, part.addresses)
-                out.packets[at], out.degree[at] = part.packets[found], part.degree[found]
-        return out
+    def like_day(self) -> int:
+        """Return the like day that is longest ago, the oldest if none is like, or else the day itself."""
+        others = self.frame.others(0)
+        return (self.frame.like(0, others) or others or [0])[-1]
+
+
+def between(view: View, section: Section, rows: Addresses, columns: Addresses | None = None) -> View:
+    """Narrow a view to some rows of a section, and to some of their peers."""
+    by = Filter(rows, columns)
+    return view.where(filter=view.selection.filter & (by.transposed if section.by_destination else by))
+
+
+def look_up(
+    layers: Sequence[View],
+    section: Section,
+    prefixes: Words,
+    lengths: Lengths,
+    peers: Addresses | None = None,
+) -> Rows:
+    """Tabulate these rows, which are in order, with a column for each layer."""
+    out = Rows(prefixes, *np.zeros((2, len(prefixes), len(layers)), np.uint64))
+    if len(prefixes):
+        view = between(layers[0], section, Addresses.covering([prefix_ends(prefixes, lengths)]), peers)
+        for part in joined(view.reduce(section, Tabulate(lengths), layers)):
+            at, found = find(prefixes, part.addresses)
+            out.packets[at], out.degree[at] = part.packets[found], part.degree[found]
+    return out

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from hypersum.analysis.hunt.signals import HOUR_RATIO
+from hypersum.analysis.hunt.events import HOUR_RATIO
 from hypersum.periods import HOURS, WHOLE_DAY
 from hypersum.plan.manifest import Manifest
 

@@ -6,11 +6,12 @@ import { addressLink, exportButtons } from "./lists.js";
 
 const COLUMNS = {
   kind: "kind", address: "address", peer: "peer", hours_text: "hours", recurring: "recurring",
-  value: "value", baseline: "baseline", why: "why", command: "command",
+  direction: "direction", value: "value", baseline: "baseline", why: "why", command: "command",
 };
 
 export function findingList(state, { found, notes }) {
-  const remarks = notes.map((note) => h("footer", {}, note));
+  const toggle = h("a", { class: "button", href: href({ ...state, all: state.all ? null : "1" }) }, state.all ? "Only what is new" : "Also what recurs");
+  const remarks = [...notes.map((note) => h("footer", {}, note)), h("footer", {}, toggle)];
   if (!found.length) return [empty("Nothing stands out."), ...remarks];
   const kinds = Map.groupBy(found, (finding) => finding.kind);
   const chosen = () => kinds.get(state.kind) ?? found;
@@ -39,11 +40,11 @@ export function findingList(state, { found, notes }) {
 // A finding is of the whole day, so the other filters might hide it from the page that it leads to.
 const wholeDay = ({ day, version, exclude }) => ({ day, version, exclude });
 
-const item = (state, { kind, address, peer, hours, hours_text, recurring, why, command }) =>
+const item = (state, { kind, address, peer, hours, hours_text, recurring, direction, why, command }) =>
   h("li", {},
     h("span", { class: `badge ${kind}` }, kind), " ",
     kind === "quiet-tap" ? h("a", { href: href({ view: "filling", ...scope(state), version: null }) }, address) : addressLink(state, address),
     peer && [" → ", addressLink(state, peer)], " ",
-    h("span", { class: "when" }, `hour${hours.length === 1 ? "" : "s"} ${hours_text}`, recurring && " · recurring"),
+    h("span", { class: "when" }, `hour${hours.length === 1 ? "" : "s"} ${hours_text}`, direction && ` · ${direction}`, recurring && " · recurring"),
     h("p", {}, why),
     h("code", {}, command));

@@ -35,7 +35,7 @@ export function huntView(state, { panel }) {
         card("degrees", "Degrees", part(({ degrees }) =>
           [degreePlot(degrees.fan_out, "sources"), degreePlot(degrees.fan_in, "destinations")]))),
       card("findings", "Findings of the whole day",
-        later(panel("findings", { hour: null, src: null, dst: null, either: null, tap: null }).then((found) => findingList(state, found))))),
+        later(panel("findings", { hour: null, src: null, dst: null, either: null, tap: null, all: state.all }).then((found) => findingList(state, found))))),
     h("div", { class: "lists" }, Object.entries(LISTS).map(([by, [title, columns]]) =>
       card(by, title, list(state, by, columns, (n) => panel("top", { by, n }), overview.then(({ top }) => ({ entries: top[by] })))))),
   ];

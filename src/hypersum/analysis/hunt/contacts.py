@@ -1,0 +1,92 @@
+"""Finds every address of a feed that the day's packets came from or went to."""
+
+from collections.abc import Iterator
+from math import log10
+
+import numpy as np
+
+from hypersum.analysis.addresses import Addresses, Words, packed
+from hypersum.analysis.hunt.events import MAX_EVENTS, hours_of
+from hypersum.analysis.hunt.findings import Finding, Writer, direction_of, finding_id
+from hypersum.analysis.hunt.history import Note, between, look_up
+from hypersum.analysis.notation import address_text
+from hypersum.analysis.reductions import Take, Tally
+from hypersum.analysis.rows import column_of, concatenate, distinct, joined, largest, row_of
+from hypersum.analysis.selection import Lengths
+from hypersum.matrix.keys import Section, addressed_sections
+
+FEW_PEERS = 10  # A listed address with more is one finding, and not one for each of them.
+
+
+def contacts(writer: Writer, feed: Addresses, on_note: Note) -> Iterator[Finding]:
+    """A contact's `address` is the listed one. It has a `peer` if that host is one of few that sent to it."""
+    day = writer.history.views[0]
+    for sent in addressed_sections(False):
+        listed = []
+        for section in sent, sent.transposed:
+            parts = list(joined(between(day, section, feed).reduce(section, Tally(MAX_EVENTS + 1))))
+            if parts:
+                rows = concatenate(parts)
+                listed.append(rows.addresses[largest(rows.packets, MAX_EVENTS)])
+                if len(rows) > MAX_EVENTS:
+                    on_note(
+                        f"{writer.history.name()}: only the feed's {MAX_EVENTS:,} busiest addresses are kept"
+                    )
+        if listed:
+            yield from _of_family(writer, sent, distinct(listed))
+
+
+def _of_family(writer: Writer, section: Section, listed: Words) -> Iterator[Finding]:
+    history, name = writer.history, writer.history.name()
+    layers = [*history.hours, history.views[0]]
+    sent, received = (look_up(layers, own, listed, Lengths()) for own in (section, section.transposed))
+    callers = received.degree[:, -1]
+    has_few = (callers > 0) & (np.maximum(callers, sent.degree[:, -1]) <= FEW_PEERS)
+    few = Addresses.covering([(listed[has_few],) * 2])
+    links: dict[tuple[bytes, bytes], Words] = {}  # Packets by direction and hour.
+    for way, own in enumerate((section.transposed, section)):
+        for hour, view in enumerate(history.hours if has_few.any() else ()):
+            for cells in (c for piece in between(view, own, few).reduce(own, Take()) for c in piece.cells()):
+                for row, column, count in zip(
+                    row_of(cells.keys), column_of(cells.keys), cells.counts, strict=True
+                ):
+                    pair = packed(row), packed(column)
+                    links.setdefault(pair, np.zeros((2, len(layers) - 1), np.uint64))[way, hour] = count
+
+    def finding(address: bytes, peer: bytes | None, packets: Words, why: str) -> Finding:
+        text, peer_text = address_text(address), peer and address_text(peer)
+        hours, is_called = hours_of(packets.sum(axis=0) > 0), bool(peer)
+        is_inside = Addresses.of([(address, address)]) & history.frame.inside != Addresses()
+        is_peer_inside = not peer or Addresses.of([(peer, peer)]) & history.frame.inside != Addresses()
+        sides = [is_inside, is_peer_inside][:: -1 if is_called or not packets[1].any() else 1]
+        return Finding(
+            id=finding_id(name, "contact", text, peer_text or ""),
+            kind="contact",
+            address=text,
+            peer=peer_text or None,
+            hours=list(hours),
+            value=int(packets.sum()),
+            baseline=0,
+            why=f"is on the watch list, and {why}",
+            command=writer.drill(
+                hours,
+                **{"dst": text, "src": peer_text}
+                if peer_text
+                else {"src" if packets[1].any() else "dst": text},
+            ),
+            day=name,
+            score=round(log10(1 + int(packets[0].sum())), 2),
+            direction=direction_of(*sides) if writer.has_home else None,
+        )
+
+    for (address, peer), packets in links.items():
+        to_it, from_it = packets.sum(axis=1).tolist()
+        why = f"got {to_it:,} packets from {address_text(peer)}, to which it sent {from_it:,}"
+        if to_it:
+            yield finding(address, peer, packets, why)
+    for at in np.flatnonzero(~has_few).tolist():
+        why = f"sent {sent.packets[at, -1]:,} packets to {sent.degree[at, -1]:,} hosts, and got "
+        why += f"{received.packets[at, -1]:,} from {callers[at]:,}" if callers[at] else "none"
+        yield finding(
+            packed(listed[at]), None, np.stack([received.packets[at, :-1], sent.packets[at, :-1]]), why
+        )

@@ -1,0 +1,153 @@
+"""What the nodes are told of a hunt, and the events that they answer with.
+
+An event is one rule that fired for one address on one day. Several events may be one incident.
+"""
+
+from collections import defaultdict
+from collections.abc import Hashable, Iterable
+from typing import Annotated, Literal
+
+import numpy as np
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from hypersum.analysis.addresses import Addresses, packed
+from hypersum.analysis.notation import Range, address_text, prefix_range
+from hypersum.analysis.rows import column_of
+from hypersum.matrix.cells import Cells
+from hypersum.periods import HOURS
+
+Floats = NDArray[np.float64]
+Marks = NDArray[np.bool_]
+Hours = Annotated[tuple[Annotated[int, Meta(ge=0, lt=24)], ...], Meta(max_length=24)]
+
+MAX_EARLIER_DAYS = 35  # A scan reads every hour of each, and may have 1,024 layers.
+MAX_EVENTS = 20_000  # Of one class, on the hunted day.
+MAX_EARLIER_EVENTS = 200  # Of one class, on each earlier day. They only show what is common.
+HOUR_RATIO = 8  # A day's ordinary swing between night and afternoon is 2 to 4 times.
+ONGOING_DAYS = 3  # What began on one of so many days before is still news.
+
+Rule = Literal["peers", "packets", "new-peers", "new-neighbours", "thin", "silence", "beacon"]
+# What sets an event apart from others of its rule. Each manner has its own idea of what is common.
+Manner = Literal["", "one-link", "two-way", "carpet", "slow", "days-long"]
+
+
+class Day(Struct, frozen=True, array_like=True):
+    age: int  # In days before the hunted one.
+    is_weekend: bool
+    heard: Hours  # The others were not captured, so they say nothing of what is usual.
+
+
+class Frame(Struct, frozen=True):
+    """What the rules need to know of the days as a whole."""
+
+    # The hunted day, and then the earlier ones from the latest back.
+    days: Annotated[tuple[Day, ...], Meta(min_length=1, max_length=1 + MAX_EARLIER_DAYS)]
+    full_hours: Annotated[Hours, Meta(min_length=1)]  # The hunted day's hours of ordinary traffic.
+    inside: Addresses
+    beacon_chance: Annotated[float, Meta(gt=0, le=1)]
+    arrived: int = len(HOURS)  # From this hour on, what is missing may still come.
+
+    def like(self, day: int, others: Iterable[int]) -> list[int]:
+        """Return those of the other days that are working days, or weekend days, as this one is."""
+        return [other for other in others if self.days[other].is_weekend == self.days[day].is_weekend]
+
+    def others(self, day: int, run: int = 0) -> list[int]:
+        """Return the days against which to judge something that has lasted for `run` days before `day`.
+
+        There are none unless they can show that it was absent, which takes a like day and one more.
+        """
+        others = [other for other in range(len(self.days)) if not day <= other <= day + run]
+        can_show = day + run < len(self.days) and len(others) >= 2 and self.like(day, others)
+        return others if can_show or not run else []
+
+
+class Event(Struct, frozen=True, array_like=True, gc=False):
+    rule: Rule
+    by_destination: bool  # The address received the packets.
+    address: bytes
+    bits: int
+    day: int  # A position in `Frame.days`.
+    hours: tuple[int, ...]
+    peak: int  # The hour of `value`, or WHOLE_DAY.
+    value: int
+    usual: int
+    score: float  # How many times the rule's least excess it has, given the address's own history.
+    is_inside: bool
+    packets: int = 0  # In the peak.
+    links: int = 0  # The same,
+    hosts: int = 0  # and the hosts of a prefix.
+    manner: Manner = ""
+    is_resident: bool = False  # The address was there on most of the other days.
+    is_stranger: bool = False  # It was there on none.
+    is_steady: bool = False  # It is busy around the clock.
+    has_inside_peers: bool = False  # Its `peer` is inside, or most of its new peers are.
+    run: int = 0  # The days just before, through which it has gone on.
+    is_recurring: bool = False  # It stands out in its day, but the address's history has the like.
+    peer: bytes | None = None
+    is_of_peer: bool = False  # `value` and `usual` are those of a transfer's peer.
+
+    @property
+    def group(self) -> Hashable:
+        """The class of events among which this one is common or rare."""
+        if self.is_transfer:  # Whichever of its ends stood out.
+            ends = self.is_inside, self.has_inside_peers, self.is_steady, self.is_stranger
+            return self.manner, self.is_recurring, ends
+        who = self.is_inside, self.is_resident, self.is_steady, self.is_prefix
+        return self.rule, self.by_destination, self.manner, self.is_recurring, who
+
+    @property
+    def is_prefix(self) -> bool:
+        return self.bits < 8 * len(self.address)
+
+    @property
+    def range(self) -> Range:
+        return prefix_range(self.address, self.bits)
+
+    @property
+    def text(self) -> str:
+        return address_text(self.address, self.bits)
+
+    @property
+    def is_transfer(self) -> bool:
+        return self.rule == "packets" and self.peer is not None
+
+    @property
+    def lacks_peer(self) -> bool:
+        return self.manner == "one-link" and self.peer is None
+
+    @property
+    def days(self) -> int:
+        """How many days `value` adds up."""
+        return self.run + 1 if self.rule in ("new-peers", "new-neighbours") else 1
+
+    @property
+    def excess(self) -> int:
+        return abs(self.value - self.usual)
+
+
+def strongest(events: Iterable[Event]) -> list[Event]:
+    """Keep the highest scores of each class and day. What recurs is a class apart, so it displaces nothing.
+
+    One more than the limit is kept, which shows that there was a cut.
+    """
+    classes = defaultdict[Hashable, list[Event]](list)
+    for event in events:
+        classes[event.day, event.group].append(event)
+    kept = []
+    for own in classes.values():
+        own.sort(key=lambda event: (-event.score, event.address, event.peer or b""))
+        kept += own[: 1 + (MAX_EARLIER_EVENTS if own[0].day else MAX_EVENTS)]
+    return kept
+
+
+def with_busiest_peer(event: Event, row: Cells, frame: Frame) -> Event:
+    top = int(row.counts.argmax())
+    peer = column_of(row.keys[top : top + 1])
+    is_inside = bool(frame.inside.holds(peer)[0])
+    return replace(event, peer=packed(peer), packets=int(row.counts[top]), has_inside_peers=is_inside)
+
+
+def hours_of(marks: Marks) -> tuple[int, ...]:
+    return tuple(np.flatnonzero(marks[: len(HOURS)]).tolist())

@@ -1,0 +1,244 @@
+"""Makes one incident of the events that it causes at its other ends, by looking at who sent what to whom."""
+
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from hypersum.analysis.addresses import Addresses, packed, words_of
+from hypersum.analysis.hunt.common import PEER_RULES
+from hypersum.analysis.hunt.events import Event, hours_of
+from hypersum.analysis.hunt.findings import Kind, kind_of
+from hypersum.analysis.hunt.history import History, between, look_up, section_of
+from hypersum.analysis.hunt.rules import CARPET_LINKS, SHARED_TIMES, SUBNET, WIDER
+from hypersum.analysis.notation import prefix_range
+from hypersum.analysis.reductions import Compare, Tabulate
+from hypersum.analysis.rows import column_of, concatenate, joined
+from hypersum.analysis.selection import Lengths
+from hypersum.analysis.threads import each
+from hypersum.periods import WHOLE_DAY
+
+UNHEARD_OF = 0.25  # Stands for the bar of a class that earlier days lack, so such an event ranks high.
+STRAY_SHARE = 0.03  # Of a carpet's packets, at each side, that the named prefix may leave out.
+MAX_SILENT_CAUSES = 10  # So many of the largest silences are tried as the cause of the others.
+MAX_NEIGHBOURS = 1000  # So many new ones are enough to tell the hours.
+_RULES = ("peers", "new-neighbours", "new-peers", "thin", "packets", "silence", "beacon")
+
+
+def one_each(events: Iterable[Event], bars: Mapping[Hashable, float]) -> list[tuple[Event, bool]]:
+    """Return an event for each address and kind of incident, and whether any of its events is news.
+
+    The score of news is then how far it tops what is common.
+    """
+    alike = defaultdict[Hashable, list[Event]](list)
+    for event in events:
+        apart = event.peer and (event.peer, event.rule), event.rule == "silence"
+        alike[event.address, event.bits, event.by_destination, apart].append(event)
+    found = []
+    for own in alike.values():
+        news = [event for event in own if not event.is_recurring and event.score >= bars.get(event.group, 0)]
+        # A rule may describe news although it is common by itself, if it is of the same hours.
+        hours = {hour for event in news for hour in event.hours}
+        able = [event for event in own if not event.is_recurring and hours.intersection(event.hours)] or own
+        best = min(able, key=_telling)
+        scores = [event.score / max(bars.get(event.group, 0), UNHEARD_OF) for event in news] or [best.score]
+        found.append((replace(best, score=max(scores)), bool(news)))
+    return found
+
+
+def _telling(event: Event) -> tuple[bool, bool, int]:
+    """Of the events of one address, the least by this key describes it best."""
+    is_change = kind_of(event) == "change"
+    return (
+        event.is_recurring,
+        is_change,
+        -1 if is_change and event.rule == "packets" else _RULES.index(event.rule),
+    )
+
+
+def causes(history: History, events: Sequence[Event], scanners: Sequence[Event], most: int) -> list[Event]:
+    """Return the events that no other explains. `scanners` are not listed, but may explain a change.
+
+    Only `most` carpets and scans are looked into, and one more to show that there were more.
+    """
+    events = sorted(events, key=lambda event: -event.score)
+    kinds = defaultdict[Kind | str, list[Event]](list)
+    for event in events:
+        kinds[event.rule if event.rule == "silence" else kind_of(event)].append(event)
+    carpets = [event for event in kinds["flood"] if event.is_prefix]
+    floods = [event for event in kinds["flood"] if not event.is_prefix]
+    floods = _unexplained(history, _outside(floods, carpets), carpets)
+    subnets = [e for e in (*kinds["scan"], *kinds["change"]) if e.is_prefix and not e.by_destination]
+    # A flood explains its reflectors and its victims' replies, but not a host that tries its neighbours.
+    lateral = _outside([e for e in kinds["scan"] if _is_internal(e)], [e for e in subnets if _is_internal(e)])
+    scans = _outside([event for event in kinds["scan"] if not _is_internal(event)], [*carpets, *subnets])
+    scans = [*lateral, *_unexplained(history, scans, [*carpets, *floods])]
+    changes = _outside(kinds["change"], [*carpets, *subnets])
+    links = [*_transfers(kinds["transfer"], [*carpets, *floods], kinds["beacon"]), *kinds["beacon"]]
+    ends = [*links, *(replace(event, address=event.peer) for event in links)]
+    changes = _unexplained(history, changes, [*carpets, *floods, *scans, *scanners, *ends])
+    senders = [event for event in changes if event.is_prefix and not event.by_destination]
+    others = [event for event in changes if event.by_destination or not event.is_prefix]
+    return [
+        *_carpets(history, carpets, most),
+        *floods,
+        *each(lambda event: _with_hours(history, event), scans[:most]),
+        *scans[most:],
+        *links,
+        *senders,
+        *_unexplained(history, others, senders),
+        *_silences(history, kinds["silence"]),
+    ]
+
+
+def _is_internal(event: Event) -> bool:
+    return event.is_inside and event.has_inside_peers
+
+
+def _outside(events: Sequence[Event], prefixes: Sequence[Event]) -> list[Event]:
+    """Drop the events that are no more than their share of one of a wider prefix, in the same hours."""
+    wider = defaultdict[tuple[bytes, int], list[Event]](list)
+    for prefix in prefixes:
+        wider[prefix.address, prefix.bits].append(prefix)
+    lengths = {prefix.bits for prefix in prefixes}
+
+    def is_part(event: Event, whole: Event) -> bool:
+        if event.peak not in (WHOLE_DAY, *whole.hours):
+            return False
+        if event.is_prefix or event.rule == "silence":
+            return True
+        hours = len(whole.hours) if event.peak == WHOLE_DAY != whole.peak else 1
+        total = whole.links if event.rule in PEER_RULES else whole.packets
+        return event.excess * whole.hosts <= SHARED_TIMES * total * hours * event.days
+
+    return [
+        event
+        for event in events
+        if not any(
+            is_part(event, whole)
+            for bits in lengths
+            if bits < event.bits
+            for whole in wider.get((prefix_range(event.address, bits)[0], bits), ())
+        )
+    ]
+
+
+def _unexplained(
+    history: History, events: Sequence[Event], others: Sequence[Event], day: int = 0
+) -> list[Event]:
+    """Drop the events that have half of their excess with the others' addresses, in those ones' hours."""
+    groups = defaultdict[tuple[int, int, int, bool], list[Event]](list)
+    for event in events if others else ():
+        groups[event.peak, len(event.address), event.bits, event.by_destination].append(event)
+
+    def explained(own: list[Event]) -> list[Event]:
+        first, width = own[0], len(own[0].address)
+        if not (during := [other.range for other in others if first.peak in (WHOLE_DAY, *other.hours)]):
+            return []
+        addresses = words_of(b"".join(event.address for event in own), width)
+        unique, which = np.unique(addresses, axis=0, return_inverse=True)
+        section, layers = section_of(first.address, first.by_destination), [history.period(first.peak, day)]
+        lengths = Lengths(min(first.bits, 32), first.bits)
+        rows = look_up(layers, section, unique, lengths, Addresses.of(during))[which.ravel()]
+        shares = np.where([event.rule in PEER_RULES for event in own], rows.degree[:, 0], rows.packets[:, 0])
+        return [
+            event for event, share in zip(own, shares, strict=True) if 2 * share * event.days > event.excess
+        ]
+
+    dropped = {event for own in each(explained, list(groups.values())) for event in own}
+    return [event for event in events if event not in dropped]
+
+
+def _carpets(history: History, events: Sequence[Event], most: int) -> list[Event]:
+    """Return one event for the prefixes of a /16 that are hit together, named by the hosts that were hit."""
+    targets = defaultdict[str, list[list[Event]]](list)
+    for event in events:
+        near = targets[WIDER[-1].text(event.address)]
+        together = next((own for own in near if _is_together(own[0], event)), None)
+        near.append([event]) if together is None else together.append(event)
+
+    def named(own: list[Event]) -> Event:
+        event = max(own, key=lambda event: (event.peak != WHOLE_DAY, event.score))
+        section, width = section_of(event.address, True), len(event.address)
+        calm = min(history.frame.full_hours, key=lambda hour: hour in event.hours)
+        like = history.like_day()
+        layers = [history.period(event.peak), history.period(event.peak if like else calm, like)]
+        view = between(layers[0], section, Addresses.of(part.range for part in own))
+        hosts = concatenate(list(joined(view.reduce(section, Tabulate(), layers))))
+        now, before = hosts.degree.T
+        if not len(hit := hosts[now >= 2 * before + CARPET_LINKS]):
+            return event
+        shares = np.cumsum(hit.degree[:, 0])
+        ends = shares.searchsorted([STRAY_SHARE * shares[-1], (1 - STRAY_SHARE) * shares[-1]])
+        first, last = (packed(hit.addresses[at]) for at in ends)
+        bits = min(
+            8 * width - (int.from_bytes(first) ^ int.from_bytes(last)).bit_length(), SUBNET.bits(width)
+        )
+        event = replace(event, address=prefix_range(first, bits)[0], bits=bits, score=own[0].score)
+        value, usual = hosts.packets[Addresses.of([event.range]).holds(hosts.addresses)].sum(axis=0).tolist()
+        hours = tuple(
+            sorted(
+                {
+                    hour
+                    for part in own
+                    if part.peak != WHOLE_DAY and part.bits >= event.bits
+                    for hour in part.hours
+                }
+            )
+        )
+        return replace(event, rule="packets", value=value, usual=usual, hours=hours or event.hours)
+
+    groups = sorted((own for near in targets.values() for own in near), key=lambda own: -own[0].score)
+    return each(named, groups[: most + 1])
+
+
+def _is_together(first: Event, other: Event) -> bool:
+    """Whether two carpets of a /16 are one: they are of the same hours, or of the same addresses."""
+    bits = min(first.bits, other.bits)
+    is_within = prefix_range(first.address, bits) == prefix_range(other.address, bits)
+    return is_within or not set(first.hours).isdisjoint(other.hours)
+
+
+def _transfers(events: Sequence[Event], floods: Sequence[Event], beacons: Sequence[Event]) -> Iterator[Event]:
+    """Drop the transfers that are part of a flood, or no more than a beacon's calls."""
+    calls = {frozenset((beacon.address, beacon.peer)): beacon for beacon in beacons}
+    victims = defaultdict[tuple[bytes, int], list[Event]](list)
+    for flood in floods:
+        victims[flood.address, flood.bits].append(flood)
+    lengths = {bits for _, bits in victims}
+    for event in events:
+        beacon = calls.get(ends := frozenset((event.address, event.peer or b"")))
+        if beacon and event.packets <= 2 * (beacon.packets if event.peak == WHOLE_DAY else beacon.value):
+            continue
+        keys = ((prefix_range(end, bits)[0], bits) for end in ends for bits in lengths if bits <= event.bits)
+        if not any(
+            2 * len(set(event.hours) & set(flood.hours)) >= len(event.hours)
+            and event.packets * max(flood.hosts, 1)
+            <= SHARED_TIMES * flood.packets * (len(flood.hours) if event.peak == WHOLE_DAY else 1)
+            for key in keys
+            for flood in victims.get(key, ())
+        ):
+            yield event
+
+
+def _with_hours(history: History, event: Event) -> Event:
+    """Narrow a host's day to the hours in which it met its new neighbours."""
+    if event.rule != "new-neighbours":
+        return event
+    section, day = section_of(event.address, False), history.views[0]
+    view = between(day, section, Addresses.of([event.range]), history.frame.inside)
+    found = view.reduce(section, Compare(new=True, top=MAX_NEIGHBOURS), [day, history.earlier])
+    peers = Addresses.covering((column_of(part.keys),) * 2 for part in found)
+    met = look_up(history.hours, section, words_of(event.address, len(event.address)), Lengths(), peers)
+    return replace(event, hours=hours_of(met.degree[0] > 0) or event.hours)
+
+
+def _silences(history: History, events: Sequence[Event]) -> list[Event]:
+    """A silent subnet explains its hosts, and a silent server those who talked to little else."""
+    left = sorted(events, key=lambda event: (not event.is_prefix, -event.usual))
+    kept: list[Event] = []
+    while left and len(kept) < MAX_SILENT_CAUSES:
+        kept.append(left.pop(0))
+        left = _unexplained(history, _outside(left, kept[-1:]), kept[-1:], history.like_day())
+    return kept + left

@@ -1,0 +1,369 @@
+"""The rules by which an address stands out: against its own history, or else within its day.
+
+Every day is judged against the others, the earlier ones too, since their events show what is common
+on this network. The nodes apply the rules, and so does the reader, to the rows that a cut divided.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hypersum.analysis.addresses import packed
+from hypersum.analysis.hunt.events import (
+    HOUR_RATIO,
+    ONGOING_DAYS,
+    Event,
+    Floats,
+    Frame,
+    Manner,
+    Marks,
+    Rule,
+    hours_of,
+)
+from hypersum.analysis.hunt.tables import Measure, New, Table
+from hypersum.analysis.selection import Lengths
+from hypersum.matrix.keys import Section
+from hypersum.periods import HOURS, WHOLE_DAY
+
+HOST, SUBNET = Lengths(), Lengths(24, 48)
+WIDER = (Lengths(20, 40), Lengths(16, 32))  # Only for destinations, since a flood may be spread over one.
+
+# The least that counts, on a network of any size.
+MIN_PEERS = 100  # In an hour.
+MIN_PACKETS = 2000  # In an hour.
+MIN_TRANSFER = 5000  # On one link, unless an end is steady.
+DAY_TIMES = 4  # A whole day needs so many times an hour's least.
+MIN_NEW_PEERS = 50  # Of a source. A destination needs a day's least of peers.
+MIN_NEW_NEIGHBOURS = 8
+SILENT_HOUR, SILENT_TOTAL = 50, 1000  # The packets that are missing from each hour, and from all.
+
+RANGES = 3  # A rise is twice the highest before it, and tops that by so many times their range.
+CARPET_HOSTS, CARPET_LINKS = 16, 3  # The links are for each host, where a sweep has one.
+SHARED_TIMES = 4  # No host has a quarter of a carpet, or 4 times its share of what a prefix does.
+BURST_HOURS = 6  # A daily rise that lasts longer is a working day, and not worth listing.
+THIN_PEERS, THIN_PACKETS = 1000, 1.6  # At 2 packets each, busy servers with short exchanges stand out.
+ROAMING_SHARE, ROAMING_PACKETS = 0.98, 5  # Of a scanner's peers that it meets only once, and its tries.
+
+_MEASURES = {"packets": (Measure.PACKETS, Measure.TOP_PACKETS), "peers": (Measure.PEERS, Measure.TOP_PEERS)}
+
+
+class Rise(NamedTuple):
+    """Where values rise above their usual. Each array is [period, n]."""
+
+    marks: Marks
+    usual: Floats
+    score: Floats
+
+
+def rise(values: Floats, high: Floats, low: Floats, least: Floats | float) -> Rise:
+    """The one test for more than usual. A steady address needs twice its highest, an erratic one 4 times."""
+    spread, excess = np.maximum(high - low, np.sqrt(high)), values - high
+    marks = (values >= least) & (excess >= high) & (excess >= RANGES * spread)
+    return Rise(marks, high, np.where(marks, excess / np.maximum(spread, least), 0))
+
+
+def may_stand_out(days: Table, frame: Frame, section: Section, lengths: Lengths) -> Marks:
+    """Say which rows need their hours looked at, given a table of only their whole days."""
+    packets, peers = days.counts[: Measure.HOSTS, :, 0].max(axis=1)
+    if lengths in WIDER or (lengths == SUBNET and section.by_destination):
+        return np.asarray(packets >= SILENT_TOTAL)
+    marks = (packets >= SILENT_TOTAL) | (peers >= MIN_PEERS)
+    if len(frame.days) > 1:
+        # What is new on every day alike is no rise. A scan of all the days has hardly any other peers.
+        new = days.new[New.PEERS]
+        is_even = (new.max(axis=0) < 2 * new.min(axis=0)) & (new[0] < ROAMING_SHARE * days.counts[1, 0, 0])
+        marks |= (new.sum(axis=0) >= MIN_NEW_PEERS) & ~is_even
+        marks |= days.new[New.INSIDE_PEERS].sum(axis=0) >= MIN_NEW_NEIGHBOURS
+    return np.asarray(marks)
+
+
+def events_of(table: Table, frame: Frame, section: Section, lengths: Lengths) -> Iterator[Event]:
+    """Apply every rule. Each looks only at the rows that have its least size."""
+    is_source = not section.by_destination
+
+    def rows(marks: Marks) -> _Rows:
+        return _Rows(table[np.flatnonzero(marks)], frame, section, lengths)
+
+    packets, peers = table.counts[Measure.PACKETS], table.counts[Measure.PEERS]
+    is_heavy = packets[:, :WHOLE_DAY].max(axis=(0, 1)) >= MIN_PACKETS
+    yield from rows(is_heavy | (packets[:, WHOLE_DAY].max(axis=0) >= DAY_TIMES * MIN_PACKETS)).rises(
+        "packets"
+    )
+    yield from rows(peers[:, :WHOLE_DAY].max(axis=(0, 1)) >= MIN_PEERS).rises("peers")
+    if lengths in WIDER:
+        return
+    yield from rows(packets[:, WHOLE_DAY].max(axis=0) >= SILENT_TOTAL).silences()
+    if lengths == SUBNET and not is_source:
+        return
+    yield from rows(table.new[New.PEERS].sum(axis=0) >= MIN_NEW_PEERS).new_peers("new-peers")
+    if lengths == HOST:
+        yield from rows(peers[0, WHOLE_DAY] >= MIN_PEERS // 5).thin()
+    if lengths == HOST and is_source:
+        has_neighbours = table.new[New.INSIDE_PEERS].sum(axis=0) >= MIN_NEW_NEIGHBOURS
+        yield from rows(has_neighbours & frame.inside.holds(table.addresses)).new_peers("new-neighbours")
+
+
+class _Rows:
+    def __init__(self, table: Table, frame: Frame, section: Section, lengths: Lengths) -> None:
+        self._table, self._frame, self._section, self._lengths = table, frame, section, lengths
+        self._days = range(len(frame.days))
+        self._heard = np.array([np.isin(HOURS, day.heard) for day in frame.days])[:, :, None]
+        # A day that was captured in part would have had more.
+        self._to_whole = len(HOURS) / np.maximum(self._heard.sum(axis=1), 1)
+        self._is_inside = frame.inside.holds(table.addresses)
+        self._is_active = table.counts[Measure.PACKETS, :, WHOLE_DAY] > 0
+
+    def rises(self, rule: Rule) -> Iterator[Event]:
+        """More packets or peers than in the same hours of like days."""
+        if not len(self._table):
+            return
+        measure, top = _MEASURES[rule]
+        values = self._table.counts[measure].astype(float)
+        if self._lengths != HOST:  # Its busiest host speaks for itself, and must not hide the others.
+            values -= self._table.counts[top]
+        new = self._table.new[New.PACKETS if rule == "packets" else New.PEERS].astype(float)
+        least = np.array([[MIN_PACKETS]] * len(HOURS) + [[DAY_TIMES * MIN_PACKETS]], float)
+        if rule == "peers":  # Over a whole day, it is new peers that count.
+            least[:WHOLE_DAY], least[WHOLE_DAY] = MIN_PEERS, np.inf
+        highs, lows = self._around(values)
+
+        def against(day: int, others: Sequence[int]) -> tuple[Rise, Marks]:
+            like = self._frame.like(day, others) or others
+            high, low, busiest = (
+                highs[like].max(axis=0),
+                lows[like].min(axis=0),
+                highs[others].max(axis=(0, 1)),
+            )
+            is_steady = HOUR_RATIO * lows[others].min(axis=(0, 1)) > busiest
+            # What it does anyway, at another hour, is a habit, unless it is large and with new peers.
+            is_unlike = 2 * (new[day] - new[others].max(axis=0)) >= values[day, :WHOLE_DAY] - high
+            is_unlike &= values[day, :WHOLE_DAY] >= DAY_TIMES * least[0]
+            high = np.where(
+                np.isfinite(low) & (is_steady | is_unlike),
+                high,
+                np.maximum(high, busiest / np.where(np.isfinite(low), 2, 1)),
+            )
+            totals = values[:, WHOLE_DAY] * self._to_whole
+            high = np.vstack([high, totals[others].max(axis=0)])
+            low = np.vstack([np.where(np.isfinite(low), low, 0), totals[like].min(axis=0) * is_steady])
+            return rise(values[day], high, low, least), is_steady
+
+        is_told = np.zeros(len(self._table), bool)
+        for day in self._days if len(self._days) > 1 else ():
+            found, is_steady = against(day, self._frame.others(day))
+            run = np.zeros(len(is_told), np.int64)
+            for length in range(1, ONGOING_DAYS + 1) if day == 0 else ():
+                if not (others := list(self._days[length + 1 :])):
+                    break
+                each = [against(earlier, others)[0] for earlier in range(length + 1)]
+                longer = self._midnights([own.marks for own in each]) == length
+                found = Rise(*(np.where(longer, *pair) for pair in zip(each[0], found, strict=True)))
+                run[longer] = length
+            is_told |= (day == 0) & found.marks.any(axis=0)
+            yield from self._risen(rule, day, found, is_steady=is_steady, run=run)
+
+        found, has_history = self._within_day(values[0], least), len(self._days) > 1
+        found.marks[:, is_told | (has_history & (found.marks.sum(axis=0) > BURST_HOURS))] = False
+        yield from self._risen(rule, 0, found, is_recurring=np.full(len(is_told), has_history))
+
+    def _within_day(self, values: Floats, least: Floats) -> Rise:
+        """The day's own hours stand in for history: its quiet ones, and for a short rise its busy ones."""
+        ordered = np.sort(values[list(self._frame.full_hours)], axis=0)
+        quiet, busy = ordered[len(ordered) // 4], ordered[3 * len(ordered) // 4]
+        marks = (values >= np.maximum(HOUR_RATIO * quiet, least)) | rise(values, busy, quiet, least).marks
+        marks[WHOLE_DAY] = False
+        # A working day rises over the night too, so a rise ranks by how far it tops the busy hours.
+        score = np.where(marks, (values - quiet) / np.maximum(busy - quiet, least), 0)
+        return Rise(marks, np.broadcast_to(quiet, values.shape), score)
+
+    def _risen(self, rule: Rule, day: int, found: Rise, **columns: NDArray[Any]) -> Iterator[Event]:
+        counts, others = self._table.counts, self._frame.others(day)
+        is_steady = columns.get("is_steady", np.zeros(len(self._table), bool))
+        measure, top = _MEASURES[rule]
+        for at in np.flatnonzero(found.marks.any(axis=0)).tolist():
+            own = counts[:, day, :, at].astype(np.int64)
+            hours = hours_of(found.marks[:, at])
+            sizes = own[measure] - own[top] * (self._lengths != HOST)
+            peak = hours[sizes[list(hours)].argmax()] if hours else WHOLE_DAY
+            value, usual = int(own[measure, peak]), int(found.usual[peak, at])
+            # Its part that is largest now may be all that was there before.
+            before = counts[:, others, peak, at].min(axis=1) if others else own[:, :WHOLE_DAY].min(axis=1)
+            grown = own[:, peak] - before.astype(np.int64)
+            is_one_part = 2 * grown[top] > value - usual
+            manner: Manner = "one-link" if is_one_part and rule == "packets" else ""
+            if self._lengths != HOST:
+                hosts, usual = own[Measure.HOSTS, peak], usual + int(before[top])
+                is_spread = hosts >= CARPET_HOSTS and grown[Measure.PEERS] >= CARPET_LINKS * hosts
+                is_spread &= (
+                    SHARED_TIMES * grown[top] <= value - usual and own[Measure.PACKETS, peak] >= MIN_PACKETS
+                )
+                manner = "carpet" if is_spread and self._section.by_destination else ""
+                needs_carpet = self._lengths in WIDER or (self._section.by_destination and rule == "peers")
+                if is_one_part or (needs_carpet and not manner):
+                    continue  # A host, a subnet or a scanner speaks for itself.
+            elif (
+                is_one_part and rule == "packets" and value < (MIN_PACKETS if is_steady[at] else MIN_TRANSFER)
+            ):
+                continue
+            hours = hours or hours_of(own[measure] > 0)
+            more = {name: column[at].item() for name, column in columns.items()}
+            yield self._event(
+                rule, day, at, hours, peak, value, usual, found.score[:, at].max(), manner, **more
+            )
+
+    def new_peers(self, rule: Rule) -> Iterator[Event]:
+        """More peers that it has on no other day than other days have. A slow scan adds up over days."""
+        least = MIN_NEW_PEERS if rule == "new-peers" else MIN_NEW_NEIGHBOURS
+        new = self._table.new[New.PEERS if rule == "new-peers" else New.INSIDE_PEERS].astype(float)
+        counts, whole = self._table.counts, new * self._to_whole
+        is_slow = (counts[Measure.PEERS, :, :WHOLE_DAY] > 0).sum(axis=1) > BURST_HOURS
+        is_able = np.ones_like(is_slow)
+        if rule == "new-peers":  # People meet new peers all day, but have more to say to them.
+            is_able = self._table.new[New.PACKETS] <= ROAMING_PACKETS * new
+            least = DAY_TIMES * MIN_PEERS if self._section.by_destination else least
+        for day in self._days if len(self._days) > 1 and len(self._table) else ():
+            runs = np.full(len(self._table), -1)
+            usual, score = np.zeros((2, len(runs)))
+            for length in self._days:
+                if not (others := self._frame.others(day, length)):
+                    break
+                high, low, during = (
+                    whole[others].max(axis=0),
+                    whole[others].min(axis=0),
+                    new[day:][: length + 1],
+                )
+                total = during.sum(axis=0)
+                marks = rise(during, high, low, least / 5).marks.all(axis=0) & (total >= least)
+                is_small = new[day] < DAY_TIMES * MIN_PEERS  # A larger one was judged on its first day.
+                marks &= is_able[day] & (is_slow[day] & is_small | (length == 0))
+                if length > ONGOING_DAYS:  # It is news only on the day when it has added up to enough.
+                    marks &= total - during[0] < least
+                runs[marks], usual[marks] = length, high[marks]
+                excess = total - (length + 1) * high
+                score[marks] = (excess / np.maximum(high - low, least))[marks]
+            for at in np.flatnonzero(runs >= 0).tolist():
+                run, peers = int(runs[at]), counts[Measure.PEERS, day, :, at]
+                value = int(new[day : day + run + 1, at].sum())
+                if self._lengths != HOST and 2 * counts[Measure.TOP_PEERS, day, WHOLE_DAY, at] > new[day, at]:
+                    continue
+                manner: Manner = "days-long" if run >= 2 else "slow" if is_slow[day, at] else ""
+                manner = manner if rule == "new-peers" else ""
+                hours, before = hours_of(peers > 0), int(usual[at]) * (run + 1)
+                yield self._event(rule, day, at, hours, WHOLE_DAY, value, before, score[at], manner, run=run)
+
+    def thin(self) -> Iterator[Event]:
+        """Many peers with a packet or two each, or always other ones. It needs no history to stand out."""
+        packets, peers = self._table.counts[: Measure.HOSTS].astype(float)
+        least = np.array([[THIN_PEERS]] * len(HOURS) + [[DAY_TIMES * THIN_PEERS]])
+        marks = (peers[0] >= least) & (packets[0] < THIN_PACKETS * peers[0])
+        is_wide, all_day = peers[0, :WHOLE_DAY] >= MIN_PEERS, peers[0, WHOLE_DAY]
+        is_light = packets[0, WHOLE_DAY] <= ROAMING_PACKETS * all_day
+        never_twice = all_day >= ROAMING_SHARE * peers[0, :WHOLE_DAY].sum(axis=0)
+        marks[:WHOLE_DAY] |= is_wide & (is_light & never_twice & (is_wide.sum(axis=0) > BURST_HOURS))
+        if (has_history := len(self._days) > 1) and not self._section.by_destination:
+            new = self._table.new[New.PEERS]
+            is_roaming = (new[0] >= ROAMING_SHARE * all_day) & ((new > 0).sum(axis=0) > 2)
+            marks[WHOLE_DAY] |= is_light & is_roaming & (new.sum(axis=0) >= DAY_TIMES * MIN_PEERS)
+        for at in np.flatnonzero(marks.any(axis=0)).tolist():
+            own, hours = peers[0, :, at], hours_of(marks[:, at])
+            peak = hours[own[list(hours)].argmax()] if hours else WHOLE_DAY
+            usual = int(peers[1:, peak, at].max(initial=0))
+            value, hours = int(own[peak]), hours or hours_of(own > 0)
+            yield self._event(
+                "thin", 0, at, hours, peak, value, usual, value / MIN_PEERS, is_recurring=has_history
+            )
+
+    def silences(self) -> Iterator[Event]:
+        """An eighth of the lowest that the same hours of like days had, or else of the day's median hour."""
+        if not len(self._table) or (len(self._days) == 1 and self._lengths == HOST):
+            return
+        counts = self._table.counts
+        packets = counts[Measure.PACKETS].astype(float)
+        highs, lows = self._around(packets)
+        for day in self._days:
+            watched = (
+                self._heard[day] & (np.array(HOURS) < (len(HOURS) if day else self._frame.arrived))[:, None]
+            )
+            if others := self._frame.others(day):
+                like = self._frame.like(day, others)
+                low = lows[like if len(like) > 1 else others].min(axis=0)
+                low, least = np.where(np.isfinite(low), low, 0), SILENT_HOUR
+            else:
+                full = list(self._frame.full_hours)
+                median = np.sort(packets[0, full], axis=0)[len(full) // 2]
+                low, least = np.isin(HOURS, full)[:, None] * median, MIN_PACKETS
+            marks = (HOUR_RATIO * packets[day, :WHOLE_DAY] <= low) & (low >= least) & watched
+            lowest = lows[others].min(axis=(0, 1)) if others else np.zeros(len(self._table))
+            is_steady = HOUR_RATIO * lowest > highs[others].max(axis=(0, 1), initial=0)
+            if self._lengths == HOST:  # People take days off, so it must be one that is always on.
+                marks &= is_steady | ((lowest > 0) & (packets[day, :WHOLE_DAY] == 0))
+            missing = ((low - packets[day, :WHOLE_DAY]) * marks).sum(axis=0)
+            for at in np.flatnonzero(missing >= SILENT_TOTAL).tolist():
+                hours = hours_of(marks[:, at])
+                peak = hours[low[list(hours), at].argmax()]
+                value, usual = int(packets[day, peak, at]), int(low[peak, at])
+                if self._lengths != HOST and others:
+                    before = counts[: Measure.TOP_PEERS, others, peak, at]
+                    if (2 * before[Measure.TOP_PACKETS] > before[Measure.PACKETS]).all():
+                        continue
+                score = missing[at] / SILENT_TOTAL
+                yield self._event(
+                    "silence", day, at, hours, peak, value, usual, score, is_steady=bool(is_steady[at])
+                )
+
+    def _around(self, values: Floats) -> tuple[Floats, Floats]:
+        """Return the highest and the lowest of each hour and its two neighbours, since habits drift."""
+        highs, lows = (np.where(self._heard, values[:, :WHOLE_DAY], absent) for absent in (0, np.inf))
+        for own, how in (highs, np.maximum), (lows, np.minimum):
+            plain = own.copy()
+            how(own[:, 1:], plain[:, :-1], out=own[:, 1:])
+            how(own[:, :-1], plain[:, 1:], out=own[:, :-1])
+        return highs, lows
+
+    def _midnights(self, marks: Sequence[Marks]) -> NDArray[np.int64]:
+        """Count the midnights that each row's rise has gone through. The marks are the latest days'."""
+        count, is_unbroken = np.zeros(len(self._table), np.int64), np.ones(len(self._table), bool)
+        for day in range(1, len(marks)):
+            is_unbroken &= marks[day - 1][0] & marks[day][HOURS[-1]] & (self._frame.days[day].age == day)
+            count += is_unbroken
+            is_unbroken &= marks[day][:WHOLE_DAY].all(axis=0)
+        return count
+
+    def _event(
+        self,
+        rule: Rule,
+        day: int,
+        at: int,
+        hours: tuple[int, ...],
+        peak: int,
+        value: int,
+        usual: int,
+        score: float,
+        manner: Manner = "",
+        **more: Any,
+    ) -> Event:
+        table, others = self._table, self._frame.others(day, more.get("run", 0))
+        _, new_peers, new_inside = table.new[:, day, at].tolist()
+        return Event(
+            rule,
+            self._section.by_destination,
+            packed(table.addresses[at]),
+            self._lengths.bits(self._section.address_size),
+            day,
+            hours,
+            peak,
+            value,
+            usual,
+            float(score),
+            bool(self._is_inside[at]),
+            packets=int(table.counts[Measure.PACKETS, day, peak, at]),
+            links=int(table.counts[Measure.PEERS, day, peak, at]),
+            hosts=int(table.counts[Measure.HOSTS, day, peak, at]),
+            manner=manner,
+            is_resident=2 * int(self._is_active[others, at].sum()) > len(others),
+            is_stranger=bool(others) and not self._is_active[others, at].any(),
+            has_inside_peers=rule == "new-neighbours" or 2 * new_inside > new_peers,
+            **more,
+        )

@@ -1,0 +1,131 @@
+"""The one pass of a hunt, which runs beside the tiles and judges every row against all of its history.
+
+A scan answers with its strongest events, and with the tables of its first and last rows, which may go on
+in its neighbours. The reader merges and judges those.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+import numpy as np
+from msgspec import Struct
+
+from hypersum.analysis.addresses import Words
+from hypersum.analysis.hunt import rules
+from hypersum.analysis.hunt.beacons import beacons
+from hypersum.analysis.hunt.events import Event, Frame, strongest, with_busiest_peer
+from hypersum.analysis.hunt.tables import PERIODS, Layers, Table, stacked
+from hypersum.analysis.reductions import Reduction
+from hypersum.analysis.rows import mask_of, run_starts
+from hypersum.analysis.selection import Lengths
+from hypersum.errors import HypersumError
+from hypersum.matrix.cells import Cells
+from hypersum.matrix.keys import Section
+from hypersum.periods import WHOLE_DAY
+
+TABLE_SIZE = 500_000  # Rows times layers, in one table: 20 MB.
+HELD_EVENTS = 100_000  # So many more are gathered before the weakest are dropped.
+
+
+class Sightings(Struct, frozen=True, array_like=True):
+    events: list[Event]
+    edges: list[Table]  # For each length of prefix.
+
+
+class Survey(Reduction[Sightings], frozen=True):
+    frame: Frame
+
+    @property
+    def answer_bytes(self) -> int:
+        return 1 << 19
+
+    def apply(self, layers: Sequence[Cells]) -> Sightings:
+        frame, section = self.frame, layers[0].section
+        if len(layers) != PERIODS * len(frame.days) or section is Section.UNADDRESSED:
+            raise HypersumError("a survey needs addresses, and a layer for each period of each of its days")
+        cells, edges = Layers(layers, frame.inside), []
+
+        def found() -> Iterator[Event]:
+            for lengths in _levels(section):
+                bits, step = lengths.bits(section.address_size), max(TABLE_SIZE // len(layers), 1)
+                addresses, ends = _candidates(cells, frame, lengths), []
+                for start in range(0, len(addresses), step):
+                    table = cells.table(addresses[start : start + step], bits, range(PERIODS))
+                    is_edge = np.isin(start + np.arange(len(table)), [0, len(addresses) - 1])
+                    ends.append(table[np.flatnonzero(is_edge)])
+                    yield from map(
+                        named, rules.events_of(table[np.flatnonzero(~is_edge)], frame, section, lengths)
+                    )
+                edges.append(stacked(ends))
+            if section.by_destination:
+                yield from beacons(cells, frame)
+
+        def named(event: Event) -> Event:
+            if not event.lacks_peer:
+                return event
+            first = section.prefix + event.address
+            row = cells.days[event.day][event.peak].between(first, first + b"\xff" * (len(event.address) + 1))
+            return with_busiest_peer(event, row, frame)
+
+        return Sightings(_strongest(found()) if len(cells.rows) else [], edges)
+
+
+def gathered(parts: Iterable[Sightings], frame: Frame, section: Section) -> list[Event]:
+    """Return the strongest events of a section, from its scans' answers in key order."""
+    levels, step = _levels(section), max(TABLE_SIZE // (PERIODS * len(frame.days)), 1)
+
+    def found() -> Iterator[Event]:
+        held: list[list[Table]] = [[] for _ in levels]  # Single rows. Only the last may still grow.
+        for part in parts:
+            yield from part.events
+            divided: Table | None = None  # The host that this scan and the last have in common.
+            for lengths, rows, edges in zip(levels, held, part.edges, strict=False):
+                first, *others = (edges[np.array([at])] for at in range(len(edges)))
+                if rows and np.array_equal(rows[-1].addresses, first.addresses):
+                    first = rows.pop() + first
+                    divided = first if lengths == rules.HOST else divided
+                    first = first.with_host(divided) if divided and lengths != rules.HOST else first
+                rows += first, *others
+                if len(rows) > step:
+                    yield from rules.events_of(stacked(rows[:-1]), frame, section, lengths)
+                    del rows[:-1]
+        for lengths, rows in zip(levels, held, strict=True):
+            yield from rules.events_of(stacked(rows), frame, section, lengths) if rows else ()
+
+    return _strongest(found())
+
+
+def _levels(section: Section) -> list[Lengths]:
+    return [rules.HOST, rules.SUBNET, *(rules.WIDER if section.by_destination else ())]
+
+
+def _candidates(cells: Layers, frame: Frame, lengths: Lengths) -> Words:
+    """Return the first prefix, the last, and all that are large enough for some rule."""
+    rows, bits = cells.rows, lengths.bits(cells.section.address_size)
+    addresses, packets, peers = rows.addresses, rows.packets, rows.degree
+    least_peers = np.array(rules.MIN_NEW_PEERS)
+    if lengths == rules.HOST:
+        least_peers = np.where(frame.inside.holds(addresses), rules.MIN_NEW_NEIGHBOURS, least_peers)
+    else:
+        addresses = addresses & mask_of(addresses.shape[1], bits)
+        starts = run_starts(addresses)
+        addresses, packets, peers = addresses[starts], *(np.add.reduceat(v, starts) for v in (packets, peers))
+    large, step = (
+        addresses[(packets >= rules.SILENT_TOTAL) | (peers >= least_peers)],
+        TABLE_SIZE // len(cells.days),
+    )
+    kept = [addresses[:1]]
+    for start in range(0, len(large), step):
+        days = cells.table(large[start : start + step], bits, [WHOLE_DAY])
+        kept.append(days.addresses[rules.may_stand_out(days, frame, cells.section, lengths)])
+    found = np.concatenate([*kept, addresses[-1:]])
+    return found[run_starts(found)]
+
+
+def _strongest(events: Iterable[Event]) -> list[Event]:
+    held, limit = list[Event](), HELD_EVENTS
+    for event in events:
+        held.append(event)
+        if len(held) > limit:
+            held = strongest(held)
+            limit = len(held) + HELD_EVENTS
+    return strongest(held)

@@ -1,0 +1,82 @@
+"""Makes one transfer of the events at a link's two ends, and says which way it went."""
+
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Iterable, Iterator, Sequence
+
+from msgspec.structs import replace
+
+from hypersum.analysis.addresses import Addresses, words_of
+from hypersum.analysis.hunt.common import EVEN
+from hypersum.analysis.hunt.events import Event
+from hypersum.analysis.hunt.history import History, look_up, section_of
+from hypersum.analysis.selection import Lengths
+from hypersum.analysis.threads import each
+from hypersum.periods import WHOLE_DAY
+
+CHECKED, CHECKED_EARLIER = 50, 4  # The strongest of each class and day, whose replies are looked up.
+
+
+def transfers(history: History, events: Iterable[Event]) -> Iterator[Event]:
+    """Return one event for each link and day, with the sender as its address."""
+    links = defaultdict[Hashable, list[Event]](list)
+    for event in events:
+        links[event.day, frozenset((event.address, event.peer))].append(event)
+    found = (_one([event for event in own if not event.is_recurring] or own) for own in links.values())
+    unsure, counts = [], Counter[Hashable]()
+    for event, is_sure in sorted(found, key=lambda pair: -pair[0].score):
+        counts[key := (event.day, event.group)] += 1
+        if (
+            not is_sure
+            and not event.is_recurring
+            and counts[key] <= (CHECKED_EARLIER if event.day else CHECKED)
+        ):
+            unsure.append(event)
+        elif is_sure or event.day == 0:
+            yield event
+    yield from filter(None, each(lambda event: _with_replies(history, event), unsure))
+
+
+def _one(events: Sequence[Event]) -> tuple[Event, bool]:
+    """Also say whether both directions stood out, so that their packets are known."""
+    peak = max(events, key=lambda event: (event.peak != WHOLE_DAY, event.score)).peak
+    during = [_from_sender(event) for event in events if event.peak == peak]
+    most = max(event.packets for event in during)
+    forward = [event for event in during if event.packets >= EVEN * most]
+    best = replace(
+        max(forward, key=lambda event: (event.score, not event.is_of_peer)),
+        is_steady=all(event.is_steady for event in forward),
+        is_stranger=any(event.is_stranger for event in forward),
+        run=max(event.run for event in forward),
+    )
+    is_even = len({event.address for event in forward}) > 1
+    return _two_way(best) if is_even else best, len({event.address for event in during}) > 1
+
+
+def _with_replies(history: History, event: Event) -> Event | None:
+    """Return None if these packets are themselves the replies, to something that didn't stand out."""
+    peer, layers = words_of(event.peer or b"", len(event.address)), [history.period(event.peak, event.day)]
+    rows = look_up(layers, section_of(event.address, False), peer, Lengths(), Addresses.of([event.range]))
+    if event.packets < EVEN * (back := int(rows.packets[0, 0])):
+        return None
+    return _two_way(event) if back >= EVEN * event.packets else event
+
+
+def _two_way(event: Event) -> Event:
+    """Both ends send as much, as in a call or a scan of ports. An outside end is then named first."""
+    event = replace(event, manner="two-way")
+    return _swapped(event) if event.is_inside and not event.has_inside_peers else event
+
+
+def _from_sender(event: Event) -> Event:
+    return replace(_swapped(event), by_destination=False) if event.by_destination else event
+
+
+def _swapped(event: Event) -> Event:
+    return replace(
+        event,
+        address=event.peer,
+        peer=event.address,
+        is_inside=event.has_inside_peers,
+        has_inside_peers=event.is_inside,
+        is_of_peer=not event.is_of_peer,
+    )
