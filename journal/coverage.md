@@ -42,7 +42,7 @@ What went wrong on the way:
 - Writers that rotate in successive seconds looked like one gap of 15 s. Rotations within a second are now joined first, which is also the fast path.
 - An idle interface beside a busy one gave a false note, and hid the busy one's loss. A small file's pace now allows for how long files are open, and a file takes the place of one with a like pace.
 - Traffic isn't random. A generated office paused for 3 s once in 400 rotations. Hence a short pause needs 1,000 packets.
-- The generator's bursts left a gap at a file's edge in 5 of the first 69 days. It now keeps those silences short, and `generated` finds no gap.
+- The generator's bursts left a gap at a file's edge in 5 of the first 69 days. Shortening those silences in the generator was tried and taken back: it changed the bytes that benchmarks and stored days rest on, and the fault was the rule's.
 - `caveats` was at first a JSON object's first field, which moved every value for code that takes them in order. It is now the last. Wrapping lists in an object, or another exit status, would have broken documented scripts.
 
 ## Cost

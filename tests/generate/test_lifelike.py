@@ -159,7 +159,16 @@ def test_options_that_do_not_fit_are_refused(tmp_path, options, cause):
     assert cause in run("generate", tmp_path, "--packets=6e9", *options, code=1).err
 
 
-def test_the_backbone_profile_keeps_the_bytes_that_benchmarks_rest_on(tmp_path):
-    run("generate", tmp_path, "--packets=3e5", "--day=2027-01-04", "--flood=3", "--compression=none")
+@pytest.mark.parametrize(
+    ("options", "released"),
+    [
+        ("--flood=3", "637de21f53c6f42e61ca153a2aef8f91c99d295b70339d5b5369d9b11d9e2df5"),
+        # Many small files, some of which begin or end with a long silence.
+        ("--taps=3 --file-packets=5e3", "34547d576e40230582a5185c5d7c198141657a14022430541fdfca28079f364d"),
+    ],
+)
+def test_the_backbone_profile_keeps_the_bytes_that_benchmarks_rest_on(tmp_path, options, released):
+    """The digests are of what release 0.6.0 writes."""
+    run("generate", tmp_path, "--packets=3e5", "--day=2027-01-04", "--compression=none", *options.split())
     digest = hashlib.sha256(b"".join(path.read_bytes() for path in sorted(tmp_path.glob("tap*/*"))))
-    assert digest.hexdigest() == "637de21f53c6f42e61ca153a2aef8f91c99d295b70339d5b5369d9b11d9e2df5"
+    assert digest.hexdigest() == released

@@ -22,7 +22,6 @@ from hypersum.periods import start_s
 
 _FILE_HEADER = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 96, 1)
 _RECORD_HEADER_BYTES, ETHERNET_BYTES = 16, 14
-_EDGE_PACKETS = 4  # A batch begins and ends with no longer a silence than so many packets' time.
 _BURST_SHARE = 64  # A burst lasts this fraction of its batch's time, and mingles with others.
 
 
@@ -140,10 +139,6 @@ def _encode(network: Network, batch: Stretch, drawn: list[Flows]) -> memoryview:
     times_us[times_us >= span_us] -= span_us
     # Sorting with the index in the low bits is several times faster than argsort.
     order = np.sort(times_us << 24 | np.arange(len(times_us))) & 0xFFFFFF
-    # Bursts can leave a long silence, which at the edge of a file would pass for a gap in the day.
-    edge_us = _EDGE_PACKETS * span_us // len(times_us)
-    times_us[order[0]] = min(times_us[order[0]], edge_us)
-    times_us[order[-1]] = max(times_us[order[-1]], span_us - 1 - edge_us)
     times_us += start_s(network.traffic.day) * 10**6 + batch.start_us
 
     times = np.split(times_us, np.cumsum([len(batch.kinds[flows.kind]) for flows in drawn])[:-1])
