@@ -80,6 +80,8 @@ def advised(refusal, path):
         ("\N{ZERO WIDTH SPACE}10.0.0.2\n10.0.0.1\n", "10.0.0.1-2"),
         *((HOSTS.replace(",", mark), "10.0.0.1-2") for mark in (",", ";", "\t", "|", ", ", " ; ")),
         ("sep=;\nHosts;;\n;;\n" + HOSTS.replace(",", ";") + ";;\n\n", "10.0.0.1-2"),
+        ("name,ips\nweb,10.0.0.1;10.0.0.2\ndb,10.0.0.3\n", "10.0.0.1-3"),
+        (HOSTS + 'mail,"10.0.0.3 ; 10.0.0.4",cy\n', "10.0.0.1-4"),
         ("name;ips\nweb, old;10.0.0.1, 10.0.0.2\n", "10.0.0.1-2"),
         (HOSTS + 'gateway,"10.0.0.3, 10.0.0.4",ed\nprinter,,cy\nfax,n/a,di\n', "10.0.0.1-4"),
         (
@@ -128,13 +130,16 @@ def test_entries_and_tables_with_one_reading_need_no_choice(tmp_path, data, mean
         ("a:b,a:b,port\n10.0.0.1,10.0.0.2,80\n", "2", "10.0.0.2"),
         # A rival may come late.
         (HOSTS + "10.0.0.3\n10.0.0.4\n", "all", "10.0.0.1-4"),
-        (HOSTS + "mail,mail.example,cy\n", "all", "10.0.0.1-2"),
+        (HOSTS + "mail,mail.example,cy\n", "address=skip", "10.0.0.1-2"),
         ("v4,v6\n" + "10.0.0.1,\n" * 1200 + ",2001:db8::1\n", "all", "10.0.0.1 2001:db8::1"),
         ("ip,n\n" + "10.0.0.1,\n" * 1200 + "10.0.0.2,5\n", "ip", "10.0.0.1-2"),
         ("10.0.0.1;10.9.0.1\r\n;10.9.0.2\r\n;;10.9.0.3\r\n", "all", "10.0.0.1 10.9.0.1-3"),
         ("10.0.0.1 ; 10.0.0.2\n", "all", "10.0.0.1-2"),
+        (HOSTS + "Total\n", "address=skip", "10.0.0.1-2"),
+        ("10.0.0.1\nhost.example\n10.0.0.2\n", "1=skip", "10.0.0.1-2"),
         # Between spaces.
         ("10.1.2.3 web server\n10.1.2.4 mail\n", "1", "10.1.2.3-4"),
+        ("127.0.0.1\tlocalhost\n\n::1     localhost loopback\n", "1", "127.0.0.1 ::1"),
         ("10.0.0.1 - 25 attempts\n", "1", "10.0.0.1"),
         ("10.1.0.0 255.255.255.0\n10.2.0.0 0.0.0.255 # lab\n", "1/2", TWO),
         ("Address  Length\n-------  ---\n10.1.0.0    24\n10.2.0.0    24\n", "1/2", TWO),
@@ -145,7 +150,7 @@ def test_entries_and_tables_with_one_reading_need_no_choice(tmp_path, data, mean
         ('{"start": {"ip": "10.0.0.5"}, "end": {"ip": "10.0.0.9"}}', "start.ip..end.ip", "10.0.0.5-9"),
         ('[["10.0.0.5", "10.0.0.9"]]', "1..2", "10.0.0.5-9"),
         (json.dumps({"prefixes": LATE}), "all", "10.0.0.1 2001:db8::1"),
-        ('["10.0.0.1", "host.example", "10.0.0.2"]', "all", "10.0.0.1-2"),
+        ('["10.0.0.1", "host.example", "10.0.0.2"]', "1=skip", "10.0.0.1-2"),
         (json.dumps(STIX), "objects.pattern", "10.0.0.1-2 10.0.0.8/30 2001:db8::1"),
     ],
     ids=short,
@@ -156,6 +161,34 @@ def test_any_other_table_is_refused_with_a_choice_that_gives_its_meaning(tmp_pat
     assert (typed := f"@{tmp_path}/list:{choice}") in advised(refusal, tmp_path / "list")
     assert Addresses.parse([typed], files=True) == Addresses.parse(meant.split())
     assert Addresses.parse([f":{choice}\n{data}"]) == Addresses.parse(meant.split())
+
+
+@pytest.mark.parametrize(
+    ("data", "choice", "meant"),
+    [
+        ("rule,src,dst\na,10.0.0.1,10.9.0.1\nb,any,10.9.0.2\n", ":src", "10.0.0.1"),
+        ('rule,src\na,10.0.0.1\nb,"servers;10.0.0.2;printers"\n', ":src", "10.0.0.1-2"),
+        (REGISTRY + "lab|NZ|asn|64500|1|2001\n", ":4+5", "10.0.0.16-63 2001:db8::/48"),
+        (GATEWAYS + "planned,,10.3.0.1\n", ":network/mask", TWO),
+        (GATEWAYS + "10.3.0.0,255.255.255.0,planned\n", ":gateway=alone", "10.1.0.1 10.2.0.1"),
+        (INVENTORY + "laptop,DHCP\n", ":2=host", "10.0.0.5 10.0.1.0"),
+        ("Device,IP\nlink,10.0.1.0\nlaptop,DHCP\nweb,10.0.0.5/24\n", ":IP", "10.0.0.5 10.0.1.0"),
+        ("default via 10.1.0.1\n10.1.0.0/24 dev a\n10.2.0.0/24 via 10.1.0.2\n", ":1", TWO),
+        ("+---+\n| ip | n |\n+---+\n| 10.0.0.1 | 7 |\n+---+\n1 row\n", ":ip", "10.0.0.1"),
+    ],
+    ids=short,
+)
+def test_the_advice_about_a_word_among_addresses_keeps_the_choice(tmp_path, data, choice, meant):
+    typed = f"@{save(tmp_path, data)}{choice}"
+    with pytest.raises(AmbiguousList, match="is not an address") as refusal:
+        Addresses.parse([typed], files=True)
+    (typed,) = advised(refusal, tmp_path / "list")
+    try:
+        found = Addresses.parse([typed], files=True)
+    except AmbiguousList as second:
+        assert "one host or its network" in second.problem
+        found = read(tmp_path, data, f":{next(iter(second.offers))}")
+    assert found == Addresses.parse(meant.split())
 
 
 @pytest.mark.parametrize(
@@ -204,12 +237,14 @@ def test_a_choice_is_taken_at_its_word(tmp_path, data, choice, meant):
         (HOSTS + "mail,,see 10.0.0.3\n", "", "line 4: another column has an address"),
         (HOSTS + "mail,10.0.0.3 and 10.0.0.4,cy\n", "", "line 4: '10.0.0.3 and 10.0.0.4'"),
         (HOSTS + "#12,10.0.0.3,cy\n", "", "line 4: .*may start a row or a remark"),
-        (HOSTS + "Total\n", "", "line 4: 'Total' has no cell"),
+        (HOSTS + "Total\n", "", "line 4: 'Total' is not an address"),
         ("10.0.0.0/8\n!10.1.0.0/16\n", "", "line 2: '!' may start a remark, or make an exception"),
         ("1,10.0.0.0/8\n!2,10.1.0.0/16\n", "", "line 2: '!'"),
         ("add set 10.0.0.0/24\nadd set 10.0.0.0/25 nomatch\n", "", "only the first word.*'nomatch'"),
         (json.dumps({"p": "[ipv4-addr:value != '10.0.0.1']"}), ":p", "is not an address"),
         # A choice that its table doesn't bear out.
+        (HOSTS + "mail,10.0.0.300,cy\n", ":address=skip", "line 4: '10.0.0.300'"),
+        (FLOWS + "10.0.0.3\n", ":dst=skip", "line 5: this row has 1 cells"),
         (HOSTS, ":4", "no column 4.*column 2 'address' has '10.0.0.1'"),
         (HOSTS, ":ip", "'ip' does not name one column"),
         (FLOWS + "web,old,10.0.0.3,10.0.0.4,1\n", ":dst", "line 5: this row has 5 cells"),

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import chain, islice
 
@@ -12,12 +12,13 @@ from hypersum.analysis.lists.text import SAMPLED_LINES, SPACES
 from hypersum.analysis.notation import Unreadable
 
 ALL = "all"
-HOST, NETWORK, ALONE = "host", "network", "alone"
+HOST, NETWORK, ALONE, SKIP = "host", "network", "alone", "skip"
 MAX_LISTED = 24  # Columns in one message.
 MAX_OFFERED = 3  # Columns of one kind that the advice spells out.
 
 _BARE = re.compile(r"[0-9a-fA-F.:]+").fullmatch
 _JOINED = re.compile(r"(.+?)(\.\.|/|\+)(.+)")
+_ENDING = re.compile(f"(.+)=({HOST}|{NETWORK}|{ALONE}|{SKIP})")
 _PLAIN_NAME = re.compile(r"(?![0-9]+\Z)\w+(?:[ .-]\w+)*")
 # Release 0.6.0 applied such a column by itself. It is only ever a reason to ask, so that no answer changes.
 _EXTENT = re.compile(
@@ -41,31 +42,34 @@ class Choice:
     joint: str = ""  # `..`, `/` or `+`, if another column says how far each entry reaches.
     extent: int = 0  # That column.
     meaning: str = ""  # HOST, NETWORK or ALONE, if the user gave one.
+    skips: bool = False  # Whether a cell that is no address is passed over, and not refused.
 
     @classmethod
     def parse(cls, text: str, grid: Grid) -> "Choice":
-        """Read `COLUMN`, `A,B`, `FIRST..LAST`, `NET/LENGTH`, `FIRST+COUNT` or `all`, and then `=MEANING`."""
-        names, _, meaning = text.rpartition("=")
-        if not names or meaning not in (HOST, NETWORK, ALONE):
-            names, meaning = text, ""
+        """Read `COLUMN`, `A,B`, `FIRST..LAST`, `NET/LENGTH`, `FIRST+COUNT` or `all`, and then what `=` adds."""
+        names, meaning, skips = text, "", False
+        while ending := _ENDING.fullmatch(names):
+            names, word = ending.groups()
+            meaning, skips = (meaning, True) if word == SKIP else (word, skips)
         if (place := _place(names, grid)) is not None:
-            choice = cls((place,), meaning=meaning)
+            choice = cls((place,))
         elif names == ALL:
-            choice = cls((), meaning=meaning)
+            choice = cls(())
         elif joined := _JOINED.fullmatch(names):
             first, joint, extent = joined.groups()
-            choice = cls((_required(first, grid),), joint, _required(extent, grid), meaning)
+            choice = cls((_required(first, grid),), joint, _required(extent, grid))
         else:
-            choice = cls(tuple(_required(name, grid) for name in names.split(",")), meaning=meaning)
+            choice = cls(tuple(_required(name, grid) for name in names.split(",")))
         is_wordy = grid.form == SPACES and any(len(cells) > 1 for _, cells in grid.rows())
         if is_wordy and (choice.places != (0,) or choice.extent > 1):
             raise Undecided("between spaces a blank cell would move the others", [])
-        return choice
+        return replace(choice, meaning=meaning, skips=skips)
 
     def text(self, grid: Grid) -> str:
-        """Return what `parse` reads as this choice, without its meaning."""
+        """Return what `parse` reads as this choice."""
         names = ",".join(_name(at, grid) for at in self.places) or ALL
-        return names + (self.joint + _name(self.extent, grid) if self.joint else "")
+        names += self.joint + _name(self.extent, grid) if self.joint else ""
+        return "=".join(filter(None, [names, self.meaning, SKIP if self.skips else ""]))
 
 
 def extent_headings(grid: Grid) -> tuple[int, ...]:

@@ -4,6 +4,7 @@ import re
 import shlex
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from itertools import islice, repeat
 from operator import itemgetter
 from pathlib import Path
@@ -18,7 +19,6 @@ from hypersum.analysis.lists.cells import (
     words_of,
 )
 from hypersum.analysis.lists.choice import (
-    ALL,
     HOST,
     NETWORK,
     Choice,
@@ -168,6 +168,9 @@ class Table:
         places = choice.places or tuple(at for at, cell in enumerate(cells) if holds_address(cell))
         if not any(cells):
             return
+        if max(places, default=0) >= len(cells) and not any(map(mentions_address, cells)):  # A footer.
+            self._pass_over(" ".join(cells), cells)
+            return
         if self._is_chosen:
             self._require_width(cells)
         else:
@@ -211,19 +214,27 @@ class Table:
     def _words(self, cells: list[str], at: int) -> list[str]:
         """Return a cell's entries as text, each with what the chosen column of extents adds."""
         choice, cell = self.choice, cells[at]
-        if not choice.places:
-            cell = "\n".join(filter(holds_address, cell.split("\n")))
         if is_blank(cell):
             return []
-        for part in () if self.grid.form == SPACES else filter(str.strip, cell.split("\n")):
-            if not holds_address(part):
-                offers = {ALL: "only the cells that are addresses"}
-                raise Undecided(f"{part[:80]!r} is not an address", cells, offers)
-        words = [cell] if _ONE_WORD(cell) else words_of(cell)
+        kept = []
+        for part in filter(str.strip, re.split("[,;\n]" if choice.skips else "\n", cell)):
+            if holds_address(part):
+                kept.append(part)
+            else:
+                self._pass_over(part, cells)
+        words = kept if _ONE_WORD(cell) else words_of("\n".join(kept))
         if not choice.joint:
             return words
         extent = "".join(cells[choice.extent : choice.extent + 1])
         return [_extended(word, choice.joint, "" if is_blank(extent) else extent) for word in words]
+
+    def _pass_over(self, text: str, cells: list[str]) -> None:
+        """Refuse text that stands for an entry, unless the user has said to skip it."""
+        if self.choice.places and not self.choice.skips:
+            offer = replace(self.choice, skips=True).text(self.grid)
+            raise Undecided(
+                f"{text[:80]!r} is not an address", cells, {offer: "only the cells that are addresses"}
+            )
 
     def _meant(self, word: str, cells: list[str], at: int) -> str:
         """Return the word, or only its address if the user has said that it means a host."""
@@ -235,8 +246,10 @@ class Table:
             return word
         first, last = parse_range(word)
         if slash and parse_range(address)[0] != first:
-            name = choice.text(self.grid)
-            offers = {f"{name}={HOST}": "each host", f"{name}={NETWORK}": "their whole networks"}
+            offers = {
+                replace(choice, meaning=meaning).text(self.grid): result
+                for meaning, result in ((HOST, "each host"), (NETWORK, "their whole networks"))
+            }
             raise Undecided(f"{word} may be one host or its network", cells, offers)
         is_bare = first == last and not slash and self._is_chosen and choice.places and not choice.joint
         if is_bare and (other := extent_beside(at, cells, self.grid)) is not None:

@@ -5,7 +5,7 @@ import io
 import re
 from collections import deque
 from collections.abc import Iterable, Iterator
-from itertools import chain, dropwhile, islice
+from itertools import chain, dropwhile, islice, pairwise
 
 from hypersum.analysis.lists.cells import (
     Grid,
@@ -77,16 +77,32 @@ def _uncommented(remark: str, separator: str) -> list[str]:
 
 
 def _separator(text: str) -> str:
-    """Return the first mark that parts an entry from another cell, or nothing if none does."""
+    """Return the mark that parts an entry from another cell, or nothing if none does.
+
+    If several do, as in `web,10.0.0.1;10.0.0.2`, one that the line above has too comes first.
+    """
     marks = [mark for mark in SEPARATORS if mark in text]
+    if "\t" in marks and any(map(_is_spaced, islice(_lines(text), SAMPLED_LINES))):
+        marks.remove("\t")  # Tabs only line the words up, as in /etc/hosts.
     marked = re.compile(f"[{''.join(marks)}]").search if marks else None
     lines = filter(marked, _lines(text)) if marked else ()
-    for line in islice(filter(mentions_address, lines), SAMPLED_LINES):
-        for mark in () if _REMARK.match(line) else marks:
+    pairs = (pair for pair in pairwise(chain([""], lines)) if mentions_address(pair[1]))
+    for above, line in islice(pairs, SAMPLED_LINES):
+        for mark in () if _REMARK.match(line) else sorted(marks, key=lambda mark: mark not in above):
             cells = _without_remark(_cells(line, mark))
             if len(cells) > 1 and any(map(is_entries, cells)):
                 return mark
     return ""
+
+
+def _is_spaced(line: str) -> bool:
+    """Whether the line has an entry and then words, with no tab."""
+    words = [] if "\t" in line else _spaced_words(line)
+    return len(words) > 1 and bool(_ONE_WORD(words[0])) and holds_address(words[0])
+
+
+def _spaced_words(line: str) -> list[str]:
+    return closed_up(_ANY_REMARK.split(line, 1)[0]).split()
 
 
 def _cells(line: str, separator: str) -> list[str]:
@@ -126,7 +142,7 @@ def _spaced_rows(text: str) -> Iterator[Row]:
             continue
         if (line := line.strip()).startswith('"') and line.endswith('"'):  # A spreadsheet's only column.
             line = line[1:-1]
-        if not _is_remark(line, number, "") and (words := closed_up(_ANY_REMARK.split(line, 1)[0]).split()):
+        if not _is_remark(line, number, "") and (words := _spaced_words(line)):
             yield number, words
 
 
@@ -155,7 +171,8 @@ def _without_remark(cells: list[str]) -> list[str]:
     for at, cell in enumerate(cells):
         if (mark := _LATE_REMARK.search(cell)) and "\n" not in cell:
             before = cell[: mark.start()].strip()
-            if is_number(before) or holds_address(before):
+            parts_entries = mark[0].endswith(";") and holds_address(cell[mark.end() :])
+            if (is_number(before) or holds_address(before)) and not parts_entries:
                 return [*cells[:at], before]
     return cells
 
