@@ -60,6 +60,16 @@ def time_reading(lists: dict[str, object], runs: int) -> None:
         print(f"{f'reading a million rows of {name}':48} {max(own):6.2f} s {max(own) / bare:5.2f} times")
 
 
+def wide_feed(addresses: list[str]) -> str:
+    """Return six quoted columns, with times, serial numbers and ports that differ from row to row."""
+    rows = (
+        f'"2027-01-04 10:{n // 60 % 60:02}:{n % 60:02}", "{n}", "{address}:{n % 9000}", '
+        '"bot, c2", "2027-01-05", "75"\n'
+        for n, address in enumerate(addresses)
+    )
+    return '# "first_seen","id","ioc","tags","last_online","confidence"\n' + "".join(rows)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("store")
@@ -81,10 +91,14 @@ def main() -> None:
         )
         notes = Path(scratch, "notes")
         notes.write_text(feed.read_text().replace(",443,", ",https,"))
-        time_reading(
-            {"bare addresses": long, "a CSV, column chosen": f"{feed}:ip", "a CSV, no choice": notes},
-            options.runs,
-        )
+        wide = Path(scratch, "wide")
+        wide.write_text(wide_feed(many))
+        tables = {
+            "a CSV, column chosen": f"{feed}:ip",
+            "a CSV, no choice": notes,
+            "a wide CSV": f"{wide}:ioc",
+        }
+        time_reading({"bare addresses": long, **tables}, options.runs)
         rows = timed("seen, 5,000 addresses", options.runs, "seen", options.days, "--either", f"@{short}")
         for row in rows[::250]:
             assert row["packets"] == week.either(row["address"]).sum(), row

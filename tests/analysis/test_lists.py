@@ -8,7 +8,7 @@ import pytest
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.labels import Labels
-from hypersum.analysis.lists import reader
+from hypersum.analysis.lists import plain, reader
 from hypersum.analysis.lists.reader import AmbiguousList
 from hypersum.analysis.query.stats import parse_zones
 from hypersum.errors import HypersumError
@@ -269,12 +269,20 @@ def test_a_bad_list_is_refused_with_the_cause(tmp_path, data, choice, message):
         read(tmp_path, data, choice)
 
 
-@pytest.mark.parametrize("own", ["10.0.0.0", "10.0.0.0/24", "10.0.0.1/24", "2001:db8::1", "::ffff:10.0.0.1"])
-@pytest.mark.parametrize(("headings", "choice"), [("", ""), ("ip,note\n", ""), ("ip,note\n", ":ip\n")])
+@pytest.mark.parametrize(
+    "own",
+    [
+        *("10.0.0.0", "10.0.0.0/24 ", "10.0.0.1/24", "10.0.0.0/33", "2001:db8::1", "2001:db8::/32"),
+        *("::ffff:10.0.0.1", "10.0.0.1:443", "10.0.0.1:x", "10.0.0.0:80/24", "10.0.0.1:10.0.0.9"),
+        *("host.example", "10.0.0.1.example", "http://10.0.0.1/", "http://a/;10.0.0.1", "10.0.0.300"),
+    ],
+)
+@pytest.mark.parametrize("headings", ["", "ip,note\n", "ip,length\n"])
+@pytest.mark.parametrize("choice", ["", ":1\n", ":1=alone\n", ":1=skip\n"])
 def test_the_quick_way_through_plain_rows_changes_nothing(monkeypatch, own, headings, choice):
     def outcome(other):
         try:
-            return Addresses.parse([f'{choice}{headings}{own},"{other}"\n'])
+            return Addresses.parse([f'{choice}{headings}10.9.0.0/16,a\n{own},"{other}"\n'])
         except HypersumError as error:
             return str(error)
 
@@ -300,8 +308,24 @@ def test_the_quick_way_through_plain_rows_changes_nothing(monkeypatch, own, head
         "10[.]0[.]0[.]2",
     ]
     quick = [*map(outcome, others)]
-    monkeypatch.setattr(reader, "_plain_entry", lambda _: None)
+    monkeypatch.setattr(plain, "plain_entry", lambda _: None)
+    monkeypatch.setattr(plain.PlainRows, "is_skipped", lambda *_: False)
     assert quick == [*map(outcome, others)]
+
+
+@pytest.mark.parametrize(
+    ("headings", "row", "choice"),
+    [
+        ("ip,port,last_online\n", "10.0.0.1,443,2027-01-04\n", ":ip"),
+        ("id,ioc\n", '"7", "10.0.0.1:443"\n', ":ioc"),
+        ("", "10.0.0.1/32 ; SBL7\n", ""),
+        ("ip,org\n", "10.0.0.1,3 Rivers Ltd\n", ""),
+        ("ioc,type\n", "10.0.0.1,ip\nhost.example,name\n", ":ioc=skip"),
+    ],
+)
+def test_the_rows_of_usual_feeds_take_the_quick_way(tmp_path, monkeypatch, headings, row, choice):
+    monkeypatch.delattr(reader.Table, "_entries")
+    assert read(tmp_path, headings + row * 300, choice) == Addresses.parse(["10.0.0.1"])
 
 
 def test_typed_words():

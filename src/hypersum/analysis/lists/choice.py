@@ -46,7 +46,7 @@ class Choice:
 
     @classmethod
     def parse(cls, text: str, grid: Grid) -> "Choice":
-        """Read `COLUMN`, `A,B`, `FIRST..LAST`, `NET/LENGTH`, `FIRST+COUNT` or `all`, and then what `=` adds."""
+        """Read `COLUMN`, `A,B`, `FIRST..LAST`, `NET/LENGTH`, `FIRST+COUNT` or `all`, and each `=WORD`."""
         names, meaning, skips = text, "", False
         while ending := _ENDING.fullmatch(names):
             names, word = ending.groups()

@@ -2,13 +2,12 @@
 
 import re
 import shlex
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
-from itertools import islice, repeat
+from itertools import islice
 from operator import itemgetter
 from pathlib import Path
-from socket import AF_INET, AF_INET6, inet_pton
 
 from hypersum.analysis.lists.cells import (
     Grid,
@@ -24,20 +23,18 @@ from hypersum.analysis.lists.choice import (
     Choice,
     Undecided,
     extent_beside,
-    extent_headings,
     survey,
 )
 from hypersum.analysis.lists.documents import JSON, grid_of_json, is_json
+from hypersum.analysis.lists.plain import PlainRows
 from hypersum.analysis.lists.text import SPACES, grid_of_text
 from hypersum.analysis.notation import (
-    MAPPED,
     V4,
     Range,
     Unreadable,
     address_text,
     meanings,
     parse_range,
-    prefix_range,
 )
 from hypersum.errors import HypersumError
 
@@ -49,13 +46,6 @@ _CHOICE_LINE = re.compile(r":(?!:)([^\r\n]+)")
 _ONE_WORD = re.compile(r"[0-9a-fA-F.:/]+").fullmatch
 _TYPED_REMARK = re.compile(r"\s(?:#|//).*")
 _WHOLE_NUMBER = re.compile(r"/?\s*([0-9]{1,10})(?:\.0)?").fullmatch  # A column with gaps is saved as floats.
-# These search cells that each follow a NUL. They miss nothing that the checks refuse, and pass mere words.
-_VALUE_START = (
-    r"\0(?:[0-9](?![0-9]{0,3}[-/][0-9]{1,2}[-/][0-9])|[^\w\0]|[a-fA-F][0-9a-fA-F]{0,3}[\[({]?:|ipv[46]-)"
-)
-_MAY_BE_VALUE = re.compile(_VALUE_START).search
-_MAY_MENTION_VALUE = re.compile(_VALUE_START + r"|[0-9][./\[({]|::|:\w*:\w*:|\w{3}:\w{3}").search
-_MAY_BE_MASK = re.compile(r"\0\s*(?:0+\.[0-9]+\.|255\.|[0-9]{3}\.0\.0\.0)").search
 
 
 class AmbiguousList(HypersumError):
@@ -118,24 +108,15 @@ class Table:
 
     def __iter__(self) -> Iterator[tuple[Range, Sequence[str]]]:
         """The entry's own cells are blank in the row that comes with it."""
-        choice, is_spaced = self.choice, self.grid.form == SPACES
-        place = max(choice.places, default=0)
-        # A list can have a million rows. Those that are plainly right skip the checks, to the same result.
-        is_plain = len(choice.places) == 1 and not choice.joint and choice.meaning != HOST
-        if self._is_chosen:
-            is_plain &= bool(choice.meaning) or set(extent_headings(self.grid)) <= {place}
-            may_stop = _MAY_BE_MASK
-        else:
-            may_stop = _MAY_BE_VALUE if self.grid.headings else _MAY_MENTION_VALUE
-        width = 0 if not is_plain else 1 if is_spaced else self._width
-        rows = self.grid.rows()
+        rows, width = self.grid.rows(), 1 if self.grid.form == SPACES else self._width
+        plain = PlainRows(self.grid, self.choice, width, is_chosen=self._is_chosen)
         with self._explaining():
             while batch := list(islice(rows, _BATCH_ROWS)):
-                quick = _plain_rows([*map(itemgetter(1), batch)], width, place, may_stop)
+                quick = plain.read([*map(itemgetter(1), batch)])
                 for (line, cells), (entry, others) in zip(batch, quick, strict=False):
                     if entry:
                         yield entry, others
-                    else:
+                    elif not plain.is_skipped(cells):
                         self._line = line
                         yield from self._entries([cell.strip() for cell in cells])
 
@@ -287,34 +268,6 @@ class Table:
             f"{option}{quoted(f'{self._typed_as}:{text}')} for {result}" for text, result in offers.items()
         ]
         return f"{verb} {', or '.join(ways)}" + (f". Or p{by_hand}" if self.grid.form == SPACES else "")
-
-
-def _plain_rows(
-    table: list[list[str]], width: int, place: int, may_stop: Callable[[str], object]
-) -> Iterator[tuple[Range | None, Sequence[str]]]:
-    """Return each row's entry and other cells. The entry is None if the row needs every check."""
-    if set(map(len, table)) == {width}:
-        columns = [*zip(*table, strict=True)]
-        own, columns[place] = columns[place], ("",) * len(table)
-        if not may_stop("\0".join(["", *set().union(*columns)]).replace("\n", "\0")):
-            return zip(map(_plain_entry, own), zip(*columns, strict=True), strict=True)
-    return repeat((None, ()))
-
-
-def _plain_entry(cell: str) -> Range | None:
-    """Return the entry of a cell that is just an address, or a prefix without host bits."""
-    try:
-        if "/" not in cell and ":" not in cell:
-            address = inet_pton(AF_INET, cell)
-            return address, address
-        text, slash, length = cell.partition("/")
-        address = inet_pton(AF_INET6 if ":" in text else AF_INET, text)
-        if slash and not (length.isascii() and length.isdigit()):
-            return None
-        entry = prefix_range(address, int(length)) if slash else (address, address)
-    except (OSError, ValueError):
-        return None
-    return entry if entry[0] == address and not address.startswith(MAPPED) else None
 
 
 def _extended(word: str, joint: str, extent: str) -> str:

@@ -24,7 +24,9 @@ SEPARATORS = {"\t": "tabs", ";": "semicolons", "|": "bars", ",": "commas"}
 SAMPLED_LINES = 1000
 
 _PIECE = 1 << 16
-_SIGNS_OF_REMARK = ("#", "//", "!", " ;", "\t;", "\n;")
+# These two search a whole piece, so that the lines of most pieces need no look of their own.
+_MAY_HAVE_REMARK_LINE = re.compile(r"\n[ \t]*[#/;!]").search
+_MAY_HAVE_LATE_REMARK = re.compile(r"[#/;](?<=\s.)").search
 _REMARK = re.compile(r"[ \t]*(?:#|//|;(?: |$)|!)")
 _LATE_REMARK = re.compile(r"\s(?:#|//|;)")
 _ANY_REMARK = re.compile(r"#|(?<!:)//|\s;|;$")
@@ -114,8 +116,9 @@ def _table_rows(text: str, separator: str) -> Iterator[Row]:
 
     def lines_of(piece: str) -> Iterable[str]:
         nonlocal may_have_remark
-        may_have_remark = piece[0] == ";" or any(mark in piece for mark in _SIGNS_OF_REMARK)
-        return map(blank_if_remark, io.StringIO(piece)) if may_have_remark else io.StringIO(piece)
+        may_have_remark = any(mark in piece for mark in "#/;") and bool(_MAY_HAVE_LATE_REMARK(piece))
+        lines = io.StringIO(piece)
+        return map(blank_if_remark, lines) if _MAY_HAVE_REMARK_LINE(f"\n{piece}") else lines
 
     def blank_if_remark(line: str) -> str:
         is_in_cell = reader.line_num >= start  # A quoted cell goes on, so no remark can begin.
