@@ -80,6 +80,7 @@ def advised(refusal, path):
         ("\N{ZERO WIDTH SPACE}10.0.0.2\n10.0.0.1\n", "10.0.0.1-2"),
         *((HOSTS.replace(",", mark), "10.0.0.1-2") for mark in (",", ";", "\t", "|", ", ", " ; ")),
         ("sep=;\nHosts;;\n;;\n" + HOSTS.replace(",", ";") + ";;\n\n", "10.0.0.1-2"),
+        ("room,ip\nhall,10.0.0.1\n12 #b,10.0.0.2\n", "10.0.0.1-2"),
         ("name,ips\nweb,10.0.0.1;10.0.0.2\ndb,10.0.0.3\n", "10.0.0.1-3"),
         (HOSTS + 'mail,"10.0.0.3 ; 10.0.0.4",cy\n', "10.0.0.1-4"),
         ("name;ips\nweb, old;10.0.0.1, 10.0.0.2\n", "10.0.0.1-2"),

@@ -170,12 +170,13 @@ def _is_remark(line: str, number: int, separator: str) -> bool:
 
 
 def _without_remark(cells: list[str]) -> list[str]:
-    """In a table a remark starts only after an address or a number, since text may hold any mark."""
+    """In a table a remark starts only after an address or a later number, since text may hold any mark."""
     for at, cell in enumerate(cells):
         if (mark := _LATE_REMARK.search(cell)) and "\n" not in cell:
             before = cell[: mark.start()].strip()
             parts_entries = mark[0].endswith(";") and holds_address(cell[mark.end() :])
-            if (is_number(before) or holds_address(before)) and not parts_entries:
+            ends_number = is_number(before) and any(map(holds_address, cells[:at]))
+            if (ends_number or holds_address(before)) and not parts_entries:
                 return [*cells[:at], before]
     return cells
 
