@@ -56,3 +56,42 @@ A million rows, by `Addresses.parse` alone, on three cores of a busy machine. Th
 
 A CSV in which two other columns differ in every row took 2.2 s against 1.0 s in one run, so the ratio depends on the table's width and variety.
 Prefixes took 9.4 s until they too skipped the checks, and then 1.8 s. A test holds the quick way to the same results as the checks.
+
+## What a test found
+
+An independent test used about 135 small files, written in the shapes of feeds, firewall exports, inventories, command output and JSON, and followed the advice of the refusals.
+
+| Found | Fix |
+| --- | --- |
+| For `any` or a host name in a chosen column, the advice was `:all`, which dropped the choice. It selected destinations with sources, a mask as an address, and one address of each block of a registry's file | `=skip` adds to any choice, and the advice keeps the rest. It also reads `ip route`, and tables with a footer |
+| `"A ; B"` in a cell lost B as a remark | A semicolon before an address parts entries |
+| `12 #b` before the address cut off its row | A remark starts only after the row's address |
+| `web,A;B` as the first row made the semicolon the separator | A mark that the line above has too comes first |
+| A hosts file with tabs on some lines and spaces on others could not be read | A line with an entry, words and no tab shows that tabs only line words up |
+
+The quick way covered the benchmark's table, and few real ones. A million rows, in seconds. The first column is one whole `stats` command on a very busy machine,
+the faster of two runs. The second is the processor time of `Addresses.parse`, the slowest of three. So compare each with its own first row.
+
+| Table | Before | After | Why it was slow |
+| --- | --- | --- | --- |
+| Bare addresses | 1.6 | 1.4 | |
+| Six quoted columns | 11.2 | 2.4 | The heading `last_online` might have been an end |
+| `ADDRESS:PORT` in five quoted columns | 17.6 | 2.6 | The port |
+| `ADDRESS ; TEXT` | 11.9 | 2.3 | The space, and a look for remarks on each line |
+| A third of the rows are host names | 11.0 | 1.8 | `:all` checks every cell, and `=skip` doesn't |
+| Prefix, number and quoted name | 3.8 | 2.6 | |
+| Four columns, not ASCII | 2.8 | 2.7 | Decoding takes 0.7 s |
+
+Bare addresses took as little as 1.0 s, so wide tables still take 2 to 2.5 times as long. The `csv` module alone takes 0.5 s of that.
+
+Not fixed:
+
+- A bad cell above the first address is a title, and is passed over without a word: `any`, `192.0.2.l`, or a spreadsheet's `198051100009`. The same row lower down is refused.
+  `Blocked hosts, January` above `host,ip` has the shape of `host,ip` above `web,any`, so refusing one would refuse the other. The manual states it. Words are common there, and mangled addresses rare.
+- `:all` and `=skip` pass over an address inside text, such as a URL, MISP's `NAME|ADDRESS` or a STIX pattern on `network-traffic`. The manual states it. Mixed feeds often have these.
+- `uniq -c`, `ipset save`, `iptables-save`, nmap's output, YAML and router configurations are refused with no choice, since the address is not the first word. That is the rule, and it is common.
+- `ADDRESS MASK` in one cell of a CSV is refused with a message about spaces. Some firewalls export that.
+- A version such as `7.2.1` counts as a mistyped address, so its table needs a column chosen, and `:all` is refused.
+- `:all`, several columns, `net/len`, `first..last`, `=host`, and labels with a number beside each prefix take the slow way. `:all` took 11 s for a million rows.
+- `192.0.2.10 - 11 printers`, chosen as `:1`, is one address. That is rare.
+- In a console of 470 px or less, a filter with a whole IPv6 prefix and a second entry overflowed its field. No number or address in any table was cut or broken from 360 px up.
