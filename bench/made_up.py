@@ -4,6 +4,7 @@ import random
 import time
 
 from hypersum.capture.census import HourCount, PieceCensus
+from hypersum.capture.sample import SAMPLE_MARKS, US, Mark, Sample, packed_marks
 from hypersum.matrix.keys import Section
 from hypersum.plan.bands import Shape
 from hypersum.plan.receipt import Segment
@@ -40,7 +41,18 @@ def segment_of(lease: Lease, tap: str, packets: int, epoch_hour: int) -> Segment
             pieces.append(_piece(f"{prefix}.%s-{len(pieces)}", target.node, offset, size, epoch_hour))
             offset += size
     name = f"{lease.upload}.pcap.zst"
-    return Segment(lease.upload, tap, name, time.time(), pack(pieces), Stored(tuple(stripes)))
+    return Segment(
+        lease.upload, tap, name, time.time(), pack(pieces, sample_of(epoch_hour)), Stored(tuple(stripes))
+    )
+
+
+def sample_of(epoch_hour: int) -> Sample:
+    """Return that of a file which covers five minutes of an hour, and shares no packet with another."""
+    first_us = (epoch_hour * 3600 + random.randrange(12) * 300) * US
+    times = range(first_us, first_us + 300 * US)
+    ranks = sorted(random.sample(range(SAMPLE_MARKS * 2**32 // FILE_PACKETS), SAMPLE_MARKS))
+    found = (Mark(rank, 1, 0, random.choice(times)) for rank in ranks)
+    return Sample(times[0], times[-1], True, packed_marks(found))
 
 
 def _piece(name: str, node: str, offset: int, size: int, hour: int) -> Piece:

@@ -94,6 +94,8 @@ def build(
             if not tap and (doubt := names.unlikely_tap(filter(_is_file, captures))):
                 builder.result.notices.append(doubt)
             builder.separate = separate
+            if not tap and (doubt := names.unlikely_tap(filter(_is_file, captures))):
+                builder.result.notices.append(doubt)
             return asyncio.run(builder.run(captures, tap, skip_refused, on_file))
 
 

@@ -204,7 +204,9 @@ def test_a_closed_file_that_differs_from_its_appends_is_not_removed_unsent(tap):
     tap.close()
     tap.wait()
     tap.wait()
-    assert (tap.link.sent[2:], tap.names()) == ([("a.pcap", 0, 600)], [])
+    # It is sent whole, and refused, since its last 299 packets have been counted.
+    assert (tap.link.sent[2:], tap.names()) == ([], ["a.pcap"])
+    assert any("shares packets" in str(line) for line in tap.lines)
 
 
 @pytest.mark.usefixtures("as_if_rotated")

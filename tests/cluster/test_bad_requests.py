@@ -64,7 +64,7 @@ def test_every_call_refuses_an_unknown_field_at_any_depth(ask):
         "ids": ["x"],
         "held_by": "x",
         "days": [DAY],
-        "keys": ["a", "a"],
+        "key": "a",
     }
     values |= dict.fromkeys(["size", "leaf_bytes", "end"], 1) | dict.fromkeys(["head", "start"], "")
     calls = {kind for kind in coordinator.CALLS if kind.__module__ == api.__name__} | {

@@ -171,13 +171,17 @@ class Judge:
         return seen
 
     def refusals(self):
-        """A sound file is refused only if it starts like a capture that has expired."""
+        """A sound file is refused only if it must be compared with a capture that has expired."""
         gone = [self.files[receipt] for _, receipt in self.expired() if receipt in self.files]
         for event in self.history.of("send"):
             if event.get("status") == 422 and not event["spoiled"]:
                 file = self.files[event["id"]]
                 again = any(ack["id"] == event["id"] for ack in self.acks)
-                if again or not any(other.family == file.family and other != file for other in gone):
+                is_related = any(other.family == file.family and other != file for other in gone)
+                meets = "covers the same time as" in event["error"] and any(
+                    set(other.days) & set(file.days) for other in gone
+                )
+                if again or not (is_related or meets):
                     self.report("refusal", event, f"a sound file was refused: {event['error']}")
 
     def credits(self):

@@ -6,18 +6,21 @@ import subprocess
 from functools import partial
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from hypersum.capture.old_digest import digest_all
 from hypersum.capture.pieces import count_piece
 from hypersum.errors import Refused
+from hypersum.plan import records
+from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import OldDigest, Receipt, Segment
 from hypersum.plan.stored import Piece, pack
 from tests.capture import wire
 from tests.capture.forms import FORMATS, NOON, Ng, traffic
 from tests.client.commands import cells_of, run, write
-from tests.client.copies import with_days
+from tests.client.copies import DAYS, with_days
 from tests.releases.archives import unpack
 
 PACKETS = sorted(traffic(1000, hours=1)[0])  # Or editcap wouldn't recognise ERF.
@@ -118,3 +121,20 @@ def test_a_folder_takes_a_file_of_the_time_of_one_that_has_gone_if_it_is_separat
     assert "--separate" in run("build", path, "--out", "build", code=1).err
     run("build", path, "--out", "build", "--separate")
     assert cells_of(Path("build"), "2027-01-04").total() == 1800 + 7000
+
+
+def test_a_comparison_that_0_6_0_marked_as_rewritten_stays_true():
+    async def scenario(days):
+        whole = wire.traffic(400)
+        copy = [packet._replace(time_us=packet.time_us - 1) for packet in whole[:300]]
+        await days.send(wire.pcap(copy))
+        await days.send(wire.pcap(whole), separate=True)
+        first, second = (await days.index.ledger(DAYS[0])).receipts
+        stored = msgspec.msgpack.decode(records.encode(second))
+        stored["segment"] |= {"comparisons": [[first.segment.key, 300, True]], "other_forms": ["00"]}
+        stored["segment"]["packed"][0] |= {"rewritten": bytes(16), "near_heads": [], "start_frames": 7}
+        both = first, records.decode(records.encode(stored), Receipt)
+        assert Ledger(both).share_out(0, 2, (), adds_last=True) == {0: 0, 1: 300}
+        assert Ledger(both[::-1]).share_out(0, 2, (), adds_last=True) == {0: 0, 1: 300}
+
+    with_days(scenario)

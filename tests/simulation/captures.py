@@ -73,6 +73,19 @@ class File:
     def days(self):
         return sorted({packet.day for packet in self.packets})
 
+    def meets(self, other):
+        """Whether they cover some of the same time. Each has a packet a second."""
+        return self.start_s < other.start_s + len(other.packets) and other.start_s < self.start_s + len(
+            self.packets
+        )
+
+    def repeats(self, other):
+        """Whether they part after a beginning that would count twice, or at a last packet and in other days."""
+        shared = sum(a == b for a, b in zip(self.packets, other.packets, strict=False))
+        shorter = min(len(self.packets), len(other.packets))
+        is_most = shorter / 2 <= shared < min(100, shorter)
+        return is_most or (0 < shared == shorter - 1 and self.days != other.days)
+
 
 def _pair(rng):
     pairs = [

@@ -217,13 +217,18 @@ class Judge:
                     self.require(lost is None, "P1", f"{thing.blobs[0]} wouldn't survive {lost}")
                 self.tally["files of several stripes"] += len(stored.stripes) > 1
 
+    def sendable(self):
+        return self._files.values()
+
     def on_refusal(self, file, error):
-        """Only a file that must be compared with one whose bytes are gone may be refused."""
+        """A file may be refused only for a gone one of its time, or for one that it would partly repeat."""
         self.tally["refusals"] += 1
-        alike = any(
-            self._files[name].packets[0] == file.packets[0] for name in self.unkept & self._files.keys()
-        )
-        self.require(alike and "no longer kept" in str(error), "P1", error)
+        if "no longer kept" in str(error):
+            gone = (self._files[name] for name in self.unkept & self._files.keys())
+            self.require(any(file.meets(other) for other in gone), "P1", error)
+        else:
+            repeats = any(file.repeats(other) for other in self.sendable())
+            self.require(repeats and "shares packets" in str(error), "P1", error)
 
     def on_published(self, name, acknowledged):
         """A publication has been reported, which was asked for after these files were acknowledged."""
