@@ -91,8 +91,6 @@ def build(
         with closing(Crew(out, processes, shape.sample_stride)) as crew:
             crew.blobs.prepare()
             builder = _Builder(crew, max(1, processes), shape, BuildResult(skipped=skipped))
-            if not tap and (doubt := names.unlikely_tap(filter(_is_file, captures))):
-                builder.result.notices.append(doubt)
             builder.separate = separate
             if not tap and (doubt := names.unlikely_tap(filter(_is_file, captures))):
                 builder.result.notices.append(doubt)

@@ -80,7 +80,7 @@ class File:
         )
 
     def repeats(self, other):
-        """Whether they part after a beginning that would count twice, or at a last packet and in other days."""
+        """Whether they part after a beginning that would count twice, or at an end and in other days."""
         shared = sum(a == b for a, b in zip(self.packets, other.packets, strict=False))
         shorter = min(len(self.packets), len(other.packets))
         is_most = shorter / 2 <= shared < min(100, shorter)

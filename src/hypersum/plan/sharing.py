@@ -8,6 +8,7 @@ for which a node reads the captures. See journal/shared-packets.md.
 """
 
 from collections.abc import Iterator, Sequence
+from functools import lru_cache
 
 from msgspec import Struct
 
@@ -80,19 +81,29 @@ def are_found(search: Search, probes: Sequence[Mark], own: Sequence[Mark], found
     return len(probes) >= search.least and same >= SHARE * len(probes)
 
 
-def _ranks(marks: bytes) -> memoryview:
-    return memoryview(marks).cast("I")[:: MARK.size // 4]
+@lru_cache(4)  # An upload may meet hundreds of receipts.
+def _ranks_and_seconds(marks: bytes) -> tuple[set[int], set[tuple[int, int]]]:
+    pairs = {(rank, time_us // US) for rank, _, _, time_us in MARK.iter_unpack(marks)}
+    return {rank for rank, _ in pairs}, pairs
+
+
+def _share_ranks(ours: bytes, theirs: bytes) -> bool:
+    """Whether two samples mark one header in one second. Low ranks alone are often equal by chance."""
+    ranks, pairs = _ranks_and_seconds(ours)
+    if ranks.isdisjoint(memoryview(theirs).cast("I")[:: MARK.size // 4]):
+        return False
+    return any((rank, time_us // US) in pairs for rank, _, _, time_us in MARK.iter_unpack(theirs))
 
 
 def _comparable(inner: Sample, outer: Sample, first_us: int, last_us: int) -> Iterator[Mark]:
     """Yield the marks of one sample in a time that the other would have too, if it had their packets."""
     assert inner.marks is not None and outer.marks is not None
-    limit = None if outer.is_complete else next(read_marks(outer.marks[-MARK.size :])).order
-    for mark in read_marks(inner.marks):
-        if limit and mark.order >= limit:
+    limit = None if outer.is_complete else MARK.unpack_from(outer.marks, -MARK.size)[::3]
+    for fields in MARK.iter_unpack(inner.marks):
+        if limit and fields[::3] >= limit:  # Its rank and its time.
             return
-        if first_us <= mark.time_us <= last_us:
-            yield mark
+        if first_us <= fields[-1] <= last_us:
+            yield Mark(*fields)
 
 
 def _decided(search: Search, ours: Sample, theirs: Sample, *, share_ranks: bool) -> bool | None:
@@ -150,7 +161,7 @@ def searches(new: Receipt, earlier: Receipt, shared: int) -> list[Search]:
     ours, theirs = own.census.sample, other.census.sample
     if not (ours and theirs) or ours.marks is None or theirs.marks is None:
         return [] if is_brief else both
-    share_ranks = not set(_ranks(ours.marks)).isdisjoint(_ranks(theirs.marks))
+    share_ranks = _share_ranks(ours.marks, theirs.marks)
     if is_brief and not share_ranks:
         return []
     answers = [_decided(search, ours, theirs, share_ranks=share_ranks) for search in both]
