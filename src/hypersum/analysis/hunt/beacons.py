@@ -17,7 +17,7 @@ from hypersum.matrix.cells import Cells, add
 from hypersum.periods import HOURS, WHOLE_DAY
 
 MIN_HOURS = 6
-VARIATION = 0.2  # Of a new link's counts over MIN_HOURS. It doubles with every MIN_HOURS more,
+VARIATION = 0.3  # Of a new link's counts over MIN_HOURS. It doubles with every MIN_HOURS more,
 MOST_VARIATION = 1.1  # up to that of a call in every other hour.
 LEAST_VARIATION = 0.1  # A more even link ranks no higher.
 EXACT_HOURS = 8  # With fewer hours of traffic, evenness alone proves nothing.
@@ -36,6 +36,8 @@ def beacons(layers: Layers, frame: Frame) -> Iterator[Event]:
         sample = [*eve[-3::3], *periods[:WHOLE_DAY:3]]
         seen = add([Cells(hour.section, hour.keys, np.ones_like(hour.counts)) for hour in sample])
         keys = seen.keys[np.flatnonzero(seen.counts >= 2)]
+        if day:  # An earlier day's beacons matter only if they were new, and most links are on every day.
+            keys = keys[_counts(keys, [layers.days[day - 1][WHOLE_DAY]])[:, 0] == 0]
         for start in range(0, len(keys), _STEP):
             yield from _of_day(keys[start : start + _STEP], day, eve, layers, frame)
 

@@ -36,7 +36,7 @@ Manner = Literal["", "one-link", "two-way", "carpet", "slow", "days-long"]
 class Day(Struct, frozen=True, array_like=True):
     age: int  # In days before the hunted one.
     is_weekend: bool
-    heard: Hours  # The others were not captured, so they say nothing of what is usual.
+    heard: Hours  # The others were not captured, or may still grow, so they say nothing of what is usual.
 
 
 class Frame(Struct, frozen=True):
@@ -47,7 +47,6 @@ class Frame(Struct, frozen=True):
     full_hours: Annotated[Hours, Meta(min_length=1)]  # The hunted day's hours of ordinary traffic.
     inside: Addresses
     beacon_chance: Annotated[float, Meta(gt=0, le=1)]
-    arrived: int = len(HOURS)  # From this hour on, what is missing may still come.
 
     def like(self, day: int, others: Iterable[int]) -> list[int]:
         """Return those of the other days that are working days, or weekend days, as this one is."""

@@ -32,8 +32,11 @@ def is_weekend(day: str) -> bool:
     return weekday(day) >= SATURDAY
 
 
-def calendar(manifests: Sequence[Manifest]) -> tuple[Day, ...]:
-    """Describe the hunted day and the earlier ones. An hour with next to nothing was not captured."""
+def calendar(manifests: Sequence[Manifest], arrived: int) -> tuple[Day, ...]:
+    """Describe the hunted day, whose hours from `arrived` on may still grow, and the earlier ones.
+
+    An hour with next to nothing was not captured.
+    """
     packets = [[m.periods[h].packets if h in m.periods else 0 for h in HOURS] for m in manifests]
     weekends = [is_weekend(manifest.day) for manifest in manifests]
     days = []
@@ -41,7 +44,13 @@ def calendar(manifests: Sequence[Manifest]) -> tuple[Day, ...]:
         like = [hours for hours, other in zip(packets, weekends, strict=True) if other == weekend]
         usual = [median_high(hour) for hour in zip(*like, strict=True)]
         age = (date.fromisoformat(manifests[0].day) - date.fromisoformat(manifest.day)).days
-        days.append(Day(age, weekend, tuple(h for h in HOURS if STRAY_SHARE * own[h] > usual[h])))
+        days.append(
+            Day(
+                age,
+                weekend,
+                tuple(h for h in HOURS[: None if age else arrived] if STRAY_SHARE * own[h] > usual[h]),
+            )
+        )
     return tuple(days)
 
 

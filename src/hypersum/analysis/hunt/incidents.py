@@ -7,14 +7,15 @@ import numpy as np
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses, packed, words_of
+from hypersum.analysis.hunt.beacons import KNOWN_CALLERS
 from hypersum.analysis.hunt.common import PEER_RULES
 from hypersum.analysis.hunt.events import Event, hours_of
 from hypersum.analysis.hunt.findings import Kind, kind_of
 from hypersum.analysis.hunt.history import History, between, look_up, section_of
-from hypersum.analysis.hunt.rules import CARPET_LINKS, SHARED_TIMES, SUBNET, WIDER
+from hypersum.analysis.hunt.rules import CARPET_LINKS, MIN_NEW_NEIGHBOURS, SHARED_TIMES, SUBNET, WIDER
 from hypersum.analysis.notation import prefix_range
 from hypersum.analysis.reductions import Compare, Tabulate
-from hypersum.analysis.rows import column_of, concatenate, joined
+from hypersum.analysis.rows import column_of, concatenate, distinct, joined
 from hypersum.analysis.selection import Lengths
 from hypersum.analysis.threads import each
 from hypersum.periods import WHOLE_DAY
@@ -83,7 +84,7 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
     return [
         *_carpets(history, carpets, most),
         *floods,
-        *each(lambda event: _with_hours(history, event), scans[:most]),
+        *filter(None, each(lambda event: _among_neighbours(history, event), scans[:most])),
         *scans[most:],
         *links,
         *senders,
@@ -169,7 +170,10 @@ def _carpets(history: History, events: Sequence[Event], most: int) -> list[Event
         now, before = hosts.degree.T
         if not len(hit := hosts[now >= 2 * before + CARPET_LINKS]):
             return event
-        shares = np.cumsum(hit.degree[:, 0])
+        # The internet's scanners add a few sources everywhere, so keep the hosts that got a real share.
+        gains = np.sort(hit.degree[:, 0])
+        middle = gains[np.cumsum(gains).searchsorted(gains.sum() // 2)]
+        shares = np.cumsum(np.minimum(hit.degree[:, 0], middle) * (SHARED_TIMES * hit.degree[:, 0] >= middle))
         ends = shares.searchsorted([STRAY_SHARE * shares[-1], (1 - STRAY_SHARE) * shares[-1]])
         first, last = (packed(hit.addresses[at]) for at in ends)
         bits = min(
@@ -222,23 +226,39 @@ def _transfers(events: Sequence[Event], floods: Sequence[Event], beacons: Sequen
             yield event
 
 
-def _with_hours(history: History, event: Event) -> Event:
-    """Narrow a host's day to the hours in which it met its new neighbours."""
+def _among_neighbours(history: History, event: Event) -> Event | None:
+    """Narrow a host's day to the hours in which it met its new neighbours.
+
+    Return None for a newcomer, or somebody back from a holiday, who met the servers that everybody uses.
+    """
     if event.rule != "new-neighbours":
         return event
     section, day = section_of(event.address, False), history.views[0]
     view = between(day, section, Addresses.of([event.range]), history.frame.inside)
     found = view.reduce(section, Compare(new=True, top=MAX_NEIGHBOURS), [day, history.earlier])
-    peers = Addresses.covering((column_of(part.keys),) * 2 for part in found)
+    new = distinct(
+        [np.empty((0, section.words // 2 or 1), np.uint64), *(column_of(part.keys) for part in found)]
+    )
+    if not event.is_resident and not event.run:
+        callers = look_up([history.earlier], section.transposed, new, Lengths(), history.frame.inside).degree
+        if (callers < KNOWN_CALLERS).sum() < MIN_NEW_NEIGHBOURS:
+            return None
+    peers = Addresses.covering([(new, new)])
     met = look_up(history.hours, section, words_of(event.address, len(event.address)), Lengths(), peers)
     return replace(event, hours=hours_of(met.degree[0] > 0) or event.hours)
 
 
 def _silences(history: History, events: Sequence[Event]) -> list[Event]:
-    """A silent subnet explains its hosts, and a silent server those who talked to little else."""
-    left = sorted(events, key=lambda event: (not event.is_prefix, -event.usual))
+    """A silent subnet explains its hosts, and a silent server those who talked to little else.
+
+    Of two hosts that sent each other as much, the counts don't say which failed, so both stay.
+    """
+    left = sorted(events, key=lambda event: (not event.is_prefix, event.by_destination, -event.usual))
     kept: list[Event] = []
     while left and len(kept) < MAX_SILENT_CAUSES:
-        kept.append(left.pop(0))
-        left = _unexplained(history, _outside(left, kept[-1:]), kept[-1:], history.like_day())
+        kept.append(cause := left.pop(0))
+        left = _outside(left, [cause])
+        lesser = [e for e in left if e.by_destination or e.value or e.is_prefix or 2 * e.usual < cause.usual]
+        explained = set(lesser) - set(_unexplained(history, lesser, [cause], history.like_day()))
+        left = [event for event in left if event not in explained]
     return kept + left

@@ -22,7 +22,7 @@ from hypersum.analysis.hunt.events import (
     Rule,
     hours_of,
 )
-from hypersum.analysis.hunt.tables import Measure, New, Table
+from hypersum.analysis.hunt.tables import PROBE_PACKETS, Measure, New, Table
 from hypersum.analysis.selection import Lengths
 from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY
@@ -33,7 +33,7 @@ WIDER = (Lengths(20, 40), Lengths(16, 32))  # Only for destinations, since a flo
 # The least that counts, on a network of any size.
 MIN_PEERS = 100  # In an hour.
 MIN_PACKETS = 2000  # In an hour.
-MIN_TRANSFER = 5000  # On one link, unless an end is steady.
+MIN_TRANSFER = 5000  # On one link, unless the host is steady.
 DAY_TIMES = 4  # A whole day needs so many times an hour's least.
 MIN_NEW_PEERS = 50  # Of a source. A destination needs a day's least of peers.
 MIN_NEW_NEIGHBOURS = 8
@@ -44,7 +44,7 @@ CARPET_HOSTS, CARPET_LINKS = 16, 3  # The links are for each host, where a sweep
 SHARED_TIMES = 4  # No host has a quarter of a carpet, or 4 times its share of what a prefix does.
 BURST_HOURS = 6  # A daily rise that lasts longer is a working day, and not worth listing.
 THIN_PEERS, THIN_PACKETS = 1000, 1.6  # At 2 packets each, busy servers with short exchanges stand out.
-ROAMING_SHARE, ROAMING_PACKETS = 0.98, 5  # Of a scanner's peers that it meets only once, and its tries.
+ROAMING_SHARE = 0.98  # Of a scanner's peers, which it meets only once.
 
 _MEASURES = {"packets": (Measure.PACKETS, Measure.TOP_PACKETS), "peers": (Measure.PEERS, Measure.TOP_PEERS)}
 
@@ -72,9 +72,10 @@ def may_stand_out(days: Table, frame: Frame, section: Section, lengths: Lengths)
     marks = (packets >= SILENT_TOTAL) | (peers >= MIN_PEERS)
     if len(frame.days) > 1:
         # What is new on every day alike is no rise. A scan of all the days has hardly any other peers.
-        new = days.new[New.PEERS]
-        is_even = (new.max(axis=0) < 2 * new.min(axis=0)) & (new[0] < ROAMING_SHARE * days.counts[1, 0, 0])
-        marks |= (new.sum(axis=0) >= MIN_NEW_PEERS) & ~is_even
+        new, least = days.new[New.PROBED], DAY_TIMES * MIN_PEERS if section.by_destination else MIN_NEW_PEERS
+        is_even = (new.max(axis=0) < 2 * new.min(axis=0)) | (new.max(axis=0) < least / 5)
+        is_roaming = new[0] >= ROAMING_SHARE * days.counts[Measure.PEERS, 0, 0]
+        marks |= (new.sum(axis=0) >= least) & (is_roaming | ~is_even)
         marks |= days.new[New.INSIDE_PEERS].sum(axis=0) >= MIN_NEW_NEIGHBOURS
     return np.asarray(marks)
 
@@ -97,7 +98,7 @@ def events_of(table: Table, frame: Frame, section: Section, lengths: Lengths) ->
     yield from rows(packets[:, WHOLE_DAY].max(axis=0) >= SILENT_TOTAL).silences()
     if lengths == SUBNET and not is_source:
         return
-    yield from rows(table.new[New.PEERS].sum(axis=0) >= MIN_NEW_PEERS).new_peers("new-peers")
+    yield from rows(table.new[New.PROBED].sum(axis=0) >= MIN_NEW_PEERS).new_peers("new-peers")
     if lengths == HOST:
         yield from rows(peers[0, WHOLE_DAY] >= MIN_PEERS // 5).thin()
     if lengths == HOST and is_source:
@@ -112,6 +113,7 @@ class _Rows:
         self._heard = np.array([np.isin(HOURS, day.heard) for day in frame.days])[:, :, None]
         # A day that was captured in part would have had more.
         self._to_whole = len(HOURS) / np.maximum(self._heard.sum(axis=1), 1)
+        self._to_whole[0] = 1  # The hunted day may simply not have ended.
         self._is_inside = frame.inside.holds(table.addresses)
         self._is_active = table.counts[Measure.PACKETS, :, WHOLE_DAY] > 0
 
@@ -203,9 +205,7 @@ class _Rows:
                 needs_carpet = self._lengths in WIDER or (self._section.by_destination and rule == "peers")
                 if is_one_part or (needs_carpet and not manner):
                     continue  # A host, a subnet or a scanner speaks for itself.
-            elif (
-                is_one_part and rule == "packets" and value < (MIN_PACKETS if is_steady[at] else MIN_TRANSFER)
-            ):
+            elif manner and value < (MIN_PACKETS if is_steady[at] else MIN_TRANSFER):
                 continue
             hours = hours or hours_of(own[measure] > 0)
             more = {name: column[at].item() for name, column in columns.items()}
@@ -216,13 +216,11 @@ class _Rows:
     def new_peers(self, rule: Rule) -> Iterator[Event]:
         """More peers that it has on no other day than other days have. A slow scan adds up over days."""
         least = MIN_NEW_PEERS if rule == "new-peers" else MIN_NEW_NEIGHBOURS
-        new = self._table.new[New.PEERS if rule == "new-peers" else New.INSIDE_PEERS].astype(float)
+        new = self._table.new[New.PROBED if rule == "new-peers" else New.INSIDE_PEERS].astype(float)
         counts, whole = self._table.counts, new * self._to_whole
         is_slow = (counts[Measure.PEERS, :, :WHOLE_DAY] > 0).sum(axis=1) > BURST_HOURS
-        is_able = np.ones_like(is_slow)
-        if rule == "new-peers":  # People meet new peers all day, but have more to say to them.
-            is_able = self._table.new[New.PACKETS] <= ROAMING_PACKETS * new
-            least = DAY_TIMES * MIN_PEERS if self._section.by_destination else least
+        if rule == "new-peers" and self._section.by_destination:
+            least = DAY_TIMES * MIN_PEERS
         for day in self._days if len(self._days) > 1 and len(self._table) else ():
             runs = np.full(len(self._table), -1)
             usual, score = np.zeros((2, len(runs)))
@@ -237,9 +235,12 @@ class _Rows:
                 total = during.sum(axis=0)
                 marks = rise(during, high, low, least / 5).marks.all(axis=0) & (total >= least)
                 is_small = new[day] < DAY_TIMES * MIN_PEERS  # A larger one was judged on its first day.
-                marks &= is_able[day] & (is_slow[day] & is_small | (length == 0))
-                if length > ONGOING_DAYS:  # It is news only on the day when it has added up to enough.
-                    marks &= total - during[0] < least
+                marks &= is_slow[day] & is_small | (length == 0)
+                if length and rule == "new-peers":  # Somebody back from a holiday has a few light peers too.
+                    marks &= 2 * new[day] >= self._table.new[New.PEERS, day]
+                if length > ONGOING_DAYS or (length and len(self._frame.like(day, others)) < 2):
+                    # So few days are left to compare with that it must do little but probe.
+                    marks &= new[day] >= ROAMING_SHARE * counts[Measure.PEERS, day, WHOLE_DAY]
                 runs[marks], usual[marks] = length, high[marks]
                 excess = total - (length + 1) * high
                 score[marks] = (excess / np.maximum(high - low, least))[marks]
@@ -259,7 +260,7 @@ class _Rows:
         least = np.array([[THIN_PEERS]] * len(HOURS) + [[DAY_TIMES * THIN_PEERS]])
         marks = (peers[0] >= least) & (packets[0] < THIN_PACKETS * peers[0])
         is_wide, all_day = peers[0, :WHOLE_DAY] >= MIN_PEERS, peers[0, WHOLE_DAY]
-        is_light = packets[0, WHOLE_DAY] <= ROAMING_PACKETS * all_day
+        is_light = packets[0, WHOLE_DAY] <= PROBE_PACKETS * all_day
         never_twice = all_day >= ROAMING_SHARE * peers[0, :WHOLE_DAY].sum(axis=0)
         marks[:WHOLE_DAY] |= is_wide & (is_light & never_twice & (is_wide.sum(axis=0) > BURST_HOURS))
         if (has_history := len(self._days) > 1) and not self._section.by_destination:
@@ -283,9 +284,6 @@ class _Rows:
         packets = counts[Measure.PACKETS].astype(float)
         highs, lows = self._around(packets)
         for day in self._days:
-            watched = (
-                self._heard[day] & (np.array(HOURS) < (len(HOURS) if day else self._frame.arrived))[:, None]
-            )
             if others := self._frame.others(day):
                 like = self._frame.like(day, others)
                 low = lows[like if len(like) > 1 else others].min(axis=0)
@@ -294,7 +292,7 @@ class _Rows:
                 full = list(self._frame.full_hours)
                 median = np.sort(packets[0, full], axis=0)[len(full) // 2]
                 low, least = np.isin(HOURS, full)[:, None] * median, MIN_PACKETS
-            marks = (HOUR_RATIO * packets[day, :WHOLE_DAY] <= low) & (low >= least) & watched
+            marks = (HOUR_RATIO * packets[day, :WHOLE_DAY] <= low) & (low >= least) & self._heard[day]
             lowest = lows[others].min(axis=(0, 1)) if others else np.zeros(len(self._table))
             is_steady = HOUR_RATIO * lowest > highs[others].max(axis=(0, 1), initial=0)
             if self._lengths == HOST:  # People take days off, so it must be one that is always on.
@@ -345,7 +343,7 @@ class _Rows:
         **more: Any,
     ) -> Event:
         table, others = self._table, self._frame.others(day, more.get("run", 0))
-        _, new_peers, new_inside = table.new[:, day, at].tolist()
+        new_peers, new_inside = table.new[[New.PEERS, New.INSIDE_PEERS], day, at].tolist()
         return Event(
             rule,
             self._section.by_destination,

@@ -190,12 +190,11 @@ class _Search:
 
         fewest_cells = min(manifest.periods[hour].cells or 10**8 for hour in full_hours)
         frame = Frame(
-            calendar([manifest, *(past.manifests[old] for old in earlier)]),
+            calendar([manifest, *(past.manifests[old] for old in earlier)], arrived),
             full_hours,
             self.site.inside,
             # About one false alarm a day if every cell of an hour were a candidate. Few are.
             beacon_chance=1 / min(max(fewest_cells, 10**5), 10**8),
-            arrived=arrived,
         )
         history = History([view, *(past.where(days=(old,)) for old in earlier)], frame)
         writer = Writer(history, [*options, *narrowed], has_home=self.site.home is not None)
@@ -222,14 +221,13 @@ class _Search:
         links = transfers(history, (event for event in events if event.is_transfer))
         events = [*links, *without_replies([e for e in events if not e.is_transfer], writer.has_home)]
         bar = bars(events, frame, writer.has_home)
-        today = [event for event in events if event.day == 0]
-        # The internet's addresses come and go.
-        today = [
-            e
-            for e in today
-            if e.rule != "silence"
-            or (not unheard.issuperset(e.hours) and (e.is_inside or not writer.has_home))
-        ]
+
+        def counts(event: Event) -> bool:
+            """The internet's addresses come and go, and so does whatever is behind a quiet tap."""
+            is_unheard = 2 * len(unheard.intersection(event.hours)) >= len(event.hours)
+            return event.rule != "silence" or (not is_unheard and (event.is_inside or not writer.has_home))
+
+        today = [event for event in events if event.day == 0 and counts(event)]
         judged = one_each(today, bar)
         news, rest = ([event for event, is_news in judged if is_news == wanted] for wanted in (True, False))
         scanners = [event for event in rest if kind_of(event) == "scan"]

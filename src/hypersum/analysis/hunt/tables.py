@@ -19,6 +19,7 @@ from hypersum.periods import WHOLE_DAY
 PERIODS = WHOLE_DAY + 1  # The layers of one day: its hours, and then all of it.
 # A cell of the days' union packs its packets, the number of its days, and the sum of their positions.
 _DAYS_SHIFT, _PACKETS_SHIFT, _MOST_PACKETS = 12, 18, 2**32
+PROBE_PACKETS = 5  # A scanner's tries of one address.
 
 
 class Measure(IntEnum):
@@ -35,6 +36,7 @@ class New(IntEnum):
     PACKETS = 0
     PEERS = 1
     INSIDE_PEERS = 2
+    PROBED = 3  # Peers with a few packets at most. People meet new ones all day, but have more to say.
 
 
 class Table(Struct, frozen=True, array_like=True):
@@ -81,6 +83,7 @@ class Layers:
         self.rows = rows_of(union)  # Over all the days.
         self._new = [_taken(union, tags == (1 << _DAYS_SHIFT) + at) for at in range(len(self.days))]
         self._new_inside = [_taken(new, inside.holds(column_of(new.keys))) for new in self._new]
+        self._probes = [_taken(new, new.counts <= PROBE_PACKETS) for new in self._new]
 
     def table(self, addresses: Words, bits: int, periods: Sequence[int]) -> Table:
         """Tabulate these periods for distinct prefixes of one length, which are in order."""
@@ -109,6 +112,7 @@ class Layers:
             runs = _Runs(self._new[at].keys, keys)
             new[New.PEERS, at], new[New.PACKETS, at] = runs.sizes, runs.reduce(np.add, self._new[at].counts)
             new[New.INSIDE_PEERS, at] = _Runs(self._new_inside[at].keys, keys).sizes
+            new[New.PROBED, at] = _Runs(self._probes[at].keys, keys).sizes
         return Table(addresses, counts, new)
 
 
