@@ -159,6 +159,29 @@ def test_a_row_that_many_scans_share_is_judged_whole(monkeypatch):
     assert [(f.address, f.value) for f in whole] == [("10.2.0.1", 50_000)]
 
 
+def test_of_a_crowd_of_new_scanners_only_one_far_wider_than_usual_is_news():
+    def traffic(day, hour):
+        for n in range(3):
+            yield planted.scan(f"45.{DAYS.index(day)}.{3 * hour + n}.9", 100 + 20 * hour, [hour]).cells[hour]
+        if (day, hour) == (DAYS[-1], 9):
+            yield planted.scan("46.0.0.1", 5000, [hour]).cells[hour]
+            yield cells("10.6.6.6", ip("10.6.7.0") + np.arange(12), 50)
+
+    assert [(f.address, f.hours) for f in news(store_of(traffic), site=HOME)] == [
+        ("10.6.6.6", [9]),
+        ("46.0.0.1", [9]),
+    ]
+
+
+def test_a_few_sweeps_on_every_day_stay_news():
+    def traffic(day, hour):
+        if hour in (9, 10):
+            host = f"10.6.{DAYS.index(day)}.{hour}"
+            yield cells(host, ip("10.7.0.0") + np.arange(12 if day == DAYS[-1] else 3000), 1)
+
+    assert named(news(store_of(traffic))) == [("scan", "10.6.7.10"), ("scan", "10.6.7.9")]
+
+
 def test_a_weekend_s_idle_tap_is_not_quiet_but_a_silent_server_is():
     store = Memory()
     for day in DAYS:
@@ -173,11 +196,12 @@ def test_a_weekend_s_idle_tap_is_not_quiet_but_a_silent_server_is():
 
 @pytest.fixture(scope="module")
 def folder(tmp_path_factory):
-    """A time server is flooded while a client polls it. One listed address is called, and one knocks."""
+    """A time server is flooded while a client polls it. One listed address is called, and two knock."""
     traffic = {period: own | {("10.0.0.7", "10.0.0.123"): 6} for period, own in USUAL.items()}
     traffic[FOLLOWED, 3] |= {(f"20.0.{n}.1", "10.0.0.123"): 1 for n in range(200)}
     traffic[FOLLOWED, 5] |= {("10.0.0.8", "192.0.2.77"): 3, ("192.0.2.77", "10.0.0.8"): 2}
-    traffic[FOLLOWED, 6] |= {("192.0.2.78", "10.0.0.9"): 1}
+    traffic[FOLLOWED, 6] |= {("192.0.2.78", "10.0.0.9"): 1, ("192.0.2.79", "10.0.0.9"): 1}
+    traffic[FOLLOWED, 6] |= {("10.0.0.9", "192.0.2.79"): 1}  # A reset is no call.
     folder = publish(tmp_path_factory.mktemp("hunt"), traffic).parent
     (folder / "feed.txt").write_text("192.0.2.64/28\n")
     (folder / "known.csv").write_text(
@@ -190,6 +214,7 @@ def folder(tmp_path_factory):
 TOLD = [
     ("contact", "192.0.2.77", "10.0.0.8", [5], 5, "outbound"),
     ("flood", "10.0.0.123", None, [3], 201, "inbound"),
+    ("contact", "192.0.2.79", "10.0.0.9", [6], 2, "inbound"),
     ("contact", "192.0.2.78", None, [6], 1, "inbound"),
 ]
 

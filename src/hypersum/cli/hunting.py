@@ -190,7 +190,7 @@ def hunt(
         taps = [word for tap in choice.tap or () for word in ("--tap", tap)]
         identity = [str(real_path(choice.store)), choice.days, choice.hour, options + taps, days, webhook]
         identity += [watch] if watch else []  # A snapshot that was hunted without it is hunted again.
-        _follow(choice, findings, state or _state_file(identity), webhook)
+        _follow(choice, findings, state or _state_file(identity), webhook, has_home=bool(home))
         return
     view = choice.open(narrow=lambda whole, taps: search.of_taps(whole, taps, days))
     (print_json if as_json else _print_findings)(findings(view))
@@ -224,7 +224,7 @@ def _state_file(identity: object) -> Path:
     return state_folder() / f"hunt-{sha256(repr(identity).encode()).hexdigest()[:16]}.sqlite"
 
 
-def _follow(choice: Choice, findings: "Search", state: Path, webhook: str | None) -> None:
+def _follow(choice: Choice, findings: "Search", state: Path, webhook: str | None, *, has_home: bool) -> None:
     from hypersum.analysis.hunt.follow import Follower, Webhook
     from hypersum.analysis.store import open_source
 
@@ -243,7 +243,8 @@ def _follow(choice: Choice, findings: "Search", state: Path, webhook: str | None
         on_note=note,
     )
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-    note(f"following new findings, which are remembered in {state}")
+    lacking = "" if has_home else ". Without --home they have no direction"
+    note(f"following new findings, which are remembered in {state}{lacking}")
     follower.run()
 
 

@@ -2,10 +2,11 @@
 
 from collections.abc import Iterator
 from math import log10
+from typing import NamedTuple
 
 import numpy as np
 
-from hypersum.analysis.addresses import Addresses, Words, packed
+from hypersum.analysis.addresses import Addresses, Words, packed, words_of
 from hypersum.analysis.hunt.events import MAX_EVENTS, hours_of
 from hypersum.analysis.hunt.findings import Finding, Writer, direction_of, finding_id
 from hypersum.analysis.hunt.history import Note, between, look_up
@@ -16,9 +17,15 @@ from hypersum.analysis.selection import Lengths
 from hypersum.matrix.keys import Section, addressed_sections
 
 FEW_PEERS = 10  # A listed address with more is one finding, and not one for each of them.
+ANSWER_PACKETS = 2  # A host that sends no more, and no more than it got, has only answered a knock.
 
 
-def contacts(writer: Writer, feed: Addresses, on_note: Note) -> Iterator[Finding]:
+class Contact(NamedTuple):
+    finding: Finding
+    is_called: bool  # Somebody sought the listed address out.
+
+
+def contacts(writer: Writer, feed: Addresses, on_note: Note) -> Iterator[Contact]:
     """A contact's `address` is the listed one. It has a `peer` if that host is one of few that sent to it."""
     day = writer.history.views[0]
     for sent in addressed_sections(False):
@@ -36,7 +43,7 @@ def contacts(writer: Writer, feed: Addresses, on_note: Note) -> Iterator[Finding
             yield from _of_family(writer, sent, distinct(listed))
 
 
-def _of_family(writer: Writer, section: Section, listed: Words) -> Iterator[Finding]:
+def _of_family(writer: Writer, section: Section, listed: Words) -> Iterator[Contact]:
     history, name = writer.history, writer.history.name()
     layers = [*history.hours, history.views[0]]
     sent, received = (look_up(layers, own, listed, Lengths()) for own in (section, section.transposed))
@@ -53,40 +60,39 @@ def _of_family(writer: Writer, section: Section, listed: Words) -> Iterator[Find
                     pair = packed(row), packed(column)
                     links.setdefault(pair, np.zeros((2, len(layers) - 1), np.uint64))[way, hour] = count
 
-    def finding(address: bytes, peer: bytes | None, packets: Words, why: str) -> Finding:
-        text, peer_text = address_text(address), peer and address_text(peer)
-        hours, is_called = hours_of(packets.sum(axis=0) > 0), bool(peer)
-        is_inside = Addresses.of([(address, address)]) & history.frame.inside != Addresses()
-        is_peer_inside = not peer or Addresses.of([(peer, peer)]) & history.frame.inside != Addresses()
-        sides = [is_inside, is_peer_inside][:: -1 if is_called or not packets[1].any() else 1]
-        return Finding(
-            id=finding_id(name, "contact", text, peer_text or ""),
+    def is_inside(address: bytes) -> bool:
+        return bool(history.frame.inside.holds(words_of(address, len(address)))[0])
+
+    def contact(address: bytes, peer: bytes | None, packets: Words, why: str) -> Contact:
+        text, peer_text = address_text(address), address_text(peer) if peer else None
+        hours, (to_it, from_it) = hours_of(packets.sum(axis=0) > 0), packets.sum(axis=1).tolist()
+        is_called = not from_it or (peer is not None and to_it > min(from_it, ANSWER_PACKETS))
+        sides = is_inside(address), not peer or is_inside(peer)
+        ends = {"src": peer_text, "dst": text} if peer_text else {"src" if from_it else "dst": text}
+        finding = Finding(
+            id=finding_id(name, "contact", text, peer_text or "", "called" * is_called),
             kind="contact",
             address=text,
-            peer=peer_text or None,
+            peer=peer_text,
             hours=list(hours),
-            value=int(packets.sum()),
+            value=to_it + from_it,
             baseline=0,
             why=f"is on the watch list, and {why}",
-            command=writer.drill(
-                hours,
-                **{"dst": text, "src": peer_text}
-                if peer_text
-                else {"src" if packets[1].any() else "dst": text},
-            ),
+            command=writer.drill(hours, **ends),
             day=name,
-            score=round(log10(1 + int(packets[0].sum())), 2),
-            direction=direction_of(*sides) if writer.has_home else None,
+            score=round(log10(1 + to_it), 2),
+            direction=direction_of(*sides[:: -1 if is_called else 1]) if writer.has_home else None,
         )
+        return Contact(finding, is_called)
 
     for (address, peer), packets in links.items():
         to_it, from_it = packets.sum(axis=1).tolist()
         why = f"got {to_it:,} packets from {address_text(peer)}, to which it sent {from_it:,}"
         if to_it:
-            yield finding(address, peer, packets, why)
+            yield contact(address, peer, packets, why)
     for at in np.flatnonzero(~has_few).tolist():
         why = f"sent {sent.packets[at, -1]:,} packets to {sent.degree[at, -1]:,} hosts, and got "
         why += f"{received.packets[at, -1]:,} from {callers[at]:,}" if callers[at] else "none"
-        yield finding(
+        yield contact(
             packed(listed[at]), None, np.stack([received.packets[at, :-1], sent.packets[at, :-1]]), why
         )

@@ -76,9 +76,11 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
     scans = _outside([event for event in kinds["scan"] if not _is_internal(event)], [*carpets, *subnets])
     scans = [*lateral, *_unexplained(history, scans, [*carpets, *floods])]
     changes = _outside(kinds["change"], [*carpets, *subnets])
-    links = [*_transfers(kinds["transfer"], [*carpets, *floods], kinds["beacon"]), *kinds["beacon"]]
-    ends = [*links, *(replace(event, address=event.peer) for event in links)]
-    changes = _unexplained(history, changes, [*carpets, *floods, *scans, *scanners, *ends])
+    transfers = list(_transfers(kinds["transfer"], [*carpets, *floods], kinds["beacon"]))
+    changes = _unexplained(history, changes, [*carpets, *floods, *scans, *scanners, *_both_ends(transfers)])
+    trickles = [event for event in changes if event.peak == WHOLE_DAY]  # Beacons add up to no more than that.
+    changes = [event for event in changes if event.peak != WHOLE_DAY]
+    changes += _unexplained(history, trickles, _both_ends(kinds["beacon"]))
     senders = [event for event in changes if event.is_prefix and not event.by_destination]
     others = [event for event in changes if event.by_destination or not event.is_prefix]
     return [
@@ -86,11 +88,16 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
         *floods,
         *filter(None, each(lambda event: _among_neighbours(history, event), scans[:most])),
         *scans[most:],
-        *links,
+        *transfers,
+        *kinds["beacon"],
         *senders,
         *_unexplained(history, others, senders),
         *_silences(history, kinds["silence"]),
     ]
+
+
+def _both_ends(links: Sequence[Event]) -> list[Event]:
+    return [*links, *(replace(link, address=link.peer) for link in links)]
 
 
 def _is_internal(event: Event) -> bool:

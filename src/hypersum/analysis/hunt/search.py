@@ -201,8 +201,8 @@ class _Search:
         yield from self._incidents(
             writer, {hour for found in quiet for hour in found.hours if not found.recurring}
         )
-        for contact in contacts(writer, self.site.watch, self.on_note) if self.site.watch else ():
-            yield CALLED if contact.peer else KNOCKING, contact
+        for finding, is_called in contacts(writer, self.site.watch, self.on_note) if self.site.watch else ():
+            yield CALLED if is_called else KNOCKING, finding
 
     def _incidents(self, writer: Writer, unheard: set[int]) -> Iterator[Ranked]:
         """`unheard` are the hours of a quiet tap, which explains whatever fell silent with it."""
