@@ -247,7 +247,8 @@ def _among_neighbours(history: History, event: Event) -> Event | None:
         [np.empty((0, section.words // 2 or 1), np.uint64), *(column_of(part.keys) for part in found)]
     )
     if not event.is_resident and not event.run:
-        callers = look_up([history.earlier], section.transposed, new, Lengths(), history.frame.inside).degree
+        like = [history.views[history.like_day()]]
+        callers = look_up(like, section.transposed, new, Lengths(), history.frame.inside).degree
         if (callers < KNOWN_CALLERS).sum() < MIN_NEW_NEIGHBOURS:
             return None
     peers = Addresses.covering([(new, new)])
