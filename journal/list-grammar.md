@@ -84,10 +84,11 @@ the faster of two runs. The second is the processor time of `Addresses.parse`, t
 
 Bare addresses took as little as 1.0 s, so wide tables still take 2 to 2.5 times as long. The `csv` module alone takes 0.5 s of that.
 
+A bad cell above the first address passed for a title, without a word: `any`, `192.0.2.l`, or a spreadsheet's `198051100009`. Now the rows below a table's headings are data, and so is a lone word that starts with a digit.
+The price is that `Blocked hosts, January` right above `host,ip`, with no blank line, is refused, since it has the shape of `host,ip` above `web,any`. In a file of one column no bytes tell `any` from a heading.
+
 Not fixed:
 
-- A bad cell above the first address is a title, and is passed over without a word: `any`, `192.0.2.l`, or a spreadsheet's `198051100009`. The same row lower down is refused.
-  `Blocked hosts, January` above `host,ip` has the shape of `host,ip` above `web,any`, so refusing one would refuse the other. The manual states it. Words are common there, and mangled addresses rare.
 - `:all` and `=skip` pass over an address inside text, such as a URL, MISP's `NAME|ADDRESS` or a STIX pattern on `network-traffic`. The manual states it. Mixed feeds often have these.
 - `uniq -c`, `ipset save`, `iptables-save`, nmap's output, YAML and router configurations are refused with no choice, since the address is not the first word. That is the rule, and it is common.
 - `ADDRESS MASK` in one cell of a CSV is refused with a message about spaces. Some firewalls export that.

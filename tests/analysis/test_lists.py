@@ -329,6 +329,37 @@ def test_the_rows_of_usual_feeds_take_the_quick_way(tmp_path, monkeypatch, headi
     assert read(tmp_path, headings + row * 300, choice) == Addresses.parse(["10.0.0.1"])
 
 
+@pytest.mark.parametrize(
+    ("data", "choice", "cell"),
+    [
+        ("192.0.2.l\n192.0.2.7\n", "", "192.0.2.l"),
+        ("address\n198051100009\n192.0.2.7\n", "", "198051100009"),
+        ("host;ip\na;198051100009\nb;192.0.2.7\n", ":ip", "198051100009"),
+        ("web,192.0.2.l\ndb,192.0.2.7\n", "", "192.0.2.l"),
+        ("Rules\nname,source\nr1,any\nr2,192.0.2.7\n", "", "any"),
+        ("# name,source\nr1,192.0.2.l\nr2,192.0.2.7\n", "", "192.0.2.l"),
+    ],
+)
+def test_a_bad_cell_above_the_first_address_is_no_title(tmp_path, data, choice, cell):
+    with pytest.raises(HypersumError, match=f"'{cell}' is not an address"):
+        read(tmp_path, data, choice)
+
+
+@pytest.mark.parametrize(
+    "above",
+    [
+        "2027 blocklist\n",
+        "Hosts, January\n\nip,name\n",
+        "Hosts,,\nip,name,site\n",
+        "Hosts, January\nip,name,site\n",
+        "ip,name\n-,-\n",
+    ],
+)
+def test_titles_and_headings_are_passed_over(tmp_path, above):
+    row = "192.0.2.7" + ",a" * above.splitlines()[-1].count(",")
+    assert read(tmp_path, above + row) == Addresses.parse(["192.0.2.7"])
+
+
 def test_typed_words():
     assert Addresses.parse(["10.0.0.1, 10.0.0.2 10.0.0.3 - 10.0.0.4 # lab"]) == Addresses.parse(
         ["10.0.0.1-4"]

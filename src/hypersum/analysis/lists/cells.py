@@ -9,8 +9,9 @@ from hypersum.analysis.notation import Unreadable, armed, is_like_address, parse
 
 Row = tuple[int, list[str]]  # Its line, and its cells.
 
-# What tables write for an empty cell. An export has the last among its sources.
-is_blank = re.compile(r"[-\N{EN DASH}\N{EM DASH}]*|none|null|#?n/?a|unaddressed", re.IGNORECASE).fullmatch
+UNADDRESSED = "unaddressed"  # The source of an export's first rows, whose packets have no addresses.
+# What tables write for an empty cell.
+is_blank = re.compile(r"[-\N{EN DASH}\N{EM DASH}]*|none|null|#?n/?a|" + UNADDRESSED, re.IGNORECASE).fullmatch
 # It may be a length, a count or a last octet: `24`, `/24`, `24.0`, `(24)`, `1,024`, `.20` or `0xffffff00`.
 is_number = re.compile(
     r"[-+/.(\[' ]*(?:[0-9]+(?:[,.' ][0-9]{3})*(?:[.,][0-9]+)?(?:e[-+]?[0-9]+)?|0x[0-9a-f]+)[)\]]?(?:\n|\Z)",
@@ -38,6 +39,7 @@ class Grid:
     rows: Callable[[], Iterator[Row]]
     form: str  # How messages name it, such as "semicolons".
     headings: list[str] = field(default_factory=list)
+    early_rows: list[Row] = field(default_factory=list)  # Above the first address, but no title or headings.
 
 
 def closed_up(text: str) -> str:

@@ -5,7 +5,7 @@ import shlex
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
-from itertools import islice
+from itertools import chain, islice
 from operator import itemgetter
 from pathlib import Path
 
@@ -108,7 +108,8 @@ class Table:
 
     def __iter__(self) -> Iterator[tuple[Range, Sequence[str]]]:
         """The entry's own cells are blank in the row that comes with it."""
-        rows, width = self.grid.rows(), 1 if self.grid.form == SPACES else self._width
+        rows = chain(self.grid.early_rows, self.grid.rows())
+        width = 1 if self.grid.form == SPACES else self._width
         plain = PlainRows(self.grid, self.choice, width, is_chosen=self._is_chosen)
         with self._explaining():
             while batch := list(islice(rows, _BATCH_ROWS)):

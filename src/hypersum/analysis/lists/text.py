@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from itertools import chain, dropwhile, islice, pairwise
 
 from hypersum.analysis.lists.cells import (
+    UNADDRESSED,
     Grid,
     Row,
     closed_up,
@@ -30,11 +31,15 @@ _MAY_HAVE_LATE_REMARK = re.compile(r"[#/;](?<=\s.)").search
 _REMARK = re.compile(r"[ \t]*(?:#|//|;(?: |$)|!)")
 _LATE_REMARK = re.compile(r"\s(?:#|//|;)")
 _ANY_REMARK = re.compile(r"#|(?<!:)//|\s;|;$")
+_NUMERIC = re.compile(r"[0-9]\S*").fullmatch
 _ONE_WORD = re.compile(r"[0-9a-fA-F.:]+(?:/[0-9]+)?").fullmatch
 
 
 def grid_of_text(text: str) -> Grid:
-    """Return the rows from the first that has an address. Whatever stands above it is a title or headings."""
+    """Return the rows from the first that has an address, and what stands above it.
+
+    A title comes before the headings. Neither is one word that starts with a digit, as a mistyped address is.
+    """
     separator = _separator(text)
 
     def all_rows() -> Iterator[Row]:
@@ -55,20 +60,32 @@ def grid_of_text(text: str) -> Grid:
         return dropwhile(lambda row: row[0] < start, all_rows())
 
     if not separator:
-        return Grid(rows, SPACES, [" ".join(cells) for _, cells in above][-1:])
+        mistyped = [row for row in above if _NUMERIC(" ".join(row[1]))]
+        return Grid(rows, SPACES, [" ".join(cells) for _, cells in above][-1:], mistyped)
     remarks = [
         _uncommented(line, separator) for line in islice(_lines(text), start - 1) if _REMARK.match(line)
     ]
-    return Grid(rows, SEPARATORS[separator], _headings([cells for _, cells in above], remarks, first))
+    return Grid(rows, SEPARATORS[separator], *_headings(above, remarks, first))
 
 
-def _headings(above: list[list[str]], remarks: list[list[str]], first: list[str]) -> list[str]:
-    """Return the fullest of the rows above the first, or else the last remark that is as wide as it."""
+def _headings(
+    above: Iterable[Row], remarks: list[list[str]], first: list[str]
+) -> tuple[list[str], list[Row]]:
+    """Return the headings, and the rows of data that come before the `first` with an address.
+
+    The headings are the fullest row above it, or else the last remark that is as wide as it.
+    """
     place = next((at for at, cell in enumerate(first) if holds_address(cell)), 0)
-    rows = [row for row in above if len(row) > max(place, 1) and row[place].strip()]
-    rows = rows or [row for row in remarks if len(row) == len(first)][-1:]
-    rows = [[cell.strip() for cell in row] for row in rows if not any(map(is_number, row))]
-    return max(rows, key=lambda row: sum(map(bool, row)), default=[])
+    rows = [(line, [cell.strip() for cell in cells]) for line, cells in above if len(cells) > max(place, 1)]
+    rows = [(line, cells) for line, cells in rows if cells[place] and UNADDRESSED not in cells]
+    numeric = [row for row in rows if _NUMERIC(row[1][place])]
+    named = [row for row in rows if row not in numeric]
+    named = named or [(0, [cell.strip() for cell in row]) for row in remarks if len(row) == len(first)][-1:]
+    named = [row for row in named if not any(map(is_number, row[1]))]
+    lines = {line for line, _ in rows}
+    named.sort(key=lambda row: -row[0] if row[0] - 1 not in lines else 0)  # A blank line ends a title.
+    line, headings = max(named, key=lambda row: sum(map(bool, row[1])), default=(0, []))
+    return headings, [row for row in (rows if headings else numeric) if row[0] > line]
 
 
 def _uncommented(remark: str, separator: str) -> list[str]:
