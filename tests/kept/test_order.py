@@ -71,6 +71,16 @@ def test_a_file_that_grew_is_merged_with_one_of_the_same_time(tmp_path):
     )
 
 
+def test_a_file_that_grew_stays_one_across_an_hour_that_is_not_selected(tmp_path):
+    """Its clock steps back, so its parts would change places if they were taken for separate files."""
+    own = []
+    for number, second in enumerate([7300, 3600, 7200], 1):
+        own += packets(number, second, SIZE)
+        store = built(tmp_path, {"a.pcap": own})
+    assert links(store) == [1, 2, 3]
+    assert links(store, f"{DAY} --hour 2") == [1, 3]
+
+
 @contextmanager
 def appended(cluster, folder, files):
     """Send each file in three appends, taking turns."""
@@ -136,8 +146,10 @@ def test_a_file_that_grew_across_midnight_keeps_its_order(tmp_path, sizes):
     assert links(store, f"{DAY}..{NEXT_DAY}") == expected(own)
 
 
-def test_appends_of_another_day_do_not_shuffle_a_file(start_cluster, tmp_path):
-    parts = [packets(n + 1, 3600 + n + 86_400 * (n % 2 == 0), SIZE) for n in range(12)]
+@pytest.mark.parametrize("step_s", [1, -1], ids=["forward", "back"])
+def test_appends_of_another_day_do_not_shuffle_a_file(start_cluster, tmp_path, step_s):
+    """Only a clock that goes back shows that the appends are joined, and not merged as files would be."""
+    parts = [packets(n + 1, 3600 + n * step_s + 86_400 * (n % 2 == 0), SIZE) for n in range(12)]
     (path := tmp_path / "a.pcap").write_bytes(HEADER)
     cluster, chain = start_cluster(1), Chain(path, Past.GROWING)
     with open_source(cluster.client_file) as client:
@@ -148,6 +160,7 @@ def test_appends_of_another_day_do_not_shuffle_a_file(start_cluster, tmp_path):
             chain.advance(append, client.upload("east", path.name, append.body, parent=append.parent))
         for day in DAY, NEXT_DAY:
             client.publish(day)
-    assert links(cluster.client_file) == expected(*parts[1::2])
-    assert links(cluster.client_file, NEXT_DAY) == expected(*parts[::2])
-    assert links(cluster.client_file, f"{DAY}..{NEXT_DAY}") == expected(*parts[1::2], *parts[::2])
+    first_day, next_day = [2, 4, 6, 8, 10, 12], [1, 3, 5, 7, 9, 11]
+    assert links(cluster.client_file) == first_day
+    assert links(cluster.client_file, NEXT_DAY) == next_day
+    assert links(cluster.client_file, f"{DAY}..{NEXT_DAY}") == first_day + next_day
