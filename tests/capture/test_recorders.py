@@ -24,6 +24,11 @@ def test_stenographers_blocks_are_refused_by_name():
     assert "Stenographer" in agreed(data, 1001) and "`stenoread`" in outcome(COMPRESSORS["gzip"](data))
 
 
+@pytest.mark.parametrize("magic", [b"RTSS", b"GMBU"])
+def test_both_versions_of_network_monitor_are_refused_by_name(magic):
+    assert "Network Monitor" in outcome(magic.ljust(600, b"\0"))
+
+
 def netsniff_cooked(order="<"):
     """Its link type says cooked, but each frame starts at its IP header."""
     record = struct.pack(order + "4I", NOON, 0, *[len(FRAME) - 14] * 2) + bytes(8) + FRAME[14:]

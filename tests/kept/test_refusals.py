@@ -1,5 +1,8 @@
 """A question that can't be answered as it was meant says so, and destroys nothing."""
 
+import datetime
+from zoneinfo import ZoneInfo
+
 import numpy as np
 import pytest
 
@@ -54,6 +57,17 @@ def test_a_stretch_across_midnight_is_whole_or_refused(folder, tmp_path, day, st
     rows = hypersum.open(folder).day(f"{DAY}..{NEXT_DAY}").drill("tap", start=first, end=last)
     expected = sum(first <= p.time < last for own in FILES.values() for p in own)
     assert sum(row["packets"] for row in rows) == expected
+
+
+def test_clock_times_across_midnight_are_refused_with_what_to_select():
+    with pytest.raises(HypersumError, match="across midnight in UTC, select both days"):
+        Conditions.parse([DAY], start="23:50", end="00:10")
+
+
+def test_a_time_of_day_keeps_its_zone():
+    """Such a time has no offset until it has a date, so its text lacks one."""
+    found = Conditions.parse(["2027-01-04"], start=datetime.time(14, tzinfo=ZoneInfo("America/New_York")))
+    assert found == Conditions.parse(["2027-01-04"], start="19:00")
 
 
 def test_a_stretch_may_end_with_its_day():

@@ -62,6 +62,7 @@ _OTHER_FORMS = (
     (0, b"7z\xbc\xaf\x27\x1c", f"a 7z archive: {_UNPACK}"),
     (0, b"Rar!\x1a\7", f"a RAR archive: {_UNPACK}"),
     (0, b"snoop\0\0\0", f"a snoop capture, which is not supported: {_CONVERT}"),
+    (0, b"RTSS", f"a Network Monitor capture, which is not supported: {_CONVERT}"),
     (0, b"GMBU", f"a Network Monitor capture, which is not supported: {_CONVERT}"),
     (0, b"XCP\0", f"a NetXRay capture, which is not supported: {_CONVERT}"),
     # A block of Linux's packet ring: its version, and the size of its header.

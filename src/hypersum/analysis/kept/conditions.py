@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterable, Mapping, Sequence
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, time, timedelta
 from functools import lru_cache
 from typing import Annotated
 
@@ -44,12 +44,14 @@ class Conditions(Struct, frozen=True, dict=True):
         end: str | datetime | None = None,
     ) -> "Conditions":
         """A time of day is on the first of the days for `start`, and on the last for `end`."""
-        from_us = 0 if start is None else _parse_time(str(start), days[0])
-        to_us = END_OF_TIME_US if end is None else _parse_time(str(end), days[-1])
+        from_us = 0 if start is None else _parse_time(start, days[0])
+        to_us = END_OF_TIME_US if end is None else _parse_time(end, days[-1])
         if to_us == start_s(days[0]) * 10**6 or (from_us >= to_us == start_s(days[-1]) * 10**6):
             raise HypersumError("--to is the day's first moment, so nothing is selected: its end is 24:00")
         if from_us >= to_us:
-            raise HypersumError("--from must be before --to")
+            raise HypersumError(
+                "--from must be before --to: for a stretch across midnight in UTC, select both days"
+            )
         ends_us = [("--from", start, from_us), ("--to", end, to_us - 1)]
         _require_selected(days, {name: time_us for name, given, time_us in ends_us if given is not None})
         protocols = tuple(map(_parse_protocol, _words("proto", proto)))
@@ -127,20 +129,22 @@ def _parse_ports(word: str) -> tuple[int, int]:
     return int(found[1]), int(found[2] or found[1])
 
 
-def _parse_time(text: str, day: str) -> int:
+def _parse_time(given: object, day: str) -> int:
+    # A time of day in a named zone has no offset until it has a date.
+    text = str(datetime.combine(date.fromisoformat(day), given) if isinstance(given, time) else given)
     if text in ("24", "24:00", "24:00:00"):
         return (start_s(day) + DAY_S) * 10**6
     clock = re.match("([0-9]{1,2})(:|$)", text)
     try:
-        time = datetime.fromisoformat(f"{day}T{'0' * (len(clock[1]) < 2)}{text}" if clock else text)
+        moment = datetime.fromisoformat(f"{day}T{'0' * (len(clock[1]) < 2)}{text}" if clock else text)
         if re.search(r"(?:^|[T ])[0-9]{1,2}(?::?[0-9]{2})?[.,]", text):  # It would pass for part of a second.
             raise ValueError(text)
     except ValueError:
         raise HypersumError(f"{text!r} is not a time: use 14:03, 14:03:07.5 or {day}T14:03, in UTC") from None
-    offset = time.utcoffset() or timedelta()
+    offset = moment.utcoffset() or timedelta()
     if (clock and "-" in text) or offset % timedelta(minutes=15) or abs(offset) > timedelta(hours=14):
         raise HypersumError(
             f"{text!r} may be a stretch of time: use --from and --to, "
             f"or for an offset from UTC give a date, as in {day}T14:03-05:00"
         )
-    return max((time.replace(tzinfo=time.tzinfo or UTC) - _EPOCH) // timedelta(microseconds=1), 0)
+    return max((moment.replace(tzinfo=moment.tzinfo or UTC) - _EPOCH) // timedelta(microseconds=1), 0)
