@@ -212,3 +212,11 @@ An independent tester of the operator's tools has since checked that change, and
 | --- | --- |
 | [O176](bugs/O176.md): the case with every node up is expected to fail (2387f734) | Fair as the record of an open bug, but not as strict, since nothing demands that restore now. Inputs and assertions are unchanged, the mark is strict, and the case fails on O176's own refusal. With the old fix put back it passes, and O201's case with a worker that returns fails, so that fix did trade a refusal for a silent loss. The mark takes any `HypersumError`, but the case with the worker off shares nearly all of the set-up. That case passes with or without the fix |
 | [T222](bugs/T222.md): `test_an_exports_disk_is_not_asked_since_it_may_hang` replaces the test that a disk is asked at most once (6bda5f37) | Fair. The old test was wrong: it demanded that a link be followed only once, and that code fails all four cases of T252's test. For read-only exports the new test is as strict, and fails on the code from before T222's fix. For writable ones it is weaker, as a strict expected failure that the known issues list. The old check of the resolved folder is now in T252's test. The writable case has its path in both tables, so the code that caused T252 passes it, and only T252's test guards against that. It also forbids any `realpath`, so a fix that follows links in another thread would need a new test |
+
+An independent tester of windows and diffs checked the tests that changed with them. None is a fault test.
+
+| Change | Verdict |
+| --- | --- |
+| `kept/test_order.py` compares with a merge by time, and replaces the third case of [R5](bugs/R5.md)'s script | It tests the documented rule, but was not as strict: it passed when a file's receipts weren't joined. [Two added cases](window-order.md#what-a-test-found) now fail then |
+| Two `--against-hour`s give their mean, in `analysis/test_options.py` | The documented rule on the same input, and as strict |
+| `kept/test_kept.py` takes a window's nine quantities from the end of its row | As strict |

@@ -24,3 +24,12 @@ Days or hours that the selection leaves out between the two ends stay out, since
   Refusing unequal sides would have lost "new since last week". Fractions would have changed the type of two JSON fields, so the mean is rounded, but never to 0, which means that a link was absent.
 
 The console compares single days, and Python's `A - B` and `without` say what they add, so neither had this fault.
+
+## What a test found
+
+An independent tester tried some fifty stretches, with offsets and under other local zones, in the commands, Python and the console, and compared 13 diffs with sums of the packets.
+
+- Fixed: in Python, a `datetime.time` in a named zone was read as UTC. `--from 23:50 --to 00:10` on one day was refused without saying to select both.
+- Not changed: a day that hasn't ended counts as 24 hours. So at 13:17 `diff today --so-far --against 7d` shows a steady link as 4,786 against 8,640, as `--against yesterday` does. Anybody who asks that meets it.
+  Scaling by the time gone would set a night against a whole day's mean, so `--hour 0-12` is the way to ask.
+- Not changed: any character may stand between a date and its time, so `2027-01-04+02:00` is 02:00 UTC. Few would give an offset without a time.

@@ -30,3 +30,7 @@ A `build` of 2^24 packets on one core of a busy machine took 2.3 to 3.1 s of use
 Stenographer's files are refused by name. So are new files from `netsniff-ng -w -T 0xa1e2cb12`, which claim cooked headers and keep those fields in their records.
 0.6.0 counted their packets, as unaddressed or under false addresses. Counting them right would change stored captures on a rebuild, or need a new counting rule, which marks every stored day as older.
 Refusing them in the walk would make those captures unreadable. So the walk reads them as before and names the form, and only a new upload is refused.
+
+An independent tester looked for a short way to count them, and found none. Reading them as raw IP changes the link type, which is part of a capture's identity, so a stored one would no longer be known when it is sent again.
+Changing only the keys would set `verify --deep` and `drill` against the stored matrix, unless a mark of the old reading went with each capture into every recount.
+One cost remains: a file that 0.6.0 stored is refused too when it is given again, so a second `build` of its folder needs `--skip-refused`. That is rare, and loses nothing.

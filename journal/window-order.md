@@ -63,3 +63,13 @@ With the flood in the files of 16 threads, the nodes peaked at 715 MiB under `--
 A pool from which jobs claim memory was not built. With every computing job bounded, the two turns of a core are that pool.
 A lead takes no turn, and by reading had two holes: it held every window of its span, and a strip for every pair of a range and a large window, which grows with the square of the size.
 Now blocks keep their own rows in scratch, and strips are joined 16,384 at a time.
+
+## What a test found
+
+An independent tester compared windows with a plain sort of the packets: 1.4 million of both families and ARP, from taps of 1 to 150 threads over three days, on a folder and on four nodes.
+All agreed, and so did appends, grown files, and folders that 0.4.0 to 0.6.0 built. On 12 million IPv6 packets of 16 threads, a node's own memory peaked at 593 MiB, and killing one changed no answer.
+
+- **The new tests were weaker than R5's third case.** That case also showed that a grown file's receipts are joined. With a rising clock, a merge gives the same windows whether they are or not,
+  and all ten tests of `test_order.py` passed with the joining removed. Two now step the clock back, one of them under `--hour`, and both fail without it. The script's third case gives `[3, 3]`, which is the plain merge.
+- **Not changed:** one stray time in a thread's file. Five hours ahead, it holds the rest of the file until its end, which changed 22 of 37 windows. Three hours behind, on the last packet, it puts the whole file at its start, which changed all 37.
+  Each file keeps its order by design, such times are rare, and the manual says so.
