@@ -1,8 +1,14 @@
 """`diff` sets like against like: its sides share no hour, and are scaled to one length."""
 
 import pytest
+from msgspec.structs import replace
 
+from hypersum.analysis.query.diff import largest_changes, open_against, scaling_note
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.store import open_source
+from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
+from hypersum.periods import start_s
 from tests.analysis.stores import publish
 from tests.analysis.test_commands import read, run
 
@@ -31,6 +37,15 @@ def test_a_day_is_set_against_the_daily_mean(store, top):
     line = f"{DAYS[-1]} --against {DAYS[0]}..{DAYS[-2]} {top}"
     assert changes(store, line) == {NEW: (3, 0), RARE: (0, 1), GROWN: (6, 4)}
     assert "scaled from the 168 hours" in run(store, f"diff {line}").stderr
+
+
+def test_a_day_that_has_not_ended_is_set_against_as_much_time(store):
+    view = View.open(open_source(store), Selection(days=(DAYS[-1],)))
+    against = open_against(view, "7d", None, None, lambda opened: opened)
+    view.manifests[DAYS[-1]] = replace(view.manifests[DAYS[-1]], created_s=start_s(DAYS[-1]) + 12 * 3600)
+    found, _ = largest_changes(view, against, 9)
+    assert {(c.src, c.dst): c.against for c in found} == {STEADY: 5, GROWN: 2, NEW: 0, RARE: 1}
+    assert scaling_note(view, against).endswith("to the 12 selected")
 
 
 def test_a_longer_selection_and_hours_are_scaled_too(store):

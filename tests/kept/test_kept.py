@@ -308,6 +308,7 @@ def test_a_tap_s_sums_lie_on_the_nodes_and_are_made_again_when_gone(nodes):
         ("drill --by src --proto tpc", "one of icmp"),
         ("drill --by src --port 70000", "0 to 65535"),
         ("drill --by src --from noon", "is not a time"),
+        ("drill --by src --from 2027-01-04+02:00", "is not a time"),
         ("drill --by src --from 9:30 --to 9:00", "must be before"),
         ("drill --by src -n 0", "at least one row"),
         ("stats --window 0", "1 to 2.32 packets"),

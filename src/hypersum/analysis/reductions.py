@@ -152,7 +152,7 @@ class Changes(Struct, frozen=True, array_like=True):
     matched: int  # Before `top` was applied.
 
 
-_Hours = Annotated[int, Meta(ge=1, le=1 << 20)]
+_Length = Annotated[int, Meta(ge=1, le=1 << 26)]
 
 
 class Compare(Reduction[Changes], frozen=True):
@@ -162,7 +162,7 @@ class Compare(Reduction[Changes], frozen=True):
     gone: bool = False  # or that the first lacks.
     min_packets: Count = 1
     top: Top | None = None
-    hours: tuple[_Hours, _Hours] = (1, 1)  # Of each layer. The second is scaled to the length of the first.
+    lengths: tuple[_Length, _Length] = (1, 1)  # Of each layer's time. The second is scaled to the first.
 
     @property
     def answer_bytes(self) -> int:
@@ -170,7 +170,7 @@ class Compare(Reduction[Changes], frozen=True):
 
     def _scaled(self, counts: Words) -> Words:
         """Round to the nearest packet, but never to 0, which says that a link was absent."""
-        wanted, had = self.hours
+        wanted, had = self.lengths
         if wanted == had:
             return counts
         whole, rest = np.divmod(counts, np.uint64(had))

@@ -139,6 +139,8 @@ def _parse_time(given: object, day: str) -> int:
         moment = datetime.fromisoformat(f"{day}T{'0' * (len(clock[1]) < 2)}{text}" if clock else text)
         if re.search(r"(?:^|[T ])[0-9]{1,2}(?::?[0-9]{2})?[.,]", text):  # It would pass for part of a second.
             raise ValueError(text)
+        if re.match(r"[0-9]{4}-[0-9]{2}-[0-9]{2}[+-]", text):  # Python would take the offset for the time.
+            raise ValueError(text)
     except ValueError:
         raise HypersumError(f"{text!r} is not a time: use 14:03, 14:03:07.5 or {day}T14:03, in UTC") from None
     offset = moment.utcoffset() or timedelta()

@@ -16,6 +16,7 @@ from hypersum.analysis.view import View
 from hypersum.errors import HypersumError, NotFound
 from hypersum.matrix.cells import Cells, Words
 from hypersum.matrix.keys import Section, addressed_sections
+from hypersum.periods import DAY_S, start_s
 
 _CHUNK_CELLS = 1 << 16
 
@@ -62,16 +63,27 @@ def open_against(
 
 
 def scaling_note(view: View, against: View) -> str | None:
-    if _hours(view) == _hours(against):
+    wanted, had = (f"{minutes / 60:,.1f}".removesuffix(".0") for minutes in _lengths(view, against))
+    if wanted == had:
         return None
-    return (
-        f"`against` is scaled from the {_hours(against):,} hours of {days_text(against.selection.days)} "
-        f"to the {_hours(view):,} selected"
-    )
+    days = days_text(against.selection.days)
+    return f"`against` is scaled from the {had} hours of {days} to the {wanted} selected"
 
 
-def _hours(view: View) -> int:
-    return len(view.selection.days) * len(view.selection.hours)
+def _lengths(view: View, against: View) -> tuple[int, int]:
+    """Return the minutes of each side. Sides that select as many hours are compared as they are."""
+    ours, theirs = (len(side.selection.days) * len(side.selection.hours) for side in (view, against))
+    return (1, 1) if ours == theirs else (_minutes(view), _minutes(against))
+
+
+def _minutes(view: View) -> int:
+    """Return the selected minutes, without those that were still to come when a day's snapshot was made."""
+    minutes = 0
+    for day in view.selection.days:
+        passed = int(view.manifests[day].created_s - start_s(day)) // 60
+        passed = passed if passed > 0 else DAY_S // 60  # Captures from the future have no clock to go by.
+        minutes += sum(min(60, max(0, passed - 60 * hour)) for hour in view.selection.hours)
+    return max(minutes, 1)
 
 
 def changes(
@@ -101,7 +113,7 @@ def largest_changes(
 
 def _compare(view: View, against: View, new: bool, gone: bool, top: int | None) -> Iterator[Changes]:
     # A threshold on each side alone would make a cell that merely grew past it look new.
-    reduction = Compare(new, gone, view.selection.min_packets, top, (_hours(view), _hours(against)))
+    reduction = Compare(new, gone, view.selection.min_packets, top, _lengths(view, against))
     for section in addressed_sections(False):
         yield from view.where(min_packets=1).reduce(section, reduction, [view, against])
 
