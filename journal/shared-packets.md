@@ -28,7 +28,20 @@ A packet's rank is a hash of its IP header and its second, which every countable
 A file r times smaller than another has no mark below the other's last by a chance of e^(-64/r): 0.2% at 10, and 53% at 100. Then its two earliest marks are sought in the other, which is read only up to their time if it is in order. Only if one is there are the rest sought.
 Rotations don't overlap by the microsecond, so they are never compared.
 
+`python -m experiments.shared_packets`, on four cores of a busy machine, with about 25 million packets in each spool. Seconds for `build`, three times each in turn:
 
+| Spool | 0.6.0 | Sampled | Unsampled |
+| --- | --- | --- | --- |
+| One tap's rotations | 1.01, 1.04, 1.21 | 1.11, 1.20, 0.99 | 1.21, 0.94, 0.96 |
+| 16 staggered threads | 1.21, 1.46, 1.46 | 1.60, 1.58, 1.68 | 5.03, 4.87, 4.96 |
+| 16 threads, of which 4 are nearly idle | 1.08, 1.13, 0.84 | 1.17, 1.30, 1.01 | 3.45, 3.33, 3.20 |
+| 40 unlisted taps, of sizes 40 to 1 | 1.55, 1.92, 1.84 | 1.57, 1.76, 2.13 | 5.27, 7.15, 6.31 |
+
+A second series of five gave medians of 1.32 and 1.74 s with idle threads, whose files cost a partial reading of each busy one, and 1.92 and 2.09 s for the 40 taps.
+`send` of the idle threads to three nodes took 13.8, 10.3 and 16.5 s with 0.6.0, and 11.0, 11.2 and 11.8 s with samples.
+
+Judging one made-up offer costs the coordinator 0.04 ms with 40 listed taps, 0.19 ms if each has 16 threads, 0.34 ms with 40 unlisted taps, and 4 ms if those have 16 threads each.
+The last was 33 ms while equal ranks alone, which low ranks often are by chance, led to the full comparison.
 
 ## Wrong guesses
 

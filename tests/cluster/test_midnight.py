@@ -28,7 +28,7 @@ def test_a_capture_is_kept_until_its_second_day_is_published(start_cluster):
     cluster = start_cluster(1, keep_captures_s=0, audit_every_s=0.1)
     with connect(cluster) as client:
         for name, data in ("long", capture(0, 200)), ("short", capture(0, 150)), ("other", capture(1, 50)):
-            client.upload("tap", name, data)
+            client.upload("tap", name, data, separate=name == "other")
         client.publish(FIRST)
         wait_for(lambda: not kept(client, FIRST), "the first day lets its captures go")
         wait_for(lambda: len(uploads_on_disk(cluster)) == 2, "a capture of the first day alone is deleted")
