@@ -171,7 +171,7 @@ class Judge:
         return seen
 
     def refusals(self):
-        """A sound file is refused only if it must be compared with a capture that has expired."""
+        """A sound file is refused only for an expired capture, or for a twin that it would partly repeat."""
         gone = [self.files[receipt] for _, receipt in self.expired() if receipt in self.files]
         for event in self.history.of("send"):
             if event.get("status") == 422 and not event["spoiled"]:
@@ -181,7 +181,12 @@ class Judge:
                 meets = "covers the same time as" in event["error"] and any(
                     set(other.days) & set(file.days) for other in gone
                 )
-                if again or not (is_related or meets):
+                # Twins that part within 100 packets have one segment each, and would count those twice.
+                twins = (one for one in self.files.values() if one.family == file.family and one != file)
+                repeats = "shares packets" in event["error"] and any(
+                    len(one.segments) == len(file.segments) == 1 for one in twins
+                )
+                if again or not (is_related or meets or repeats):
                     self.report("refusal", event, f"a sound file was refused: {event['error']}")
 
     def credits(self):
