@@ -25,7 +25,9 @@ def send_that_has_read(data, cluster, *options):
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         stderr=subprocess.PIPE,
-        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+        preexec_fn=lambda: [
+            signal.signal(number, signal.SIG_DFL) for number in (signal.SIGINT, signal.SIGHUP)
+        ],
     ) as process:
         try:
             process.stdin.write(data)
@@ -35,7 +37,7 @@ def send_that_has_read(data, cluster, *options):
             process.kill()
 
 
-@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
 @pytest.mark.parametrize("writer_ends", [False, True])
 def test_a_stopped_pipe_is_acknowledged_and_signs_nothing_off(cluster, past_day, number, writer_ends):
     traffic = Traffic(past_day)
@@ -50,6 +52,20 @@ def test_a_stopped_pipe_is_acknowledged_and_signs_nothing_off(cluster, past_day,
     with Cluster(cluster.client_file) as link:
         status = link.call(api.GetDay(past_day))
     assert packets == status.packets == (300 if writer_ends else 200) and not status.signed_off
+
+
+def test_a_pipe_that_is_not_acknowledged_is_left_in_a_file(fakes, cluster, past_day, tmp_path, monkeypatch):
+    (folder := tmp_path / "temporary").mkdir()
+    monkeypatch.setenv("TMPDIR", str(folder))
+    fakes.client_file = fakes.client_file(fakes.dead_address())
+    data = Traffic(past_day, 30_000).pcap()
+    for store, status in (cluster, 0), (fakes, 1):
+        with send_that_has_read(data, store, *["--timeout", "2"] * status) as process:
+            process.stdin.close()
+            assert process.wait(60) == status
+            said = process.stderr.read().decode()
+    [kept] = folder.iterdir()
+    assert kept.read_bytes() == data and f"kept in {kept}" in said
 
 
 def test_a_later_signal_ends_it_even_if_the_cluster_does_not_answer(fakes):

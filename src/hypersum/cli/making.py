@@ -161,8 +161,8 @@ def send(
 
 @contextmanager
 def _finishing(pipes: "Pipes") -> Iterator[None]:
-    """Have the first SIGINT or SIGTERM end the input of pipes. With none open, it acts as usual."""
-    usual = {number: signal.getsignal(number) for number in (signal.SIGINT, signal.SIGTERM)}
+    """Have the first SIGINT, SIGTERM or SIGHUP end the input of pipes. With none open, it acts as usual."""
+    usual = {number: signal.getsignal(number) for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)}
     first_s = 0.0
 
     def restore() -> None:

@@ -72,6 +72,7 @@ class Body:
     chunks: Callable[[], Iterable[bytes]]
     size: int | None = None
     memory_bytes: int = SPOOL_MEMORY_BYTES  # More go to a temporary file.
+    on_failure: Callable[[Source], None] = lambda _: None  # It is given those that came, before they go.
 
 
 def shard_chunks(

@@ -1,15 +1,17 @@
-"""Reads the pipes that `send` is given, so that a signal ends their input and doesn't discard it.
+"""Reads the pipes that `send` is given, so that neither a signal nor a failed upload discards their input.
 
 A pipe is one upload, which is acknowledged only at its end. What has been read from it is nowhere else.
 """
 
+import os
 import select
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import BinaryIO
 
-from hypersum.client.bodies import CHUNK_BYTES
+from hypersum.client.bodies import CHUNK_BYTES, Body, Source, shard_chunks
 
 WARN_S = 10.0
 # The writer usually gets the same signal, writes out its buffer and ends. One that goes on is cut off.
@@ -23,13 +25,17 @@ class Pipes:
         self.has_begun = False  # One has been opened, so there may be something to lose.
         self.stopped_by = 0  # The number of the signal that asked for the end. Its handler sets this.
 
-    def chunks(self, pipe: BinaryIO, on_note: Callable[[str], None]) -> Iterator[bytes]:
-        """Yield an unbuffered stream's bytes until it ends, or until soon after `stopped_by` is set."""
+    def body(self, pipe: BinaryIO, on_note: Callable[[str], None]) -> Body:
+        """Return what to upload for a pipe. If that fails, the bytes that were read are left in a file."""
 
         def say(text: str) -> None:
             with suppress(OSError):  # The signal may have ended the reader of these notes too.
                 on_note(text)
 
+        return Body(lambda: self.chunks(pipe, say), on_failure=lambda read: _keep(read, say))
+
+    def chunks(self, pipe: BinaryIO, say: Callable[[str], None]) -> Iterator[bytes]:
+        """Yield an unbuffered stream's bytes until it ends, or until soon after `stopped_by` is set."""
         self.has_begun = True
         waiting = select.poll()
         waiting.register(pipe, select.POLLIN)
@@ -55,3 +61,18 @@ class Pipes:
                     "nothing of it is safe yet, since a pipe is acknowledged only when it ends. "
                     "For a capture that keeps running, write files to a folder and use `send --watch`"
                 )
+
+
+def _keep(read: Source, say: Callable[[str], None]) -> None:
+    """Save what was read in the folder for temporary files, and say where."""
+    if not (size := read.size):
+        return
+    try:
+        descriptor, name = tempfile.mkstemp(prefix="hypersum-unsent-")
+        say(f"the {size:,} bytes that were read are not acknowledged, and are kept in {name}")
+        with os.fdopen(descriptor, "wb") as file:
+            file.writelines(shard_chunks(read, 0, [size], 0))
+            file.flush()
+            os.fsync(descriptor)
+    except OSError as error:
+        say(f"not all that was read could be kept: {error.strerror}")

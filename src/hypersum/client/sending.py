@@ -232,7 +232,7 @@ class Sender:
                     if not _names_a_descriptor(path):
                         stamp, was_open = Stamp.of(source.status), source.state.is_open
                 else:
-                    body = Body(lambda: self.pipes.chunks(file, lambda text: self.on_note(f"{path}: {text}")))
+                    body = self.pipes.body(file, lambda text: self.on_note(f"{path}: {text}"))
                 ack = self.upload_body(path, tap, body, stamp, on_sent=on_sent)
             return Outcome(path, tap, stamp, msgspec.structs.replace(ack, file=names.text_of(path)), was_open)
         except Unfit as error:

@@ -86,20 +86,26 @@ class Upload:
         self._reaching = threading.Lock()
 
     def run(self, tap: str, name: str, body: Body | FileSource, parent: Parent | None) -> Ack:
-        with ExitStack() as stack:
-            if isinstance(body, Body):
-                self._source: Source = stack.enter_context(Spool(memory_bytes=body.memory_bytes))
-                self._chunks = iter(body.chunks())
-            else:
-                self._source = body
-            small = body.size is not None and body.size < WHOLE_BYTES
-            if small and (ack := self._send_whole(PutFile(tap, name, body.size or 0, parent, self.separate))):
-                self.on_sent(self._source.size)
-                return ack
-            request = None
-            while not (ack := self._spread(tap, name, body, parent)):
-                request = request or self._read_through(tap, name, parent)
-                self._await_room(request)
+        if not isinstance(body, Body):
+            self._source: Source = body
+            return self._send(tap, name, body, parent)
+        with Spool(memory_bytes=body.memory_bytes) as spool:
+            self._source, self._chunks = spool, iter(body.chunks())
+            try:
+                return self._send(tap, name, body, parent)
+            except Exception:
+                body.on_failure(spool)
+                raise
+
+    def _send(self, tap: str, name: str, body: Body | FileSource, parent: Parent | None) -> Ack:
+        small = body.size is not None and body.size < WHOLE_BYTES
+        if small and (ack := self._send_whole(PutFile(tap, name, body.size or 0, parent, self.separate))):
+            self.on_sent(self._source.size)
+            return ack
+        request = None
+        while not (ack := self._spread(tap, name, body, parent)):
+            request = request or self._read_through(tap, name, parent)
+            self._await_room(request)
         if small:
             endpoints = [shard.target.endpoint for shard in self._spreading.progress.runs[0].shards]
             self.usual[tap] = endpoints, monotonic() + USUAL_S
