@@ -37,4 +37,4 @@ def _own_state(tmp_path_factory, monkeypatch):
 @pytest.fixture
 def as_if_rotated(monkeypatch):
     """Have watchers take each file's writer to have begun another, for tests of what follows a removal."""
-    monkeypatch.setattr(removal, "latest_files", lambda _: set())
+    monkeypatch.setattr(removal, "latest_files", lambda *_: set())

@@ -117,6 +117,38 @@ def test_a_quiet_threads_file_stays_while_another_thread_rotates(spool, quiet_en
     assert spool.names() == ["busy-3", "quiet-1"]
 
 
+def bring_to(spool, folder, first_s, last_s):
+    (spool.folder / folder).mkdir(exist_ok=True)
+    bring(spool, f"{folder}/{first_s}", first_s, last_s)
+
+
+def left_in_folders(spool):
+    return {str(path.relative_to(spool.folder)) for path in spool.folder.glob("*/*")}
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+def test_dated_folders_empty_a_day_after_their_last_change(spool, threads):
+    spool.restart(tap="east", remove_sent=True)
+    for hour in range(4):
+        for thread in range(threads):
+            bring_to(spool, f"hour-{hour}", 3600 * hour + thread, 3600 * (hour + 1) + thread)
+    spool.wait(DAY_S - 4 * 3600)
+    assert len(left_in_folders(spool)) == 4 * threads
+    spool.wait(DAY_S)
+    assert left_in_folders(spool) == {f"hour-3/{3 * 3600 + thread}" for thread in range(threads)}
+
+
+@pytest.mark.parametrize("quiet_end_s", [100, 3600, 3700])
+def test_a_silent_writers_file_stays_for_days_while_another_folder_rotates(spool, quiet_end_s):
+    spool.restart(tap="east", remove_sent=True)
+    bring_to(spool, "quiet", 1, quiet_end_s)
+    for first_s in range(0, 3 * DAY_S, 3600):
+        bring_to(spool, "busy", first_s, first_s + 3600)
+        if first_s == DAY_S:
+            spool.restart(tap="east", remove_sent=True)
+    assert "quiet/1" in left_in_folders(spool) and len(left_in_folders(spool)) <= 4
+
+
 def test_a_file_without_a_packet_goes_once_another_has_begun(spool):
     bring(spool, "a", -300, 0)
     for name in "b", "c":

@@ -30,11 +30,12 @@ class Tap(NotingCluster):
         folder.mkdir()
         self.restart()
 
-    def restart(self, **options):
+    def restart(self, tap=None, **options):
         if self.watcher:
             self.watcher.close()
         sender = Sender(
             self,
+            tap,
             on_file=lambda result: isinstance(result, Ack) or self.errors.append(result),
             on_note=self.notes.append,
         )

@@ -5,7 +5,7 @@ opens a file for each write, and its writer may be silent for any time in betwee
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from math import inf
 from pathlib import Path
 
@@ -19,18 +19,31 @@ from hypersum.client.sent_log import SentLog
 from hypersum.client.tapfiles import LATE_S, RETRY_S, SETTLE_S, Stamp
 from hypersum.client.watched import WatchedFile
 from hypersum.errors import HypersumError
+from hypersum.periods import DAY_S
 from hypersum.plan.receipt import Parent
 
 CONFIRMED_S = 3.0  # How long the cluster's word allows a file's removal.
 CLOSING_S = 3.0  # The kernel may keep a packet from its writer for a second or two.
+MOVED_S = DAY_S  # After this long, a writer may be taken to have moved to another folder.
 
 
-def latest_files(files: Mapping[Path, WatchedFile]) -> set[Path]:
-    """Return the files that may be their writers' latest. No writer is assumed to move to another folder."""
-    folders = defaultdict[Path, list[WatchedFile]](list)
-    for path, file in files.items():
-        folders[path.parent].append(file)
-    return {file.sight.path for folder in folders.values() for file in _latest_in(folder)}
+def latest_files(files: Mapping[Path, WatchedFile], now_s: float) -> set[Path]:
+    """Return the files that may be their writers' latest.
+
+    A file in another of the tap's folders may be the writer's next, as with a folder for each date, or a new
+    writer's first. So it counts as the next only for a file that has been still for `MOVED_S`.
+    """
+    in_taps = _latest_by(files.values(), lambda file: file.sight.key[0])
+    in_folders = _latest_by(files.values(), lambda file: file.sight.path.parent)
+    return in_taps | {path for path in in_folders if now_s - files[path].stamp.modified_ns / 1e9 < MOVED_S}
+
+
+def _latest_by(files: Iterable[WatchedFile], group_of: Callable[[WatchedFile], object]) -> set[Path]:
+    """Return the files that may be their writers' latest, if no writer moves from one group to another."""
+    groups = defaultdict[object, list[WatchedFile]](list)
+    for file in files:
+        groups[group_of(file)].append(file)
+    return {file.sight.path for group in groups.values() for file in _latest_in(group)}
 
 
 def _latest_in(files: Sequence[WatchedFile]) -> Iterator[WatchedFile]:
@@ -82,7 +95,7 @@ class Removal:
         ]
         if not due:
             return
-        latest = latest_files(files)
+        latest = latest_files(files, now_s)
         being_compressed = {uncompressed_name(path) for path, file in files.items() if not file.closed}
         self._log.sync()
         for path in due:
