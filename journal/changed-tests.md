@@ -220,3 +220,13 @@ An independent tester of windows and diffs checked the tests that changed with t
 | `kept/test_order.py` compares with a merge by time, and replaces the third case of [R5](bugs/R5.md)'s script | It tests the documented rule, but was not as strict: it passed when a file's receipts weren't joined. [Two added cases](window-order.md#what-a-test-found) now fail then |
 | Two `--against-hour`s give their mean, in `analysis/test_options.py` | The documented rule on the same input, and as strict |
 | `kept/test_kept.py` takes a window's nine quantities from the end of its row | As strict |
+
+An independent tester of the taps checked the changes that came with keeping [each writer's latest file](writers-by-time.md).
+
+| Change | Verdict |
+| --- | --- |
+| `test_tap_faults.py` and `test_tcpdump.py` wait for one file and all packets, not for an empty folder | As strict. The faults, the workload and the comparison of cells are unchanged, and exactly one capture must be left |
+| `test_file_histories.py` demands a hold only for files that the watcher saw | Looser, by a documented rule. Its one writer's unseen files are left to `test_unseen_files.py` |
+| The fixture `as_if_rotated` turns the rule off in 37 tests | Fair. It takes away only the new guard, so that the older ones are still tested alone. It can't show how the two act together, which rests on `test_rotations.py`. The other quick tests of the files that use `remove_sent` were run with the rule off too: 252 pass both ways, and 14 need it |
+| `test_a_file_is_kept_once_an_exports_path_leads_to_its_folder` is unchanged | It now passes only because its lone file is the latest, since links in exports are no longer followed. The manual now says so |
+| The scripts of T3, T10, T16, T31 and T32 add a later file, or allow the latest | As strict. Each demands the same packets or sign-off, and T10 and T31 name what must be left |
