@@ -8,6 +8,8 @@ The other rule is that of `hypersum taps` in release 0.6.0. journal/coverage.md 
 
 import sys
 import time
+import timeit
+from functools import partial
 from itertools import pairwise, product
 from types import SimpleNamespace
 
@@ -133,16 +135,22 @@ def cost():
         base = timed(f"{len(day) - taps:,} files of {taps} taps, from nothing", Coverage(), day[:-taps])
         timed("  then a file or an append from each tap", base, day[-taps:])
         timed("  or from one", base, day[-1:])
+    # Writers, seconds a file, and seconds between packets by day and by night.
     for shape in (
         (1, 300, 5, 5),
         (1, 300, 60, 60),
-        (1, 10, 0.01, 10),
-        (16, 300, 0.01, 0.01),
+        (1, 300, 1, 600),
+        (16, 3600, 0.01, 60),
         (16, 300, 0.01, 60),
     ):
         day = made_up_day(np.random.default_rng(0), *shape, in_step=False)
-        base = Coverage().adding(DAY, day[:-1])
-        timed(f"The last of one tap's {len(day):,} files {shape}", base, day[-1:])
+        day.sort(key=lambda one: one.hours[-1].last_s)
+        base = Coverage().adding(DAY, day[: -shape[0]])
+        last = day[-shape[0] :]
+        times_ms = [
+            1000 * seconds for seconds in timeit.repeat(partial(base.adding, DAY, last), number=400, repeat=3)
+        ]
+        print(f"Each writer's last file, 400 times {shape}: {min(times_ms):.0f} to {max(times_ms):.0f} ms")
 
 
 if __name__ == "__main__":

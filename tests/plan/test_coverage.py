@@ -1,15 +1,20 @@
 """Which stretches of a day a tap's files leave uncovered."""
 
 import random
+import struct
 from itertools import groupby, pairwise
 
 import pytest
 from msgspec.structs import replace
 
 from hypersum.capture.census import HourCount
+from hypersum.generate.flows import Network
+from hypersum.generate.records import Compression, stream
+from hypersum.generate.traffic import Traffic, plan_files
 from hypersum.periods import DAY_S, start_s
-from hypersum.plan.coverage import GAPS_AN_HOUR, Coverage
+from hypersum.plan.coverage import Coverage
 from hypersum.plan.receipt import VOID, Parent
+from hypersum.plan.stretches import GAPS_AN_HOUR, Sweep
 
 DAY, BEFORE, AFTER = "2026-03-02", "2026-03-01", "2026-03-03"
 MIDNIGHT, HOUR = start_s(DAY), 3600
@@ -88,12 +93,29 @@ def test_one_lost_file_among_16_writers_is_a_gap(rotation_s, step_s, lost):
 
 @pytest.mark.parametrize(
     ("rate", "rotation_s", "pause_s", "is_gap"),
-    [(20, 300, 10, False), (200, 300, 10, True), (20, 10, 10, True), (1, 300, 50, False), (1, 300, 60, True)],
+    [
+        *((20, 300, 10, False), (200, 300, 10, True), (20, 10, 10, True), (1, 300, 50, False)),
+        *((1, 300, 60, False), (2, 300, 60, True), (1, 300, 110, True), (1, 100, 60, True)),
+    ],
 )
 def test_a_short_pause_is_a_gap_if_a_file_or_many_packets_would_fit(rate, rotation_s, pause_s, is_gap):
     spans = [(at + pause_s * (at == HOUR), at + rotation_s) for at in range(0, DAY_S, rotation_s)]
     files = [receipt(lo, [(lo, hi - 1, rate * (hi - lo))]) for lo, hi in spans if lo < hi]
     assert gaps(files) == [(HOUR, HOUR + pause_s, 1, 1)] * is_gap
+
+
+@pytest.mark.parametrize(("packets", "taps", "seed", "file_packets"), [(3e5, 40, 0, 5e6), (1e5, 4, 3, 100)])
+def test_the_bursts_of_a_generated_day_leave_no_gap(packets, taps, seed, file_packets):
+    traffic = Traffic("2027-01-04", int(packets), taps, seed, file_packets=int(file_packets))
+    network, files = Network(traffic), {}
+    for file in plan_files(traffic):
+        data, at, seconds = b"".join(stream(network, file, Compression.NONE, lambda *_: None)), 24, []
+        while at < len(data):
+            second, _, length = struct.unpack_from("<III", data, at)
+            seconds.append(second % DAY_S)
+            at += 16 + length
+        files.setdefault(file.tap, []).append(of_seconds(file.stem, seconds))
+    assert [gap for own in files.values() for gap in gaps(own)] == []
 
 
 def test_a_writer_that_ends_in_the_morning_is_missed_for_the_rest_of_the_day():
@@ -167,10 +189,36 @@ def test_the_order_and_the_rounds_in_which_receipts_come_change_nothing():
     whole, coverage = Coverage().adding(DAY, files), Coverage()
     rng.shuffle(files)
     for at in range(0, len(files), 50):
-        before, known = coverage, sum(map(len, coverage.files.values()))
+        before, known = coverage, repr(coverage)
         coverage = coverage.adding(DAY, files[at : at + 50])
-        assert sum(map(len, before.files.values())) == known  # A round that fails leaves its base as it was.
+        assert repr(before) == known  # A round that fails leaves its base as it was.
     assert coverage == whole and whole.gaps.keys() == {"east", "west"}
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_every_round_of_a_day_that_fills_has_the_gaps_of_all_its_receipts_at_once(seed):
+    rng, files = random.Random(seed), []
+    for writer in range(rng.choice([1, 1, 2, 4])):
+        rotation_s, night_s = rng.choice([200, 600, HOUR]), rng.choice([5, 60, 900])
+        for file in at_random(rng, rotation_s, rng.choice([4, 40]), night_s, writer, rng.choice([0, 77])):
+            if rng.random() > 0.05:  # Each hour of a file is an append.
+                files += (replace(file, hours=(hour,)) for hour in file.hours)
+    files.sort(key=lambda file: file.hours[0].last_s + rng.choice([0] * 30 + [5000]))
+    coverage, step = Coverage(), len(files) // 40 + 1
+    for at in range(0, len(files), step):
+        coverage = coverage.adding(DAY, files[at : at + step])
+        assert coverage == Coverage().adding(DAY, files[: at + step])
+
+
+@pytest.mark.parametrize(("writers", "spacing_s", "night_s"), [(1, 5, 5), (1, 60, 60), (16, 5, 60)])
+def test_a_slow_tap_s_last_files_cost_no_look_at_its_whole_day(monkeypatch, writers, spacing_s, night_s):
+    rng, looks = random.Random(5), []
+    files = [file for n in range(writers) for file in at_random(rng, 300, spacing_s, night_s, n, 17 * n)]
+    files.sort(key=lambda file: file.hours[-1].last_s)
+    base, spacing_s = Coverage().adding(DAY, files[:-writers]), Sweep._spacing_s
+    monkeypatch.setattr(Sweep, "_spacing_s", lambda *args, end: looks.append(1) or spacing_s(*args, end=end))
+    assert not base.adding(DAY, files[-writers:]).gaps
+    assert 0 < len(looks) <= 24 * writers  # Both ends of an hour's files.
 
 
 def test_a_link_that_keeps_falling_silent_keeps_its_longest_gaps_of_each_hour():
