@@ -95,6 +95,14 @@ def test_a_selection_hears_only_of_what_concerns_it(store, words, told):
     assert [line for line in lines if "so far" not in line] == [told] * bool(told)
 
 
+@pytest.mark.parametrize("words", ["--hour 3 --against-hour 14", "--hour 14 --against-hour 3 --so-far"])
+def test_a_diff_tells_once_of_a_gap_in_the_hours_of_either_side(store, words):
+    done = run("diff", DAY, *words.split(), "--json", "--store", store)
+    lines, note = done.err.splitlines(), NOTE.replace("13:59:31", "14:00:00")
+    assert note in lines and len(set(lines)) == len(lines)
+    assert [caveat["text"] for caveat in json.loads(done.out)[0]["caveats"]] == [note]
+
+
 def test_each_line_of_a_range_s_manifests_has_its_own_day_s_caveats(store):
     lines = run("manifest", f"{WHOLE}..{DAY}", "--json", "--store", store).out.splitlines()
     found = [(one.get("caveats"), one["may_be_incomplete"]) for one in map(json.loads, lines)]

@@ -27,7 +27,7 @@ DayOrRange = Annotated[str, typer.Argument(metavar="DAY[..DAY]", help="A day, or
 Json = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 Day = Annotated[str, typer.Argument(metavar="DAY", help="YYYY-MM-DD in UTC, today or yesterday.")]
 
-json_caveats: "list[Caveat]" = []  # Of the views that the running command has opened.
+told_caveats: "list[Caveat]" = []  # Of the views that the running command has opened.
 
 
 def connect(store: Path, patience_s: float = math.inf) -> "Cluster":
@@ -88,7 +88,8 @@ def _with_caveats(encoded: bytes, day: object) -> bytes:
 
     A list stays a list, and a whole day's JSON has no such field, so scripts read both as before.
     """
-    own = [caveat for caveat in json_caveats if day in (None, caveat.day)]
+    doubts = (caveat for caveat in told_caveats if caveat.is_shortfall and caveat.kind != "so_far")
+    own = [caveat for caveat in doubts if day in (None, caveat.day)]
     if not own or not encoded.startswith((b'{"', b'[{"')):
         return encoded
     # They come last, so that no other field moves. Latin-1 has a character for each byte.

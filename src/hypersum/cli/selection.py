@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from hypersum.cli.common import Store, json_caveats, note, print_json, print_table
+from hypersum.cli.common import Store, note, print_json, print_table, told_caveats
 
 if TYPE_CHECKING:
     from hypersum.analysis.labels import Labels
@@ -92,14 +92,14 @@ class Choice:
 
 
 def announced(view: "View") -> "View":
-    """Say on standard error what the reader must know of this view before trusting it.
+    """Say once on standard error what the reader must know of this view before trusting it.
 
     The command's JSON will also say why it may be incomplete.
     """
     for caveat in view.notes():
-        note(caveat.text)
-        if caveat.is_shortfall and caveat.kind != "so_far" and caveat not in json_caveats:
-            json_caveats.append(caveat)
+        if caveat not in told_caveats:
+            note(caveat.text)
+            told_caveats.append(caveat)
     return view
 
 
@@ -121,7 +121,7 @@ def selects(*, without: tuple[str, ...] = (), needs_day: bool = True) -> Callabl
             try:
                 command(**{"view": choice.open()} if "view" in own else {"choice": choice}, **options)
             finally:
-                json_caveats.clear()
+                told_caveats.clear()
 
         parameters = [
             parameter.replace(kind=inspect.Parameter.KEYWORD_ONLY)

@@ -32,7 +32,7 @@ class Change(Struct, frozen=True):
 def open_against(
     view: View, days: str | None, hours: str | None, version: int | None, announce: Callable[[View], View]
 ) -> View:
-    """Return what to compare a view with. `7d` ends before its days. `announce` gets any newly opened view.
+    """Return what to compare a view with. `7d` ends before its days. `announce` gets it first.
 
     The sides may share hours only as two versions of the same ones, since no link of those could be new.
     """
@@ -49,7 +49,7 @@ def open_against(
         )
     is_open = days is None or (set(their_days) <= view.manifests.keys() and own.version is None)
     if is_open and version is None and not is_same:
-        return view.where(days=their_days, hours=their_hours)
+        return announce(view.where(days=their_days, hours=their_hours))
     chosen = replace(own, days=their_days, hours=their_hours, so_far=False, version=version)
     try:
         return announce(View.open(view.source, chosen))
