@@ -60,10 +60,13 @@ async def require_copies(term: Term, day: str, refs: Iterable[Ref], copies: int 
 
 
 async def are_in_place(term: Term, stripes: Iterable[Stripe]) -> bool:
-    """Whether each node that should have one of their shards or copies says that it has."""
+    """Whether each node that should have one of their shards or copies says that it has.
+
+    That goes by node: a writer may have had to let copies share a machine, and no audit has moved them yet.
+    """
     blobs = defaultdict[str, list[str]](list)
     for stripe in stripes:
-        for index, nodes in enumerate(homes_of(stripe, term.state.layout)):
+        for index, nodes in enumerate(homes_of(stripe, term.state.layout.by_node)):
             for node in nodes or [""]:
                 blobs[node].append(stripe.shard(index))
     replies = await ask_each(term.follower, {node: HasBlobs(tuple(own)) for node, own in blobs.items()})

@@ -12,6 +12,8 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from itertools import combinations, groupby
 
+from msgspec.structs import replace
+
 from hypersum.forks import cached
 from hypersum.plan.bands import teams_of
 from hypersum.plan.stored import Ref, Stripe
@@ -95,6 +97,13 @@ class Layout:
     @cached
     def _machines_span_zones(self) -> bool:
         return len({(member.machine, member.zone) for member in self._holders}) > len(self.machines) > 1
+
+    @cached
+    def by_node(self) -> "Layout":
+        """The same cluster, if each node were a machine. It is this one if that would place nothing anew."""
+        if len(self.machines) < 2 or max(self.machines.values()) < 2:
+            return self
+        return Layout((replace(one, machine=one.id) for one in self.members.values()), self.groups.values())
 
     def machine_of(self, node: str) -> str:
         """Return what to keep a node's copies apart by: its machine, or itself if all are on one."""
