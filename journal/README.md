@@ -83,6 +83,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [outside-assumptions](outside-assumptions.md) | No process can read past ZFS's cache, aiohttp has no public hook for the door's two overrides, and two recorders' files are refused by name |
 | [pieces](pieces.md) | The sender cuts a file into pieces and runs the upload itself, so no one node limits a file's speed or costs all of it by failing |
 | [machines](machines.md) | Copies are spread over machines, not only nodes. With two nodes on each of six machines, 12 of the 15 pairs of machines took data with them, and now none does |
+| [spreading-room](spreading-room.md) | Copies that only keep machines apart take spare room, and give it back. An upgrade at 69% cost two of five days their captures, and now none |
 | [placement-groups](placement-groups.md) | Records name slots of stored groups, and one loop moves data. No one clock, settings file or disk can now cause a deletion |
 | [pushing-slices](pushing-slices.md) | Leaves are sent to their workers while uploads still run. With other savings, a close's round on 120 machines went from 2 s to under 1.5 |
 | [quiet-nodes](quiet-nodes.md) | Everybody is told who missed the last heartbeat, so a close leaves a paused node without waiting until it is found down |

@@ -230,3 +230,5 @@ An independent tester of the taps checked the changes that came with keeping [ea
 | The fixture `as_if_rotated` turns the rule off in 37 tests | Fair. It takes away only the new guard, so that the older ones are still tested alone. It can't show how the two act together, which rests on `test_rotations.py`. The other quick tests of the files that use `remove_sent` were run with the rule off too: 252 pass both ways, and 14 need it |
 | `test_a_file_is_kept_once_an_exports_path_leads_to_its_folder` is unchanged | It now passes only because its lone file is the latest, since links in exports are no longer followed. The manual now says so |
 | The scripts of T3, T10, T16, T31 and T32 add a later file, or allow the latest | As strict. Each demands the same packets or sign-off, and T10 and T31 name what must be left |
+
+An independent tester of [placement over machines](machines.md) checked the tests that it changed (af72f91e). No fault test's inputs, limits or assertions changed. The stand-ins for `volume_of` take its new argument and return what they did, so all are as strict as before.

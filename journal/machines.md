@@ -64,6 +64,7 @@ Simulated clusters of six shapes were filled by node, and then told their machin
 - With six and nine even machines, all data moved apart and no capture went.
 - With two to four machines, the extra copies fitted at 45%. At 60% and 78% the cluster ran out of room, and the oldest one or two of five published days lost their captures early.
   Extra copies normally hold such deletions back, since the missing machines may return. Here none is missing, and holding back would stop the uploads until the captures expire. New captures need twice the room anyway.
+  That was changed later: see [Spreading takes only spare room](spreading-room.md).
 - Six machines with 5, 2, 1, 1, 1 and 1 nodes each need a sixth of the data. At 78% the small ones filled, the number stayed 0, and `health` said to add nodes.
 
 ## What went wrong on the way
@@ -77,3 +78,16 @@ Simulated clusters of six shapes were filled by node, and then told their machin
 
 - Nodes that share a file system count its room once only if they have the same machine. The name is what tells the clones of a virtual machine apart, whose boot ids and devices are equal.
 - A cold start and a restore still count absent nodes, not machines. That is the safe side: after the loss of two machines with four nodes, a restore asks for `--without`.
+
+## What a test found
+
+Twelve clusters of real nodes were tried, new and filled by 0.6.0, with 3 to 7 even and uneven machines, with one to three zones, with appends, and with machines away, paused, joining and draining.
+Each blob's machines were read from the disks. The stated number was never above theirs, apart from files that were being written or that no record named.
+
+| Finding | State |
+| --- | --- |
+| An upgrade of three machines at 69% stopped the uploads, and cost two of five days their captures within 45 s | [Fixed](spreading-room.md) |
+| With one of three machines off, the check of a compaction looked for its third copy on that machine. So each compaction failed a round, and the appends stayed | Fixed: the check goes by node |
+| Two machines that run two of three control nodes, and three nodes or more, are destroyed. The journal is whole, but the restore needs `--without`, which marks every day | Stays. Those machines could have run the cluster alone and written the journal's end, and nothing that is left can show that they didn't. Operations says so, and advises five control nodes |
+| While the catalog is halted, `status` says "at most 2 machines (still being counted)" although nothing is being counted | Stays. It is true as a bound, and `health` is critical then |
+| A file that is sent again while its stripes wait for room counts as not whole, so the new upload replaces the old one, and may take twice the room | Stays. It was read in the code and not run. Nothing is counted twice |

@@ -267,7 +267,7 @@ def _machines(status: api.ClusterStatus, survives: Survival) -> Iterator[Reason]
     if survives.is_doubled and is_whole and not is_moving:
         message = (
             f"some copies share a machine, so {survives.data_text()}: "
-            "they move apart by themselves if the other machines have room"
+            "they move apart once the disks have room to spare: add disks, or `delete --captures` of old days"
         )
         yield Reason(Severity.WARNING, "shared-machine", message)
     if survives.control_sharing and survives.machines >= COPIES:

@@ -8,8 +8,10 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import combinations
+from typing import NamedTuple
 
 from hypersum.control.holdings import Holding
+from hypersum.control.spreading import SpreadingRoom
 from hypersum.plan.stored import Stripe
 from hypersum.protocol.machines import survived
 from hypersum.protocol.placement import PARITY, Homes, Layout
@@ -38,6 +40,15 @@ class Trouble:
     busy: set[str] = field(default_factory=set)  # The nodes that have those.
 
 
+class _Plan(NamedTuple):
+    """Where the blobs of some slots belong, and what they outlast there."""
+
+    homes: Homes
+    sound: bool  # They outlast any two nodes or one zone.
+    survived: int  # How many machines they outlast.
+    is_thin: bool  # A stripe's data shards have full copies.
+
+
 def homes_of(stripe: Stripe, layout: Layout) -> Homes:
     return layout.shard_homes(stripe) if len(stripe.sizes) > 1 else (layout.copy_homes(stripe.holders),)
 
@@ -60,10 +71,15 @@ class Audit:
     """Give it each kept blob, read before the `stocks` were. Copies on `failing` disks are only sources."""
 
     def __init__(
-        self, layout: Layout, stocks: Mapping[str, Stock], failing: Collection[str], next_matrix: str = ""
+        self,
+        layout: Layout,
+        stocks: Mapping[str, Stock],
+        failing: Collection[str],
+        next_matrix: str = "",
+        room: SpreadingRoom | None = None,
     ) -> None:
-        """`next_matrix` is as in `Redundancy`."""
-        self._next_matrix = next_matrix
+        """`next_matrix` is as in `Redundancy`. Without `room`, machines are kept apart at any cost."""
+        self._next_matrix, self._room = next_matrix, room
         self.troubles: dict[str, Trouble] = defaultdict(Trouble)  # By group.
         self.wants: dict[str, list[Want]] = defaultdict(list)  # By node, as are the removals.
         self.removals: dict[str, list[str]] = defaultdict(list)
@@ -72,7 +88,7 @@ class Audit:
         self.survived: dict[str, int] = {}  # By group, how many machines may be lost, if fewer than two.
         self.unclaimed: dict[str, list[str]] = defaultdict(list)  # By blob, the nodes that have it.
         self._layout, self._stocks, self._failing = layout, stocks, failing
-        self._plans: dict[tuple[tuple[str, ...], int], tuple[Homes, bool, int]] = {}
+        self._plans: dict[tuple[tuple[str, ...], int], tuple[_Plan, _Plan]] = {}
         self._safe: dict[tuple[tuple[frozenset[str], ...], int], bool] = {}
         self._may_code = layout.can_code(layout.ring)
 
@@ -103,15 +119,27 @@ class Audit:
         if machines < self.survived.get(group, PARITY):
             self.survived[group] = machines
 
+    def _plan(self, stripe: Stripe, layout: Layout) -> _Plan:
+        homes = homes_of(stripe, layout)
+        is_thin = len(homes) > 1 and any(len(home) > 1 for home in homes)
+        return _Plan(homes, self._is_safe(stripe, homes), self._survived(stripe, homes), is_thin)
+
+    def _chosen_plan(self, stripe: Stripe, have: Sequence[Sequence[str]]) -> _Plan:
+        """Return that by machine, unless it needs room that the disks can't spare."""
+        layout = self._layout
+        if not (plans := self._plans.get(key := (stripe.holders, len(stripe.sizes)))):
+            plan = self._plan(stripe, layout)
+            other = plan if layout.by_node is layout else self._plan(stripe, layout.by_node)
+            plans = self._plans[key] = plan, (plan if other == plan else other)
+        by_machine, by_node = plans
+        if by_node is by_machine or not self._room:
+            return by_machine
+        spreads = self._room.spreads(stripe, by_machine.homes, by_node.homes, have, self._stocks)
+        return by_machine if spreads else by_node
+
     def add(self, kept: Holding) -> int:
         """Return the bytes that it takes on the disks."""
         stripe, blobs = kept.stripe, kept.blobs
-        if not (plan := self._plans.get(key := (stripe.holders, len(stripe.sizes)))):
-            homes = homes_of(stripe, self._layout)
-            plan = self._plans[key] = homes, self._is_safe(stripe, homes), self._survived(stripe, homes)
-            if len(homes) > 1 and any(len(home) > 1 for home in homes):
-                self.thin_groups.add(kept.group)
-        homes, sound, survived_at_home = plan
         unclaimed = self.unclaimed
         have = [[*unclaimed.get(b, ())] if b in kept.shared else unclaimed.pop(b, []) for b in blobs]
         size = 0
@@ -121,6 +149,9 @@ class Audit:
             size += sum(sizes) + least * sizes.count(0)  # One that can't be read still takes its room.
             if sizes and min(sizes) < least:  # It has been cut short, or can't be read.
                 have[index] = [node for node, own in zip(nodes, sizes, strict=True) if own >= least]
+        homes, sound, survived_at_home, is_thin = self._chosen_plan(stripe, have)
+        if is_thin:
+            self.thin_groups.add(kept.group)
         if self._may_code and len(homes) > 1 and len(homes[0]) > 1:  # It is thin, and needn't stay so.
             for index, (slot, home) in enumerate(zip(stripe.holders, homes, strict=True)):
                 for node in set(home) - {self._layout.homes.get(slot)}:

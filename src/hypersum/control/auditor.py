@@ -8,13 +8,15 @@ and those before the nodes are surveyed.
 import logging
 import os
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 from hypersum.control import events
 from hypersum.control.audit import Audit, Trouble
+from hypersum.control.crowding import ring_reports
 from hypersum.control.holdings import Holdings
 from hypersum.control.reading import CatalogReader
 from hypersum.control.redundancy import Days, Redundancy
+from hypersum.control.spreading import SpreadingRoom
 from hypersum.control.term import Term
 from hypersum.errors import Unavailable
 from hypersum.node.relay import ask_each
@@ -51,9 +53,11 @@ class Auditor:
         holdings: Holdings,
         reader: CatalogReader,
         redundancy: Redundancy,
+        needs_room: Callable[[], bool],
     ) -> None:
+        """`needs_room` says whether captures would have to go early if nothing else did."""
         self._term, self._state, self._journal, self._holdings = term, term.state, journal, holdings
-        self._reader, self._redundancy = reader, redundancy
+        self._reader, self._redundancy, self._needs_room = reader, redundancy, needs_room
         self._ticket = ""
 
     def _rest_s(self) -> float:
@@ -61,6 +65,15 @@ class Auditor:
 
     def _failing(self) -> set[str]:
         return {node for node in self._state.full if self._state.reports[node].failing}
+
+    def _room(self, groups: Collection[str] = ()) -> SpreadingRoom | None:
+        """Return the room for keeping machines apart, in an audit that gives these groups new orders."""
+        if self._state.layout.by_node is self._state.layout:
+            return None  # No blob has two sets of homes to choose from.
+        inflow = Counter[str]()
+        for group, trouble in self._redundancy.troubles.items():
+            inflow.update(() if group in groups else trouble.inflow)
+        return SpreadingRoom(ring_reports(self._state), inflow, lends=not self._needs_room())
 
     async def _survey(self, nodes: Collection[str], sections: Sequence[str] | None) -> dict[str, Stock]:
         state, self._ticket = self._state, os.urandom(8).hex()
@@ -92,7 +105,8 @@ class Auditor:
         """
         state, holdings, redundancy = self._state, self._holdings, self._redundancy
         stocks = await self._survey(state.members, sections)
-        audit, sizes = Audit(state.layout, stocks, self._failing()), defaultdict[str, Counter[Days]](Counter)
+        audit = Audit(state.layout, stocks, self._failing(), room=self._room())
+        sizes = defaultdict[str, Counter[Days]](Counter)
         async for node in paced(stocks, self._rest_s, 10):
             audit.take_stock(node)
         count, spared = len(audit.unclaimed), self._term.spared
@@ -152,7 +166,7 @@ class Auditor:
         nodes = {node for group in groups for node in (*group.nodes, *group.leaving) if node}
         kept = [one async for one in paced(self._holdings.kept(None, set(names)), self._rest_s)]
         stocks = await self._survey(nodes if kept or self._reader.unread else (), None)
-        audit = Audit(layout, stocks, failing, self._redundancy.next_matrix())
+        audit = Audit(layout, stocks, failing, self._redundancy.next_matrix(), self._room(names))
         blobs = {blob for one in kept for blob in one.blobs}
         async for node in paced(stocks, self._rest_s, 1):
             audit.take_stock(node, blobs)

@@ -17,6 +17,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from hypersum.control.spreading import MARGIN
 from hypersum.protocol.api import Group
 from hypersum.protocol.placement import COPIES, GROUP_SLOTS, Layout
 from hypersum.protocol.stripes import SHARDS
@@ -173,7 +174,9 @@ class _Table:
         is_last = not zones[self.zone(node)] and len(zones) < COPIES
         roomy = [zone for zone in self._orders if zones[zone] < self.zone_cap and not is_last]
         for allowed in [self.zone(node)], roomy:
-            if better := self._first_with_room(self._elsewhere(staying, allowed), size, now=now):
+            others = self._elsewhere(staying, allowed)
+            others = (n for n in others if self.has_room(n, size + int(MARGIN * self.disks[n].capacity)))
+            if better := self._first_with_room(others, size, now=now):
                 return better
         return ""
 

@@ -65,14 +65,13 @@ def fault(term: Term, redundancy: Redundancy) -> str:
 
 
 def is_cut_down(state: State) -> bool:
-    """Whether an operator has left too few machines for stripes, for good. Only then is a thin one normal.
+    """Whether an operator has taken nodes that stripes need for good. Only then is a thin one normal.
 
-    That is so after drains, and where the nodes would be enough if each had a machine to itself.
+    Too few machines are no such reason, since the copies that make up for those are given back first.
     """
-    layout = state.layout
-    if layout.can_code(layout.ring):
-        return False
-    return layout.can_code(replace(one, machine=one.id) for one in (*layout.ring, *state.taken_away))
+    layout = state.layout.by_node
+    gone = (replace(one, machine=one.id) for one in state.taken_away)
+    return not layout.can_code(layout.ring) and layout.can_code((*layout.ring, *gone))
 
 
 def _will_shrink(state: State, trouble: Trouble) -> bool:

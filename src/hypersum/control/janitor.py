@@ -74,7 +74,7 @@ class Janitor:
         self.redundancy = Redundancy(term, index, holdings, self._reader)
         rounds.runner.is_lost = self.redundancy.is_lost
         rounds.runner.is_matrix_lost = lambda day: bool((loss := self.redundancy.loss(day)) and loss.snapshot)
-        self._auditor = Auditor(term, journal, holdings, self._reader, self.redundancy)
+        self._auditor = Auditor(term, journal, holdings, self._reader, self.redundancy, self._needs_room)
         self._balancer = Balancer(term, holdings, self.redundancy)
         self._draining = Draining(term, heartbeats, self.redundancy)
         self.drain = self._draining.drain
@@ -104,6 +104,9 @@ class Janitor:
             unfit_files=self.wants.refusals(),
             machines_survived=self.redundancy.machines_survived(),
         )
+
+    def _needs_room(self) -> bool:
+        return self._state.crowded or bool(self.wants.largest())
 
     def _why_kept(self) -> str:
         if why := self._room.why_captures_stay():

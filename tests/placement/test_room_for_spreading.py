@@ -1,0 +1,89 @@
+"""Bringing stored data apart over machines takes only spare room, and costs no capture."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.control.janitor import Janitor
+from hypersum.control.readable import are_in_place
+from hypersum.node.storage import Storage
+from tests.placement.disks import at_risk, promised, sound_copies
+from tests.placement.site import CAPACITY, STRIPED, day_after, run
+from tests.placement.test_room import expired, fill_to
+from tests.placement.test_shared_machines import found, on_disks, stated, until_both_are
+
+
+async def upgraded(site, shape, share):
+    """Return the machines of a cluster that was filled by node to this share, and now knows its machines."""
+    machines = await found(site, shape, named=False)
+    await site.fill(range(-9, -1), sizes=(STRIPED, STRIPED))
+    await asyncio.sleep(15)
+    fill_to(share, site.machines)
+    await asyncio.sleep(5)
+    site.stop(*site.machines)
+    for number, nodes in enumerate(machines):
+        for node in nodes:
+            node.runs_on = f"m{number}"
+    await site.start(*site.machines)
+    return machines
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("shape", ["aa aa aa", "aa a a", "aaa bbb ccc"])
+def test_data_waits_for_room_to_move_apart_and_health_says_so(tmp_path, shape):
+    async def scenario(site):
+        machines = await upgraded(site, shape, 0.79)
+        await asyncio.sleep(60)
+        assert not await expired(site)
+        assert await stated(site) == await on_disks(site, machines) == 1
+        assert not at_risk(await promised(site), site.running)
+        with patch.object(Storage, "fetch") as fetch:
+            await asyncio.sleep(30)
+        assert not fetch.called  # No copy comes and goes at the edge of the room.
+        health = await site.health()
+        assert list(health) == ["shared-machine"], health
+        assert (
+            "loss of 1 of 3 machines" in health["shared-machine"] and "add disks" in health["shared-machine"]
+        )
+        for node in site.machines:
+            node.capacity = CAPACITY
+        await until_both_are(site, machines, 2)
+
+    run(scenario, tmp_path, keep_captures_s=1e8)
+
+
+@pytest.mark.slow
+def test_a_stripes_added_copies_are_all_given_back_before_a_capture_goes_early(tmp_path):
+    async def scenario(site):
+        machines = await upgraded(site, "aa aa aa", 0.45)
+        await until_both_are(site, machines, 2)
+        expire, shard_copies = Janitor._expire, set()
+
+        def noting(janitor, day):
+            copies = sound_copies(site.running)
+            shard_copies.update(len(nodes) for blob, nodes in copies.items() if ".stripe" in blob)
+            expire(janitor, day)
+
+        with patch.object(Janitor, "_expire", noting):
+            while not shard_copies:
+                await site.fill([-1], sizes=[STRIPED])
+                await asyncio.sleep(10)
+        assert shard_copies == {1}
+        assert not at_risk(await promised(site), site.running)
+
+    run(scenario, tmp_path, keep_captures_s=1e8)
+
+
+def test_copies_that_had_to_share_a_machine_count_as_stored_for_a_compaction(tmp_path):
+    async def scenario(site):
+        machines = await found(site, "aa bb cc")
+        site.stop(*machines[2])
+        await asyncio.sleep(15)
+        await site.fill([-1], sizes=[20])
+        node = await site.coordinator()
+        coordinator = node.host.node.election.coordinator
+        (receipt,) = (await site.on(node, coordinator.index.ledger(day_after(-1)))).receipts
+        assert await site.on(node, are_in_place(coordinator.term, receipt.segment.stored.stripes))
+
+    run(scenario, tmp_path, give_up_node_s=600)
