@@ -28,6 +28,8 @@ from hypersum.capture import parallel
 from hypersum.capture.evidence import PcapngWriter
 from hypersum.capture.pieces import NoHandOver, count_piece
 from hypersum.capture.records import DETAIL
+from hypersum.capture.sample import SAMPLE_MARKS
+from hypersum.capture.window import Position, Sampler, Window
 from hypersum.errors import Refused
 from hypersum.native import _loops
 from tests.capture import counting, forms
@@ -122,10 +124,14 @@ def walk_exactly(rng, files):
     exact = [np.frombuffer(each, np.uint8).copy() for each in (data, interfaces * rng.choice([1, 2]))]
     results, trust = [], rng.randrange(3)
     for details in np.empty(0, DETAIL), np.empty(limit, DETAIL):  # Asking for them rules out every short cut.
-        filled = np.zeros(15, np.int64)
+        filled, sampler = Window(Position(), 1).filled.copy(), Sampler(SAMPLE_MARKS + 1)
         outputs = [np.zeros(limit * words, np.uint64) for words in (4, 1, 1, 4)]
-        stop, at, size, _ = _loops.walk(format, big, 0, limit, *exact, details, filled, *outputs, trust)
-        results.append((stop, at, stop and size, [array.tobytes() for array in (filled, *outputs)]))
+        stop, at, size, _ = _loops.walk(
+            format, big, 0, limit, *exact, details, filled, *outputs, sampler.data, trust
+        )
+        results.append(
+            (stop, at, stop and size, sampler.sample(), [array.tobytes() for array in (filled, *outputs)])
+        )
     assert results[0] == results[1], data.hex()
     packets = int(filled[:3].sum())
     assert 0 <= at <= len(data) and packets <= limit and (stop == 0) == (packets == limit)

@@ -8,6 +8,8 @@ import numpy as np
 import pytest
 
 from hypersum.capture.records import DETAIL
+from hypersum.capture.sample import SAMPLE_MARKS
+from hypersum.capture.window import Position, Sampler, Window
 from hypersum.native import _loops
 from tests.capture.fuzz import fuzz, run_sanitized
 
@@ -26,9 +28,12 @@ def test_the_walk_stays_inside_its_buffers():
     )
 
 
-@pytest.mark.parametrize("short", range(5))
+@pytest.mark.parametrize("short", range(6))
 def test_the_walk_refuses_an_output_that_is_too_small(short):
     outputs = [np.empty((5 - (n == short), words), np.uint64) for n, words in enumerate((4, 1, 1, 4))]
     details = np.empty(5 - (short == 4), DETAIL)
+    filled, sampler = Window(Position()).filled, Sampler(SAMPLE_MARKS + 1 - (short == 5))
     with pytest.raises(ValueError, match="don't fit"):
-        _loops.walk(3, False, 0, 5, b"", b"", details, np.zeros(15, np.int64), *outputs)
+        _loops.walk(3, False, 0, 5, b"", b"", details, filled, *outputs, sampler.data)
+    outputs = [np.empty((5, words), np.uint64) for words in (4, 1, 1, 4)]
+    _loops.walk(3, False, 0, 5, b"", b"", np.empty(5, DETAIL), filled, *outputs, Sampler().data)

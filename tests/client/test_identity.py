@@ -152,7 +152,8 @@ def test_public_captures_match_tshark(kind, start_cluster, tmp_path):
     copies = {"erf-in-pcap.pcap", "erf-provenance.erf", "xz.erf.xz"}
     for path in public.CAPTURES:
         write(tmp_path / "taps" / path.name / path.name, path.read_bytes())
-    done = way.deliver_despite_refusals(tmp_path / "taps")
+    # Several have the same packets under another number for their link, or in another byte order.
+    done = way.deliver_despite_refusals(tmp_path / "taps", "--separate")
     assert set(re.findall(r"^hypersum: \S*/taps/([^/]+)/", done.err, re.MULTILINE)) == public.REFUSED.keys()
     expected = Counter()
     for path in public.READABLE:

@@ -62,5 +62,5 @@ def test_a_reader_cannot_pass_other_bytes_off_as_a_carry(nine, client, day, blob
     blobs.put(blob := blob.format("0" * 16), blobs.read(second.carry))
     forged = replace(second, carry=replace(second.carry, blob=blob))
     receipt = replace(receipt, segment=replace(receipt.segment, packed=pack([first, forged, *others])))
-    with pytest.raises(HypersumError, match="can't be read"):
+    with pytest.raises(HypersumError, match="a carry that belongs to no capture"):
         client.call(api.Recount(Listed.of(receipt)))

@@ -261,8 +261,9 @@ INLINE int walk_records(int format, int usual, int big, int trust, const Interfa
             int has_ip = found.outcome != UNADDRESSED;
             uint64_t rank = has_ip ? rank_of(ip, found.outcome == SRC6, seed) : rank_of_unaddressed(ip, r.end - ip, r.wire, seed);
             if (!OFTEN(rank > seen.sampler->most)) add_mark(seen.sampler, seen.room, rank, seen.packets, time_us, has_ip ? ip : NULL, r.end);
-            seen.sampler->is_unordered |= second_us + 2000000 <= seen.sampler->last_us;
             note_time(seen.sampler, time_us);
+            /* After its own time, whose fraction may be damaged: `walk_plain` doesn't ask again in this second. */
+            seen.sampler->is_unordered |= second_us + 2000000 <= seen.sampler->last_us;
             if (!OFTEN(time_us % (DAY_S * 1000000ull)) && time_us && !seen.sampler->first_at_midnight)
                 seen.sampler->first_at_midnight = seen.packets + 1;
         }

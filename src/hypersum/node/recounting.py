@@ -16,7 +16,7 @@ from hypersum.capture.carry import can_resume
 from hypersum.capture.pieces import identities
 from hypersum.capture.sample import Query
 from hypersum.capture.searching import search
-from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Refused, Unavailable
+from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node.captures import Captures
 from hypersum.node.carries import is_carry
 from hypersum.node.counting import Counting
@@ -160,10 +160,9 @@ class NodePieces:
                 )
         except NotFound:
             return None
-        except (DiskFull, Corrupt, Refused) as error:
-            return Obstacle(str(error), is_absence=False)
-        except Unavailable as error:
-            return Obstacle(str(error), is_absence=True)
+        except HypersumError as error:
+            is_absence = isinstance(error, Unavailable) and not isinstance(error, DiskFull)
+            return Obstacle(str(error), is_absence=is_absence)
         except OSError as error:
             return Obstacle(f"the disk of node {self._follower.me.id} fails: {error}", is_absence=False)
         return Piece(0, 0, *counted)
