@@ -1,5 +1,7 @@
 # What `hunt` looks at, and when it speaks
 
+These were the rules up to release 0.6.0. [hunt-history.md](hunt-history.md) has those that replaced them.
+
 ## The problem
 
 `hunt` has to find events of very different sizes in a power-law day, in a few seconds, and stay silent on a quiet one. It

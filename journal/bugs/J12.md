@@ -10,4 +10,4 @@ The cost on a cluster was not measured. With two seeds, `python -m bench.hunt` g
 
 The review also noted that a day on which the whole network rises gives hundreds of findings, and that nothing has been tried on real traffic. Both still hold. Such findings follow the stated rules, since each of those hosts did surge.
 
-In `tests/analysis/test_hunt.py`, `test_an_event_that_most_earlier_days_lack_is_found_whichever_had_it` and `test_a_slow_scan_is_found_among_thousands_that_might_be_one` show it.
+In `tests/analysis/test_hunt.py`, `test_an_event_is_news_unless_any_earlier_day_had_it` and `test_a_slow_scan_is_found_among_thousands_that_might_be_one` show it.

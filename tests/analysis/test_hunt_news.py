@@ -182,6 +182,26 @@ def test_a_few_sweeps_on_every_day_stay_news():
     assert named(news(store_of(traffic))) == [("scan", "10.6.7.10"), ("scan", "10.6.7.9")]
 
 
+def test_without_earlier_days_a_slow_inside_sweep_ranks_above_the_pollers_and_a_note_says_what_lacks():
+    def traffic(_, hour):
+        yield cells(ip("10.1.0.0") + np.arange(20), "10.0.0.123", 30)
+        yield cells("10.6.6.6", ip("10.6.7.0") + 10 * hour + np.arange(10), 1)
+
+    found = news(store_of(traffic, DAYS[-1:]), on_baseline=(notes := []).append)
+    assert [f.kind for f in found] == ["scan", *["beacon"] * 20]
+    assert "earlier days to tell what is new" in notes[1] and "without --home" in notes[2]
+
+
+def test_a_carpet_is_named_without_the_hosts_that_were_busy_beside_it():
+    def traffic(day, hour):
+        if (day, hour) == (DAYS[-1], 9):
+            yield planted.carpet("10.20.64.0/22", 40, [hour]).cells[hour]
+            links = np.arange(60 * 40)
+            yield cells((30 << 24) + 4099 * links, ip("10.20.1.1") + 256 * (links % 60), 1)
+
+    assert named(news(store_of(traffic))) == [("flood", "10.20.64.0/22")]
+
+
 def test_a_weekend_s_idle_tap_is_not_quiet_but_a_silent_server_is():
     store = Memory()
     for day in DAYS:

@@ -138,7 +138,7 @@ class Writer:
                 else f"reached {value:,} {new}destinations"
             )
         if event.rule == "thin":
-            return f"{did} in {when}, with only {event.packets / value:.1f} packets for each"
+            return f"{did} in {when}, with {event.packets / value:.1f} packets for each"
         if event.rule in ("new-peers", "new-neighbours"):
             when = f"{event.run + 1} days" if event.run else when
             return f"{did} in {when}, against at most {usual:,} in as long before"

@@ -1,6 +1,6 @@
 """Makes one incident of the events that it causes at its other ends, by looking at who sent what to whom."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
@@ -67,14 +67,19 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
     kinds = defaultdict[Kind | str, list[Event]](list)
     for event in events:
         kinds[event.rule if event.rule == "silence" else kind_of(event)].append(event)
-    carpets = [event for event in kinds["flood"] if event.is_prefix]
+    bombed = [event for event in kinds["flood"] if event.is_prefix]
+    named = _carpets(history, bombed, most)
+    # A wide prefix would explain much that only happened beside the carpet.
+    carpets = [*named, *(event for event in bombed if event.bits == SUBNET.bits(len(event.address)))]
     floods = [event for event in kinds["flood"] if not event.is_prefix]
     floods = _unexplained(history, _outside(floods, carpets), carpets)
     subnets = [e for e in (*kinds["scan"], *kinds["change"]) if e.is_prefix and not e.by_destination]
     # A flood explains its reflectors and its victims' replies, but not a host that tries its neighbours.
     lateral = _outside([e for e in kinds["scan"] if _is_internal(e)], [e for e in subnets if _is_internal(e)])
     scans = _outside([event for event in kinds["scan"] if not _is_internal(event)], [*carpets, *subnets])
-    scans = [*lateral, *_unexplained(history, scans, [*carpets, *floods])]
+    scans += (event for event in lateral if event.is_stranger)  # A forged source may lie inside.
+    scans = _unexplained(history, scans, [*carpets, *floods])
+    scans += (event for event in lateral if not event.is_stranger)
     changes = _outside(kinds["change"], [*carpets, *subnets])
     transfers = list(_transfers(kinds["transfer"], [*carpets, *floods], kinds["beacon"]))
     changes = _unexplained(history, changes, [*carpets, *floods, *scans, *scanners, *_both_ends(transfers)])
@@ -84,7 +89,7 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
     senders = [event for event in changes if event.is_prefix and not event.by_destination]
     others = [event for event in changes if event.by_destination or not event.is_prefix]
     return [
-        *_carpets(history, carpets, most),
+        *named,
         *floods,
         *filter(None, each(lambda event: _among_neighbours(history, event), scans[:most])),
         *scans[most:],
@@ -167,6 +172,7 @@ def _carpets(history: History, events: Sequence[Event], most: int) -> list[Event
         near.append([event]) if together is None else together.append(event)
 
     def named(own: list[Event]) -> Event:
+        own = _narrowest(own)
         event = max(own, key=lambda event: (event.peak != WHOLE_DAY, event.score))
         section, width = section_of(event.address, True), len(event.address)
         calm = min(history.frame.full_hours, key=lambda hour: hour in event.hours)
@@ -187,21 +193,24 @@ def _carpets(history: History, events: Sequence[Event], most: int) -> list[Event
             8 * width - (int.from_bytes(first) ^ int.from_bytes(last)).bit_length(), SUBNET.bits(width)
         )
         event = replace(event, address=prefix_range(first, bits)[0], bits=bits, score=own[0].score)
-        value, usual = hosts.packets[Addresses.of([event.range]).holds(hosts.addresses)].sum(axis=0).tolist()
-        hours = tuple(
-            sorted(
-                {
-                    hour
-                    for part in own
-                    if part.peak != WHOLE_DAY and part.bits >= event.bits
-                    for hour in part.hours
-                }
-            )
-        )
+        within = hosts[Addresses.of([event.range]).holds(hosts.addresses)]
+        (value, usual), links = within.packets.sum(axis=0).tolist(), int(within.degree[:, 0].sum())
+        event = replace(event, packets=value, links=links, hosts=len(within))
+        hours = tuple(sorted({hour for part in own if part.peak != WHOLE_DAY for hour in part.hours}))
         return replace(event, rule="packets", value=value, usual=usual, hours=hours or event.hours)
 
     groups = sorted((own for near in targets.values() for own in near), key=lambda own: -own[0].score)
     return each(named, groups[: most + 1])
+
+
+def _narrowest(parts: Sequence[Event]) -> list[Event]:
+    """Return a carpet's events of the longest prefix length at which they have half of its rise."""
+    sums = Counter[tuple[int, str]]()
+    for part in parts:
+        sums[part.bits, part.rule] += part.excess
+    most = {rule: max(total for (_, own), total in sums.items() if own == rule) for _, rule in sums}
+    longest = max(bits for (bits, rule), total in sums.items() if 2 * total >= most[rule])
+    return [part for part in parts if part.bits == longest]
 
 
 def _is_together(first: Event, other: Event) -> bool:

@@ -267,6 +267,9 @@ class _Rows:
             new = self._table.new[New.PEERS]
             is_roaming = (new[0] >= ROAMING_SHARE * all_day) & ((new > 0).sum(axis=0) > 2)
             marks[WHOLE_DAY] |= is_light & is_roaming & (new.sum(axis=0) >= DAY_TIMES * MIN_PEERS)
+        if not has_history and not self._section.by_destination:  # All links are then new.
+            swept = self._table.new[[New.INSIDE_PEERS, New.PROBED], 0].min(axis=0)
+            marks[WHOLE_DAY] |= self._is_inside & (swept >= MIN_PEERS) & (2 * swept > all_day)
         for at in np.flatnonzero(marks.any(axis=0)).tolist():
             own, hours = peers[0, :, at], hours_of(marks[:, at])
             peak = hours[own[list(hours)].argmax()] if hours else WHOLE_DAY

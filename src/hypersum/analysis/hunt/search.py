@@ -40,7 +40,7 @@ MAX_WRITTEN = 200  # Ranges of a set that is written out in each command.
 ARRIVAL_S = 900  # What an hour's last files get to arrive, before their absence means anything.
 
 # Findings rank by tier, and then by score.
-CALLED, NEW, KNOCKING, RECURRING = range(4)
+CALLED, NEW, MAY_BE_HABIT, KNOCKING, RECURRING = range(5)
 Ranked = tuple[int, Finding]
 
 
@@ -233,10 +233,12 @@ class _Search:
         scanners = [event for event in rest if kind_of(event) == "scan"]
         told = causes(history, news, scanners, self.most)
         for event in told:
-            is_knocking = (
-                writer.has_home and kind_of(event) == "scan" and not (event.is_inside or event.is_prefix)
-            )
-            yield KNOCKING if is_knocking else NEW, writer.finding(event, is_news=True)
+            kind, tier = kind_of(event), NEW
+            if writer.has_home and kind == "scan" and not (event.is_inside or event.is_prefix):
+                tier = KNOCKING
+            elif len(frame.days) == 1 and kind in ("beacon", "change"):  # Most are pollers and office hours.
+                tier = MAY_BE_HABIT
+            yield tier, writer.finding(event, is_news=True)
         named = {end for event in told for end in (event.address, event.peer)}
         rest = [event for event in rest if event.address not in named or event.rule == "beacon"]
         for event in causes(history, rest, (), self.most) if self.lists_recurring else rest:

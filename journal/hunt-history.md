@@ -1,0 +1,64 @@
+# Judging an address by its own history
+
+## The problem
+
+The [first rules](hunt.md) were tuned on a generator without replies, working hours or pollers. On two-way traffic they had four faults:
+
+- The least size was a share of the day's traffic, so 1.25 million packets an hour on a full day.
+- Lists were cut by size before history was read, so known pollers pushed a new beacon out.
+- Days were compared by their totals, so a first flood on a Saturday was "as on earlier days".
+- A flood's victim was also a scanner, by its replies.
+
+On a lifelike site of two offices, 0.6.0 lists 54 findings on a quiet day, and has 4 of 8 incidents in its first ten. The new rules list none, and have all 8 (`experiments.hunt_rules`).
+
+## The design
+
+One pass reads every hour of every day, in both orientations. Beside the tiles, each address that could reach some rule's least size gets a table of its counts by day and hour,
+and of its links that no other day has. Every measure is a sum or a maximum, so a row that a cut divides is merged by the reader, which applies the same rules.
+A scan holds 10 million cells and one table of 20 MB at a time. It answers with at most 20,000 events of a class for the day, and 200 for each earlier one. What recurs is a class apart, so no cut can trade the new for the old.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Hours of the day, totals of half the earlier days, then look-ups (0.6.0) | A quarter of the time | Candidates must be cut before their hours are known, which is the second fault |
+| Every hour of every day (chosen) | One stage, and the earlier days can be judged too | 15 to 18 s against 3.3 to 4.1 s, for days of 1e8 packets on three busy cores |
+| A stored profile for each day | Reads one day | A new stored format. Not built. It is the way to a full day in seconds |
+
+Of 37 CPU-seconds under a profiler, reading and adding the tiles took 10, the tables 14, the beacons 6 and the days' union 4. The rules themselves took about 2.
+Bytes would be two more members of `Measure`, and one more rule name for `rises`.
+
+## Own history is not enough
+
+With hundreds of erratic people, somebody beats their week's record by four times every day, and a new scanner has no history at all. No fixed threshold suits both an office and a campus.
+So each earlier day is judged against the others by the same rules, and the day's event must have twice the score of an ordinary day's strongest in its class.
+If days are alike and sizes have a tail of exponent a, that lets through about 0.7 / 2^a events a day for each noisy class, whatever the network's size. Few classes are therefore better than many.
+The price is that a kind of transfer that happens on most days hides a smaller one. For scans and floods of inside hosts it takes four a day to raise the bar, since three may all be incidents.
+
+## What was tried
+
+Findings on a quiet day, as a mean of one seed's week. The campus (`tests/analysis/campus.py`) was written to be worse than the offices, with lognormal downloads, calls and scanners of every size.
+
+| Step | Offices | Campus |
+| --- | --- | --- |
+| First version | 5.0 | 8.0 |
+| A transfer is one event for its link, and not one for each end and direction. Only what goes on unbroken is news on its second day. A caller of a well-known address is no beacon | 0.4 | 3.7 |
+| A transfer's replies are looked up. Only an always-on host can fall silent | 0.3 | 2.6 |
+| No larger least size for a transfer, and slow scans add up over six days for any host (both taken back) | 1.0 | 5.0 |
+
+Wrong guesses:
+
+- "What began up to three days ago is still news" listed everybody who came back from a holiday: their pollers were beacons, and their browsing a slow scan.
+- A prefix was dropped when one host had half of its rise. A flood of one server then hid a carpet on its subnet at another hour. Now a prefix is judged without its busiest host.
+- A carpet on a busy office doesn't double its packets. It does multiply its links.
+- A carpet explained every source that sent it most of its packets, so also an inside host that swept that subnet.
+- A carpet was named by all the hosts of its /16 whose sources had doubled, which made a /22 a /17.
+- A slow scan was "new peers with few packets on average". A workstation's browsing lifted the average, so the light links are now counted by themselves.
+
+The figures in [benchmarks.md](../docs/benchmarks.md#what-hunt-finds) come from other seeds than the rules were written on. Both networks were seen while writing them, so neither is a blind test.
+
+## Checks that changed
+
+- The script for the floor scaled a constant that is gone. Its copy scales the background to 60 billion packets, and needs the same four findings as on the small day. So does `test_the_least_size_is_the_same_on_a_day_of_60_billion_packets`.
+- [R15](bugs/R15.md)'s script expects a `change` of the subnet from which one host sends 60,000 packets on one link. That is now a `transfer`, which names both hosts.
+  `test_a_small_scan_does_not_hide_a_transfer_from_its_subnet` requires exactly that and the scan. The script's second case holds as it was.
+- [J12](bugs/J12.md) asked that an event be new if most earlier days lack it. Now any earlier day makes it recurring, or a weekly job would be news every week. All days are read, so none can be overlooked.
+- A scan that every day of the baseline has is `recurring`, and its `value` is the day's.
