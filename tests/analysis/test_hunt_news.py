@@ -202,6 +202,12 @@ def test_a_carpet_is_named_without_the_hosts_that_were_busy_beside_it():
     assert named(news(store_of(traffic))) == [("flood", "10.20.64.0/22")]
 
 
+def test_a_flood_of_one_host_does_not_hide_a_carpet_on_its_subnet():
+    both = planted.carpet("10.20.64.0/24", 150, [9]), planted.flood("10.20.64.6", 90_000, [9])
+    store = store_of(lambda day, hour: [e.cells[hour] for e in both if (day, hour) == (DAYS[-1], 9)])
+    assert named(news(store)) == [("flood", "10.20.64.0/24"), ("flood", "10.20.64.6")]
+
+
 def test_a_weekend_s_idle_tap_is_not_quiet_but_a_silent_server_is():
     store = Memory()
     for day in DAYS:

@@ -41,6 +41,7 @@ SILENT_HOUR, SILENT_TOTAL = 50, 1000  # The packets that are missing from each h
 
 RANGES = 3  # A rise is twice the highest before it, and tops that by so many times their range.
 CARPET_HOSTS, CARPET_LINKS = 16, 3  # The links are for each host, where a sweep has one.
+CARPET_BESIDE_HOSTS = 128
 SHARED_TIMES = 4  # No host has a quarter of a carpet, or 4 times its share of what a prefix does.
 BURST_HOURS = 6  # A daily rise that lasts longer is a working day, and not worth listing.
 THIN_PEERS, THIN_PACKETS = 1000, 1.6  # At 2 packets each, busy servers with short exchanges stand out.
@@ -201,9 +202,12 @@ class _Rows:
                 is_spread &= (
                     SHARED_TIMES * grown[top] <= value - usual and own[Measure.PACKETS, peak] >= MIN_PACKETS
                 )
+                # One host may be flooded as well, while half of its subnet gets the carpet.
+                if self._lengths == SUBNET and rule == "peers" and hosts >= CARPET_BESIDE_HOSTS:
+                    is_spread |= grown[Measure.PEERS] - grown[top] >= SHARED_TIMES * CARPET_LINKS * hosts
                 manner = "carpet" if is_spread and self._section.by_destination else ""
                 needs_carpet = self._lengths in WIDER or (self._section.by_destination and rule == "peers")
-                if is_one_part or (needs_carpet and not manner):
+                if not manner and (is_one_part or needs_carpet):
                     continue  # A host, a subnet or a scanner speaks for itself.
             elif manner and value < (MIN_PACKETS if is_steady[at] else MIN_TRANSFER):
                 continue
