@@ -15,7 +15,7 @@ On a lifelike site of two offices, 0.6.0 lists 54 findings on a quiet day, and h
 
 One pass reads every hour of every day, in both orientations. Beside the tiles, each address that could reach some rule's least size gets a table of its counts by day and hour,
 and of its links that no other day has. Every measure is a sum or a maximum, so a row that a cut divides is merged by the reader, which applies the same rules.
-A scan holds 10 million cells and one table of 20 MB at a time. It answers with at most 20,000 events of a class for the day, and 200 for each earlier one. What recurs is a class apart, so no cut can trade the new for the old.
+A scan holds 10 million cells at most, and one table of 20 MB at a time. It answers with at most 20,000 events of a class for the day, and 200 for each earlier one. What recurs is a class apart, so no cut can trade the new for the old.
 
 | Option | For | Against |
 | --- | --- | --- |
@@ -53,7 +53,7 @@ Wrong guesses:
 - A carpet was named by all the hosts of its /16 whose sources had doubled, which made a /22 a /17.
 - A slow scan was "new peers with few packets on average". A workstation's browsing lifted the average, so the light links are now counted by themselves.
 
-The figures in [benchmarks.md](../docs/benchmarks.md#what-hunt-finds) come from other seeds than the rules were written on. Both networks were seen while writing them, so neither is a blind test.
+The figures in [benchmarks.md](../docs/benchmarks.md#what-hunt-finds) come from other seeds than the rules were written on, though those seeds then showed two faults in naming carpets, and only the smallest site was run again after the last fix. Both networks were seen while writing them, so neither is a blind test.
 
 ## Checks that changed
 
