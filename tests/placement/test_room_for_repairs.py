@@ -4,7 +4,7 @@ import asyncio
 import errno
 import itertools
 import math
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from unittest.mock import patch
 
 import pytest
@@ -15,10 +15,12 @@ from hypersum.errors import Corrupt, DiskFull, HypersumError, Unavailable
 from hypersum.node.captures import Captures
 from hypersum.protocol import api
 from hypersum.protocol.repairs import Repair, Want
+from hypersum.server.node import Node
 from hypersum.store.blobs import Blobs
 from hypersum.work.gathering import recounts_of
 from tests.placement.disks import at_risk, kept_captures, promised, until, until_exact, until_safe
 from tests.placement.site import STRIPED, capture, day_after, run
+from tests.placement.test_bad_disks import unlistable
 from tests.placement.test_room import expired, fill_evenly, fill_to, leave_spare, stocked
 
 
@@ -256,7 +258,27 @@ def test_added_nodes_take_their_share_though_a_swap_of_slots_has_stalled(tmp_pat
     run(scenario, tmp_path)
 
 
-def test_a_drain_lets_no_node_go_whose_unreadable_copy_is_the_last(tmp_path):
+@contextmanager
+def damaged_inodes(machine):
+    """Its captures are listed, but can't be looked at."""
+    paths = [path for name, path in machine.blobs().items() if ".piece-" in name]
+    for path in paths:
+        path.rename(machine.folder / path.name)
+        path.symlink_to(path)
+    yield
+    for path in paths:
+        (machine.folder / path.name).replace(path)
+
+
+def unlistable_captures(machine):
+    return unlistable(machine.folder / "blobs" / "captures", errno.EIO)
+
+
+@pytest.mark.parametrize("fault", [unreadable_captures, damaged_inodes, unlistable_captures])
+@pytest.mark.parametrize("is_probed", [True, False])
+def test_a_drain_lets_no_node_go_whose_unreadable_copy_is_the_last(tmp_path, fault, is_probed):
+    """A node says that its disk fails only after its next probe, and an audit may come before that."""
+
     async def scenario(site):
         machines = await site.found("aaaaa")
         with patch("hypersum.protocol.cutting.PIECE_BYTES", 2**22):
@@ -264,10 +286,10 @@ def test_a_drain_lets_no_node_go_whose_unreadable_copy_is_the_last(tmp_path):
         await asyncio.sleep(60)
         copies = {m.id: path for m in machines for name, path in m.blobs().items() if ".piece-" in name}
         last = machines[int(max(copies))]
-        with unreadable_captures(last):
+        with fault(last), nullcontext() if is_probed else patch.object(Node, "_probe_disk"):
             for node in copies.keys() - {last.id}:
                 copies[node].unlink()
-            await asyncio.sleep(30)
+            await asyncio.sleep(30 * is_probed)
             with pytest.raises(HypersumError, match=f"holds part of {day_after(-1)}"):
                 await site.drain(last, patience_s=120)
         await site.drain(last)

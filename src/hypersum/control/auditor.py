@@ -33,15 +33,21 @@ REST_S = 0.02  # Between the stretches of an audit, while a close or an upload i
 MAX_WANTS = 20_000  # For one node at a time.
 
 
+def _may_have(stock: Stock, blob: str) -> bool:
+    """Return False only if the node has looked, and found no file of that name."""
+    return blob in stock.sizes or blob in stock.stuck or folder_of(blob) in stock.stuck
+
+
 def _with_unreadable_last_copies(
     asked: Mapping[str, Stock], blobs: Iterable[str], everywhere: Collection[Stock]
 ) -> set[str]:
-    """Return the `asked` nodes that list a blob which no node can read. Their copy may yet be sound."""
+    """Return the `asked` nodes that may have a blob which no node can read. Their copy may yet be sound."""
     return {
         node
         for blob in blobs
         for node, stock in asked.items()
-        if stock.sizes.get(blob) == 0 and not any(other.sizes.get(blob) for other in everywhere)
+        if not stock.sizes.get(blob) and _may_have(stock, blob)
+        if not any(other.sizes.get(blob) for other in everywhere)
     }
 
 
@@ -202,7 +208,7 @@ class Auditor:
                 node: min(lost.days)
                 for lost in trouble.lost
                 for node in group.leaving
-                if lost.days and node in stocks and any(blob in stocks[node].sizes for blob in lost.blobs)
+                if lost.days and node in stocks and any(_may_have(stocks[node], blob) for blob in lost.blobs)
             }
             leaving = tuple(
                 node for node in group.leaving if trouble.surplus[node] or node in needed | unsure

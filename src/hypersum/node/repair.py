@@ -74,7 +74,7 @@ class Repairer:
             sizes = await asyncio.to_thread(self._blobs.survey, sections)
         since_s = monotonic() - TRUST_CHECK_S
         self._verified_s = {blob: at_s for blob, at_s in self._verified_s.items() if at_s > since_s}
-        return Stock(sizes, frozenset(self._verified_s.keys() & sizes.keys()))
+        return Stock(sizes, frozenset(self._verified_s.keys() & sizes.keys()), self._blobs.stuck_names)
 
     async def on_remove(self, call: Remove) -> None:
         """A late order could take a copy that a later survey has counted on."""

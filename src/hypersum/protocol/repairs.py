@@ -13,6 +13,7 @@ class ListSections(Call[list[str]], frozen=True):
 class Stock(Struct, frozen=True, gc=False):
     sizes: dict[str, int]  # By blob. One that can't be read has 0.
     verified: frozenset[str] = frozenset()  # Those that a `Want` has lately had read or written whole.
+    stuck: frozenset[str] = frozenset()  # Blobs and folders that can't be looked at, so `sizes` lacks them.
 
 
 class Survey(Call[Stock], frozen=True):

@@ -302,7 +302,7 @@ class Node:
                 self._failing = failing
         else:
             # Such a copy can be made again only elsewhere, which the smallest cluster doesn't have.
-            self._failing = self.blobs.has_stuck_names and len(self.follower.layout.members) > COPIES
+            self._failing = bool(self.blobs.stuck_names) and len(self.follower.layout.members) > COPIES
 
     def _needs_workers(self) -> bool | None:
         if not (self.follower.view and self.follower.is_trusting):

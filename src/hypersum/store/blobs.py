@@ -445,9 +445,9 @@ class Blobs:
             return {}
 
     @property
-    def has_stuck_names(self) -> bool:
-        """Whether some blob can't even be looked at, and so can't be replaced on this disk either."""
-        return any(list(self._stuck.values()))
+    def stuck_names(self) -> frozenset[str]:
+        """The blobs and folders that can't even be looked at, and so can't be replaced on this disk."""
+        return frozenset[str]().union(*self._stuck.copy().values())
 
     def survey(self, sections: Collection[str] | None) -> dict[str, int]:
         """Return the size of each blob in these sections, or in all.
