@@ -135,8 +135,12 @@ class Restored(Operated):
         for member in self.members[:3]:
             change_disk(self.disks[member])
             self.start(member)
-        if (await self.ask(api.GetStatus())).halted:  # The minute below begins once a coordinator answers.
-            return
+        try:  # The minute below begins once a coordinator answers.
+            async with asyncio.timeout(RECOVERY_S):
+                if (await self.ask(api.GetStatus())).halted:
+                    return
+        except TimeoutError:
+            self.judge.require(False, "progress", "no coordinator answers after the loss of the catalog")
         try:
             async with asyncio.timeout(60):
                 while not (await self.ask(api.GetStatus())).halted:
