@@ -232,3 +232,15 @@ An independent tester of the taps checked the changes that came with keeping [ea
 | The scripts of T3, T10, T16, T31 and T32 add a later file, or allow the latest | As strict. Each demands the same packets or sign-off, and T10 and T31 name what must be left |
 
 An independent tester of [placement over machines](machines.md) checked the tests that it changed (af72f91e). No fault test's inputs, limits or assertions changed. The stand-ins for `volume_of` take its new argument and return what they did, so all are as strict as before.
+
+An independent tester of silences, drains, restores and cold starts checked the tests that changed with them.
+
+| Change | Verdict |
+| --- | --- |
+| `lose_the_catalog` in `simulation/restores.py` begins its minute at a coordinator's first answer | The old judge was wrong to take a minute without an answer for a catalog that lacked nothing. But the new one was not as strict: it waited for that answer for ever. It now fails the schedule after `RECOVERY_S`, the limit of every other recovery |
+| [O201](bugs/O201.md)'s test demands the second file only if it was acknowledged | The documented rule on the same input. All four cases fail if a copy counts on any node, as do both of the test that uploads resume |
+| In `..._only_later_nodes_know`, two old nodes stop after the joins | Fair. The new rule forbids the old order, the same nodes are off when the file is sent, and the assertions are unchanged |
+| [O176](bugs/O176.md) and [C231](bugs/C231.md) are no longer expected to fail | Stricter. C231's test now also has a damaged inode and a folder that can't be listed, before and after a probe |
+| In `ops/test_etcd_gate.py`, a member that missed a partial start makes no majority, and gives way. `ops/test_etcd_member.py` expects the new reason | The documented rule on the same inputs. A start with the members that took part is still demanded |
+| `cluster/test_state.py` has a heartbeat each second in place of one jump | As strict, with the same limits. A jump now means a coordinator that stood still, which has its own test |
+| [J5](bugs/J5.md)'s expected failure is deleted | Fair. It could never pass, the limit is stated, and the next test still demands that `health` gives the true age of the last read |

@@ -35,3 +35,8 @@ The stress test then lost nothing through 10 terms, and each dead node's copies 
 
 After a time in which most nodes were silent, those that stay away get the rest of their `give_up_node_s`. They used to be given up on as soon as half were back.
 The heartbeat that a crash cuts short isn't counted, and nor is the time without a coordinator.
+
+## What a test found
+
+An independent tester killed the coordinator again and again, among seven real nodes on busy cores. A node that was paused for 11 s of every 15 was still in service after 23 terms, with `give_up_node_s` at 20, and the dead one was given up on. Workers that came 30 s late after a power cut rejoined by themselves.
+With `give_up_node_s` at 10, a dead node's copies were back after about 25 s when each coordinator was killed 2.5 s after its first answer, and after 78 s when that was 1 s (one run each). Such terms count little of their time, and seldom reach an audit.

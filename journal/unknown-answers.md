@@ -25,3 +25,13 @@ The node has tried three others by then, so the obstacle is now listed as that c
 ## Rot
 
 Nothing can know of damage before it is read, as [J5](bugs/J5.md) proves, and `health` says how long ago that may have been. So that is a stated limit, and its test, which could never pass, is deleted.
+
+## What a test found
+
+An independent tester drained real nodes whose last copy was spoiled in five ways. The drain still let the node go, in 1 and 7 s, if the copy's inode couldn't be looked at.
+A survey left such names out, as it did a folder that can't be listed. Only the node's next probe called the disk failing, and an audit could come first.
+The survey now returns those names, and a node counts as lacking a blob only if it has looked. So those drains also name the day, where an unlistable folder used to time out.
+
+Not changed: a copy that has failed its checksum is in quarantine, and keeps no node. If only that read was damaged, and it was the last copy, the drain lets it go. This is by reading.
+
+A rebuild on disks over their quota named the full node, and succeeded once the quota was raised.

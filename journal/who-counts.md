@@ -47,3 +47,13 @@ The reading of names from a member's own copy ([O200](bugs/O200.md)) stays. It l
 
 At its quota every member defragmented at once, and a member answers no read meanwhile. A full etcd takes no writes, so it can't grant a lock.
 Each member now announces itself in its advert, and then looks at the others'. Of two that see each other, the later in the settings stands back. A member whose supervisor doesn't answer is passed over.
+
+## What a test found
+
+An independent tester used real nodes with etcd, and found no restore that missed an acknowledged file. That took in ten lost catalogs with random absent, empty and new nodes, and two runs of a recorded history under load, with six lost or old catalogs.
+Growing from 4 nodes to 36 at once, replacing a zone, growing to five control nodes, power cuts and an upgrade from 0.6.0 after a partial start needed no operator. A backup of 0.6.0 was taken by the restore.
+The members' records were sampled every 5 ms through eight partial starts, and a majority could have started from each state.
+
+Left as it is:
+
+- With two of five nodes up, published days can still be read. A new machine's join then can't be journalled, so it stops those reads until an absent node is started, replaced or drained. The refusal says so, and the manual now does too. `send --timeout 20` said only that it got no further, and `health` adds that most control nodes must be up, although they are.
