@@ -50,7 +50,7 @@ Each member now announces itself in its advert, and then looks at the others'. O
 
 ## What a test found
 
-An independent tester used real nodes with etcd, and found no restore that missed an acknowledged file. That took in ten lost catalogs with random absent, empty and new nodes, and two runs of a recorded history under load, with six lost or old catalogs.
+An independent tester used real nodes with etcd, and found no restore that missed an acknowledged file. That took in eleven lost catalogs with random absent, empty and new nodes, and two runs of a recorded history under load, with six lost or old catalogs.
 Growing from 4 nodes to 36 at once, replacing a zone, growing to five control nodes, power cuts and an upgrade from 0.6.0 after a partial start needed no operator. A backup of 0.6.0 was taken by the restore.
 The members' records were sampled every 5 ms through eight partial starts, and a majority could have started from each state.
 
