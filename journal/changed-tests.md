@@ -244,3 +244,10 @@ An independent tester of silences, drains, restores and cold starts checked the 
 | In `ops/test_etcd_gate.py`, a member that missed a partial start makes no majority, and gives way. `ops/test_etcd_member.py` expects the new reason | The documented rule on the same inputs. A start with the members that took part is still demanded |
 | `cluster/test_state.py` has a heartbeat each second in place of one jump | As strict, with the same limits. A jump now means a coordinator that stood still, which has its own test |
 | [J5](bugs/J5.md)'s expected failure is deleted | Fair. It could never pass, the limit is stated, and the next test still demands that `health` gives the true age of the last read |
+
+An independent tester of [gaps](coverage.md) checked the tests that changed with them. None is a fault test or a simulation.
+
+| Change | Verdict |
+| --- | --- |
+| `console/test_standing.py` and `kept/conftest.py` allow their taps a day's silence, and `kept/test_kept.py` expects one caveat | The documented rule on the same packets. The other assertions are unchanged |
+| `ops/test_restore.py` and `releases/test_migration.py` look for the caveat of lost records, and not for any | Stricter where it must be there, since a gap would otherwise pass for it. As strict about lost records where it must not |

@@ -43,19 +43,36 @@ What went wrong on the way:
 - An idle interface beside a busy one gave a false note, and hid the busy one's loss. A small file's pace now allows for how long files are open, and a file takes the place of one with a like pace.
 - Traffic isn't random. A generated office paused for 3 s once in 400 rotations. Hence a short pause needs 1,000 packets.
 - The generator's bursts left a gap at a file's edge in 5 of the first 69 days. Shortening those silences in the generator was tried and taken back: it changed the bytes that benchmarks and stored days rest on, and the fault was the rule's.
+- Those silences were a minute or more, which needed only 20 packets, and bursts left 21 to 27. A pause that is too short to be a usual file now needs 100. False notes on generated days went from 28 of 408 to 1, which had files of 100 packets, and the table above is unchanged.
+  Asking 1,000 of every such pause would hide an outage of 25 minutes on a slow tap with hourly files. Learning a tap's burstiness from its own pauses would take the loss of every other file for a habit. Neither was run.
 - `caveats` was at first a JSON object's first field, which moved every value for code that takes them in order. It is now the last. Wrapping lists in an object, or another exit status, would have broken documented scripts.
 
 ## Cost
 
-A round keeps its files' spans in memory, and looks again only at the taps that have new receipts. On one core of a busy machine, three runs each:
+The first version looked again at the whole day of each tap that had new receipts. That was cheap for busy taps, whose rotations are seamless, and not for slow ones.
+Now a tap's day is gone through in steps of ten minutes, and what was known after each is kept. New receipts repeat only the steps from their files' beginning, or from the first step that read their pace.
+A change in the number of writers or in the usual file's length repeats them all, so that length is rounded to four bits. The result doesn't depend on the order of arrival.
 
-| | After a file or an append from every tap | From nothing, as for a new coordinator |
+`experiments/coverage_rules.py cost`, on one core of a busy machine. Ranges are of three runs. The first version's slow rows are 20 taps' time, multiplied by 20.
+
+| 400 taps, each writer's last file | The whole day again | In steps |
 | --- | --- | --- |
-| 11,520 real receipts of 40 taps | 8 ms | 46 to 48 ms |
-| 115,200 made-up ones of 400 taps | 43 to 58 ms | 264 to 336 ms |
+| Busy, with files of five minutes | 138 ms (43 to 58 on an earlier run) | 41 ms |
+| A packet every 5 s | 641 to 1,171 ms | 13 to 18 ms |
+| A packet a minute | 945 to 1,016 ms | 29 to 61 ms |
+| 16 writers with a slow night, hourly files | 1,010 to 1,238 ms | 99 to 126 ms |
+| The same with files of five minutes: 6,400 receipts | 9.5 to 19 s | 0.9 to 1.2 s |
+| From nothing, as for a new coordinator: 40 busy taps; 400 | 53 ms; 384 ms | 64 ms; 825 ms |
 
-That still follows the day's files, and not only the new ones. Slow taps cost more, since their rotations aren't seamless: 2.7 ms for a tap with a packet every 5 s, and 50 ms for 16 writers with a slow night.
-To keep each tap's state up to its last settled moment would end that, but late files would need the full pass as well.
+Keeping only the last settled moment would fail at night, when 16 slow writers are never all open. Arrays would still have cost the whole day in each round. Neither was built.
+
+`python -m bench.day local --nodes 3 --taps 4 --packets-each 3e6 --file-packets 1000000`, with three closes a run, took turns with release 0.6.0 on three cores of a machine whose load was over 30.
+Each was ahead in three of the six pairs, so the noise hides any difference under about a fifth. These include every other change since 0.6.0.
+
+| Median seconds of each run | 0.6.0 | Now |
+| --- | --- | --- |
+| A close | 2.78, 2.47, 2.01, 2.35, 3.28, 3.28 | 3.51, 1.99, 2.17, 2.84, 3.13, 2.83 |
+| After its last acknowledgement | 0.48, 0.37, 0.32, 0.36, 0.40, 0.53 | 0.57, 0.31, 0.34, 0.45, 0.48, 0.41 |
 
 A manifest of an earlier release has no gaps, so its reader works them out from the receipts, which takes 0.1 s for a full day. A note on every old day would have taught readers to ignore notes.
 
@@ -64,3 +81,16 @@ A manifest of an earlier release has no gaps, so its reader works them out from 
 An hour of 16 threads gave 504 warnings of a double count. Real copies are now refused, so only `taps` mentions overlaps, in one line for a tap.
 
 A recorder's `SENSOR/dailylogs/DATE/` makes the date a tap. Taking a folder further up would be a guess, so `build` and `send` name `--tap` once if a tap's name has no letter.
+
+## What a test found
+
+An independent test used 52 made-up taps, half of them with files taken out, the commands, exports and Python on a cluster, a live watcher, and stores of 0.5.0 and 0.6.0.
+Besides the cost and the generator's bursts above, it found that `diff --against-hour` told of no gap in the other hours of the same day. That is fixed. These remain:
+
+- A slow link that carries only bursts gets true but needless notes: 8 gaps a day at three bursts a minute, 39 with a quiet night, 18 among 16 threads, and one for each file of a link that only has a poller. `--silence` ends them.
+- So does a second interface that goes from busy to nearly silent at a rotation.
+- A lost file beside a quiet one is missed: an office's first busy hour (5,043 of 67,254 packets), or a night's backup that fits in one file. The receipts are those of a quiet link.
+- A thread that stops at 02:00 is missed, and so is a file of 5,000 packets that lasted 2 s in a burst.
+- The readers of a `build` folder hear of no gap, even between two files. Only `taps` shows it.
+- `publish`, `status` and `days` tell of no gaps. `hunt` tells of its baseline's only on standard error. An array that is indexed by a vector doesn't take that vector's caveats.
+- One packet with a wrong time can stretch a file over many hours, which makes a second writer and a needless note.
