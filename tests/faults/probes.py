@@ -16,6 +16,7 @@ import msgspec
 import xxhash
 
 from hypersum.client.cluster import Cluster
+from hypersum.plan.manifest import Part
 from hypersum.plan.records import decode_manifest, unpack
 from hypersum.protocol.api import FindManifest
 from tests.faults.history import Failed
@@ -86,7 +87,8 @@ def _needed_by(client, day):
                 shards = {(stripe.shard(index), sum) for index, sum in enumerate(stripe.checksums)}
                 items.add((tuple(sorted(shards)), len(stripe.sizes)))
         if day["included"]:
-            items |= _snapshot(client, client.call(FindManifest(day["day"], so_far=True)))
+            found = client.call(FindManifest(day["day"], so_far=True))
+            items |= _snapshot(client, Part(found.ref, found.digest))
     return items
 
 
