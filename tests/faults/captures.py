@@ -122,6 +122,7 @@ def write_stream(rng, tap, segments, *, cuts=True, payload_bytes=0):
                 "packets": position,
                 "cut_short": cut,
                 "cells": cells,
+                "runs": [(second * 10**6 + micros, count) for second, micros, _, count in runs],
                 "windows": {hour: sorted(indexes) for hour, indexes in windows.items()},
             }
         )

@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 from typing import NamedTuple
 
-from tests.faults import judge_live, judge_losses, judge_peak, judge_upkeep, model, service
+from tests.faults import judge_copies, judge_live, judge_losses, judge_peak, judge_upkeep, model, service
 
 WINDOW = 100_000
 READS = ("manifest", "cells", "top", "stats", "host", "diff", "verify", "windows")
@@ -171,23 +171,8 @@ class Judge:
         return seen
 
     def refusals(self):
-        """A sound file is refused only for an expired capture, or for a twin that it would partly repeat."""
-        gone = [self.files[receipt] for _, receipt in self.expired() if receipt in self.files]
-        for event in self.history.of("send"):
-            if event.get("status") == 422 and not event["spoiled"]:
-                file = self.files[event["id"]]
-                again = any(ack["id"] == event["id"] for ack in self.acks)
-                is_related = any(other.family == file.family and other != file for other in gone)
-                meets = "covers the same time as" in event["error"] and any(
-                    set(other.days) & set(file.days) for other in gone
-                )
-                # Twins that part within 100 packets have one segment each, and would count those twice.
-                twins = (one for one in self.files.values() if one.family == file.family and one != file)
-                repeats = "shares packets" in event["error"] and any(
-                    len(one.segments) == len(file.segments) == 1 for one in twins
-                )
-                if again or not (is_related or meets or repeats):
-                    self.report("refusal", event, f"a sound file was refused: {event['error']}")
+        for promise, event, text in judge_copies.violations(self):
+            self.report(promise, event, text)
 
     def credits(self):
         """A receipt names a tap that had begun to send the file before anyone was acknowledged for it."""

@@ -34,6 +34,15 @@ class File:
     def days(self):
         return sorted({hour[:10] for segment in self.segments[: self.length] for hour in segment["cells"]})
 
+    @property
+    def times_us(self):
+        """Its packets by their times. Those are drawn at random, so a time stands for a packet."""
+        times = Counter()
+        for segment in self.segments[: self.length]:
+            for time_us, count in segment["runs"]:
+                times[time_us] += count
+        return times
+
 
 def files_of(history):
     return {
