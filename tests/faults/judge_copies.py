@@ -8,9 +8,9 @@ SHARE = 3 / 4
 
 
 def overlap(one, other):
-    """Yield for each of two files how much of its time both cover, and how many of its packets there both have.
+    """Yield two fractions for each of two files, if it has packets in the time that both cover.
 
-    Both are fractions. Nothing is yielded for a file that has no packet in that time.
+    They are how much of its own time that is, and how many of those packets the other has too.
     """
     ours, theirs = one.times_us, other.times_us
     first_us, last_us = max(min(ours), min(theirs)), min(max(ours), max(theirs))

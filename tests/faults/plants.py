@@ -51,6 +51,14 @@ def lost_capture(history):
     return "P1"
 
 
+def sound_file_refused(history):
+    """A file is refused for a counted one, of whose packets it has none."""
+    acknowledged = [event["id"] for event in history.answered("send")]
+    event = next(e for e in history.of("send") if e["spoiled"] and e["id"] not in acknowledged)
+    event.update(spoiled=None, status=422, error=f"it shares packets with a/b (receipt {acknowledged[0]})")
+    return "refusal"
+
+
 def mixed_read(history):
     """The low keys come from one snapshot, and the high keys from an older one."""
     event, day = next(_whole_reads(history))
@@ -141,6 +149,6 @@ def valid_token_refused(history):
 
 PLANTS = (
     *(double_count, moved_packet, shared_start_counted_twice, append_counted_twice, lost_capture),
-    *(mixed_read, version_goes_back, false_progress, incomplete_publication),
+    *(mixed_read, version_goes_back, false_progress, incomplete_publication, sound_file_refused),
 )
 WATCHED_PLANTS = named_blob_deleted, revoked_token_taken, valid_token_refused
