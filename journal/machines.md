@@ -89,5 +89,6 @@ Each blob's machines were read from the disks. The stated number was never above
 | An upgrade of three machines at 69% stopped the uploads, and cost two of five days their captures within 45 s | [Fixed](spreading-room.md) |
 | With one of three machines off, the check of a compaction looked for its third copy on that machine. So each compaction failed a round, and the appends stayed | Fixed: the check goes by node |
 | Two machines that run two of three control nodes, and three nodes or more, are destroyed. The journal is whole, but the restore needs `--without`, which marks every day | Stays. Those machines could have run the cluster alone and written the journal's end, and nothing that is left can show that they didn't. Operations says so, and advises five control nodes |
+| The same refusal follows if two such machines without control nodes are destroyed, and the catalog is lost as well | Stays. It is a third fault, and the safe side. With `--without`, every capture came back and verified in both cases |
 | While the catalog is halted, `status` says "at most 2 machines (still being counted)" although nothing is being counted | Stays. It is true as a bound, and `health` is critical then |
 | A file that is sent again while its stripes wait for room counts as not whole, so the new upload replaces the old one, and may take twice the room | Stays. It was read in the code and not run. Nothing is counted twice |

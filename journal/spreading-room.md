@@ -14,7 +14,7 @@ Everything else follows from the loop as it was: the stated number comes from th
 - An audit has a budget for each disk, and takes blobs whole, since half of a stripe's added copies protect nothing.
 - Copies are added down to 5% of a disk and given back below 2.5%, and only as many as that takes. Moves may use the room between, so matrices, which only move, don't wait behind captures.
 - Before captures go early, all added copies go. Until they have, they hold deletions back like any other extra copies. That let `is_cut_down` count nodes again, as in 0.6.0.
-- A blob that has begun to move isn't taken back, since that frees nothing.
+- A blob that has begun to move is taken back only then too, and only from a full disk to one with room.
 
 ## Options
 
@@ -36,14 +36,22 @@ The same real cluster, one run each:
 
 The new day cost an old one because it is kept as three copies, and took 96 MB for 49. That is the price of the promise for new captures, and the manual says so.
 
-Eight simulated shapes of 2 to 9 even and uneven machines were upgraded with the fullest disk at 45%, 62% and 79%. In all 24 no capture went, the stated number equalled that on the disks, and an upload was taken.
+Eight simulated shapes of 2 to 9 even and uneven machines were upgraded with the fullest disk at 45%, 62% and 79%. In all 24 the upgrade cost no capture, the stated number equalled that on the disks, and an upload was taken.
 All reached the number that their machines allow at 45%. With two or three machines, most waited at 62%, and all at 79%.
 
+Seven shapes were then sent files until a capture went, with this rule and with nothing ever moved apart. They took 53 files and 52 in all, and none took more than one fewer.
+
 ## What went wrong on the way
+
+Moves were to stay, since going back frees nothing in all. But machines with 2, 1 and 1 nodes at 62% then took 4 files before a capture went, against 16 with nothing moved. Now they take 16.
+
+Three machines of two nodes stopped for good once they were full. Since they can't hold a stripe by machine, the balancer saw no harm in vacating a full node's slot. The old stripes then had five nodes, got full copies, and held deletions back.
+Now it asks by node whether a group can hold a stripe, where the machines are too few.
 
 At first a move could be called off like an added copy. On machines with 2, 1 and 1 nodes, one blob then just fitted the budget, left its disk just under the margin, was given back, and fitted again, every few seconds.
 
 ## Limits
 
 - The budget rests on the nodes' reports, and an order can't be recalled. So an audit may add a little too much, which the next gives back.
-- Slots and blobs that have moved stay moved. On uneven machines the small ones then fill first, as they would with new data alone.
+- A whole slot that has moved to another machine, as from ten nodes up, stays moved. On uneven machines the small ones then fill first, as they would with new data alone.
+- A site that is always full may keep some old matrices by node for good. `health` gives the number.

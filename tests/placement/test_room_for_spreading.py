@@ -75,6 +75,24 @@ def test_a_stripes_added_copies_are_all_given_back_before_a_capture_goes_early(t
     run(scenario, tmp_path, keep_captures_s=1e8)
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("shape", ["aa a a", "aa aa aa"])
+def test_uploads_get_the_room_that_they_would_have_had_and_then_go_on(tmp_path, shape):
+    """If nothing is moved apart, the uneven one takes 16 files before a capture goes."""
+
+    async def scenario(site):
+        await upgraded(site, shape, 0.62)
+        await asyncio.sleep(60)
+        files = 0
+        while not await expired(site):
+            await site.fill([-1], sizes=[300])
+            await asyncio.sleep(25)
+            files += 1
+        assert files >= 14
+
+    run(scenario, tmp_path, keep_captures_s=1e8)
+
+
 def test_copies_that_had_to_share_a_machine_count_as_stored_for_a_compaction(tmp_path):
     async def scenario(site):
         machines = await found(site, "aa bb cc")

@@ -69,7 +69,9 @@ class _Table:
             self._machines[self.zone(node)].add(self.machine(node))
         for order in self._orders.values():
             order.sort()
-        self._may_code = layout.can_code(layout.ring)
+        # With too few machines for stripes, older ones may still lie by node, and need their six slots.
+        self.coding = layout if layout.can_code(layout.ring) else layout.by_node
+        self._may_code = self.coding.can_code(self.coding.ring)
         zone_count = len({member.zone for member in layout.ring})
         # With three zones, a stripe needs two slots in each and a spare. With two, copies need both.
         self.zone_cap = {1: GROUP_SLOTS, 2: GROUP_SLOTS - COPIES}.get(zone_count, GROUP_SLOTS // 3)
@@ -97,7 +99,7 @@ class _Table:
 
     def is_thin(self, nodes: Iterable[str]) -> bool:
         """Whether these are too few for a stripe, though the cluster has enough."""
-        return self._may_code and not self.layout.can_code(self.layout.members[node] for node in nodes)
+        return self._may_code and not self.coding.can_code(self.coding.members[node] for node in nodes)
 
     def has_time(self, node: str, size: int) -> bool:
         taken = self.used[node] - self.disks[node].used
@@ -350,10 +352,10 @@ def _filler(table: _Table, staying: Sequence[str], size: int, *, now: bool = Fal
         return node
     if not table.is_thin(staying) or not any(n in table.disks and table.disks[n].is_short for n in staying):
         return ""
-    machines = table.machines(staying)
-    zones = table.zones({table.machine(node): node for node in staying}.values())
+    machines = {table.coding.machine_of(node): node for node in staying}
+    zones = table.zones(machines.values())
     most = table.layout.zone_limit(SHARDS, striped=True)
-    others = (node for node in table.emptiest() if table.machine(node) not in machines)
+    others = (node for node in table.emptiest() if table.coding.machine_of(node) not in machines)
     return next((node for node in others if zones[table.zone(node)] < most), "")
 
 

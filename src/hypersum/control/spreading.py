@@ -37,23 +37,35 @@ class SpreadingRoom:
     ) -> bool:
         """Return whether a blob, whose shards these nodes `have`, belongs at its homes by machine."""
         new, old = _beyond(by_machine, by_node), _beyond(by_node, by_machine)
-        grows = len(new) > len(old)
-        lacking, held = Counter[str](), Counter[str]()
-        for index, node in new:
-            (held if node in have[index] else lacking)[node] += shard_size(stripe.sizes, index)
-        if not grows and (held or any(node not in have[i] and node in answering for i, node in old)):
-            return (
-                True  # It has begun to move, or needs a new copy either way. Its homes by node save no room.
-            )
+        grows, room = len(new) > len(old), self._room
+        held, lacking = _held_and_lacking(stripe, new, have)
+        _, left = _held_and_lacking(stripe, old, have)
+        if not grows and held:  # It has begun to move. Going back only shifts room, so that is a last resort.
+            is_pressed = not self._lends and any(room[node] < 0 for node in held)
+            if not is_pressed or any(size > room[node] for node, size in left.items()):
+                return True
+            room.subtract(left)
+        elif not grows and any(node in answering for node in left):
+            return True  # It needs a new copy either way.
         # A second margin keeps added copies from coming and going, and leaves room for those that only move.
-        fits = all(size + grows * self._margins[node] <= self._room[node] for node, size in lacking.items())
-        if self._lends and fits and all(self._room[node] >= 0 for node in held):
-            self._room.subtract(lacking)
+        fits = all(size + grows * self._margins[node] <= room[node] for node, size in lacking.items())
+        if self._lends and fits and all(room[node] >= 0 for node in held):
+            room.subtract(lacking)
             return True
-        self._room.update(held)
+        room.update(held)
         return False
 
 
 def _beyond(homes: Homes, others: Homes) -> list[tuple[int, str]]:
     """Return each shard's number and node that is in `homes` and not in the `others`."""
     return [(index, node) for index, nodes in enumerate(homes) for node in nodes if node not in others[index]]
+
+
+def _held_and_lacking(
+    stripe: Stripe, copies: Sequence[tuple[int, str]], have: Sequence[Collection[str]]
+) -> tuple[Counter[str], Counter[str]]:
+    """Return by node the bytes of those of these copies that exist, and of those that don't."""
+    held, lacking = Counter[str](), Counter[str]()
+    for index, node in copies:
+        (held if node in have[index] else lacking)[node] += shard_size(stripe.sizes, index)
+    return held, lacking
