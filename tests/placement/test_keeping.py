@@ -213,7 +213,9 @@ def test_captures_expire_during_a_long_move(tmp_path):
         await site.fill(range(-15, 0))
         await site.add("a")
         await asyncio.sleep(20)
-        assert (await site.health()).keys() == {"moving"}
+        async with asyncio.timeout(60):  # At this rate the journal's copies can take that long to move first.
+            while (await site.health()).keys() != {"moving"}:
+                await asyncio.sleep(1)
         await site.fill([0])
         await no_captures_are_left(site, 120)
 

@@ -29,7 +29,7 @@ def no_rounds():
 
 
 def give_the_running_nodes_the_matrix(cluster):
-    """Captures go only once their matrix has all its copies, and nobody gives up on the stopped nodes here."""
+    """Captures go only once their matrix has its copies, and no stopped node is given up on here."""
     running = [cluster.disks[m] for m in cluster.members if not cluster.host(m).process.dead]
     blobs = {name: data for disk in running for name, data in disk.blobs.items() if name.startswith(DAY)}
     for disk in running:
