@@ -46,7 +46,8 @@ def measure(program: str, folder: Path, files: list[list[Path]]) -> dict[str, fl
             [program, "send", "--watch", "--remove-sent", spool], stdout=out, stderr=out
         )
     try:
-        found["backlog"] = seconds_until(lambda: len(list(spool.iterdir())) <= 1, 300)
+        # The file with the latest packets is kept, and so is another if its time of change is no earlier.
+        found["backlog"] = seconds_until(lambda: len(list(spool.iterdir())) <= 2, 300)
         os.link(files[1][0], spool / "ring_00001_20260303000000.pcap")
         found["sign-off"] = seconds_until(lambda: f"signed off {DAYS[0]}" in log.read_text(), PATIENCE_S)
         os.link(files[1][2], spool / "ring_00003_20260303160000.pcap")
