@@ -29,7 +29,9 @@ def mark_of(number, packet):
         header, content = ip[: 40 if ":" in packet.pair[0] else 20], len(ip[:128])
         for at in range(0, len(ip[:128]), 8):
             content = mix(content ^ int.from_bytes(ip[at : at + 8], "little"))
-        content = content % 2**32 | 1
+        after = ip[len(header) : len(header) + 8]
+        opening = mix(int.from_bytes(after, "little")) % 0xFFFF + 1 if len(after) == 8 else 0
+        content = opening << 16 | content % 2**16 | 1
     first, second, *rest, last = struct.unpack("<5Q" if len(header) == 40 else "<2QI", header)
     folded = fold(first ^ mix(packet.time_us // 10**6), second)
     folded = fold(folded ^ rest[0], rest[1]) if rest else folded
@@ -54,7 +56,7 @@ def test_every_format_and_every_cut_gives_the_defined_sample(form, count):
 
 def test_stored_marks_keep_their_value():
     [mark] = read_marks(outcome(wire.pcap([wire.packet(forms.NOON * 10**6)]))["sample"].marks)
-    assert mark[:2] == (185239918, 336010775)
+    assert mark[:2] == (185239918, 3747356183)
 
 
 def test_a_flood_is_sampled_by_its_first_packets():

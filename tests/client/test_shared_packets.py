@@ -11,10 +11,12 @@ from itertools import pairwise
 import pytest
 
 from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
+from hypersum.capture.sample import read_marks
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Refused
 from hypersum.periods import start_s
 from tests.capture import forms, wire
+from tests.capture.counting import outcome
 from tests.client.commands import cells_of, run, write
 from tests.client.copies import with_days
 from tests.client.test_identity import way  # noqa: F401
@@ -89,6 +91,22 @@ def test_every_part_of_a_merged_file_is_refused_however_small():
     with_days(scenario)
 
 
+@pytest.mark.parametrize("tap", "ab")
+@pytest.mark.parametrize("is_first", [False, True])
+def test_a_narrow_filter_of_a_merge_is_not_counted_beside_the_rotations(is_first, tap):
+    async def scenario(days):
+        files = [link(start_us=NOON_US + n * 120 * 10**6) for n in range(3)]
+        sample = outcome(wire.pcap(files[1]))["sample"]
+        unsampled = [packet for own in files for packet in own[1000::500]]
+        assert not {mark.time_us for mark in read_marks(sample.marks)} & {one.time_us for one in unsampled}
+        first, second = [(files[1], "a"), (unsampled, tap)][:: -1 if is_first else 1]
+        await days.send(wire.pcap(first[0]), tap=first[1])
+        with pytest.raises(Refused, match="shares packets"):
+            await days.send(wire.pcap(second[0]), tap=second[1])
+
+    with_days(scenario)
+
+
 @pytest.mark.parametrize(("name", "cause"), [("a part", "shares packets"), ("one packet", "no longer kept")])
 def test_a_copy_is_refused_after_its_original_has_gone(name, cause):
     async def scenario(days):
@@ -144,7 +162,22 @@ def with_duplicates(files, every):
     return [merged(own, before[::every]) for before, own in pairwise([files[-1], *files])]
 
 
+def flood(version, at_once, count=16_000):
+    """Its packets have one IP header and differ in their ports, and so many have each time."""
+    frame, ports = KEEPALIVES[1 if version == 4 else 2].frame, 34 if version == 4 else 54
+    frames = (frame[:ports] + number.to_bytes(2, "big") + bytes(18) for number in range(count))
+    return [
+        KEEPALIVES[1 if version == 4 else 2]._replace(
+            time_us=NOON_US + n // at_once * 100, frame=frame, wire=0
+        )
+        for n, frame in enumerate(frames)
+    ]
+
+
 THREADS = {
+    "an IPv4 flood with many packets at each time": lambda: dealt(flood(4, 32)),
+    "an IPv6 flood with many packets at each time": lambda: dealt(flood(6, 32)),
+    "a flood with all its packets at one time": lambda: dealt(flood(6, 16_000))[:3],
     "different packets": lambda: dealt(link()),
     "a flood at a packet a microsecond": lambda: dealt(steadily(KEEPALIVES[1:2], 1)),
     "three frames in turn": lambda: dealt(steadily(KEEPALIVES, 997)),
@@ -171,6 +204,31 @@ def test_the_threads_of_a_tap_are_taken(name, as_appends):
         assert days.total == sum(map(len, files))
         if name == "different packets":
             assert not days.searches
+
+    with_days(scenario)
+
+
+@either_rule
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("size", [54, 60, 64, 100])
+@pytest.mark.parametrize("at_once", [32, 16_000])
+def test_a_part_of_a_flood_is_refused_at_any_snap_length(at_once, size, order, rule):
+    async def scenario(days):
+        first, second = [flood(6, at_once), snapped(flood(6, at_once)[5000:9000:3], size)][::order]
+        await days.send(wire.pcap(first), rule=rule)
+        with pytest.raises(Refused, match="shares packets"):
+            await days.send(wire.pcap(second))
+
+    with_days(scenario)
+
+
+def test_a_whole_file_is_not_read_for_each_append_of_a_like_thread():
+    async def scenario(days):
+        parent = None
+        for first in range(0, len(link()), 300):
+            parent = await days.send(wire.pcap(link()[first : first + 300]), parent)
+        await days.send(wire.pcap(link(seed=1)))
+        assert days.total == 2 * len(link()) and days.searches < 10  # Each of its pieces, once.
 
     with_days(scenario)
 

@@ -28,6 +28,20 @@ class Mark(NamedTuple):
     def order(self) -> tuple[int, int]:
         return self.rank, self.time_us
 
+    @property
+    def opening(self) -> int:
+        """A hash of the 8 bytes after the IP header, such as the ports. 0 if they weren't captured."""
+        return self.content >> 16
+
+    def is_same_as(self, other: "Mark") -> bool:
+        """Whether two have one header and microsecond, and one opening if both have any.
+
+        The threads of a tap may each get a flood's header in every microsecond, but with other ports.
+        """
+        return self.order == other.order and (
+            self.opening == other.opening or not (self.opening and other.opening)
+        )
+
 
 class Sample(Struct, frozen=True, array_like=True, gc=False):
     first_us: int  # NEVER_US if no packet has a time.

@@ -1,6 +1,6 @@
 """Reads a piece for the packets that its sample can't speak for."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
 import numpy as np
 
@@ -21,7 +21,10 @@ def search(stream: Stream, carry: bytes | None, query: Query, *, last: bool, is_
     sampler = Sampler(WINDOW_PACKETS + 1, most_rank, (query.first_us, query.last_us))
     cursor, found = Cursor(stream, carry, last=last, sampler=sampler), list[Mark]()
     numbers, taken = set(probes["number"].tolist()), Counter[int]()
-    orders = {mark.order for mark in read_marks(query.probes)}
+    contents = set(probes["content"].tolist())
+    missing = defaultdict[tuple[int, int], list[Mark]](list)  # The probes not yet found, by their order.
+    for probe in read_marks(query.probes):
+        missing[probe.order].append(probe)
     while cursor.step(WINDOW_PACKETS):
         marks = np.frombuffer(sampler.marks, _MARK)
         marks = marks[marks["number"] >= query.first]
@@ -32,9 +35,13 @@ def search(stream: Stream, carry: bytes | None, query: Query, *, last: bool, is_
                 break
         is_alike = np.isin(marks["content"], probes["content"]) | np.isin(marks["time_us"], probes["time_us"])
         for mark in read_marks(marks[is_alike & np.isin(marks["rank"], probes["rank"])].tobytes()):
+            is_sought = any(map(mark.is_same_as, missing.get(mark.order, ())))
+            if is_sought:
+                missing[mark.order] = [probe for probe in missing[mark.order] if not mark.is_same_as(probe)]
             # Two of a kind show that it repeats, and a flood has millions.
-            if mark.order in orders or mark.number in numbers or taken[mark.content] < 2:
-                orders.discard(mark.order)
+            if is_sought or (
+                mark.content in contents and (mark.number in numbers or taken[mark.content] < 2)
+            ):
                 taken[mark.content] += 1
                 found.append(mark)
         if is_ordered and cursor.window.latest_s >= query.last_us // US + 2:

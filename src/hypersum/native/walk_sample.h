@@ -54,7 +54,10 @@ static __attribute__((noinline, cold)) void add_mark(Sampler *sampler, uint64_t 
         uint64_t words[MARKED_BYTES / 8] = {0}, size = end - ip < MARKED_BYTES ? end - ip : MARKED_BYTES, hash = size;
         memcpy(words, ip, size);
         for (uint64_t at = 0; 8 * at < size; at++) hash = mix(hash ^ words[at]);
-        mark.content = hash | 1;
+        /* Its upper half stands for the 8 bytes after the header alone, and is 0 if the capture lacks them. */
+        int64_t header = ip[0] >> 4 == 4 ? 4 * (ip[0] & 15) : 40;
+        uint32_t opening = end - ip >= header + 8 ? mix(word_at(ip + header)) % 0xffff + 1 : 0;
+        mark.content = opening << 16 | (hash & 0xffff) | 1;
     }
     sampler->marks[sampler->count++] = mark;
     if (sampler->count == room) {

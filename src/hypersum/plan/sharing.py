@@ -61,13 +61,26 @@ def times_us(census: PieceCensus) -> tuple[int, int]:
     return (census.hours[0].first_s * US, (census.hours[-1].last_s + 1) * US - 1) if census.hours else (1, 0)
 
 
+def _is_sparser(one: Segment, other: Segment) -> bool:
+    """Whether it has too few packets a second to have three quarters of the other's."""
+
+    def rate(segment: Segment) -> float:
+        first_us, last_us = times_us(segment.census)
+        return (segment.end - segment.first) / max(1, last_us - first_us)
+
+    return rate(one) < SHARE * rate(other)
+
+
 def are_found(search: Search, probes: Sequence[Mark], own: Sequence[Mark], found: Sequence[Mark]) -> bool:
     """Whether enough of the probes are among the `found`. `own` are all the known marks of their capture.
 
-    A packet is the same if its header and its microsecond are. A conversion may have changed the time within
-    the second. Then its bytes must be rare, unlike a keepalive's or a flood's, and match one packet there.
+    A conversion may have changed a packet's time within the second. Then its bytes must be rare, unlike
+    a keepalive's or a flood's, and match one packet there.
     """
     orders = {mark.order for mark in found}
+
+    def is_there(probe: Mark) -> bool:
+        return probe.order in orders and any(map(probe.is_same_as, found))
 
     def is_moved(probe: Mark) -> bool:
         ours = [mark for mark in own if mark.content == probe.content]
@@ -77,7 +90,7 @@ def are_found(search: Search, probes: Sequence[Mark], own: Sequence[Mark], found
         theirs = [mark.number for mark in found if (mark.rank, mark.content) == (probe.rank, probe.content)]
         return len(ours) == len(theirs) == 1 or probe.number in theirs
 
-    same = sum(probe.order in orders or (len(probes) >= ENOUGH_MARKS and is_moved(probe)) for probe in probes)
+    same = sum(is_there(probe) or (len(probes) >= ENOUGH_MARKS and is_moved(probe)) for probe in probes)
     return len(probes) >= search.least and same >= SHARE * len(probes)
 
 
@@ -169,5 +182,7 @@ def searches(new: Receipt, earlier: Receipt, shared: int) -> list[Search]:
         raise refusal(other)
     # Without a sign, a short overlap is worth a reading only within one tap, where a writer was restarted.
     is_suspect = share_ranks or (own.tap == other.tap and answers == [None, None])
-    open_ = zip(both, answers, is_mostly_common, strict=True)
-    return [search for search, answer, mostly in open_ if answer is None and (mostly or is_suspect)]
+    # The longer may be a filter of a merge. If it isn't sparser, the search for the shorter one shows that.
+    may_be_filter = (any(is_mostly_common) and _is_sparser(*pair) for pair in ((own, other), (other, own)))
+    open_ = zip(both, answers, is_mostly_common, may_be_filter, strict=True)
+    return [search for search, answer, *signs in open_ if answer is None and (is_suspect or any(signs))]
