@@ -66,3 +66,37 @@ So the very file that the other day has is let through if its sum there is today
 
 [Captures](../docs/captures.md#shared-packets) lists the limits. 0.6.0 knew two of those copies: one with changed times and under eight packets, and two forms that part after less than three quarters.
 A file whose last packet is the first that a conversion changes passes for one that a cut has spoiled, so that one packet counts in both.
+
+## What a test found
+
+About 110 scenarios were run as a user would, most through both `build` and a cluster of three nodes: real `mergecap`, `editcap`, `tcpdump` and `tshark` output, threads, live appends, racing `curl`s, expiry, deletion, and stores of 0.4.0 to 0.6.0. Two faults were mended.
+
+**A narrow filter of a merge counted twice.** One host's 360 packets from twelve merged rotations gave 360,720 for 360,360, with status 0. A file was sought in another only if half of its own time was common, and a twelfth was.
+Now the longer file is also sought in the shorter if it has under three quarters of its packets a second. With more, it isn't a narrow filter, and the search for the shorter one decides.
+Seeking it whatever its rate was tried first, and took 19 readings for a whole file beside a like thread's 40 appends, against 5.
+
+**Threads that shared a flood were refused.** IPv6 has no identification field, and IPv4 may leave it 0. So at some million packets a second, or with batched or millisecond times, every thread has the same header in the same microsecond.
+Half of a mark's content hash now stands for the 8 bytes after the header, which must agree if both files captured them. Ranks are unchanged, so snapped copies are still found.
+Comparing all the content where the captured lengths agree was not built: it would let a copy with masked payloads count twice.
+
+`build` afterwards, in seconds, in turn with 0.6.0 on four cores of a busy machine:
+
+| Spool | 0.6.0 | Now |
+| --- | --- | --- |
+| 16 staggered threads | 1.58, 1.40, 1.96 | 1.70, 1.79, 2.14 |
+| 16 threads, of which 4 are nearly idle | 1.49, 1.56, 1.38 | 2.02, 1.89, 2.63 |
+| 40 unlisted taps | 2.05, 2.56, 1.94 | 2.27, 2.66, 1.83 |
+
+These still count twice:
+
+- A filter of several threads' merged files, since each thread has too small a share of it. That is likely wherever such a filter is saved into a spool. It needs the upload judged against a tap's files together, which can't help if the filter comes first.
+- Up to 2 s that two writers both captured at a restart: 60 packets of 30,000 for one second.
+- If a narrow filter comes first, its packets in a rotation that it only touches. The rotations that it mostly covers are refused.
+- A part of a file that two listed taps both sent, if it comes from the one that wasn't credited. That is unlikely, since their clocks must agree to the microsecond.
+
+These sound files are still refused, and stay on their taps:
+
+- Those of two unlisted taps, or of any two in `build`, while one has little but common broadcasts. With 30% in common and seven packets a file, 7 of 60 files were. One such append refuses the rest of its file.
+- A file some 20 times smaller or larger than one of its time that has expired, or that was removed after a `build`. That is likely for those who build tap by tap and delete as they go.
+- A late file of a listed tap whose twin on the same link has been retired.
+- Threads dealt identical frames in the same microsecond, or each rare frame once within one second. The bytes are a copy's.
