@@ -62,3 +62,29 @@ The figures in [benchmarks.md](../docs/benchmarks.md#what-hunt-finds) come from 
   `test_a_small_scan_does_not_hide_a_transfer_from_its_subnet` requires exactly that and the scan. The script's second case holds as it was.
 - [J12](bugs/J12.md) asked that an event be new if most earlier days lack it. Now any earlier day makes it recurring, or a weekly job would be news every week. All days are read, so none can be overlooked.
 - A scan that every day of the baseline has is `recurring`, and its `value` is the day's.
+
+## What a test found
+
+A tester who hadn't read the code wrote a small two-way site of 60 workstations, with IPv6, and planted incidents that overlap. All eight of a lifelike day on a new seed were found, and `--follow` lost and repeated nothing through a failing webhook, a kill and midnight.
+These were mended, each with a test in `tests/analysis/test_hunt_overlaps.py`. `bench.hunt` printed the same before and after (three seeds of one office, six of the campus of 200, one steady).
+
+| Fault | Rule now |
+| --- | --- |
+| Each /24 that answered a sweep was a `scan`. Four answered sweeps gave 16 such findings, and those that answered an outside scanner were outbound and outranked it. The tests' targets had been too sparse to fill a subnet | A shared scan is dropped if half of its links go to single scanners |
+| A flood hid any upload by its victim, up to four times its own packets | A flood of many sources explains a reply of at most 100 times what they average |
+| A subnet's rise in packets hid an inside sweep by one of its hosts | Only a shared scan explains a host's inside scan |
+| A watched address that over ten hosts called was inbound, and ranked last. A host that only got its packets was left out | One test of who called, for any number of peers. Every link of an address with few peers is listed |
+| "At most 4 on earlier days" held only for that time of like days. A subnet's `baseline` added its busiest host's lowest day, and so was about half of an ordinary hour | The words name what was compared, and a subnet's figures leave that host out |
+| Python, and `--follow` for earlier days, didn't say what was lacking. Nothing said that no day was like, though a first working day after a weekend gave 84 findings | `on_lack` tells every reader |
+| In a range, an incident ranked by its first day's part | It has its highest score |
+
+Not mended:
+
+- A host that scans the internet at 03:00 and its neighbours at 18:00 gets one finding, which shows only one of the two. So `--known scan` for the one dismisses both. Likely for an infected host, which is still named.
+- Ten sources whose victim answers with twice their packets are ten transfers from the victim, and no flood. The counts are those of ten downloads. Likely for a flood of web requests.
+- Two hosts that upload to one new address in one hour are an outbound `flood` of it. A host's smaller upload in the hour of a larger one may be listed only once `--known` has dismissed that. Occasional.
+- A transfer's `hours` are all those in which its host rose, so they may include another incident's. Seen once in eight incidents.
+- A scan of ports that is answered in full may name the server as `address`, and the scanner as `peer`. Likely.
+- Scans of 2,000 by a host that is not its subnet's busiest can also be that subnet's `change`. Occasional.
+- A watched scanner with over ten peers ranks last even if one of them talks back at some length, and that host isn't named. Rare.
+- A `--known` file whose heading has the columns in another order is refused as if `kind` were a kind. The message gives the right order.

@@ -4,6 +4,6 @@ An independent tester of the clients and connectors found it. A scan of 120 pack
 
 A host's finding explained its subnet's whole hour, whatever its size, and an explained rise skipped the look for a fall. A carpet hid a fall in the same way.
 
-The reported hosts' packets are taken off the subnet's, and what is left must rise too. A scan accounts for at most 10 packets a destination, so a host can't hide its own transfer either. Falls are always looked for. The cost is that a scan with more tries than that can be reported twice, as a scan and as its subnet's change.
+A rise on one link is now a `transfer` of its own, which no scan explains. A subnet is judged without its busiest host, and falls are always looked for. The cost is that a scan by another host than the busiest can be reported twice, as a scan and as its subnet's change.
 
 In `tests/analysis/test_hunt.py`, `test_a_small_scan_does_not_hide_a_transfer_from_its_subnet` and the two tests after it show it.

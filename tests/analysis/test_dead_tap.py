@@ -230,7 +230,7 @@ def hunt_of_offices(tmp_path, earlier, today):
             write_captures(tmp_path / "in", {(day, hour): {link: n} for hour, n in hours.items()}, tap)
     build([tmp_path / "in"], store := tmp_path / "store", jobs=1)
     notes = []
-    found = hunt(View.open(open_source(store), Selection((names[-1],))), on_baseline=notes.append)
+    found = hunt(View.open(open_source(store), Selection((names[-1],))), on_lack=notes.append)
     return {(each.kind, each.address) for each in found}, "too little" in " ".join(notes)
 
 

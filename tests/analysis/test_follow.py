@@ -170,7 +170,11 @@ def test_a_follower_hunts_the_taps_that_are_there_and_names_the_others_once(tmp_
         (first,) = wait_for(found, "the scan")
         publish(tmp_path, {(DAY, 2): scan("192.0.2.2", 1200)})
         wait_for(lambda: len(found()) == 2, "the next scan")
-        assert notes() == [f"{DAY} has nothing from the tap 'west' so far"]
+        assert notes() == [
+            f"{DAY} has nothing from the tap 'west' so far",
+            f"{DAY}: it takes some earlier days to tell what is new from what is a habit",
+            "without --home, findings have no direction, and only private addresses count as inside",
+        ]
     assert subprocess.run([sys.executable, "-m", *shlex.split(first["command"])], capture_output=True).stdout
 
 

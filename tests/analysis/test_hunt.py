@@ -253,6 +253,14 @@ def test_an_event_is_news_unless_any_earlier_day_had_it(also_on):
     ]
 
 
+@pytest.mark.parametrize("also_on", [(), (0, 6), (0, 5, 6), (0, 1, 6)])
+def test_what_lasts_all_day_is_a_habit_if_an_earlier_day_had_it(also_on):
+    store, event = Memory(), planted.subnet("198.18.7.0", 3000, HOURS)
+    for n, day in enumerate([*WEEK, DAY]):
+        store.publish(day, planted.with_events(SMALL, [event] * (n in also_on or day == DAY)))
+    assert changes(store) == ({} if also_on else {"198.18.7.0/24": list(HOURS)})
+
+
 def test_a_slow_scan_is_found_among_thousands_that_might_be_one():
     store, crowd = Memory(), np.arange(2100 * 60)
     for n, day in enumerate([*EARLIER, DAY]):

@@ -187,9 +187,9 @@ def test_without_earlier_days_a_slow_inside_sweep_ranks_above_the_pollers_and_a_
         yield cells(ip("10.1.0.0") + np.arange(20), "10.0.0.123", 30)
         yield cells("10.6.6.6", ip("10.6.7.0") + 10 * hour + np.arange(10), 1)
 
-    found = news(store_of(traffic, DAYS[-1:]), on_baseline=(notes := []).append)
+    found = news(store_of(traffic, DAYS[-1:]), on_lack=(notes := []).append)
     assert [f.kind for f in found] == ["scan", *["beacon"] * 20]
-    assert "earlier days to tell what is new" in notes[1] and "without --home" in notes[2]
+    assert "earlier days to tell what is new" in notes[0] and "without --home" in notes[1]
 
 
 def test_a_carpet_is_named_without_the_hosts_that_were_busy_beside_it():

@@ -181,16 +181,16 @@ def hunt(
 
     def findings(view: "View") -> list[dict[str, Any]]:
         if follow:
-            found = look(view, most=search.MAX_FOLLOWED, on_note=note_once)
+            found = look(view, most=search.MAX_FOLLOWED, on_note=note_once, on_lack=note_once)
         else:
-            found = look(view, on_note=note, on_baseline=note)
+            found = look(view, on_note=note, on_lack=note, on_baseline=note)
         return list(names.added_to([replace(each, command=each.command + ending) for each in found]))
 
     if follow:
         taps = [word for tap in choice.tap or () for word in ("--tap", tap)]
         identity = [str(real_path(choice.store)), choice.days, choice.hour, options + taps, days, webhook]
         identity += [watch] if watch else []  # A snapshot that was hunted without it is hunted again.
-        _follow(choice, findings, state or _state_file(identity), webhook, has_home=bool(home))
+        _follow(choice, findings, state or _state_file(identity), webhook)
         return
     view = choice.open(narrow=lambda whole, taps: search.of_taps(whole, taps, days))
     (print_json if as_json else _print_findings)(findings(view))
@@ -224,7 +224,7 @@ def _state_file(identity: object) -> Path:
     return state_folder() / f"hunt-{sha256(repr(identity).encode()).hexdigest()[:16]}.sqlite"
 
 
-def _follow(choice: Choice, findings: "Search", state: Path, webhook: str | None, *, has_home: bool) -> None:
+def _follow(choice: Choice, findings: "Search", state: Path, webhook: str | None) -> None:
     from hypersum.analysis.hunt.follow import Follower, Webhook
     from hypersum.analysis.store import open_source
 
@@ -243,8 +243,7 @@ def _follow(choice: Choice, findings: "Search", state: Path, webhook: str | None
         on_note=note,
     )
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-    lacking = "" if has_home else ". Without --home they have no direction"
-    note(f"following new findings, which are remembered in {state}{lacking}")
+    note(f"following new findings, which are remembered in {state}")
     follower.run()
 
 

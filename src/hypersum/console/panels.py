@@ -72,7 +72,12 @@ def ranking(view: View, query: Query) -> object:
 def findings(view: View, query: Query, site: Site | None = None) -> object:
     notes: list[str] = []
     found = hunt.hunt(
-        view, site=site, recurring=bool(query.get("all")), on_note=notes.append, on_baseline=notes.append
+        view,
+        site=site,
+        recurring=bool(query.get("all")),
+        on_note=notes.append,
+        on_lack=notes.append,
+        on_baseline=notes.append,
     )
     spans = [{"hours_text": hours_text(finding.hours)} for finding in found]
     return {"found": [asdict(one) | span for one, span in zip(found, spans, strict=True)], "notes": notes}

@@ -112,12 +112,20 @@ class Day(Assoc):
     ) -> list[Finding]:
         """Find what is new, as `hypersum hunt` does, and with `recurring` what earlier days had too.
 
-        Warns if findings may be missing, as when more stand out than are listed.
+        Warns if findings may be missing, as when more stand out than are listed, and if it lacks
+        `home` or earlier days.
         """
         notes: list[str] = []
         ours, feed = (None if keys is None else written(keys) for keys in (home, watch))
         site = Site(ours, Known() if known is None else Known.read(Path(known)), feed)
-        found = hunt.hunt(self._view, baseline_days, site=site, recurring=recurring, on_note=notes.append)
+        found = hunt.hunt(
+            self._view,
+            baseline_days,
+            site=site,
+            recurring=recurring,
+            on_note=notes.append,
+            on_lack=notes.append,
+        )
         for note in notes:
             warnings.warn(note, stacklevel=2)
         return found

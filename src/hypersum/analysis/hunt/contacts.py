@@ -26,7 +26,7 @@ class Contact(NamedTuple):
 
 
 def contacts(writer: Writer, feed: Addresses, on_note: Note) -> Iterator[Contact]:
-    """A contact's `address` is the listed one. It has a `peer` if that host is one of few that sent to it."""
+    """A contact's `address` is the listed one. It has a `peer` if it got packets, and has few peers."""
     day = writer.history.views[0]
     for sent in addressed_sections(False):
         listed = []
@@ -48,7 +48,8 @@ def _of_family(writer: Writer, section: Section, listed: Words) -> Iterator[Cont
     layers = [*history.hours, history.views[0]]
     sent, received = (look_up(layers, own, listed, Lengths()) for own in (section, section.transposed))
     callers = received.degree[:, -1]
-    has_few = (callers > 0) & (np.maximum(callers, sent.degree[:, -1]) <= FEW_PEERS)
+    all_peers = np.maximum(callers, sent.degree[:, -1])
+    has_few = (callers > 0) & (all_peers <= FEW_PEERS)
     few = Addresses.covering([(listed[has_few],) * 2])
     links: dict[tuple[bytes, bytes], Words] = {}  # Packets by direction and hour.
     for way, own in enumerate((section.transposed, section)):
@@ -63,12 +64,13 @@ def _of_family(writer: Writer, section: Section, listed: Words) -> Iterator[Cont
     def is_inside(address: bytes) -> bool:
         return bool(history.frame.inside.holds(words_of(address, len(address)))[0])
 
-    def contact(address: bytes, peer: bytes | None, packets: Words, why: str) -> Contact:
+    def contact(address: bytes, peer: bytes | None, peers: int, packets: Words, why: str) -> Contact:
         text, peer_text = address_text(address), address_text(peer) if peer else None
         hours, (to_it, from_it) = hours_of(packets.sum(axis=0) > 0), packets.sum(axis=1).tolist()
-        is_called = not from_it or (peer is not None and to_it > min(from_it, ANSWER_PACKETS))
+        is_called = to_it > min(from_it, ANSWER_PACKETS * peers)
         sides = is_inside(address), not peer or is_inside(peer)
-        ends = {"src": peer_text, "dst": text} if peer_text else {"src" if from_it else "dst": text}
+        own, other = ("dst", "src") if is_called or (peer and to_it) else ("src", "dst")
+        ends = dict(sorted([(own, text), *([(other, peer_text)] if peer_text else [])], reverse=True))
         finding = Finding(
             id=finding_id(name, "contact", text, peer_text or "", "called" * is_called),
             kind="contact",
@@ -87,12 +89,10 @@ def _of_family(writer: Writer, section: Section, listed: Words) -> Iterator[Cont
 
     for (address, peer), packets in links.items():
         to_it, from_it = packets.sum(axis=1).tolist()
-        why = f"got {to_it:,} packets from {address_text(peer)}, to which it sent {from_it:,}"
-        if to_it:
-            yield contact(address, peer, packets, why)
+        why = f"got {to_it:,} packet{'s' * (to_it != 1)} from {address_text(peer)}, to which it sent {from_it:,}"
+        yield contact(address, peer, 1, packets, why)
     for at in np.flatnonzero(~has_few).tolist():
         why = f"sent {sent.packets[at, -1]:,} packets to {sent.degree[at, -1]:,} hosts, and got "
         why += f"{received.packets[at, -1]:,} from {callers[at]:,}" if callers[at] else "none"
-        yield contact(
-            packed(listed[at]), None, np.stack([received.packets[at, :-1], sent.packets[at, :-1]]), why
-        )
+        packets = np.stack([received.packets[at, :-1], sent.packets[at, :-1]])
+        yield contact(packed(listed[at]), None, int(all_peers[at]), packets, why)

@@ -86,6 +86,7 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
     is_recurring: bool = False  # It stands out in its day, but the address's history has the like.
     peer: bytes | None = None
     is_of_peer: bool = False  # `value` and `usual` are those of a transfer's peer.
+    busiest: tuple[int, int] = 0, 0  # What a prefix's busiest host has of `value`, and of `usual`.
 
     @property
     def group(self) -> Hashable:

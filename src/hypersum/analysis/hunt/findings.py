@@ -98,8 +98,8 @@ class Writer:
             address=address,
             peer=peer,
             hours=list(event.hours),
-            value=event.value,
-            baseline=event.usual,
+            value=event.value - event.busiest[0],
+            baseline=event.usual - event.busiest[1],
             why=why,
             # A silence has few packets to show in its own hours.
             command=self.drill(() if event.rule in ("silence", "beacon") else event.hours, **ends),
@@ -111,7 +111,8 @@ class Writer:
         )
 
     def _why(self, event: Event, peer: str | None) -> str:
-        value, usual, has_history = event.value, event.usual, len(self.history.views) > 1
+        value, usual = event.value - event.busiest[0], event.usual - event.busiest[1]
+        has_history = len(self.history.views) > 1
         when = "the day" if event.peak == WHOLE_DAY else f"hour {event.peak}"
         if event.rule == "beacon":
             why = f"sent {peer} a steady {value:,} packet{'s' * (value != 1)} an hour"
@@ -127,7 +128,8 @@ class Writer:
             if peer:
                 did = f"{'exchanged with' if event.manner == 'two-way' else 'sent'} {peer} {event.packets:,} "
                 did += f"packets{' each way' * (event.manner == 'two-way')} in {when}. "
-                did += f"{peer if event.is_of_peer else event.text} had {value:,} in all"
+                way = "had" if event.manner == "two-way" else "received" if event.is_of_peer else "sent"
+                did += f"{peer if event.is_of_peer else event.text} {way} {value:,} in all"
         elif event.is_prefix:
             did = f"its hosts sent on {value:,} {'new ' * (event.rule == 'new-peers')}links"
         else:
@@ -137,17 +139,21 @@ class Writer:
                 if event.by_destination
                 else f"reached {value:,} {new}destinations"
             )
+        did += " besides its busiest host's" * any(event.busiest)
         if event.rule == "thin":
             return f"{did} in {when}, with {event.packets / value:.1f} packets for each"
         if event.rule in ("new-peers", "new-neighbours"):
             when = f"{event.run + 1} days" if event.run else when
             return f"{did} in {when}, against at most {usual:,} in as long before"
+        frame = self.history.frame
+        alike = "like" if frame.like(0, frame.others(0)) else "earlier"
+        then = "on earlier days" if event.peak == WHOLE_DAY else f"at that time on {alike} days"
         if event.rule == "silence":
-            where = "at least {:,} at that time on like days" if has_history else "{:,} in its median hour"
+            where = "at least {:,} " + then if has_history else "{:,} in its median hour"
         elif not has_history or event.is_recurring:
             where = "{:,} in its quiet hours"
         else:
-            where = "{:,} on a like day" if event.manner == "carpet" else "at most {:,} on earlier days"
+            where = "{:,} on an earlier day" if event.manner == "carpet" else "at most {:,} " + then
         return f"{did}{'' if peer else f' in {when}'}, against {where.format(usual)}"
 
     def drill(self, hours: Sequence[int], **ends: str) -> str:

@@ -23,6 +23,7 @@ from hypersum.periods import WHOLE_DAY
 UNHEARD_OF = 0.25  # Stands for the bar of a class that earlier days lack, so such an event ranks high.
 STRAY_SHARE = 0.03  # Of a carpet's packets, at each side, that the named prefix may leave out.
 MAX_SILENT_CAUSES = 10  # So many of the largest silences are tried as the cause of the others.
+REPLY_TIMES = 100  # A victim's replies on one link have at most so many times what its sources average.
 MAX_NEIGHBOURS = 1000  # So many new ones are enough to tell the hours.
 _RULES = ("peers", "new-neighbours", "new-peers", "thin", "packets", "silence", "beacon")
 
@@ -73,10 +74,15 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
     carpets = [*named, *(event for event in bombed if event.bits == SUBNET.bits(len(event.address)))]
     floods = [event for event in kinds["flood"] if not event.is_prefix]
     floods = _unexplained(history, _outside(floods, carpets), carpets)
-    subnets = [e for e in (*kinds["scan"], *kinds["change"]) if e.is_prefix and not e.by_destination]
+    # The hosts of a swept subnet answer, which looks like a scan that they share.
+    alone = [event for event in kinds["scan"] if not event.is_prefix]
+    shared = [event for event in kinds["scan"] if event.is_prefix]
+    shared = _unexplained(history, shared, [event for event in (*alone, *scanners) if not event.is_prefix])
+    scans = sorted([*alone, *shared], key=lambda event: -event.score)
+    subnets = [*shared, *(e for e in kinds["change"] if e.is_prefix and not e.by_destination)]
     # A flood explains its reflectors and its victims' replies, but not a host that tries its neighbours.
-    lateral = _outside([e for e in kinds["scan"] if _is_internal(e)], [e for e in subnets if _is_internal(e)])
-    scans = _outside([event for event in kinds["scan"] if not _is_internal(event)], [*carpets, *subnets])
+    lateral = _outside([e for e in scans if _is_internal(e)], [e for e in shared if _is_internal(e)])
+    scans = _outside([event for event in scans if not _is_internal(event)], [*carpets, *subnets])
     scans += (event for event in lateral if event.is_stranger)  # A forged source may lie inside.
     scans = _unexplained(history, scans, [*carpets, *floods])
     scans += (event for event in lateral if not event.is_stranger)
@@ -232,14 +238,18 @@ def _transfers(events: Sequence[Event], floods: Sequence[Event], beacons: Sequen
         if beacon and event.packets <= 2 * (beacon.packets if event.peak == WHOLE_DAY else beacon.value):
             continue
         keys = ((prefix_range(end, bits)[0], bits) for end in ends for bits in lengths if bits <= event.bits)
-        if not any(
-            2 * len(set(event.hours) & set(flood.hours)) >= len(event.hours)
-            and event.packets * max(flood.hosts, 1)
-            <= SHARED_TIMES * flood.packets * (len(flood.hours) if event.peak == WHOLE_DAY else 1)
-            for key in keys
-            for flood in victims.get(key, ())
-        ):
+        if not any(_is_of_flood(event, flood) for key in keys for flood in victims.get(key, ())):
             yield event
+
+
+def _is_of_flood(transfer: Event, flood: Event) -> bool:
+    """Whether a transfer, one of whose ends was flooded, may be the flood's packets or the replies."""
+    if 2 * len(set(transfer.hours) & set(flood.hours)) < len(transfer.hours):
+        return False
+    packets = flood.packets * (len(flood.hours) if transfer.peak == WHOLE_DAY else 1)
+    if transfer.address == flood.address and transfer.manner != "two-way" and flood.rule in PEER_RULES:
+        return transfer.packets * flood.links <= REPLY_TIMES * packets  # A crowd must not cover an upload.
+    return transfer.packets * max(flood.hosts, 1) <= SHARED_TIMES * packets
 
 
 def _among_neighbours(history: History, event: Event) -> Event | None:

@@ -213,6 +213,8 @@ class _Rows:
                 continue
             hours = hours or hours_of(own[measure] > 0)
             more = {name: column[at].item() for name, column in columns.items()}
+            if self._lengths != HOST and not manner:
+                more["busiest"] = int(own[top, peak]), int(before[top])
             yield self._event(
                 rule, day, at, hours, peak, value, usual, found.score[:, at].max(), manner, **more
             )

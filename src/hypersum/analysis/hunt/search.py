@@ -73,19 +73,21 @@ def hunt(
     most: int = MAX_FINDINGS,
     narrowed: Sequence[str] | None = None,
     on_note: Note = lambda _: None,
+    on_lack: Note = lambda _: None,
     on_baseline: Note = lambda _: None,
 ) -> list[Finding]:
     """Return the findings that touch the view's hours, most notable first.
 
     Without `recurring`, those that are no news are only counted. The findings' commands repeat the
     view's taps and filter, for which `narrowed` may give the words. `on_note` is told why findings may
-    be missing or wrong, and `on_baseline` what was compared, what was lacking and what was left out.
+    be missing or wrong, `on_lack` what would make them better, and `on_baseline` what was compared
+    and what was left out.
     """
     hours, on_note, site = set(view.selection.hours), cache(on_note), site or Site()  # Each note once.
     narrowed = _options_of(view.selection.filter, on_note) if narrowed is None else narrowed
     view = view.where(hours=tuple(HOURS), rollup=Rollup(), min_packets=1)
     published = [info.day for info in view.source.days()] if baseline_days else []
-    search = _Search(site, hours, recurring, most, on_note, on_baseline)
+    search = _Search(site, hours, recurring, most, on_note, on_lack, on_baseline)
     found: dict[str, Ranked] = {}
     for day in sorted(view.selection.days):
         earlier = _baseline(day, published, baseline_days)
@@ -103,11 +105,12 @@ def hunt(
         for tier, finding in search.day(own, opened, [*narrowed, *taps]):
             if (first := found.get(finding.id)) and first[1].day != day:
                 why = f"{first[1].why}; it went on in hours {hours_text(finding.hours)} of {day}"
-                found[finding.id] = first[0], replace(first[1], why=why)
+                score = max(first[1].score, finding.score)  # Most of it may have come after midnight.
+                found[finding.id] = first[0], replace(first[1], why=why, score=score)
             else:
                 found[finding.id if not first else f"{finding.id} {len(found)}"] = tier, finding
     if site.home is None:
-        on_baseline("without --home, findings have no direction, and only private addresses count as inside")
+        on_lack("without --home, findings have no direction, and only private addresses count as inside")
     return [finding for _, finding in sorted(found.values(), key=_rank)]
 
 
@@ -135,6 +138,7 @@ class _Search:
     lists_recurring: bool
     most: int
     on_note: Note
+    on_lack: Note
     on_baseline: Note
 
     def day(self, view: View, past: View, narrowed: Sequence[str]) -> list[Ranked]:
@@ -196,6 +200,8 @@ class _Search:
             # About one false alarm a day if every cell of an hour were a candidate. Few are.
             beacon_chance=1 / min(max(fewest_cells, 10**5), 10**8),
         )
+        if earlier:
+            self._say_unlike(day, frame)
         history = History([view, *(past.where(days=(old,)) for old in earlier)], frame)
         writer = Writer(history, [*options, *narrowed], has_home=self.site.home is not None)
         yield from self._incidents(
@@ -249,14 +255,19 @@ class _Search:
         self.on_baseline(f"{day}: compared hour with hour, and with {compared}")
         if small:
             names = ", ".join(sorted(small))
-            self.on_baseline(
-                f"{day}: {names} had under 1/{FULL_SHARE} of its traffic, too little for a baseline"
-            )
+            self.on_lack(f"{day}: {names} had under 1/{FULL_SHARE} of its traffic, too little for a baseline")
         if len(earlier) < MIN_DAYS:
             lacking = "what is common here" if earlier else "what is new from what is a habit"
-            self.on_baseline(
-                f"{day}: it takes {MIN_DAYS if earlier else 'some'} earlier days to tell {lacking}"
-            )
+            self.on_lack(f"{day}: it takes {MIN_DAYS if earlier else 'some'} earlier days to tell {lacking}")
+
+    def _say_unlike(self, day: str, frame: Frame) -> None:
+        """Name the kind of day, or the hours, that no earlier day can speak for."""
+        if not (like := frame.like(0, frame.others(0))):
+            kind = "a weekend day" if frame.days[0].is_weekend else "a working day"
+            self.on_lack(f"{day}: no earlier day is {kind} too, so its routine may look new")
+        elif unheard := set(frame.days[0].heard).difference(*(frame.days[old].heard for old in like)):
+            hours = hours_text(sorted(unheard))
+            self.on_lack(f"{day}: no like day has hours {hours}, so their routine may look new")
 
 
 def _progress(manifest: Manifest) -> tuple[int, int]:

@@ -44,7 +44,7 @@ const item = (state, { kind, address, peer, hours, hours_text, recurring, direct
   h("li", {},
     h("span", { class: `badge ${kind}` }, kind), " ",
     kind === "quiet-tap" ? h("a", { href: href({ view: "filling", ...scope(state), version: null }) }, address) : addressLink(state, address),
-    peer && [" → ", addressLink(state, peer)], " ",
+    peer && [kind === "contact" ? " ↔ " : " → ", addressLink(state, peer)], " ",
     h("span", { class: "when" }, `hour${hours.length === 1 ? "" : "s"} ${hours_text}`, direction && ` · ${direction}`, recurring && " · recurring"),
     h("p", {}, why),
     h("code", {}, command));

@@ -1,0 +1,105 @@
+"""One incident neither hides nor multiplies another, and a hunt says truly what it went by."""
+
+import numpy as np
+import pytest
+
+import hypersum
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.hunt.site import Site
+from hypersum.periods import HOURS
+from tests.analysis.stores import publish
+from tests.analysis.test_follow import DAY, USUAL
+from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, named, news, store_of
+
+
+def on_the_last_day(talks, days=DAYS):
+    return store_of(lambda day, hour: talks.get(hour, []) * (day == days[-1]), days)
+
+
+@pytest.mark.parametrize("days", [DAYS[-1:], DAYS])
+@pytest.mark.parametrize("scanner", ["10.2.0.1", "192.0.2.9"])
+def test_the_subnets_that_answer_a_sweep_are_no_scanners(days, scanner):
+    swept = ip("10.64.0.0") + np.arange(2048)
+    store = on_the_last_day({9: [cells(scanner, swept, 1), cells(swept[::2], scanner, 1)]}, days)
+    assert named(news(store, site=HOME)) == [("scan", scanner)]
+
+
+@pytest.mark.parametrize("sources", [5000, 100_000])
+def test_a_flood_does_not_cover_its_victim_s_upload(sources):
+    forged = (40 << 24) + 4099 * np.arange(sources)
+    upload = [cells("10.1.1.80", "192.0.2.96", 20_000), cells("192.0.2.96", "10.1.1.80", 1000)]
+    store = on_the_last_day({9: [cells(forged, "10.1.1.80", 1), *upload]})
+    assert named(news(store, site=HOME)) == [("flood", "10.1.1.80"), ("transfer", "10.1.1.80", "192.0.2.96")]
+
+
+def test_long_replies_to_a_flood_are_no_transfers():
+    bots = (40 << 24) + 65537 * np.arange(200)
+    store = on_the_last_day({9: [cells(bots, "10.1.1.80", 3000), cells("10.1.1.80", bots, 6000)]})
+    assert [f.address for f in news(store, site=HOME)] == ["10.1.1.80"]
+
+
+def test_a_subnet_s_rise_in_packets_does_not_hide_a_sweep_from_it():
+    def traffic(day, hour):
+        is_due = (day, hour) == (DAYS[-1], 9)
+        for server in range(1, 6):
+            yield cells(f"10.0.0.{server}", ip("10.1.0.0") + np.arange(90), (20 + hour) * (1 + 9 * is_due))
+        yield from [cells("10.0.0.6", ip("10.30.0.0") + np.arange(150), 1)] * is_due
+
+    assert ("scan", "10.0.0.6") in named(news(store_of(traffic), site=HOME))
+
+
+def test_a_listed_address_that_many_hosts_call_ranks_first_and_every_host_that_it_reaches_is_named():
+    hosts = ip("10.1.0.1") + np.arange(40)
+    talks = [cells(hosts, "192.0.2.1", 30), cells("192.0.2.1", hosts, 40)]
+    talks += cells("192.0.2.2", hosts, 3), cells(hosts[:5], "192.0.2.2", 5)  # A scanner, and a few answers.
+    talks += cells("192.0.2.3", hosts[:2], 1), cells(hosts[:1], "192.0.2.3", 1)
+    found = news(on_the_last_day({9: talks}), site=Site(HOME.home, watch=Addresses.parse(["192.0.2.0/24"])))
+    assert [(f.address, f.peer, f.direction, f.command.split(" --hour")[0][26:]) for f in found] == [
+        ("192.0.2.1", None, "outbound", "--dst 192.0.2.1"),
+        ("192.0.2.2", None, "inbound", "--src 192.0.2.2"),
+        ("192.0.2.3", "10.1.0.1", "inbound", "--dst 192.0.2.3 --src 10.1.0.1"),
+        ("192.0.2.3", "10.1.0.2", "inbound", "--dst 10.1.0.2 --src 192.0.2.3"),
+    ]
+
+
+def test_in_a_range_an_incident_ranks_by_its_strongest_day():
+    def traffic(day, hour):
+        size = {(DAYS[-2], 23): 200, (DAYS[-1], 0): 20_000}.get((day, hour), 0)
+        yield cells("10.2.0.1", ip("20.0.0.0") + 256 * (1000 * hour + np.arange(size)), 1)
+        yield from [cells("10.3.0.1", ip("30.0.0.0") + 256 * np.arange(2000), 1)] * (size == 200)
+
+    assert [f.address for f in news(store_of(traffic), "..".join(DAYS[-2:]))] == ["10.2.0.1", "10.3.0.1"]
+
+
+@pytest.mark.parametrize(("days", "alike"), [(DAYS, "like"), (DAYS[2:], "earlier")])
+def test_a_finding_says_what_it_was_compared_with_and_a_note_that_no_day_is_like(days, alike):
+    store, notes = on_the_last_day({3: [cells("10.9.0.1", "10.8.0.1", 90_000)]}, days), []
+    (found,) = news(store, site=HOME, on_lack=notes.append)
+    assert found.why.endswith(f"in all, against at most {found.baseline:,} at that time on {alike} days")
+    lack = f"{DAYS[-1]}: no earlier day is a weekend day too, so its routine may look new"
+    assert notes == [lack] * (alike == "earlier")
+
+
+def test_a_subnet_s_figures_leave_out_its_busiest_host_whatever_that_did_before():
+    def traffic(day, hour):
+        yield cells("10.0.0.1", "10.1.0.1", 500 if day == DAYS[0] else 9000 + hour**2)
+        each = 600 if (day, hour) == (DAYS[-2], 9) else 50
+        yield cells(ip("10.0.0.2") + np.arange(20), ip("10.2.0.1") + 65536 * np.arange(20), each)
+
+    (found,) = news(store_of(traffic, DAYS[:-1]), DAYS[-2])
+    assert (found.address, found.value, found.baseline) == ("10.0.0.0/24", 12_000, 1000)
+    assert "12,000 packets besides its busiest host's in hour 9, against at most 1,000" in found.why
+
+
+def test_a_note_names_the_hours_that_no_like_day_has():
+    store, notes = store_of(lambda *_: [], DAYS[4:5]), []
+    store.publish(DAYS[3], {hour: [cells("10.9.0.1", "10.8.0.1", 4000 + hour**2)] for hour in HOURS[9:]})
+    news(store, DAYS[4], on_lack=notes.append)
+    assert f"{DAYS[4]}: no like day has hours 0-8, so their routine may look new" in notes
+
+
+def test_python_warns_of_what_it_lacks(tmp_path):
+    day = hypersum.open(publish(tmp_path, USUAL)).day(DAY)
+    with pytest.warns(UserWarning, match="without --home|earlier days to tell") as caught:
+        day.hunt(0)
+    assert len(caught) == 2
