@@ -88,3 +88,14 @@ Not mended:
 - Scans of 2,000 by a host that is not its subnet's busiest can also be that subnet's `change`. Occasional.
 - A watched scanner with over ten peers ranks last even if one of them talks back at some length, and that host isn't named. Rare.
 - A `--known` file whose heading has the columns in another order is refused as if `kind` were a kind. The message gives the right order.
+
+The tester also checked the tests that changed with the rules. None is a fault test.
+
+| Change | Verdict |
+| --- | --- |
+| [R15](bugs/R15.md)'s script gives way to `test_a_small_scan_does_not_hide_a_transfer_from_its_subnet` and the test after it | As strict. The first demands the exact list, with the sender. The second is unchanged. On the script's own input, `hunt` gives just the transfer, both scans and the silence |
+| [J12](bugs/J12.md)'s event lasts three hours in place of all day | Looser, since the input changed too. On the old input nothing is listed, even with `--all`. That follows the documented rules, and a test now holds that input to them |
+| A scan of all the days is `recurring`, with one day's value; a lasting transfer is no longer listed after a week | The documented rules. Such a scan now needs `--all` |
+| The lasting scan has 360 destinations a day in place of 1,440 | Another input, as only a scan of under 400 a day stays news. It also demands the `id` and `since` |
+| `transfer` or `beacon` for one link, a carpet's peak hour, real weekdays, the console's button | The documented rules, as strict |
+| The test of the survey's sampling is deleted | Fair. The sampling is gone |

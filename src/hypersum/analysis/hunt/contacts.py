@@ -89,8 +89,8 @@ def _of_family(writer: Writer, section: Section, listed: Words) -> Iterator[Cont
 
     for (address, peer), packets in links.items():
         to_it, from_it = packets.sum(axis=1).tolist()
-        why = f"got {to_it:,} packet{'s' * (to_it != 1)} from {address_text(peer)}, to which it sent {from_it:,}"
-        yield contact(address, peer, 1, packets, why)
+        why = f"got {to_it:,} packet{'s' * (to_it != 1)} from {address_text(peer)}"
+        yield contact(address, peer, 1, packets, f"{why}, to which it sent {from_it:,}")
     for at in np.flatnonzero(~has_few).tolist():
         why = f"sent {sent.packets[at, -1]:,} packets to {sent.degree[at, -1]:,} hosts, and got "
         why += f"{received.packets[at, -1]:,} from {callers[at]:,}" if callers[at] else "none"
