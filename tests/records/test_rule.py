@@ -25,7 +25,7 @@ from hypersum.store.journal import Batch, Journal
 from hypersum.work.gathering import CapturesMissing, gather
 from hypersum.work.intake import admit
 from hypersum.work.round import write_lists
-from tests.records.model import DAYS, MemoryCatalog, MemoryPieces, common, oracle, packets_of, parent_after
+from tests.records.model import DAYS, MemoryCatalog, MemoryPieces, oracle, packets_of, parent_after
 
 
 class World:
@@ -84,11 +84,7 @@ class World:
             raise
         except Refused:
             expired = any(day.expired for day in self.index.days.values())
-            others = [*self.pieces.contents.values(), *(one for one, _, _ in self.acknowledged)]
-            parts_at_an_end = any(
-                0 < common(packets, one) == min(len(packets), len(one)) - 1 for one in others
-            )
-            assert self.pieces.lost or expired or parts_at_an_end, "every comparison can be made"
+            assert self.pieces.lost or expired, "nothing is gone, so every comparison can be made"
             return
         self.acknowledged.append((packets, parent_after(packets, parent), {day for day, _ in packets}))
         for day in {day for day, _ in packets[first:]}:

@@ -9,12 +9,14 @@ for which a node reads the captures. See journal/shared-packets.md.
 
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
+from itertools import groupby
 
 from msgspec import Struct
 
 from hypersum.capture.census import SHARED_START, PieceCensus
 from hypersum.capture.sample import MARK, US, Mark, Sample, read_marks
 from hypersum.errors import Refused
+from hypersum.periods import DAY_S, start_s
 from hypersum.plan.ledger import ROTATION_S
 from hypersum.plan.receipt import Receipt, Segment
 
@@ -140,14 +142,25 @@ def _days(receipt: Receipt) -> set[str]:
     return {*receipt.segment.days, *receipt.other_days, *dict(parent.days if parent else ())}
 
 
+def _are_days_apart(one: Receipt, other: Receipt) -> bool:
+    """Whether some run of consecutive days has packets of only one of two files.
+
+    It isn't so if the longer file merely goes on past midnight.
+    """
+    ours, theirs = ({start_s(day) // DAY_S for day in _days(receipt)} for receipt in (one, other))
+    runs = groupby(enumerate(sorted(ours | theirs)), lambda pair: pair[1] - pair[0])
+    days_of_runs = ({day for _, day in run} for _, run in runs)
+    return any(days.isdisjoint(ours) or days.isdisjoint(theirs) for days in days_of_runs)
+
+
 def searches(new: Receipt, earlier: Receipt, shared: int) -> list[Search]:
     """Return what is left to find out before a `new` receipt is added beside an `earlier` one.
 
     The two begin with the same `shared` packets. Raises Refused if the samples show that they share others.
     """
     own, other = new.segment, earlier.segment
-    # The last packet of one may differ because a cut has spoiled it, but that moves it to no other day.
-    if shared and shared + 1 == min(own.end, other.end) and _days(new) != _days(earlier):
+    # The last packet of one may differ because a cut has spoiled it, but only a conversion moves it by days.
+    if shared and shared + 1 == min(own.end, other.end) and _are_days_apart(new, earlier):
         raise refusal(other)
     if not new.hours:
         return []
