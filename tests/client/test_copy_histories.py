@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import pytest
 
-from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
+from hypersum.capture.census import COUNTING_RULE, SHARED_START, TRUSTING_RULE
 from hypersum.errors import ChainEnded, Refused
 from hypersum.periods import start_s
 from tests.build.test_copies import NG
@@ -20,6 +20,7 @@ from tests.client.copies import DAYS, UNTIMED_DAY, edited, with_days
 pytestmark = pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
 
 COUNT, GREETINGS, FORK = 400, 5, 250
+SHARE = 3 / 4
 SEEDS = 15  # For each kind of tap.
 LENGTHS = 60, 120, 200, 300, COUNT
 FRAMES = [p.frame for p in wire.traffic(4 * COUNT) if p.pair[0] != "unaddressed"]
@@ -60,6 +61,33 @@ class File(NamedTuple):
         ticks = self.tap.first_tick + n * (per_s // 181 + 37 * self.boot)
         return NG.packet(second * per_s + ticks, self.frame(n))
 
+    def has_too_little_of(self, other):
+        """Whether a fork in another form is within a stated limit, and counts twice.
+
+        It is so if they have under three quarters in common, leaving out a beginning that counts once.
+        """
+        changed = [0] if self.tap.bits else [*self.tap.untimed, *self.tap.impossible]
+        if (
+            not changed
+            or self.boot != other.boot
+            or {self.fork, other.fork} != {FORK, COUNT}
+            or self.forms == other.forms
+        ):
+            return False
+        shared = changed[0] if changed[0] >= SHARED_START else 0
+        return FORK - shared < SHARE * (min(self.end, other.end) - shared)
+
+    def may_repeat(self, other):
+        """Whether it is another form of the other's packets, or has their headers and times after a fork."""
+        if self.boot != other.boot:
+            return False
+        if other.fork == GREETINGS:
+            return self.tap.is_steady or self.fork == FORK < self.end
+        return self.forms != other.forms or (self.tap.is_steady and self.fork != other.fork)
+
+    def is_in_1970(self):
+        return any(n < self.end for n in (*self.tap.unset, *(self.tap.untimed if self.forms else ())))
+
     def frames(self, end=COUNT):
         return Counter(map(self.frame, range(min(end, self.end))))
 
@@ -85,15 +113,17 @@ async def refusal_of(days, file, rule=COUNTING_RULE):
     return ""
 
 
-async def check_once(days, boots, tap):
+async def check_once(days, boots, tap, spoiled=()):
+    """The `spoiled` frames may count twice."""
     held = await days.packets()
     assert held == await days.packets(backwards=True)
+    held -= Counter(spoiled)
     greetings = File(tap).frames(GREETINGS)
     assert all(count <= (boots if frame in greetings else 1) for frame, count in held.items()), "repeated"
 
 
 async def history(days, tap, rng, story):
-    boots, parent, is_whole, has_copy = set(), None, True, False
+    boots, parent, is_whole, has_copy, sent = set(), None, True, False, []
     forms = [(), (), ("pcap",), ("pcapng",), ("pcapng", "pcapng")]
     kinds = rng.choices(["send"] * 6 + ["append", "append", "delete", "delete", "let go"], k=7)
     if rng.random() < 0.3:  # A watcher begins, perhaps beside a tap that sees the same first packets.
@@ -102,6 +132,7 @@ async def history(days, tap, rng, story):
             story.append("beside")
             assert not await refusal_of(days, File(tap, fork=GREETINGS))
             boots.add("beside")
+            sent.append(File(tap, fork=GREETINGS))
     for step, kind in enumerate(kinds):
         if kind == "delete":
             story.append(day := rng.choice([UNTIMED_DAY, *DAYS]))
@@ -114,6 +145,8 @@ async def history(days, tap, rng, story):
             parent = parent if parent and parent.packets < COUNT else None
             first = parent.packets if parent else 0
             story.append(("append", end := min(COUNT, max(first, 100) + rng.choice([10, 90]))))
+            if any(map(File(tap, end).has_too_little_of, sent)):
+                continue
             boots.add(0)
             try:
                 parent = await days.send(data_of(File(tap, end), first), parent)
@@ -126,22 +159,25 @@ async def history(days, tap, rng, story):
                 parent = None
             else:
                 assert await days.packets() >= File(tap, end).frames()
+                sent.append(File(tap, end))
         else:
             boot = int(rng.random() < 0.2)
             file = File(tap, rng.choice(LENGTHS), rng.choice(forms), boot)
-            # Two forms that part after 250 of 400 packets have too few in common to be called copies.
-            if not boot and rng.random() < 0.15 and not (tap.bits or tap.untimed or tap.impossible):
-                file = file._replace(fork=FORK)
-            has_copy |= bool(file.forms) and not boot
+            file = file._replace(fork=FORK) if not boot and rng.random() < 0.15 else file
             # Release 0.5.0 took no sample, so a deletion leaves nothing of its packets in the deleted day.
             is_old = not (step or tap.impossible) and rng.random() < 0.3
+            if any(map(file.has_too_little_of, sent)):
+                continue
+            has_copy |= bool(file.forms) and not boot
             story.append((*file[1:], is_old))
             story.append(refusal := await refusal_of(days, file, TRUSTING_RULE if is_old else COUNTING_RULE))
-            # Boots meet in 1970, and a capture that has gone can't be read to tell them apart.
-            if boot not in boots and not (
-                days.gone and (tap.unset or (tap.untimed and has_copy) or file.end < 100)
-            ):
-                assert not refusal, "a sound file is refused"
+            if "no longer kept" in refusal:
+                # Two boots meet only in 1970.
+                meets = any(one.boot == boot or (one.is_in_1970() and file.is_in_1970()) for one in sent)
+                assert days.gone and meets, "a sound file is refused"
+            elif refusal:
+                assert any(map(file.may_repeat, sent)), "a sound file is refused"
+            sent += [] if refusal else [file]
             boots.add(boot)
         await check_once(days, len(boots), tap)
 
@@ -329,6 +365,11 @@ def test_an_append_does_not_go_on_into_a_day_that_has_a_dated_copy(untimed):
 
 def test_a_true_fork_at_the_last_packet_of_a_file_that_has_gone_is_taken():
     assert not story(File(Tap(), FORK + 1), None, File(Tap(), fork=FORK))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_copy_whose_last_packet_is_spoiled_is_taken_with_a_file_that_goes_on_past_midnight(order):
+    assert not story(*[File(Tap(), 151, fork=150), File(Tap())][::order])
 
 
 @pytest.mark.parametrize("mishap", [DAYS[0], File(Tap(20, is_steady=True), 300, fork=FORK)])

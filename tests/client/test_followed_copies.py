@@ -36,7 +36,9 @@ def offsets(file):
 
 class Watcher:
     def __init__(self, days, file):
-        self.days, self.file, self.parent, self.restarts = days, file, None, 0
+        self.days, self.file, self.parent = days, file, None
+        self.restarts, self.refusals = [], []  # The packets of each append that ended a chain; the messages.
+        self.spoiled = set()  # Frames that may count twice.
 
     async def follow(self, *ends):
         for end in ends:
@@ -46,13 +48,13 @@ class Watcher:
             try:
                 self.parent = await self.days.send(data[: at[0]] + data[at[first] : at[end]], parent)
             except ChainEnded:
-                self.restarts += 1
+                self.restarts.append(range(first, end))
                 await self.follow(end)
-            except Refused:
-                pass
+            except Refused as refusal:
+                self.refusals.append(str(refusal))
             else:
                 assert await self.days.packets() >= self.file.frames(end), "it lacks acknowledged packets"
-            await check_once(self.days, 1, self.file.tap)
+            await check_once(self.days, 1, self.file.tap, self.spoiled)
 
 
 def story(*steps):
@@ -187,17 +189,21 @@ def test_any_two_watchers_count_each_packet_once(tap):
         steps.append(forms)
         for at in turns:
             steps.append((at, end := ends[at].pop(0)))
-            # A stated limit: an upload ends with the first changed packet, and no day shows the difference.
-            if end - 1 in tap.untimed[:1] and (tap.unset or (not is_whole and end == 182)):
-                continue
+            # A stated limit: an upload ends with the first packet that the other form has changed.
+            if end - 1 in tap.untimed[:1] and bool(forms[0]) != bool(forms[1]):
+                for watcher in watchers:
+                    watcher.spoiled.add(File(tap).frame(end - 1))
             await watchers[at].follow(end)
             if rng.random() < 0.25:
                 steps.append(day := rng.choice([UNTIMED_DAY, *DAYS]))
                 await days.forget(day)
                 is_whole = False
-        # A copy dates some packets far from the others, and an append of only such is sent with its file.
-        if is_whole and forms[0] == forms[1] and not (forms[0] and (tap.untimed or tap.impossible)):
-            assert not any(one.restarts for one in watchers), "a sound chain ends"
+        if forms[0] == forms[1]:
+            assert not any(one.refusals for one in watchers), "a sound file is refused"
+        # A copy dates some packets days away. An append with none near the one before it ends the chain.
+        far = {*tap.untimed, *tap.impossible} if forms[0] else set()
+        for part in (part for one in watchers for part in one.restarts if is_whole and forms[0] == forms[1]):
+            assert all((n in far) != (part.start - 1 in far) for n in part), "a sound chain ends"
 
     for seed in range(SEEDS):
         steps = []

@@ -98,6 +98,7 @@ def test_a_day_has_each_packet_of_the_longest_form_that_it_took_once(name):
     async def scenario(days):
         rng, longest, parent, story = random.Random(seed), 0, None, [seed]
         rule = rng.choice([COUNTING_RULE, COUNTING_RULE, TRUSTING_RULE])
+        taken = set()  # Whether each was a copy, and its length.
         for _ in range(5):
             kind = rng.choice(["append", "append", "pcap", 0, 0, 1, 1, 2, 3])
             end = (parent.packets if parent else 100) + rng.choice([1, 45, 900])
@@ -111,12 +112,19 @@ def test_a_day_has_each_packet_of_the_longest_form_that_it_took_once(name):
                 else:
                     await days.send(copy_of(name, 0 if kind == "pcap" else kind, end), rule=rule)
                 longest = max(longest, end)
+                taken.add((kind not in ("append", 0), end))
             except Refused as refusal:
                 story.append(str(refusal))
                 assert "--separate" in story[-1], story
+                is_sound = kind in ("append", 0) and not any(is_copy for is_copy, _ in taken)
+                assert not is_sound, story
             # A file that ends with the one frame that a copy changes passes for one that a cut has spoiled.
-            is_spoiled = name == "CAN late" and any(step[1] == 1001 for step in story[1:])
-            assert days.total in (longest, longest + is_spoiled), story
+            is_spoiled = (
+                name == "CAN late"
+                and (False, 1001) in taken
+                and any(copy and end > 1000 for copy, end in taken)
+            )
+            assert days.total == longest + is_spoiled, story
             rule = COUNTING_RULE
 
     for seed in range(25):  # noqa: B007

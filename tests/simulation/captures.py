@@ -5,6 +5,8 @@ A fork begins like another stream, as a copy does whose end a power cut has spoi
 """
 
 import random
+import struct
+from bisect import bisect_right
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -20,6 +22,8 @@ from tests.faults.captures import FILE_HEADER, SCANNER, SERVER, UNADDRESSED, WRA
 from tests.simulation.loop import DAY
 
 SHARED_START = 100
+SHARE, SAMPLE = 3 / 4, 64  # See docs/captures.md#shared-packets.
+SAMPLING_ERROR = 0.15  # Three standard deviations of a share that a sample estimates.
 FORMS = (
     *[bytes] * 3,
     *map(WRAPPERS.get, (".gz", ".zst", ".xz")),
@@ -73,18 +77,33 @@ class File:
     def days(self):
         return sorted({packet.day for packet in self.packets})
 
+    @cached_property
+    def times_us(self):
+        heads = (struct.unpack_from("<II", packet.record) for packet in self.packets)
+        return [second * 10**6 + micros for second, micros in heads]
+
     def meets(self, other):
-        """Whether they cover some of the same time. Each has a packet a second."""
-        return self.start_s < other.start_s + len(other.packets) and other.start_s < self.start_s + len(
-            self.packets
-        )
+        """Whether they cover some of the same time."""
+        return self.times_us[0] <= other.times_us[-1] and other.times_us[0] <= self.times_us[-1]
+
+    def may_repeat(self, other):
+        return self._repeated(other) >= SHARE - self._error(other)
 
     def repeats(self, other):
-        """Whether they part after a beginning that would count twice, or at an end and in other days."""
+        """Whether only one of the two may count. An overlap of up to 2 s may go unseen, as the docs say."""
+        is_brief = min(self.times_us[-1], other.times_us[-1]) - self.times_us[0] <= 2 * 10**6
+        return not is_brief and self._repeated(other) >= SHARE + self._error(other)
+
+    def _error(self, other):
+        return SAMPLING_ERROR * (max(len(self.packets), len(other.packets)) >= SAMPLE)
+
+    def _repeated(self, other):
+        """Return the share of one's packets, in the time that both cover, which would count in both."""
         shared = sum(a == b for a, b in zip(self.packets, other.packets, strict=False))
-        shorter = min(len(self.packets), len(other.packets))
-        is_most = shorter / 2 <= shared < min(100, shorter)
-        return is_most or (0 < shared == shorter - 1 and self.days != other.days)
+        if not 0 < shared < min(SHARED_START, len(self.packets), len(other.packets)):
+            return 0
+        end_us = min(self.times_us[-1], other.times_us[-1])
+        return shared / min(bisect_right(file.times_us, end_us) for file in (self, other))
 
 
 def _pair(rng):
@@ -145,12 +164,19 @@ def draw_forks(count):
     return list({file.name: file for file in files}.values())
 
 
+def longest(files, day):
+    """Return a day's files, without those that are the beginning of another."""
+    own = {file.records: file for file in files if day in file.days}
+    return [
+        file for data, file in own.items() if not any(one != data and one.startswith(data) for one in own)
+    ]
+
+
 def truth(files, day):
     """Return each period's matrix as a dictionary, by the words of the counting rule."""
-    own, added = {file.records: file for file in files if day in file.days}, {}
-    for records, file in own.items():
-        if not any(other != records and other.startswith(records) for other in own):
-            added |= file.by_identity
+    added = {}
+    for file in longest(files, day):
+        added |= file.by_identity
     matrices = defaultdict(Counter)
     for packet in added.values():
         for period in (packet.hour, periods.WHOLE_DAY) if packet.day == day else ():

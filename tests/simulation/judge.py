@@ -4,7 +4,9 @@ It remembers all that was ever written, so a disk that a fault takes is never bl
 """
 
 import asyncio
+import re
 from collections import Counter, defaultdict
+from itertools import combinations
 
 import xxhash
 
@@ -15,7 +17,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.manifest import Page
 from hypersum.store import layout
 from tests.matrix.oracle import summed
-from tests.simulation.captures import truth
+from tests.simulation.captures import longest, truth
 from tests.simulation.copies import Copies, Thing
 
 BY_SOURCE = 2  # Keys with a higher first byte are the same cells by destination.
@@ -38,6 +40,7 @@ class Judge:
         self.days, self.ledgers = {}, {}
         self._stored, self._files = stored, {file.name: file for file in files}
         self._deleted, self._snapshots, self._versions, self._named = set(), {}, {}, {}
+        self._taken, self._names = {}, defaultdict(set)  # By id: each receipt that there has been.
         self._reports = defaultdict(lambda: {(0, 0)})
         stored.on_commit = self._committed
 
@@ -101,6 +104,9 @@ class Judge:
             before, had = self.day(name), self.receipts(name)
             # New dictionaries, so that a client can keep the ones from the start of its call.
             self.days, self.ledgers = self.days | {name: day}, self.ledgers | {name: self._read_ledger(day)}
+            for receipt in filter(lambda receipt: receipt.name, self.receipts(name)):
+                self._taken[receipt.id] = receipt
+                self._names[receipt.id].add(receipt.name)
             for snapshot in day.snapshots:
                 if snapshot.manifest not in self._snapshots:
                     self._check_snapshot(name, snapshot)
@@ -151,6 +157,8 @@ class Judge:
         self._check_listed(name, listed, snapshot.cutoff)
         self.require(not (snapshot.version and manifest.left_out), "P5", f"{name} is published with a gap")
         files = self.files_of(r for n, r in enumerate(listed, 1) if n not in manifest.left_out)
+        for one, other in combinations(longest(files, name), 2):
+            self.require(not one.repeats(other), "P2", f"{one.name} repeats {other.name}, and both count")
         matrices = truth(files, name)
         packets = sum(count for key, count in matrices.get(WHOLE_DAY, {}).items() if key[0] <= BY_SOURCE)
         stated = manifest.periods[WHOLE_DAY].packets if manifest.periods else 0
@@ -217,18 +225,21 @@ class Judge:
                     self.require(lost is None, "P1", f"{thing.blobs[0]} wouldn't survive {lost}")
                 self.tally["files of several stripes"] += len(stored.stripes) > 1
 
-    def sendable(self):
-        return self._files.values()
-
     def on_refusal(self, file, error):
-        """A file may be refused only for a gone one of its time, or for one that it would partly repeat."""
+        """A refusal names a receipt that a day has had, and what it says of that one must be true."""
         self.tally["refusals"] += 1
-        if "no longer kept" in str(error):
-            gone = (self._files[name] for name in self.unkept & self._files.keys())
-            self.require(any(file.meets(other) for other in gone), "P1", error)
+        text, named = str(error), re.search(r"\(receipt (\w+)\)", str(error))
+        if not named or named[1] not in self._taken:
+            return self.require(False, "P1", error)
+        (other,) = self.files_of([self._taken[named[1]]])
+        is_gone = "no longer kept" in text and not self.unkept.isdisjoint(self._names[named[1]])
+        if "starts like" in text:
+            is_due = is_gone and other.packets[0] == file.packets[0]
+        elif "covers the same time as" in text:
+            is_due = is_gone and file.meets(other)
         else:
-            repeats = any(file.repeats(other) for other in self.sendable())
-            self.require(repeats and "shares packets" in str(error), "P1", error)
+            is_due = "shares packets" in text and file.may_repeat(other)
+        self.require(is_due, "P1", error)
 
     def on_published(self, name, acknowledged):
         """A publication has been reported, which was asked for after these files were acknowledged."""

@@ -35,11 +35,6 @@ class LiveJudge(RestoreJudge):
     def files_of(self, receipts):
         return [File("", self._files[r.name].packets[: r.segment.end]) for r in receipts if r.name]
 
-    def sendable(self):
-        return (
-            File("", one.packets[: at + 1]) for one in self._files.values() for at in range(len(one.packets))
-        )
-
     def _check_receipts(self, name, had):
         self.require(len(had) <= len(self.receipts(name)), "P1", f"{name} has lost receipts")
 

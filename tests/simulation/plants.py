@@ -43,6 +43,14 @@ def _shared_start_counted_again():
     return [patch("hypersum.plan.ledger.SHARED_START", 10**6)]
 
 
+def _shared_packets_counted_again():
+    return [patch.object(Ledger, "at_same_time", lambda *_: [])]
+
+
+def _sound_fork_refused():
+    return [patch("hypersum.plan.sharing.SHARE", 1 / 2)]
+
+
 def _answer_before_journal():
     return [patch.object(Journal, "secure", lambda journal: journal._commits.flush())]
 
@@ -159,6 +167,6 @@ PLANTS = {
         *(_acknowledgement_before_commit, _answer_before_journal, _restore_takes_the_old_catalog),
         *(_deletion_without_abort, _surplus_deleted_too_soon, _one_zone_holds_all, _false_parity),
         *(_false_progress, _give_up_unchecked, _salvage_drops_receipts),
-        *(_stale_survey, _unread_taken_for_lost),
+        *(_stale_survey, _unread_taken_for_lost, _shared_packets_counted_again, _sound_fork_refused),
     )
 }

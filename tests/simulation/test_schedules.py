@@ -85,6 +85,8 @@ def test_a_seed_replays_exactly_whatever_ran_before_it(tier, seed):
         ("nodes", "surplus-deleted-too-soon", "P[13] .* is deleted"),
         ("nodes", "false-parity", "P1 .* don't give what was sent"),
         ("sets", "shared-start-counted-again", "P2"),
+        ("sets", "shared-packets-counted-again", "P2 .* and both count"),
+        ("sets", "sound-fork-refused", "P1 .* shares packets"),
         ("nodes", "false-progress", "P5"),
         ("losses", "give-up-unchecked", "P1 .* was given up"),
         ("losses", "salvage-drops-receipts", "(P1|invariant) "),
