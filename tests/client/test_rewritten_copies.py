@@ -296,9 +296,10 @@ def test_a_longer_form_is_refused_whichever_came_before(earlier):
         for form, end in earlier:
             with suppress(Refused):
                 await days.send(edited(copy_of("2^-20", 0, end), form) if form else copy_of("2^-20", 0, end))
+                longest = end
         with pytest.raises(Refused, match="--separate"):
             await days.send(copy_of("2^-20", 3, 400))
-        assert days.total in dict(earlier).values()
+        assert days.total == longest
 
     with_days(scenario)
 
