@@ -251,3 +251,26 @@ An independent tester of [gaps](coverage.md) checked the tests that changed with
 | --- | --- |
 | `console/test_standing.py` and `kept/conftest.py` allow their taps a day's silence, and `kept/test_kept.py` expects one caveat | The documented rule on the same packets. The other assertions are unchanged |
 | `ops/test_restore.py` and `releases/test_migration.py` look for the caveat of lost records, and not for any | Stricter where it must be there, since a gap would otherwise pass for it. As strict about lost records where it must not |
+
+## The rule on shared packets
+
+An independent reviewer checked the judges and property tests that changed with [that rule](shared-packets.md). No seed, workload or limit was eased. Nobody else has yet checked the stricter ones.
+
+| Change | Verdict |
+| --- | --- |
+| The fault judge allowed a refusal on any day with an expired capture, and of any fork without a shared beginning | Looser than the rule. `faults/judge_copies.py` now takes the receipt that a refusal names, and works out the share from the packets' times. It also reports forks that both count, which nothing did. A false refusal is planted in each run. It can't tell whether the samples should have spared a reading of an expired file |
+| The simulation's judge allowed half in common with any file that could be sent, and a fork at a last packet with other days | Looser, and the second excuse hid the bug below. It now holds the named receipt to the rule, and each snapshot too. Two new plants show both sides: no comparison, and a threshold of one half |
+| `records/test_rule.py` allowed the refusal of a fork at a last packet | It hid a bug: a file that crossed midnight was refused beside its copy with a spoiled last packet. That is fixed, and the test is as it was |
+| `test_copy_histories.py` forked no file of a tap whose packets a conversion changes, and excused refusals broadly after an expiry | Looser. It forks them again, and leaves out only a fork in another form with under three quarters in common. Each refusal now needs a file that it may repeat, or a gone one of its time, which is stricter than in 0.6.0 |
+| `test_followed_copies.py` skipped uploads that end with the first changed packet, and let any chain of some copies end | Looser. They are sent again, and only that one frame may count twice. A chain may end only at an append that is days from its parent, and two watchers of one form are never refused |
+| `test_rewritten_copies.py` allowed one packet more after any try that ended with the changed frame, and either of two totals in another test | Looser. Both totals are exact now, and an original is never refused for originals |
+| The plant "growing file counted again" also turns the new comparison off | Fair, since that would refuse the file, and leave no double count to find |
+| `test_live.py`: a closed file that was changed in the middle is refused and kept | The documented rule, on the same input |
+
+The stricter tests met three limits, of which the manual stated only the last in full.
+
+- Files with 67% and 71% in common were refused, since a sample estimates the share. The simulation allows 15 points either way, and none if both files are wholly sampled.
+- The share is taken after a shared beginning, or every spoiled copy would be refused. So a converted fork with 83% in common, but 70% after that beginning, counts those 70% twice.
+- A fork of two packets was taken beside a long file, as an unsampled overlap of up to 2 s.
+
+Four fault tests on real processes failed for another reason. Their probe cached snapshots by the coordinator's answer, which had gained a dictionary and couldn't be hashed. The key is now the snapshot's place and digest, and the probe lists the same blobs.

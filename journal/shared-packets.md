@@ -49,7 +49,8 @@ The last was 33 ms while equal ranks alone, which low ranks often are by chance,
 - **Rare means once in the sample.** A copy in binary times of 300 frames, each 40 times in a second, then counted twice. A repeated frame now also matches at its own index, if it isn't dense and is in no other second.
 - **Any shared packet is enough.** A mirror's duplicates can land in two threads. Three quarters parts those from copies, which have all. It also lets two different filters of one file through.
 - **A grown file is judged whole.** It was then refused for an expired file that only its counted part overlapped.
-- **The packet at which two files part can be ignored,** as one that a cut has spoiled. A copy dates an untimed packet 1970, so if that is the last of a file, the two must have the same days.
+- **The packet at which two files part can be ignored,** as one that a cut has spoiled. A copy dates an untimed packet 1970, so if that is the last of a file, neither may have days that are apart from all the other's.
+- **Those two must then have the same days.** That refused a whole file which went on past midnight, after a short copy whose last packet a power cut had spoiled.
 
 ## Deleted days
 
