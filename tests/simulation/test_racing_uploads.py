@@ -1,4 +1,4 @@
-"""Two uploads of one file. One loses every copy, and commits after the other was acknowledged."""
+"""Two uploads of the same packets, of which one is held up before its commit."""
 
 import asyncio
 
@@ -7,7 +7,7 @@ import pytest
 from hypersum.node.ingest import Ingest
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from tests.simulation.captures import file_of
+from tests.simulation.captures import file_of, spliced
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
 
@@ -18,6 +18,7 @@ FILE = file_of(0, start_s=0, packets=5)
 @pytest.mark.parametrize("gap_s", [0, 3])
 @pytest.mark.parametrize("doomed", [0, 1], ids=["earlier-is-doomed", "later-is-doomed"])
 def test_a_late_commit_of_lost_copies_does_not_undo_a_sound_upload(monkeypatch, doomed, gap_s, fails_over):
+    """One loses every copy, and commits after the other was acknowledged."""
     store = Ingest.upload
 
     async def scenario():
@@ -61,3 +62,24 @@ def test_a_late_commit_of_lost_copies_does_not_undo_a_sound_upload(monkeypatch, 
 
     for seed in range(4):  # Which id sorts first is a matter of chance.
         simulate(scenario(), seed)
+
+
+@pytest.mark.parametrize("packets", [10, 3000], ids=["by samples", "by a reading"])
+def test_a_file_is_not_refused_for_one_whose_receipt_may_yet_be_lost(packets):
+    """The refusal says that the other has been counted, so its sender may throw this one away."""
+    first = file_of(0, start_s=0, packets=packets, cells=5)
+    copy = spliced(first, 9, file_of(1, start_s=0, packets=10))
+
+    async def scenario():
+        cluster = Cluster([first, copy], "abcabc", Settings())
+        await cluster.start_all()
+        await asyncio.sleep(6)
+        stall = asyncio.ensure_future(cluster.stall_catalog(None, 1))
+        sent = asyncio.ensure_future(cluster.send(first))
+        await asyncio.sleep(0.4)
+        assert "shares packets" in str(await cluster.send(copy))
+        assert stall.done()
+        await sent
+        assert not cluster.judge.broken
+
+    simulate(scenario(), 0)

@@ -35,6 +35,7 @@ from hypersum.node.storage import Storage
 from hypersum.node.transport import outcome
 from hypersum.plan import records
 from hypersum.plan.admission import Verdict
+from hypersum.plan.sharing import MayRepeat
 from hypersum.protocol import api
 from hypersum.protocol.messages import (
     Admit,
@@ -283,6 +284,9 @@ class Coordinator:
             verdict = await self.index.offer(call.offer, check, self.term.now_s(), self.state.listed_taps)
         except _Restarted as found:
             return Admitted(Verdict(), self.term.witness, *found.args)
+        except MayRepeat:
+            await self.journal.secure()  # It says that another file has been counted, so that must last.
+            raise
         if verdict.ack:
             self.term.leases.end(segment.upload)
             self.janitor.wants.end(segment.key)
@@ -292,6 +296,7 @@ class Coordinator:
                 self.slots.lasting.on_append(segment.tap)
                 self.term.appended_s = monotonic()
             self.rounds.wake.set()
+        if verdict.ack or verdict.searches:  # A search may end in that refusal too.
             await self.journal.secure()
         return Admitted(verdict, self.term.witness)
 
