@@ -273,4 +273,10 @@ The stricter tests met three limits, of which the manual stated only the last in
 - The share is taken after a shared beginning, or every spoiled copy would be refused. So a converted fork with 83% in common, but 70% after that beginning, counts those 70% twice.
 - A fork of two packets was taken beside a long file, as an unsampled overlap of up to 2 s.
 
+The simulation's judge also found a bug, in seed 13 of `drains`: a file was refused for one that "has been counted", whose receipt was not yet committed. The coordinator now waits for its journal before that refusal, and before it asks for a reading.
+`send` of 16 threads with 4 idle, which needs readings, took 7.7, 7.9 and 8.3 s on a busy machine, and 6.7, 8.1 and 8.2 s with 0.6.0.
+
+`cluster/test_two_machines.py` failed once in three runs, since it demanded that `health` still say 0 machines just after `status` had. It said 1, and the disks showed why: the repairs took 0.5 s, and every capture was on two machines.
+The test now looks at the disks after that answer. It demands 0 while any capture is on one machine, and never allows more than they show.
+
 Four fault tests on real processes failed for another reason. Their probe cached snapshots by the coordinator's answer, which had gained a dictionary and couldn't be hashed. The key is now the snapshot's place and digest, and the probe lists the same blobs.

@@ -2,6 +2,8 @@
 
 import json
 import shutil
+from collections import Counter
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -16,6 +18,15 @@ from tests.simulation.loop import DAY
 
 def says(cluster, words):
     return words in run("--store", cluster.client_file, "status").out.splitlines()[0]
+
+
+def least_machines(machines):
+    """Return on how few of these machines' disks any capture is."""
+    held = (
+        {path.name for node in nodes for path in Path(node.dir).glob("blobs/captures/*.piece-*")}
+        for nodes in machines
+    )
+    return min(Counter(name for names in held for name in names).values())
 
 
 @pytest.mark.slow
@@ -42,6 +53,8 @@ def test_captures_from_before_and_after_the_machines_are_named_outlast_two(start
             shutil.rmtree(node.dir)
         wait_for(lambda: says(cluster, "survives the loss of 0 of 4 machines"), "the loss is counted")
         verdict = json.loads(run("--store", cluster.client_file, "health", "--json", code=1).out)
-        assert verdict["machines_survived"] == 0
+        # Repairs may have ended since. Until each capture has a second machine, only 0 is true.
+        spare = least_machines(machines[:4]) - 1
+        assert verdict["machines_survived"] in ((None, *range(spare + 1)) if spare else (0,))
         client.publish(DAY)
         day.check(client)
