@@ -4,10 +4,12 @@ A new link needs only to be fairly even, since few new links last at all. Any bu
 so one that history can't call new must be more even than random arrivals would make it.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from math import comb, lgamma, log
 
 import numpy as np
+from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Words, packed
 from hypersum.analysis.hunt.events import ONGOING_DAYS, Event, Floats, Frame, hours_of
@@ -24,6 +26,7 @@ EXACT_HOURS = 8  # With fewer hours of traffic, evenness alone proves nothing.
 SLIPS = 2  # Hours in which a beacon may be absent or off its count.
 MOST_PACKETS = 3600  # An hour. More than one a second is a stream.
 KNOWN_CALLERS = 10  # On one earlier day.
+HABIT_DAYS = 3
 _STEP = 1 << 16  # Links that are tabulated at once.
 
 
@@ -75,6 +78,10 @@ def _of_day(keys: Words, day: int, eve: Sequence[Cells], layers: Layers, frame: 
             others = int(callers[n, frame.others(day, run)].max(initial=0))
             # One more client of a well-known service is no news, nor is an old address on a second day.
             is_news = is_new[at] and others < KNOWN_CALLERS and not (run and others)
+            if is_news and not calls_inside[n]:  # Nor is a service that has moved within its subnet.
+                is_news = not _called_its_subnet(
+                    keys[at : at + 1], [wholes[d] for d in frame.others(day, run)]
+                )
             yield Event(
                 "beacon",
                 False,
@@ -95,6 +102,32 @@ def _of_day(keys: Words, day: int, eve: Sequence[Cells], layers: Layers, frame: 
                 is_recurring=len(wholes) > 1 and not is_news,
                 peer=packed(called[n]),
             )
+
+
+def with_habits(events: Sequence[Event], frame: Frame) -> list[Event]:
+    """Mark as recurring the beacons of a host that began a new one on most earlier days, as with a time pool."""
+    began = defaultdict[bytes, set[int]](set)
+    for event in events:
+        if event.rule == "beacon" and (first_day := event.day + event.run):
+            began[event.address].add(first_day)
+    habitual = {
+        host for host, days in began.items() if len(days) >= max(HABIT_DAYS, len(frame.others(0)) / 2)
+    }
+    return [
+        replace(e, is_recurring=True) if e.rule == "beacon" and e.address in habitual else e for e in events
+    ]
+
+
+def _called_its_subnet(link: Words, days: Sequence[Cells]) -> bool:
+    """Return whether a link's caller sent to any address of the called /24 or /48 on one of these days."""
+    called, caller = packed(row_of(link)), column_of(link)
+    subnet = called[: 3 if len(called) == 4 else 6]
+    for cells in days:
+        first = cells.section.prefix + subnet
+        near = cells.between(first, first + b"\xff" * (2 * len(called) + 1))
+        if (column_of(near.keys) == caller).all(axis=1).any():
+            return True
+    return False
 
 
 def _counts(keys: Words, layers: Sequence[Cells]) -> Floats:

@@ -102,9 +102,11 @@ def _bar(sample: Event, days: Sequence[Sequence[float]], frame: Frame, has_home:
     def score(day: int, place: int) -> float:
         return days[day][place] if place < len(days[day]) else 0
 
+    is_outsider = has_home and not sample.is_inside and not sample.is_transfer
     if len(earlier := frame.others(0)) < MIN_DAYS:
-        is_knock = has_home and not sample.is_inside and sample.rule in PEER_RULES
-        return COMMON_TIMES * score(0, FEW) if is_knock else 0
+        return COMMON_TIMES * score(0, FEW) if is_outsider and sample.rule in PEER_RULES else 0
+    if is_outsider:  # Some scanner of the internet is twice as wide as usual on most days.
+        return COMMON_TIMES * max(score(day, 0) for day in earlier)
     able = earlier[:-2] if sample.manner == "days-long" else earlier  # The oldest can't show what has lasted.
     # Working days have more of some things than most days do, and weekends of others.
     choices = [own for own in (able, frame.like(0, able)) if len(own) > 1] or [able]

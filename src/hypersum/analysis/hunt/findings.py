@@ -118,9 +118,7 @@ class Writer:
             why = f"sent {peer} a steady {value:,} packet{'s' * (value != 1)} an hour"
             why += f", in {len(event.hours)} hours"
             if has_history and not event.is_recurring:
-                why += (
-                    ", on a new link" if event.is_resident else ", and nobody had called that address before"
-                )
+                why += ", on a new link" if event.is_resident else ", and that address is new"
             return why
         if event.rule in ("packets", "silence"):
             did = f"{'received' if event.by_destination else 'sent'} {value:,} packets"

@@ -12,6 +12,7 @@ from functools import cache
 
 from msgspec.structs import replace
 
+from hypersum.analysis.hunt.beacons import with_habits
 from hypersum.analysis.hunt.common import MIN_DAYS, bars, without_replies
 from hypersum.analysis.hunt.contacts import contacts
 from hypersum.analysis.hunt.events import MAX_EARLIER_DAYS, MAX_EVENTS, Event, Frame
@@ -226,6 +227,7 @@ class _Search:
             self._say_cut(history.name(), MAX_EVENTS)
         links = transfers(history, (event for event in events if event.is_transfer))
         events = [*links, *without_replies([e for e in events if not e.is_transfer], writer.has_home)]
+        events = with_habits(events, frame)
         bar = bars(events, frame, writer.has_home)
 
         def counts(event: Event) -> bool:
