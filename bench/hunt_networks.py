@@ -1,0 +1,68 @@
+"""Judge `hunt` on networks that were written without sight of its rules.
+
+    python -m bench.hunt_networks college|company DIR [--seeds 1,2,3] [--program HYPERSUM] [--no-home]
+
+`bench/networks/` writes each seed's three weeks into DIR, one for each network, and later runs reuse them.
+An incident is found if one of its day's first ten findings names one of its addresses in one of its hours.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+from collections import Counter
+from ipaddress import ip_network
+from pathlib import Path
+from statistics import mean
+
+FIRST = 10
+
+
+def names(finding: dict, incident: dict) -> bool:
+    first, last = incident["hours"]
+    if finding["kind"] == "quiet-tap" or not any(first <= hour <= last for hour in finding["hours"]):
+        return False
+    own = [ip_network(text) for text in (finding["address"], finding.get("peer")) if text]
+    # A wide prefix would match by luck, so a finding may be a subnet at most, unless the incident is wider.
+    return any(
+        one.overlaps(other) and (one.num_addresses <= max(other.num_addresses, 256) or one.version == 6)
+        for one in own
+        for other in map(ip_network, incident["addresses"])
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("network", choices=["college", "company"])
+    parser.add_argument("dir", type=Path)
+    parser.add_argument("--seeds", default="1,2,3")
+    parser.add_argument("--program", default="hypersum")
+    parser.add_argument("--no-home", action="store_true")
+    args = parser.parse_args()
+    planted, found, quiet = Counter[str](), Counter[str](), []
+    for seed in args.seeds.split(","):
+        folder, store = args.dir / f"seed{seed}", args.dir / f"store{seed}"
+        if not folder.exists():
+            subprocess.run(
+                [sys.executable, "-m", f"bench.networks.{args.network}", folder, "--seed", seed], check=True
+            )
+        if not store.exists():
+            subprocess.run([args.program, "build", folder, "--out", store], check=True, capture_output=True)
+        truth = json.loads((folder / "truth.json").read_text())
+        home = [] if args.no_home else ["--home", ",".join(truth["home"])]
+        for day in sorted({*truth["quiet_days"], *(incident["day"] for incident in truth["incidents"])}):
+            command = [args.program, "hunt", day, "--json", "--store", store, *home]
+            findings = json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
+            if day in truth["quiet_days"]:
+                quiet.append(len(findings))
+            for incident in (incident for incident in truth["incidents"] if incident["day"] == day):
+                planted[incident["kind"]] += 1
+                found[incident["kind"]] += any(names(finding, incident) for finding in findings[:FIRST])
+    for kind, count in sorted(planted.items()):
+        print(f"{kind:20} {found[kind]} of {count}")
+    print(f"{'all':20} {found.total()} of {planted.total()}")
+    print(f"findings on {len(quiet)} quiet days: mean {mean(quiet):.1f}, most {max(quiet)}")
+
+
+if __name__ == "__main__":
+    main()
