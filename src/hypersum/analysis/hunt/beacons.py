@@ -105,7 +105,7 @@ def _of_day(keys: Words, day: int, eve: Sequence[Cells], layers: Layers, frame: 
 
 
 def with_habits(events: Sequence[Event], frame: Frame) -> list[Event]:
-    """Mark as recurring the beacons of a host that began a new one on most earlier days, as with a time pool."""
+    """Mark as recurring the beacons of a host that began a new one on most earlier days."""
     began = defaultdict[bytes, set[int]](set)
     for event in events:
         if event.rule == "beacon" and (first_day := event.day + event.run):
