@@ -23,3 +23,8 @@ The script also meant to time a pipe, but hung before that with both commits. On
         --steps "start backlog publish close:equal close:equal:kill verify"
 
 With all the rules in, the backlog took 43.2 s, a close 4.0 s, and a close with the coordinator and three workers killed 5.1 s. Every answer was right. With only [the reused threads](request-threads.md), the backlog had taken 31.7 s.
+
+## A race that the changed schedules showed
+
+A simulated upgrade from 0.4.0 began to fail: `publish` returned a version of 240 packets, which the migration had found to be wrong and was rebuilding as 120. On 0.6.0 the same happens with one seed of eight.
+The day now records that version, and `publish` waits for its correction. Waiting for any rebuild was the simpler rule, but a rebuild that lacks a capture would then hold up `publish` of a sound day.

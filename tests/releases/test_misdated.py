@@ -94,6 +94,14 @@ def test_such_a_packet_stays_out_of_a_day_that_had_been_deleted_before_its_file_
     simulate(scenario(), 0)
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_publish_waits_for_the_version_that_corrects_a_migrated_day(seed):
+    async def scenario():
+        assert await packets(await upgraded("alike"), api.Publish) == [120, 85]
+
+    simulate(scenario(), seed)
+
+
 def test_a_sound_file_is_not_taken_for_such_a_one_though_a_copy_came_between_its_lengths():
     async def scenario():
         cluster = await upgraded("alike")

@@ -62,7 +62,8 @@ class Days:
             await self._rounds.require_copies(day)
         self._rounds.ask(day := self._index.day(call.day).request(self._term.now_s()))
         version = day.last_version * day.is_outnumbered + 1
-        return api.Goal(day.requested, version, day.deleted, since=self._term.witness)
+        correction = day.rebuild if 0 < day.wrong_version == day.last_version < day.rebuild else 0
+        return api.Goal(day.requested, version, day.deleted, correction, self._term.witness)
 
     async def rebuild(self, call: api.Rebuild) -> api.Goal:
         day = (before := self._index.day(call.day)).request_rebuild(self._term.now_s())

@@ -77,6 +77,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     # By tap, the files that its deletions took and the sum of their lengths, if all were counted.
     lost: dict[str, tuple[int, int]] | None = None
     neighbours: tuple[str, ...] = ()  # The other days of the files that its deletions took.
+    wrong_version: int = 0  # The migration found that its captures hold other cells, and rebuilds it.
 
     @property
     def newest(self) -> Snapshot | None:

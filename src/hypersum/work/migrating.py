@@ -204,7 +204,7 @@ async def migrate_day(
     day = replace(day, packets=sum(receipt.packets for receipt in receipts), archived=archived)
     notice = ""
     if published and not sound and right:
-        day = day.request_rebuild(now_s)
+        day = replace(day.request_rebuild(now_s), wrong_version=day.last_version)
         before_packets, packets = old.snapshots[-1].packets, sum(r.packets for r in right[:published])
         notice = (
             f"{name} is published again, since its captures hold other cells than its last version: "
