@@ -25,3 +25,6 @@ A child that is forked while another thread is in a call can't be made safe: R17
 Only frames of the Python interface count. The first idea was any frame of hypersum, but a hedged request that has lost goes on after its call has returned. A program that follows the manual would then have been refused at random.
 
 A folder's workers are started with `posix_spawn`, which needs no pipe that a child could keep open.
+
+R16's script forks while another thread adds up a tap, and expects the child's answer, so it now reports its bug: the child raises.
+`test_children_get_a_tap_s_own_hours_once_a_thread_has_added_one_up` replaces it. It requires that error and no hang, and the right answers from children that are forked after the call.
