@@ -149,7 +149,10 @@ async def measure(meter: Meter, nodes: int, files: int) -> None:
         await asyncio.sleep(1)
     await asyncio.sleep(10)
     fleet.fill(EARLIER_BYTES)
-    with step("A day's files are placed and recorded"), patch("hypersum.control.rounds.GATHER_S", 10**6):
+    with (
+        step("A day's files are placed and recorded"),
+        patch("hypersum.control.rounds.scheduler.GATHER_S", 10**6),
+    ):
         await spread(files, 20, lambda number: fleet.upload(FILE_PACKETS, 24 * number // files, hold_s=2))
     with step("The whole day in one round"):
         await publish()

@@ -30,8 +30,8 @@ from msgspec.structs import replace
 
 from bench.made_up import FILE_PACKETS, runs_of, segment_of
 from hypersum.client.cluster import Cluster
-from hypersum.client.sending import JOBS
-from hypersum.client.upload import Upload
+from hypersum.client.send.sending import JOBS
+from hypersum.client.upload.driver import Upload
 from hypersum.deploy import founding, setup
 from hypersum.deploy.addresses import member_at
 from hypersum.errors import HypersumError

@@ -24,10 +24,10 @@ from bench.live import cpu_s, local_cluster, next_days_packet, slices
 from hypersum.capture.census import SHARED_START
 from hypersum.cli.generate import parse_count
 from hypersum.client.cluster import Cluster
-from hypersum.client.following import APPEND_S
-from hypersum.client.sending import Sender
-from hypersum.client.watch import Watcher
-from hypersum.client.windows import progress
+from hypersum.client.progress import progress
+from hypersum.client.send.open_files import APPEND_S
+from hypersum.client.send.sending import Sender
+from hypersum.client.send.watch import Watcher
 from hypersum.deploy import local
 from hypersum.errors import NotFound
 from hypersum.generate.check import compare_sums, sum_tiles

@@ -23,7 +23,7 @@ from pathlib import Path
 
 from bench.build import DAY, captures, check, true_cells
 from hypersum.client.cluster import Cluster
-from hypersum.client.sending import Sender, send
+from hypersum.client.send.sending import Sender, send
 from hypersum.deploy import local
 
 STEPS = "uploads", "rebuild", "counting", "adding", "close"

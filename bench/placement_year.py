@@ -17,10 +17,10 @@ from collections import Counter, deque
 import numpy as np
 from msgspec.structs import replace
 
-from hypersum.control import balance
-from hypersum.control.audit import Audit, homes_of
-from hypersum.control.balance import UNEVEN, Space
-from hypersum.control.holdings import Holdings, Packed
+from hypersum.control.audit.blob_index import Holdings, Packed
+from hypersum.control.audit.compare import Audit, homes_of
+from hypersum.control.state import slot_plans
+from hypersum.control.state.slot_plans import UNEVEN, Space
 from hypersum.plan import records
 from hypersum.plan.stored import Ref, Stripe
 from hypersum.protocol.api import Member
@@ -42,8 +42,8 @@ class Year:
         self.rng, self.nodes, self.joined = rng, nodes, 0
         self.layout = Layout([])
         self.add("abc"[number % 3] for number in range(nodes))
-        self.apply(balance.grown(self.layout, lambda: rng.randbytes(5).hex()))
-        self.apply(balance.outcome(balance.evened_by_count(self.layout, self.layout.members)))
+        self.apply(slot_plans.grown(self.layout, lambda: rng.randbytes(5).hex()))
+        self.apply(slot_plans.outcome(slot_plans.evened_by_count(self.layout, self.layout.members)))
         self.rows = {group: row for row, group in enumerate(self.layout.groups)}
         self.tiles = np.zeros((len(self.rows), GROUP_SLOTS))
         self.shards = deque(maxlen=KEPT_DAYS)
@@ -87,7 +87,9 @@ class Year:
         """Apply a plan, and return what each node has to read and write for it."""
         sizes, cost, shards = self.sizes(), Counter(), sum(self.shards)
         disks, started_s = self.disks(sizes), time.process_time()
-        groups = [g for g in balance.outcome(plan(disks, sizes)) if g.nodes != self.layout.groups[g.id].nodes]
+        groups = [
+            g for g in slot_plans.outcome(plan(disks, sizes)) if g.nodes != self.layout.groups[g.id].nodes
+        ]
         self.planning_s = max(self.planning_s, time.process_time() - started_s)
         for group in groups:
             for index, (old, new) in enumerate(
@@ -103,21 +105,21 @@ class Year:
         self.apply(members=[replace(member, state="draining") for member in members])
         names = {group for member in members for group in self.layout.groups_of(member.id)}
         return self.move(
-            lambda disks, sizes: balance.mended(self.layout, disks, {g: sizes[g] for g in names}, disks)
+            lambda disks, sizes: slot_plans.mended(self.layout, disks, {g: sizes[g] for g in names}, disks)
         )
 
     def even_out(self) -> None:
         def plan(disks, sizes):
-            if max(map(abs, (deviations := balance.deviations(disks)).values())) < UNEVEN:
+            if max(map(abs, (deviations := slot_plans.deviations(disks)).values())) < UNEVEN:
                 return []
-            names = balance.worth_sizing(self.layout, deviations)
-            return balance.evened(self.layout, disks, {group: sizes[group] for group in names})
+            names = slot_plans.worth_sizing(self.layout, deviations)
+            return slot_plans.evened(self.layout, disks, {group: sizes[group] for group in names})
 
         while self.move(plan):
             pass
 
     def spread(self) -> float:
-        return max(map(abs, balance.deviations(self.disks(self.sizes())).values()))
+        return max(map(abs, slot_plans.deviations(self.disks(self.sizes())).values()))
 
     def risk(self, lost: int, trials: int = 20_000) -> float:
         """Return how often losing so many machines at once takes three of one group."""

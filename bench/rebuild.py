@@ -19,7 +19,7 @@ from pathlib import Path
 from bench import peers
 from bench.build import DAY, captures, check, decompress, output_of, true_cells
 from hypersum.client.cluster import Cluster
-from hypersum.client.sending import Sender, send
+from hypersum.client.send.sending import Sender, send
 from hypersum.deploy import local
 
 

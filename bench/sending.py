@@ -30,7 +30,7 @@ import zstandard
 from bench import plain_captures
 from bench.node_memory import peak_mib
 from hypersum.client.cluster import Cluster
-from hypersum.client.exchange import Exchange
+from hypersum.client.upload.exchange import Exchange
 from hypersum.deploy import local
 from hypersum.periods import day_of
 from hypersum.plan import records

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from bench.made_up import SPACE, marks, runs_of, segment_of
 from hypersum.control import coordinator
 from hypersum.control.election import Election
+from hypersum.format1.migration import Migration
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summary import TOP, Row, Rows, SectionSummary, Summary
 from hypersum.node import reach
@@ -84,7 +85,7 @@ class _ControlNode(Storage):
             Blobs(Path("/nonexistent")), follower := _follower(fleet, me, handlers), fleet.config.settings
         )
         catalog = MemoryCatalog(fleet.network, me.address, fleet.records)
-        self.election = Election(catalog, self, NodePieces(self, None, None), "token")
+        self.election = Election(catalog, self, NodePieces(self, None, None), "token", Migration)
         handlers |= dict.fromkeys(coordinator.CALLS, self.election.answer)
         handlers |= {messages.GetView: follower.on_get_view, messages.Relay: partial(fleet.relay, me)}
         handlers[messages.HeartbeatTeam] = follower.on_heartbeat_team

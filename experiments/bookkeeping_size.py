@@ -10,6 +10,7 @@ import subprocess
 import sys
 
 OLD_RELEASE = "ded6683"
+LAST_FLAT = "3cfbb2fe"  # The last commit that has the paths in NOW.
 BEFORE = {
     "admitting": "plan/ledger.py cluster/control/admission.py cluster/peer/regrowing.py"
     " work/intake.py:_days_of,Intake,admit,_shared_packets",
@@ -42,6 +43,6 @@ def size(commit, entry):
 
 
 if __name__ == "__main__":
-    for commit, jobs in (OLD_RELEASE, BEFORE), (sys.argv[1] if sys.argv[1:] else "HEAD", NOW):
+    for commit, jobs in (OLD_RELEASE, BEFORE), (sys.argv[1] if sys.argv[1:] else LAST_FLAT, NOW):
         sizes = {job: sum(size(commit, entry) for entry in entries.split()) for job, entries in jobs.items()}
         print(commit, sizes, sum(sizes.values()))

@@ -21,7 +21,7 @@ from bench.build import DAY, captures, check, decompress, true_cells
 from bench.node_cores import cpu_s
 from hypersum.cli.main import main as hypersum
 from hypersum.client.cluster import Cluster
-from hypersum.client.sending import Sender, send
+from hypersum.client.send.sending import Sender, send
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import spawn
 from hypersum.node import storage

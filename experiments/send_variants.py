@@ -10,27 +10,27 @@ import sys
 from math import inf
 
 from hypersum.cli.main import main
-from hypersum.client import delegation, spreading
+from hypersum.client.upload import machine, parity_choice
 
 
 def own_parity() -> None:
-    delegation.IDLE_SHARE = delegation.FIRST_IDLE_SHARE = inf
+    parity_choice.IDLE_SHARE = parity_choice.FIRST_IDLE_SHARE = inf
 
 
 def nodes_parity() -> None:
-    delegation.Delegation.is_worthwhile = lambda _, run, *__: run.may_delegate
+    parity_choice.Delegation.is_worthwhile = lambda _, run, *__: run.may_delegate
 
 
 def as_planned() -> None:
-    jobs = spreading.Spreading.jobs
+    jobs = machine.Spreading.jobs
 
-    def all_bound(self: spreading.Spreading, now_s: float) -> list[spreading.Job]:
+    def all_bound(self: machine.Spreading, now_s: float) -> list[machine.Job]:
         for run in self.progress.runs:
             for shard in run.shards:
                 shard.bound = True
         return jobs(self, now_s)
 
-    spreading.Spreading.jobs = all_bound
+    machine.Spreading.jobs = all_bound
 
 
 if __name__ == "__main__":

@@ -12,9 +12,14 @@ ROOT = Path(hypersum.__file__).parent
 LAYERS = [
     *("errors", "forks", "paths", "periods", "native", "matrix", "capture", "plan", "store", "work"),
     *("protocol", "client"),
-    *("node", "etcd", "control", "server", "deploy"),
+    *("node", "etcd", "control", "format1", "server", "deploy"),
     *("analysis", "build", "generate", "console", "__init__", "cli", "__main__"),
 ]
+TOP = "."  # The modules that are in none of their package's folders.
+FOLDERS = {
+    "client": ["net", "upload", TOP, "spool", "send"],
+    "control": ["state", "nodes", "audit", "uploads", "rounds", "upkeep", "restore", "calls", TOP],
+}
 IO_MODULES = {"aiohttp", "asyncio", "os", "pathlib", "random", "socket", "sqlite3", "subprocess", "time"}
 
 
@@ -51,6 +56,19 @@ def test_a_layer_imports_none_above_it(layer):
     ]
 
 
+@pytest.mark.parametrize("layer", FOLDERS)
+def test_a_folder_imports_none_above_it(layer):
+    def rank(name):
+        return FOLDERS[layer].index(name if (ROOT / layer / name).is_dir() else TOP)
+
+    assert not [
+        f"{path.relative_to(ROOT)} imports {'.'.join(name)}"
+        for path in (ROOT / layer).rglob("*.py")
+        for name in imports(path)
+        if name[:2] == ["hypersum", layer] and rank(name[2]) > rank(path.relative_to(ROOT).parts[1])
+    ]
+
+
 def test_no_modules_import_each_other_in_a_circle():
     paths = {("hypersum", *path.relative_to(ROOT).with_suffix("").parts): path for path in ROOT.rglob("*.py")}
     modules = {name[:-1] if name[-1] == "__init__" else name: path for name, path in paths.items()}
@@ -70,7 +88,18 @@ def test_plans_are_made_without_clocks_disks_or_sockets():
     assert not {name[0] for path in ROOT.glob("plan/*.py") for name in imports(path)} & IO_MODULES
 
 
-@pytest.mark.parametrize("name", ["state", "tables", "liveness", "events", "clock", "balance", "expiry"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "state/machine",
+        "state/tables",
+        "state/liveness",
+        "state/events",
+        "state/clock",
+        "state/slot_plans",
+        "upkeep/expiry",
+    ],
+)
 def test_the_coordinator_decides_without_clocks_disks_or_sockets(name):
     used = {name[0] for name in imports(ROOT / "control" / f"{name}.py")}
     assert not used & IO_MODULES - {"random"}  # Its seeds come in events.
@@ -81,5 +110,5 @@ def test_only_the_term_changes_the_coordinators_state():
         is_attribute = isinstance(node, ast.Attribute) and ast.unparse(node.value).endswith("state")
         return is_attribute and (node.attr == "apply" or not isinstance(node.ctx, ast.Load))
 
-    paths = ROOT.glob("control/*.py")
+    paths = [*ROOT.glob("control/**/*.py"), *ROOT.glob("format1/*.py")]
     assert [p.name for p in paths if any(map(changes, ast.walk(ast.parse(p.read_bytes()))))] == ["term.py"]

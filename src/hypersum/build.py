@@ -20,6 +20,7 @@ from hypersum.capture import names
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.capture.files import chunks_of, find_captures
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
+from hypersum.format1.old_folder import migrate_folder
 from hypersum.matrix.cells import reuse_memory
 from hypersum.paths import absolute, real_path
 from hypersum.plan.bands import Shape, Worker
@@ -41,7 +42,6 @@ from hypersum.work.band import drive
 from hypersum.work.crew import HERE, Crew, FileCount
 from hypersum.work.folder_intake import take_in
 from hypersum.work.gathering import CapturesMissing, gather
-from hypersum.work.old_folder import migrate_folder
 from hypersum.work.round import Contents, Round, read_contents
 from hypersum.work.site import all_of
 

@@ -59,7 +59,7 @@ def test_a_late_sign_off_does_not_undo_its_withdrawal(late_s):
         cluster = await started()
         deliver = await held_up(cluster, api.SignOff(FIRST.tap, DAY))
         await cluster.ask(api.WithdrawSignOff(FIRST.tap, DAY))
-        with patch("hypersum.control.term.Term.now_s", lambda _: time.time() + late_s):
+        with patch("hypersum.control.state.term.Term.now_s", lambda _: time.time() + late_s):
             await asyncio.sleep(min(late_s, 40))
             await cluster.ask(api.SetTap("other", listed=True))
             await deliver()

@@ -15,8 +15,8 @@ import pytest
 
 from hypersum.client import tokens
 from hypersum.client.cluster import Cluster
-from hypersum.client.sending import Sender, send
-from hypersum.client.transport import Transport, Unreachable
+from hypersum.client.net.transport import Transport, Unreachable
+from hypersum.client.send.sending import Sender, send
 from hypersum.errors import Denied, HypersumError
 from hypersum.protocol import api, uploads
 from hypersum.server import door

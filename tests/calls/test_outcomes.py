@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.client.windows import progress
+from hypersum.client.progress import progress
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from tests.client.commands import Traffic, run, wait_for

@@ -4,7 +4,7 @@ from itertools import count
 
 import pytest
 
-from hypersum.client import removal
+from hypersum.client.send import removal
 from hypersum.periods import day_of
 from tests.client.fakes import Fakes
 

@@ -10,7 +10,7 @@ from hypersum.analysis.kept.reading import Reading
 from hypersum.analysis.receipts import NotKept, Receipts
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
-from hypersum.client.windows import progress
+from hypersum.client.progress import progress
 from hypersum.deploy import local
 from hypersum.plan.compaction import RUN_APPENDS
 from hypersum.plan.receipt import VOID

@@ -10,7 +10,7 @@ import pytest
 
 from hypersum.analysis.store import open_source
 from hypersum.build import build
-from hypersum.client import sending, watch
+from hypersum.client.send import sending, watch
 from hypersum.errors import HypersumError
 from hypersum.paths import real_path
 from hypersum.periods import start_s

@@ -7,7 +7,7 @@ from itertools import count
 
 import pytest
 
-from hypersum.client import sending
+from hypersum.client.send import sending
 from tests.client.commands import Traffic, wait_for, write
 from tests.client.spools import NotingCluster, forbid, pretend_nfs
 

@@ -9,9 +9,9 @@ from contextlib import closing
 
 import pytest
 
-from hypersum.client.sending import Sender
-from hypersum.client.tapfiles import IDLE_S
-from hypersum.client.watch import Watcher
+from hypersum.client.send.sending import Sender
+from hypersum.client.send.watch import Watcher
+from hypersum.client.spool.files import IDLE_S
 from hypersum.periods import start_s
 from tests.client.spools import NotingCluster
 from tests.client.test_live import Capture

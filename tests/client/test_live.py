@@ -14,12 +14,13 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from hypersum.client import chain, following
 from hypersum.client.cluster import Cluster
-from hypersum.client.notes_file import state_folder
-from hypersum.client.sending import Sender
-from hypersum.client.watch import Watcher
-from hypersum.client.windows import progress
+from hypersum.client.progress import progress
+from hypersum.client.send import open_files
+from hypersum.client.send.sending import Sender
+from hypersum.client.send.watch import Watcher
+from hypersum.client.spool import appends
+from hypersum.client.spool.notes_file import state_folder
 from hypersum.console.filling import filling
 from hypersum.errors import ChainEnded, Refused, Unavailable
 from hypersum.periods import DAY_S, day_of, start_s
@@ -46,7 +47,7 @@ class Link(Cluster):
         if self.before:
             raise self.before
         ack = super().upload(tap, name, body, **options)
-        if body != chain.NO_RECORDS:  # That only asks for a confirmation.
+        if body != appends.NO_RECORDS:  # That only asks for a confirmation.
             self.sent.append((name, options["parent"].packets if options.get("parent") else 0, ack.packets))
         if failure := self.after:
             self.after = None
@@ -96,7 +97,7 @@ class Tap:
         shutil.rmtree(state_folder())
         self.restart()
 
-    def wait(self, seconds=following.APPEND_S + 1, steps=5):
+    def wait(self, seconds=open_files.APPEND_S + 1, steps=5):
         for _ in range(steps):
             self.watcher.step()
             self.now_s += seconds / (steps - 1)
@@ -227,8 +228,8 @@ def test_a_restart_goes_on_from_its_notes_and_removes_nothing_on_their_word(tap)
 
 
 def test_hours_of_backlog_in_an_open_file_go_in_bounded_appends(tap, monkeypatch):
-    monkeypatch.setattr(chain, "READ_BYTES", 1000)
-    monkeypatch.setattr(chain, "APPEND_CONTENT_BYTES", 15_000)
+    monkeypatch.setattr(appends, "READ_BYTES", 1000)
+    monkeypatch.setattr(appends, "APPEND_CONTENT_BYTES", 15_000)
     capture = Capture(tap.noon_s, 1200)
     tap.follow(capture, [100])
     tap.link.before = Unavailable("down")
@@ -327,8 +328,8 @@ def test_a_chain_that_keeps_ending_at_one_place_starts_ever_more_rarely(tap, mon
 
     upload, capture = tap.link.upload, Capture(tap.noon_s)
     monkeypatch.setattr(tap.link, "upload", refusing)
-    monkeypatch.setattr(chain, "READ_BYTES", 1000)
-    monkeypatch.setattr(chain, "APPEND_CONTENT_BYTES", 1)
+    monkeypatch.setattr(appends, "READ_BYTES", 1000)
+    monkeypatch.setattr(appends, "APPEND_CONTENT_BYTES", 1)
     tap.follow(capture, [600])
     tap.wait(200, steps=100)
     assert 2 <= len(tap.link.sent) <= 9
@@ -345,8 +346,8 @@ def test_a_chain_that_was_ended_for_hours_goes_on_within_minutes_once_it_may(tap
 
     upload, capture = tap.link.upload, Capture(tap.noon_s)
     monkeypatch.setattr(tap.link, "upload", refusing)
-    monkeypatch.setattr(chain, "READ_BYTES", 1000)
-    monkeypatch.setattr(chain, "APPEND_CONTENT_BYTES", 1)
+    monkeypatch.setattr(appends, "READ_BYTES", 1000)
+    monkeypatch.setattr(appends, "APPEND_CONTENT_BYTES", 1)
     tap.follow(capture, [600])
     tap.wait(4500, steps=100)
     monkeypatch.setattr(tap.link, "upload", upload)
@@ -520,7 +521,7 @@ def test_a_damaged_mark_is_reported_and_its_file_sent_from_the_beginning(tap, da
     with closing(sqlite3.connect(next(state_folder().glob("*.sqlite")))) as db, db:
         [(mark,)] = db.execute("SELECT mark FROM marks")
         db.execute(
-            "UPDATE marks SET mark = ?", [msgpack.encode(damage(msgpack.decode(mark, type=chain.Mark)))]
+            "UPDATE marks SET mark = ?", [msgpack.encode(damage(msgpack.decode(mark, type=appends.Mark)))]
         )
     tap.grow(capture.data())
     tap.restart()

@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.client.sent_log import SentLog
+from hypersum.client.spool.notes import SentLog
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api

@@ -9,11 +9,12 @@ from pathlib import Path
 
 import pytest
 
-from hypersum.client import unfinished, watch
-from hypersum.client.sending import Sender, send
-from hypersum.client.tapfiles import IDLE_S, RETRY_S
-from hypersum.client.upload import lack_of_room
-from hypersum.client.watch import Watcher
+from hypersum.client.send import watch
+from hypersum.client.send.sending import Sender, send
+from hypersum.client.send.watch import Watcher
+from hypersum.client.spool import unfinished
+from hypersum.client.spool.files import IDLE_S, RETRY_S
+from hypersum.client.upload.driver import lack_of_room
 from hypersum.errors import Busy
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from hypersum.capture import nfs, writers
-from hypersum.client import tapfiles
+from hypersum.client.spool import files as tapfiles
 from tests.client.commands import Traffic, write
 from tests.client.test_watch import MONDAY, Tap
 

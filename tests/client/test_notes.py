@@ -11,9 +11,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from hypersum.client import notes_file, tapfiles
-from hypersum.client.notes_file import state_folder
-from hypersum.client.tapfiles import IDLE_S
+from hypersum.client.spool import files, notes_file
+from hypersum.client.spool.files import IDLE_S
+from hypersum.client.spool.notes_file import state_folder
 from hypersum.periods import DAY_S, start_s
 from tests.client.test_live import Capture
 from tests.client.test_watch import MONDAY, TUESDAY, WEDNESDAY, Tap, pcap
@@ -161,11 +161,11 @@ def test_if_both_copies_are_damaged_the_days_so_far_are_left_to_the_operator(tmp
 
 def test_a_disk_whose_id_is_its_device_number_is_known_by_its_uuid(tmp_path, monkeypatch):
     """So it is on XFS, whose disks also all have the same inode at their top."""
-    monkeypatch.setattr(tapfiles, "is_mounted", tmp_path.__eq__)
+    monkeypatch.setattr(files, "is_mounted", tmp_path.__eq__)
     monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_fsid=tmp_path.stat().st_dev))
     monkeypatch.setattr(fcntl, "ioctl", lambda *_: bytes(64) + uuid + bytes(32))
     uuid = b"a" * 16
-    disk, noted_by_060 = tapfiles.Disk.at(tmp_path), tapfiles.Disk(tmp_path, tapfiles.numbers_of(tmp_path))
+    disk, noted_by_060 = files.Disk.at(tmp_path), files.Disk(tmp_path, files.numbers_of(tmp_path))
     assert disk.is_there([]) and noted_by_060.is_there([])
     uuid = b"b" * 16
     assert not disk.is_there([])

@@ -11,7 +11,7 @@ from hypersum.analysis.receipts import NotKept, Receipts
 from hypersum.cli.main import COMMANDS, make_app
 from hypersum.cli.status import usage_row
 from hypersum.client.cluster import Cluster
-from hypersum.client.windows import progress
+from hypersum.client.progress import progress
 from hypersum.errors import NotFound
 from hypersum.protocol import api
 from hypersum.protocol.copies import DayUsage

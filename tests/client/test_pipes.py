@@ -10,8 +10,8 @@ from contextlib import contextmanager
 
 import pytest
 
-from hypersum.client import pipes
 from hypersum.client.cluster import Cluster
+from hypersum.client.send import pipes
 from hypersum.protocol import api
 from tests.client.commands import COMMAND, Traffic, wait_for
 

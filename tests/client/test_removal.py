@@ -8,8 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from hypersum.client import sending, tapfiles
 from hypersum.client.cluster import Cluster
+from hypersum.client.send import sending
+from hypersum.client.spool import files
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from tests.capture import forms
@@ -103,7 +104,7 @@ def test_an_open_file_that_gains_nothing_after_its_day_was_deleted_is_sent_again
     capture = Capture(tap.noon_s)
     tap.open("a.pcap")
     tap.grow(forms.COMPRESSORS[codec](capture.data()) if codec else capture.data())
-    tap.wait(2 * tapfiles.IDLE_S, steps=40)
+    tap.wait(2 * files.IDLE_S, steps=40)
     delete_day(tap)
     tap.close()
     tap.wait()
@@ -118,13 +119,13 @@ def test_a_removal_that_had_to_wait_needs_the_clusters_word_again(tap, monkeypat
 
     capture = Capture(tap.noon_s)
     with monkeypatch.context() as patch:
-        patch.setattr(tapfiles, "remove_sent", refuse)
+        patch.setattr(files, "remove_sent", refuse)
         tap.follow(capture, [600]) if followed else write(tap.folder / "a.pcap", capture.data())
         tap.close()
-        tap.wait(10 * tapfiles.RETRY_S)
+        tap.wait(10 * files.RETRY_S)
     assert len(tap.link.sent) == 1
     delete_day(tap)
-    tap.wait(10 * tapfiles.RETRY_S)
+    tap.wait(10 * files.RETRY_S)
     assert (tap.names(), tap.cells()) == ([], capture.cells())
 
 
@@ -176,7 +177,7 @@ def append_after_removal(path, data, noted):
 def test_a_file_that_a_removal_left_with_a_hole_gives_way_and_goes_only_with_its_whole_copy(
     tmp_path, watches, name, monkeypatch
 ):
-    monkeypatch.setattr(tapfiles, "READ_BYTES", 1000)
+    monkeypatch.setattr(files, "READ_BYTES", 1000)
     spool, capture = test_watch.Tap(tmp_path / "east"), Capture(10**9)
     pack = bytes if name == "a.pcap" else forms.COMPRESSORS["gzip"]
 

@@ -8,8 +8,8 @@ from urllib.parse import parse_qs, urlsplit
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.client.race import Race, Suspects
-from hypersum.client.transport import Unreachable, Untrusted
+from hypersum.client.net.hedged_call import Race, Suspects
+from hypersum.client.net.transport import Unreachable, Untrusted
 from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Unavailable
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Part

@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from hypersum.client import following, watch
+from hypersum.client.send import open_files, watch
 from hypersum.periods import DAY_S, start_s
 from tests.client.test_live import Capture, tap  # noqa: F401
 
@@ -32,7 +32,7 @@ def test_a_rotation_after_midnight_ends_the_wait_for_the_next_scan(tap, monkeypa
 
 def test_the_next_files_first_append_lets_the_sign_off_go_first(tap, monkeypatch):  # noqa: F811
     after = follow_the_last_file(tap)
-    monkeypatch.setattr(following, "_next_turn_s", lambda _, now_s: now_s)
+    monkeypatch.setattr(open_files, "_next_turn_s", lambda _, now_s: now_s)
     tap.open("b.pcap")
     tap.grow(after.data(200))
     for _ in range(100):

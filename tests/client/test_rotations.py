@@ -8,8 +8,8 @@ import random
 
 import pytest
 
-from hypersum.client.rotations import Span, may_be_latest
-from hypersum.client.tapfiles import IDLE_S
+from hypersum.client.spool.files import IDLE_S
+from hypersum.client.spool.rotations import Span, may_be_latest
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
 from tests.capture import forms

@@ -10,10 +10,10 @@ from contextlib import suppress
 
 import pytest
 
-from hypersum.client import sending
-from hypersum.client.bodies import Body
 from hypersum.client.cluster import Cluster
-from hypersum.client.exchange import Exchange
+from hypersum.client.send import sending
+from hypersum.client.upload.bodies import Body
+from hypersum.client.upload.exchange import Exchange
 from hypersum.errors import NotFound, Unavailable
 from hypersum.periods import parse_day
 from hypersum.protocol import api

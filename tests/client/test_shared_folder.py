@@ -2,7 +2,7 @@
 
 import pytest
 
-from hypersum.client.tapfiles import IDLE_S
+from hypersum.client.spool.files import IDLE_S
 from tests.client.commands import Traffic
 from tests.client.spools import pretend_nfs
 from tests.client.test_rotations import covering

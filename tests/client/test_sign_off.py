@@ -12,8 +12,9 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.capture import writers
-from hypersum.client import notes_file, sent_log, tapfiles
-from hypersum.client.sending import Sender, send
+from hypersum.client.send.sending import Sender, send
+from hypersum.client.spool import files, notes_file
+from hypersum.client.spool import notes as sent_log
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
@@ -134,7 +135,7 @@ def test_a_day_is_signed_off_again_once_it_has_been_deleted_and_spooled_again(ta
 
 
 def signs_off(tap):
-    tap.wait(tapfiles.IDLE_S + 200, steps=16)
+    tap.wait(files.IDLE_S + 200, steps=16)
     return "east" in tap.link.call(api.GetDay(tap.day)).signed_off
 
 
@@ -404,7 +405,7 @@ def test_a_file_that_could_not_be_read_for_a_moment_is_not_taken_for_closed(tmp_
     spool.add("b.pcap", pcap(TUESDAY))
     with spool.open("a.pcap", pcap(MONDAY)):
         with monkeypatch.context() as patch:
-            patch.setattr(tapfiles, "is_being_written", fail)
+            patch.setattr(files, "is_being_written", fail)
             spool.wait(100)
             assert spool.signed == []
         spool.wait(100)
@@ -444,10 +445,10 @@ def test_a_finished_file_that_arrives_compressed_beside_its_early_copy_holds_its
 
 
 def test_a_tap_whose_clock_is_ahead_does_not_sign_off_a_day_that_is_still_going_on(tap):
-    day = tapfiles.day_at(time.time() + 1800)  # It won't end during the test.
-    tap.now_s = start_s(day) + DAY_S + tapfiles.IDLE_S
+    day = files.day_at(time.time() + 1800)  # It won't end during the test.
+    tap.now_s = start_s(day) + DAY_S + files.IDLE_S
     write(tap.folder / "a.pcap", Capture(start_s(day)).data())
-    tap.wait(10 * tapfiles.IDLE_S, steps=30)
+    tap.wait(10 * files.IDLE_S, steps=30)
     assert day in tap.link.signed and not tap.link.call(api.GetDay(day)).signed_off
     assert sum("hasn't ended" in note for note in tap.notes) == 1
 

@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.client.notes_file import state_folder
+from hypersum.client.spool.notes_file import state_folder
 from hypersum.deploy import local
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.protocol import api

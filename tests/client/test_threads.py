@@ -8,10 +8,10 @@ from types import SimpleNamespace
 import pytest
 
 from hypersum import forks
-from hypersum.client import upload
 from hypersum.client.cluster import Cluster
-from hypersum.client.link import Link
-from hypersum.client.spreading import Reach
+from hypersum.client.net.link import Link
+from hypersum.client.upload import driver as upload
+from hypersum.client.upload.machine import Reach
 from hypersum.errors import Unavailable
 from tests.client.commands import Traffic
 

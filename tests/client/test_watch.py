@@ -6,9 +6,10 @@ import os
 import pytest
 
 from hypersum.capture import writers
-from hypersum.client import tapfiles, watch
-from hypersum.client.sending import Sender
-from hypersum.client.tapfiles import Stamp
+from hypersum.client.send import watch
+from hypersum.client.send.sending import Sender
+from hypersum.client.spool import files
+from hypersum.client.spool.files import Stamp
 from hypersum.errors import HypersumError
 from hypersum.periods import start_s
 from hypersum.plan.receipt import Ack
@@ -183,7 +184,7 @@ def test_a_name_reused_at_the_moment_of_removal_loses_nothing(tmp_path, monkeypa
         return rename(self, target)
 
     monkeypatch.setattr(type(path), "rename", reuse_then_rename)
-    assert not tapfiles.remove_sent(path, stamp)
+    assert not files.remove_sent(path, stamp)
     assert [kept.read_bytes() for kept in path.parent.glob("*.pcap")] == [b"new packets"]
 
 

@@ -13,8 +13,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from hypersum.client import sent_log, tapfiles, watch
-from hypersum.client.sending import Sender, send
+from hypersum.client.send import watch
+from hypersum.client.send.sending import Sender, send
+from hypersum.client.spool import files
+from hypersum.client.spool import notes as sent_log
 from hypersum.errors import Denied, HypersumError
 from hypersum.periods import DAY_S, start_s
 from tests.client.commands import COMMAND, wait_for, write
@@ -201,7 +203,7 @@ def test_a_link_to_a_file_that_has_been_removed_holds_nothing(tmp_path, name, ta
 def test_a_disk_that_is_no_longer_mounted_holds_the_days_that_it_may_have(tmp_path, monkeypatch, restarts):
     spool = Tap(tmp_path / "east")
     mounted = {spool.folder}
-    monkeypatch.setattr(tapfiles, "is_mounted", mounted.__contains__)
+    monkeypatch.setattr(files, "is_mounted", mounted.__contains__)
     spool.add("a.pcap", at_dawn(MONDAY))
     spool.add("b.pcap.part", pcap(MONDAY, 5))
     spool.wait()
@@ -240,7 +242,7 @@ def test_a_day_that_a_wrong_clock_reached_does_not_count_when_it_comes(tap, rest
 
 
 def test_a_volume_that_shows_the_hosts_empty_folder_holds_the_days_of_its_disk(tap, tmp_path, monkeypatch):
-    monkeypatch.setattr(tapfiles, "is_mounted", tap.folder.__eq__)
+    monkeypatch.setattr(files, "is_mounted", tap.folder.__eq__)
     tap.add("a.pcap", pcap(MONDAY))
     tap.add("b.pcap.part", pcap(MONDAY, 5))
     tap.wait()
@@ -285,7 +287,7 @@ def test_a_day_that_a_wrong_clock_reached_does_not_count_for_a_watcher_that_was_
 
 @pytest.mark.usefixtures("as_if_rotated")
 def test_another_disk_with_the_same_inode_at_its_top_holds_the_days_of_the_first(tap, monkeypatch):
-    monkeypatch.setattr(tapfiles, "is_mounted", tap.folder.__eq__)
+    monkeypatch.setattr(files, "is_mounted", tap.folder.__eq__)
     tap.restart(remove_sent=True)
     tap.add("a.pcap", pcap(MONDAY))
     tap.wait()
@@ -302,7 +304,7 @@ def test_another_disk_with_the_same_inode_at_its_top_holds_the_days_of_the_first
 @pytest.mark.parametrize("name", [".rsync-partial/b.pcap", ".incoming/1/b.pcap"])
 def test_a_disk_that_had_only_a_copy_in_a_hidden_folder_holds_its_day(tmp_path, monkeypatch, name):
     spool, disk = Tap(tmp_path / "spool"), tmp_path / "spool/second/east"
-    monkeypatch.setattr(tapfiles, "is_mounted", (mounted := {disk}).__contains__)
+    monkeypatch.setattr(files, "is_mounted", (mounted := {disk}).__contains__)
     spool.add("first/east/a.pcap", pcap(MONDAY))
     write(disk / name, pcap(MONDAY, 5))
     spool.wait()

@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, MagicMock
 
 import pytest
 
-from hypersum.control.heartbeat import Heartbeats
+from hypersum.control.nodes.heartbeat import Heartbeats
 
 
 @pytest.mark.parametrize("turns", range(1, 5))

@@ -18,7 +18,7 @@ import msgspec
 import pytest
 
 from bench.node_memory import with_cores
-from hypersum.client.chain import Chain
+from hypersum.client.spool.appends import Chain
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import spawn
 from hypersum.plan import stored

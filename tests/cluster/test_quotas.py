@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from hypersum.client.sending import Sender
+from hypersum.client.send.sending import Sender
 from hypersum.errors import DiskFull
 from hypersum.periods import start_s
 from hypersum.protocol import api

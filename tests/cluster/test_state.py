@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control import events
-from hypersum.control.events import Recheck, Stage
-from hypersum.control.state import HALTED, MIGRATING, State
-from hypersum.control.upkeep import upkeep
+from hypersum.control.state import events
+from hypersum.control.state.events import Recheck, Stage
+from hypersum.control.state.machine import HALTED, MIGRATING, State
+from hypersum.control.upkeep.report import upkeep
 from hypersum.errors import HypersumError
 from hypersum.plan import records
 from hypersum.protocol import api

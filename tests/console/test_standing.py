@@ -6,7 +6,7 @@ import pytest
 
 from hypersum.build import build
 from hypersum.capture.writers import Past
-from hypersum.client.chain import Chain
+from hypersum.client.spool.appends import Chain
 from hypersum.periods import DAY_S, parse_day, start_s
 from hypersum.protocol import api
 from tests.analysis.stores import pcap

@@ -11,8 +11,8 @@ from hypersum.cli.main import main
 if __name__ == "__main__":
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # As `main` would, but these patches import numpy first.
     with (
-        patch("hypersum.control.leases.BACKLOG_LEASES", 3),
-        patch("hypersum.control.round_order.STEP_RECEIPTS", 8),
-        patch("hypersum.control.running.QUICK_TILES", 0),
+        patch("hypersum.control.state.leases.BACKLOG_LEASES", 3),
+        patch("hypersum.control.rounds.priority.STEP_RECEIPTS", 8),
+        patch("hypersum.control.rounds.runner.QUICK_TILES", 0),
     ):
         main()

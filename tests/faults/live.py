@@ -10,7 +10,7 @@ from datetime import date, timedelta
 
 import hypersum
 from hypersum.capture.writers import Past
-from hypersum.client.chain import Chain
+from hypersum.client.spool.appends import Chain
 from tests.faults import captures
 from tests.faults.history import Failed
 from tests.faults.taps import UPLOAD_S, Tap

@@ -11,23 +11,23 @@ from unittest.mock import patch
 
 
 def late_calls_obeyed():
-    return [patch("hypersum.control.decisions.Decisions.once", lambda _, call, handler: handler())]
+    return [patch("hypersum.control.state.call_outcomes.Decisions.once", lambda _, call, handler: handler())]
 
 
 def revocation_forgotten():
     async def nothing(*_):
         pass
 
-    return [patch("hypersum.control.admin.Admin.revoke_token", nothing)]
+    return [patch("hypersum.control.calls.admin.Admin.revoke_token", nothing)]
 
 
 def captures_expire_early():
-    from hypersum.control.expiry import expired
+    from hypersum.control.upkeep.expiry import expired
 
     def early(days, before_s, *rest, **named):
         return expired(days, before_s + 10, *rest, **named)
 
-    return [patch("hypersum.control.expiry.expired", early)]
+    return [patch("hypersum.control.upkeep.expiry.expired", early)]
 
 
 def named_shard_swept():
@@ -46,9 +46,9 @@ def named_shard_swept():
 
 
 def migration_drops_a_capture():
-    from hypersum.control.migration import migrate_day
+    from hypersum.format1.migration import migrate_day
 
-    return [patch("hypersum.control.migration.migrate_day", lambda *given: migrate_day(*given[:-1], 1))]
+    return [patch("hypersum.format1.migration.migrate_day", lambda *given: migrate_day(*given[:-1], 1))]
 
 
 def deaf_coordinator_kept():

@@ -30,7 +30,7 @@ from hypersum.analysis.kept import (
 from hypersum.analysis.store import open_source
 from hypersum.build import build
 from hypersum.capture.writers import Past
-from hypersum.client.chain import Chain
+from hypersum.client.spool.appends import Chain
 from hypersum.errors import HypersumError, InvariantError, NotFound
 from hypersum.plan import records
 from hypersum.plan.stored import Ref

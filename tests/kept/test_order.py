@@ -9,7 +9,7 @@ from hypersum.analysis.receipts import Receipts
 from hypersum.analysis.store import open_source
 from hypersum.build import build
 from hypersum.capture.writers import Past
-from hypersum.client.chain import Chain
+from hypersum.client.spool.appends import Chain
 from hypersum.errors import NotFound
 from hypersum.periods import start_s
 from hypersum.plan.receipt import VOID

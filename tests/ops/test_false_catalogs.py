@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.control.tables import TAPS, revoked_key, token_key
+from hypersum.control.state.tables import TAPS, revoked_key, token_key
 from hypersum.deploy import backups, local
 from hypersum.deploy.local_processes import free_ports, spawn, stop
 from hypersum.errors import HypersumError, Unavailable

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.proving import needs_workers
+from hypersum.control.state.catalog_proof import needs_workers
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import spawn
 from hypersum.etcd import gate, onlooker

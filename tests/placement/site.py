@@ -15,8 +15,8 @@ from msgspec.structs import replace
 
 from hypersum import periods
 from hypersum.client import health
-from hypersum.control.capacities import Capacities
-from hypersum.control.fullness import LIKE_SIZE
+from hypersum.control.state.capacities import Capacities
+from hypersum.control.state.fullness import LIKE_SIZE
 from hypersum.errors import Unavailable
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig, Control, Settings

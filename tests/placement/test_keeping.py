@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum import periods
-from hypersum.control import reading
-from hypersum.control.rounds import Rounds
+from hypersum.control.audit import index_loader
+from hypersum.control.rounds.scheduler import Rounds
 from hypersum.protocol import api
 from hypersum.store.blob_names import owner_of
 from hypersum.store.blobs import Blobs
@@ -340,7 +340,7 @@ def test_drains_and_expiry_go_on_while_a_node_keeps_rebooting(tmp_path):
         await asyncio.sleep(15)
         rebooting = asyncio.ensure_future(reboot())
         with patch.object(
-            reading._Pages, "manifest", autospec=True, side_effect=reading._Pages.manifest
+            index_loader._Pages, "manifest", autospec=True, side_effect=index_loader._Pages.manifest
         ) as reads:
             await site.drain(machines[8], patience_s=60)
             await no_captures_are_left(site, 150)

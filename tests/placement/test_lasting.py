@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from hypersum.control import lasting
+from hypersum.control.uploads import append_placement
 from hypersum.protocol.uploads import Placement, Target
 from tests.placement.site import run
 
@@ -16,10 +16,10 @@ ZONES = {"a": "x", "b": "x", "c": "y", "d": "x", "e": "z"}
 class Nodes:
     def __init__(self, monkeypatch):
         self.now_s, self.away, self.placed = 0.0, set(), 0
-        monkeypatch.setattr(lasting, "monotonic", lambda: self.now_s)
+        monkeypatch.setattr(append_placement, "monotonic", lambda: self.now_s)
         self.reports = {node: SimpleNamespace(busy=0.3, used_bytes=0, spare_bytes=100) for node in ZONES}
         members = {node: SimpleNamespace(id=node, cores=1) for node in ZONES}
-        self.lasting = lasting.Lasting(SimpleNamespace(members=members, reports=self.reports))
+        self.lasting = append_placement.Lasting(SimpleNamespace(members=members, reports=self.reports))
 
     def anew(self):
         self.placed += 1
@@ -44,7 +44,7 @@ def test_it_stays_for_as_long_as_it_appends_and_no_longer(nodes):
     nodes.reports["c"].busy = 0.5
     assert ({nodes.place() for _ in range(100)}, nodes.placed) == ({"abc"}, 1)
     for _ in range(2):
-        nodes.place(after_s=0.6 * lasting.LAPSE_S, appends=False)
+        nodes.place(after_s=0.6 * append_placement.LAPSE_S, appends=False)
     assert nodes.placed == 2
 
 

@@ -7,10 +7,10 @@ from itertools import combinations
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control import balance
-from hypersum.control.audit import homes_of
-from hypersum.control.balance import Space
-from hypersum.control.clock import Clock
+from hypersum.control.audit.compare import homes_of
+from hypersum.control.state import slot_plans
+from hypersum.control.state.clock import Clock
+from hypersum.control.state.slot_plans import Space
 from hypersum.plan.stored import Ref, Stripe
 from hypersum.protocol.api import Member
 from hypersum.protocol.placement import Layout
@@ -34,11 +34,11 @@ def changed(layout, groups=(), members=()):
 
 
 def settled(layout, rng):
-    layout = changed(layout, balance.grown(layout, lambda: rng.randbytes(5).hex()))
+    layout = changed(layout, slot_plans.grown(layout, lambda: rng.randbytes(5).hex()))
     disks = {member.id: Space(0, 1, 0) for member in layout.ring}
-    sizes = {group: {} for group in balance.unsound(layout, disks, disks)}
-    layout = changed(layout, balance.outcome(balance.mended(layout, disks, sizes, disks)))
-    return changed(layout, balance.outcome(balance.evened_by_count(layout, disks)))
+    sizes = {group: {} for group in slot_plans.unsound(layout, disks, disks)}
+    layout = changed(layout, slot_plans.outcome(slot_plans.mended(layout, disks, sizes, disks)))
+    return changed(layout, slot_plans.outcome(slot_plans.evened_by_count(layout, disks)))
 
 
 def founded(zones, rng, step=1):

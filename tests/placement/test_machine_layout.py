@@ -8,10 +8,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control import balance
-from hypersum.control.audit import Audit, homes_of
-from hypersum.control.balance import Space
-from hypersum.control.holdings import Holding
+from hypersum.control.audit.blob_index import Holding
+from hypersum.control.audit.compare import Audit, homes_of
+from hypersum.control.state import slot_plans
+from hypersum.control.state.slot_plans import Space
 from hypersum.plan.stored import Stripe
 from hypersum.protocol.api import Group, Member
 from hypersum.protocol.machines import catalog_survived, survived
@@ -131,10 +131,10 @@ def test_neither_evening_out_nor_a_full_disk_takes_a_machine_from_a_group():
     disks = {n: Space(100 * len(layout.groups_of(n)), 10**5, 10**5, 10**5) for n in layout.members}
     stuck = {(group, "m5:0") for group in layout.groups}
     for plan in (
-        balance.evened(layout, disks, sizes),
-        balance.mended(layout, disks, sizes, disks, stuck, vacated=stuck),
+        slot_plans.evened(layout, disks, sizes),
+        slot_plans.mended(layout, disks, sizes, disks, stuck, vacated=stuck),
     ):
-        after = changed(layout, balance.outcome(plan))
+        after = changed(layout, slot_plans.outcome(plan))
         assert {len({m.machine for m in after.slots(group).values()}) for group in after.groups} == {6}
 
 

@@ -6,7 +6,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.rounds import Rounds
+from hypersum.control.rounds.scheduler import Rounds
 from hypersum.errors import Denied, HypersumError, Unavailable
 from hypersum.node.captures import Captures
 from hypersum.node.storage import Storage

@@ -2,9 +2,9 @@
 
 import asyncio
 
-from hypersum.control import rounds
-from hypersum.control.histories import History, Past
-from hypersum.control.merging import merge
+from hypersum.control.restore.histories import History, Past
+from hypersum.control.restore.merge_histories import merge
+from hypersum.control.rounds import scheduler
 from hypersum.protocol import api
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store import layout
@@ -28,7 +28,7 @@ async def publish_often(site, count):
 
 
 def test_a_stream_of_late_files_makes_few_versions_and_all_are_published(tmp_path, monkeypatch):
-    monkeypatch.setattr(rounds, "PROMPT_VERSIONS", 4)
+    monkeypatch.setattr(scheduler, "PROMPT_VERSIONS", 4)
 
     async def scenario(site):
         await site.found("aaa")
@@ -37,7 +37,7 @@ def test_a_stream_of_late_files_makes_few_versions_and_all_are_published(tmp_pat
         await site.publish(DAY)
         for stream in range(1, 4):
             await site.send(capture(DAY, stream, 2))
-            assert await seconds_until_published(site) < rounds.SETTLE_S / 2
+            assert await seconds_until_published(site) < scheduler.SETTLE_S / 2
 
         for stream in range(4, 24):
             await site.send(capture(DAY, stream, 2))
@@ -45,17 +45,17 @@ def test_a_stream_of_late_files_makes_few_versions_and_all_are_published(tmp_pat
         assert 5 <= (await site.ask(api.GetDay(DAY))).version <= 7
 
         await site.send(capture(DAY, 24, 2))
-        assert await seconds_until_published(site) < 1.5 * rounds.SETTLE_S
+        assert await seconds_until_published(site) < 1.5 * scheduler.SETTLE_S
 
         await site.send(capture(DAY, 25, 2))
         await site.ask(api.Publish(DAY))
-        assert await seconds_until_published(site) < rounds.SETTLE_S / 2
+        assert await seconds_until_published(site) < scheduler.SETTLE_S / 2
 
     run(scenario, tmp_path)
 
 
 def test_a_day_keeps_few_versions_however_often_it_is_published(tmp_path, monkeypatch):
-    monkeypatch.setattr(rounds, "PROMPT_VERSIONS", 2)
+    monkeypatch.setattr(scheduler, "PROMPT_VERSIONS", 2)
 
     async def scenario(site):
         await site.found("aaa")
@@ -63,7 +63,7 @@ def test_a_day_keeps_few_versions_however_often_it_is_published(tmp_path, monkey
             await site.send(capture(DAY, stream, 2))
             await site.ask(api.Publish(DAY))
             await asyncio.sleep(2)
-        assert await seconds_until_published(site) < 1.5 * rounds.SETTLE_S
+        assert await seconds_until_published(site) < 1.5 * scheduler.SETTLE_S
         assert 7 <= (await site.ask(api.GetDay(DAY))).version <= 10
 
     run(scenario, tmp_path)

@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.control.rounds import Rounds
+from hypersum.control.rounds.scheduler import Rounds
 from hypersum.errors import Corrupt
 from hypersum.node.repair import SEEK_BYTES, SLOW_SHARE, Repairer
 from tests.placement.disks import at_risk, promised

@@ -6,7 +6,7 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.client import health
-from hypersum.control.auditor import Auditor
+from hypersum.control.audit.auditor import Auditor
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.protocol import api
 from tests.placement.site import day_after, run

@@ -10,10 +10,10 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.client import health
-from hypersum.client.trial import request_for
-from hypersum.control.crowding import would_make_room
-from hypersum.control.fullness import can_upload
-from hypersum.control.running import Runner
+from hypersum.client.upload.room_request import request_for
+from hypersum.control.audit.room_estimates import would_make_room
+from hypersum.control.rounds.runner import Runner
+from hypersum.control.state.fullness import can_upload
 from hypersum.errors import HypersumError, Refused, Unavailable
 from hypersum.node.repair import Repairer
 from hypersum.node.storage import RESERVE_SHARE
@@ -581,7 +581,7 @@ def test_health_is_critical_whenever_the_coordinator_can_place_no_upload(tmp_pat
         machines = await site.found("aaaa")
         machines[3].foreign_bytes = int(0.9 * machines[3].capacity)
         await asyncio.sleep(3)
-        with patch("hypersum.control.fullness.can_upload", return_value=False):
+        with patch("hypersum.control.state.fullness.can_upload", return_value=False):
             await asyncio.sleep(3)
             reasons = health.judge(await site.ask(api.GetStatus()), [], 0)
         assert [r.level for r in reasons if r.kind == "full-disk"] == [health.Severity.CRITICAL]

@@ -10,7 +10,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control import events
+from hypersum.control.state import events
 from hypersum.errors import Corrupt, DiskFull, HypersumError, Unavailable
 from hypersum.node.captures import Captures
 from hypersum.protocol import api

@@ -5,8 +5,8 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.control.janitor import Janitor
-from hypersum.control.readable import are_in_place
+from hypersum.control.audit.copy_check import are_in_place
+from hypersum.control.upkeep.janitor import Janitor
 from hypersum.node.storage import Storage
 from tests.placement.disks import at_risk, promised, sound_copies
 from tests.placement.site import CAPACITY, STRIPED, day_after, run

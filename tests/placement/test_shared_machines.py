@@ -6,8 +6,8 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.control.audit import Audit
-from hypersum.control.slots import Slots
+from hypersum.control.audit.compare import Audit
+from hypersum.control.uploads.stripe_placement import Slots
 from hypersum.errors import Unavailable
 from hypersum.node.captures import Captures
 from hypersum.node.sending import Copier

@@ -5,8 +5,8 @@ from itertools import combinations
 
 import pytest
 
-from hypersum.control.audit import Audit
-from hypersum.control.holdings import Holding
+from hypersum.control.audit.blob_index import Holding
+from hypersum.control.audit.compare import Audit
 from hypersum.plan.stored import Stripe
 from hypersum.protocol.api import Group, Member
 from hypersum.protocol.placement import Layout, slot_name

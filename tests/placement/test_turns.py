@@ -6,7 +6,7 @@ from unittest.mock import patch
 import pytest
 
 from hypersum import periods
-from hypersum.control.running import Runner
+from hypersum.control.rounds.runner import Runner
 from hypersum.protocol import api
 from tests.faults.captures import FILE_HEADER, record
 from tests.placement.site import capture, day_after, run

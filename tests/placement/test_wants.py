@@ -7,9 +7,9 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from hypersum.client.trial import request_for
-from hypersum.control.drafts import Drafts
-from hypersum.control.term import Term
+from hypersum.client.upload.room_request import request_for
+from hypersum.control.rounds.rebuild_steps import Drafts
+from hypersum.control.state.term import Term
 from hypersum.errors import Unavailable
 from hypersum.periods import start_s
 from hypersum.protocol import api

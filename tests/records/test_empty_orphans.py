@@ -5,7 +5,7 @@ from unittest.mock import Mock, patch
 
 from msgspec.structs import replace
 
-from hypersum.control.orphans import Orphans, orphan_key
+from hypersum.control.restore.reoffer import Orphans, orphan_key
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import VOID, OldDigest

@@ -8,9 +8,9 @@ from unittest.mock import Mock, patch
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.histories import History, Past
-from hypersum.control.merging import merge
-from hypersum.control.orphans import Orphans
+from hypersum.control.restore.histories import History, Past
+from hypersum.control.restore.merge_histories import merge
+from hypersum.control.restore.reoffer import Orphans
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store.catalog import HEAD
@@ -37,7 +37,7 @@ async def take_in(world, read):
         commits=world.commits, now_s=lambda: 1, storage=storage, state=state, spared=Mock()
     )
     orphans = Orphans(term, world.index, world.pieces)
-    with patch.multiple("hypersum.control.orphans", STUCK_S=-1, RETRY_S=0):
+    with patch.multiple("hypersum.control.restore.reoffer", STUCK_S=-1, RETRY_S=0):
         taking = asyncio.ensure_future(orphans.take_in())
         while not taking.done():
             await asyncio.sleep(0)

@@ -5,8 +5,8 @@ from itertools import permutations
 
 import pytest
 
-from hypersum.control.histories import History, Past
-from hypersum.control.merging import merge
+from hypersum.control.restore.histories import History, Past
+from hypersum.control.restore.merge_histories import merge
 from hypersum.plan import records
 from hypersum.plan.changes import Changes
 from hypersum.plan.day import Day

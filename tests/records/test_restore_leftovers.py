@@ -6,10 +6,10 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.histories import History, Past
-from hypersum.control.merging import merge
-from hypersum.control.orphans import ORPHANS, Orphans
-from hypersum.control.tables import GROUPS, under
+from hypersum.control.restore.histories import History, Past
+from hypersum.control.restore.merge_histories import merge
+from hypersum.control.restore.reoffer import ORPHANS, Orphans
+from hypersum.control.state.tables import GROUPS, under
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import VOID

@@ -8,8 +8,8 @@ from contextlib import suppress
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.histories import histories
-from hypersum.control.merging import joined, merge
+from hypersum.control.restore.histories import histories
+from hypersum.control.restore.merge_histories import joined, merge
 from hypersum.errors import ChainEnded, Refused, Unavailable
 from hypersum.plan import records
 from hypersum.plan.compaction import compaction, runs

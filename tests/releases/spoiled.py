@@ -52,7 +52,7 @@ def hypersum(*words):
     """In this process's release, and with small pieces if that has any."""
     start = "import runpy, sys; sys.argv[0] = 'hypersum'; runpy.run_module('hypersum', run_name='__main__')"
     if importlib.util.find_spec("hypersum.deploy"):
-        start = f"from hypersum.client import progress; progress.PIECE_BYTES = 2**16; {start}"
+        start = f"from hypersum.client.upload import shard_state; shard_state.PIECE_BYTES = 2**16; {start}"
     return subprocess.run([sys.executable, "-c", start, *map(str, words)], stdout=subprocess.PIPE).stdout
 
 

@@ -6,8 +6,8 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.control.old_disks import OldDisks
 from hypersum.errors import Busy
+from hypersum.format1.old_disks import OldDisks
 from hypersum.protocol import api
 from tests.releases.history import MISCOUNTED, UNPUBLISHED
 from tests.releases.simulated import OldCluster

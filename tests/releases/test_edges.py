@@ -6,9 +6,9 @@ from types import SimpleNamespace
 import pytest
 import xxhash
 
-from hypersum.control.migration import Migration
 from hypersum.errors import DiskFull, HypersumError, Refused
-from hypersum.node.importing import Importer
+from hypersum.format1.importing import Importer
+from hypersum.format1.migration import Migration
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import ImportCapture

@@ -6,8 +6,8 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.state import HALTED
-from hypersum.control.tables import TOKENS
+from hypersum.control.state.machine import HALTED
+from hypersum.control.state.tables import TOKENS
 from hypersum.errors import HypersumError
 from hypersum.node.follower import token_digest
 from hypersum.plan import records

@@ -21,8 +21,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hypersum.build import build
-from hypersum.control.state import shape_of
-from hypersum.control.tables import MEMBERS
+from hypersum.control.state.machine import shape_of
+from hypersum.control.state.tables import MEMBERS
 from hypersum.deploy import local
 from hypersum.plan import records
 from hypersum.protocol import api

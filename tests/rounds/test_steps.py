@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from hypersum.control.round_order import STEP_RECEIPTS, STEP_TILES, step_of
-from hypersum.control.running import AWAITED_STEPS
+from hypersum.control.rounds.priority import STEP_RECEIPTS, STEP_TILES, step_of
+from hypersum.control.rounds.runner import AWAITED_STEPS
 from hypersum.periods import WHOLE_DAY
 from hypersum.protocol import api
 from tests.ops.days import connect

@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from hypersum.control.drafts import Drafts
+from hypersum.control.rounds.rebuild_steps import Drafts
 from tests.simulation import losses, restores, sets, whole_nodes
 
 

@@ -13,7 +13,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 from hypersum.capture.writers import Past
-from hypersum.client.chain import Chain
+from hypersum.client.spool.appends import Chain
 from hypersum.errors import ChainEnded, Refused, Unavailable
 from hypersum.plan import compaction
 from hypersum.plan.day import Day
@@ -163,5 +163,5 @@ async def run():
 
 async def run_quick():
     """The same, but as if the days were so large that appends get quick rounds."""
-    with patch("hypersum.control.running.QUICK_TILES", 0):
+    with patch("hypersum.control.rounds.runner.QUICK_TILES", 0):
         return await run()

@@ -9,7 +9,7 @@ import random
 from contextlib import suppress
 from functools import partial
 
-from hypersum.control.tables import MEMBERS
+from hypersum.control.state.tables import MEMBERS
 from hypersum.errors import HypersumError, InvariantError, NotFound
 from hypersum.plan import records
 from hypersum.plan.receipt import Ack

@@ -6,11 +6,11 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from hypersum.control.audit import Audit
-from hypersum.control.auditor import Auditor
-from hypersum.control.days import Days
-from hypersum.control.losses import Losses
-from hypersum.control.running import Runner
+from hypersum.control.audit.auditor import Auditor
+from hypersum.control.audit.compare import Audit
+from hypersum.control.calls.days import Days
+from hypersum.control.calls.delete_and_salvage import Losses
+from hypersum.control.rounds.runner import Runner
 from hypersum.plan import snapshot
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.schedule import Schedule
@@ -56,14 +56,17 @@ def _answer_before_journal():
 
 
 def _restore_takes_the_old_catalog():
-    return [patch("hypersum.control.recovery.joined", lambda found: found[-1:])]
+    return [patch("hypersum.control.restore.survey.joined", lambda found: found[-1:])]
 
 
 def _false_parity():
     """Both parity shards are the plain sum, on the sender and in the nodes' check alike."""
     rows = [*stripes.ROWS[:-1], stripes.ROWS[-2]]
     code = SimpleNamespace(**vars(stripes) | {"ROWS": rows})
-    sender, node = patch("hypersum.client.bodies.stripes", code), patch("hypersum.node.shards.ROWS", rows)
+    sender, node = (
+        patch("hypersum.client.upload.bodies.stripes", code),
+        patch("hypersum.node.shards.ROWS", rows),
+    )
     return [sender, node, patch("hypersum.node.assembly.is_true", lambda _: True)]
 
 

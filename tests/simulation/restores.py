@@ -9,8 +9,8 @@ from contextlib import suppress
 from unittest.mock import patch
 
 from hypersum.control.coordinator import ADVISORY
-from hypersum.control.recovery import COMMIT_MARGIN, RESTORING
-from hypersum.control.state import HALTED
+from hypersum.control.restore.survey import COMMIT_MARGIN, RESTORING
+from hypersum.control.state.machine import HALTED
 from hypersum.errors import HypersumError, InvariantError
 from hypersum.node.storage import TINY_CLUSTER
 from hypersum.plan import records
@@ -76,7 +76,7 @@ class Restored(Operated):
         super().__init__(*arguments, judge=judge, **options)
         # The simulated catalog stands for three members of etcd.
         asyncio.get_running_loop().patches.enter_context(patch.object(ClusterConfig, "quorum", 2))
-        logging.getLogger("hypersum.control.heartbeat").addFilter(_is_unexpected)
+        logging.getLogger("hypersum.control.nodes.heartbeat").addFilter(_is_unexpected)
         self.may_be_absent = 0  # How many nodes the operator gives up, if a refusal asks for no more.
         self._overridden = False
         self.deleted = Counter()  # The least tombstone that each day must have, by the operator's knowledge.

@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.leases import BACKLOG_LEASES
+from hypersum.control.state.leases import BACKLOG_LEASES
 from hypersum.errors import Busy
 from hypersum.plan.admission import Offer
 from hypersum.plan.receipt import VOID

@@ -5,8 +5,8 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from hypersum.control import opening
 from hypersum.control.coordinator import Coordinator
+from hypersum.control.restore import startup
 from hypersum.errors import Unavailable
 from hypersum.node import recounting
 from hypersum.plan import records
@@ -93,7 +93,7 @@ def test_a_cluster_is_not_called_halted_once_its_last_control_node_has_reported(
         await asyncio.sleep(5)
         for member in cluster.members[:2]:
             cluster.start(member)
-        with patch.object(opening, "POLL_S", 100):
+        with patch.object(startup, "POLL_S", 100):
             await asyncio.sleep(20)
             assert (await cluster.ask(api.GetStatus())).halted
             cluster.start(cluster.members[2])

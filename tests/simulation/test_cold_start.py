@@ -9,8 +9,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.doubts import Doubts
-from hypersum.control.heartbeat import SETTLE_S, Heartbeats, Teams
+from hypersum.control.nodes.heartbeat import SETTLE_S, Heartbeats, Teams
+from hypersum.control.state.incomplete_days import Doubts
 from hypersum.errors import Unavailable
 from hypersum.etcd import members as etcd_members
 from hypersum.etcd.gate import Advert

@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.control.drafts import Drafts
+from hypersum.control.rounds.rebuild_steps import Drafts
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store.blob_names import owner_of

@@ -52,7 +52,7 @@ def test_a_first_token_that_was_revoked_without_a_tombstone_is_not_taken_for_a_n
         with nullcontext() if upgraded else as_release_0_5():
             await create(cluster := await started(), "second", "admin")
         with pytest.MonkeyPatch.context() as patch:  # As earlier releases revoked it.
-            patch.setattr("hypersum.control.tables.revoked_key", lambda _: "nothing")
+            patch.setattr("hypersum.control.state.tables.revoked_key", lambda _: "nothing")
             await cluster.ask(api.RevokeToken("admin"))
         await cluster.lose_the_catalog({})
         await restored(cluster)

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control import rounds
+from hypersum.control.rounds import scheduler
 from hypersum.errors import NotFound, Unavailable
 from hypersum.plan.bands import Shape, Worker
 from hypersum.plan.schedule import LONG_ROUND_S, SILENT_INPUT_S, InputLost
@@ -65,7 +65,7 @@ def test_it_ends_if_that_goes_on_or_if_they_all_lack_it(error, lasting_s):
         simulate(add_while_a_leaf_fails(error, lasting_s), 0)
 
 
-@pytest.mark.parametrize(("age_s", "cutoffs"), [(1, [2]), (rounds.KEEP_AFTER_S + 1, [1, 2])])
+@pytest.mark.parametrize(("age_s", "cutoffs"), [(1, [2]), (scheduler.KEEP_AFTER_S + 1, [1, 2])])
 def test_a_publication_builds_on_a_background_round_only_if_that_is_far_along(age_s, cutoffs):
     async def scenario():
         cluster, begun, go_on = Cluster(FILES, "abc", Settings()), asyncio.Event(), asyncio.Event()

@@ -6,8 +6,8 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.control.compactor import Compactor
-from hypersum.control.running import are_in_place
+from hypersum.control.rounds.compactor import Compactor
+from hypersum.control.rounds.runner import are_in_place
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.node.captures import Captures
 from hypersum.protocol import api
@@ -71,7 +71,7 @@ def test_a_compaction_is_not_listed_if_a_holder_restarts_without_its_shard(tmp_p
             return answer or await are_in_place(term, stripes)
 
         await send_in_four_parts(cluster, file)
-        with patch("hypersum.control.running.are_in_place", ask_slowly):
+        with patch("hypersum.control.rounds.runner.are_in_place", ask_slowly):
             await asyncio.sleep(120)
         (joined,) = (receipt for receipt in cluster.judge.receipts(DAY) if receipt.name)
         assert lost and joined.stored.stripes[0].shard(0) not in lost, "a second compaction was listed"

@@ -5,8 +5,8 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.control.running import Runner
-from hypersum.control.state import State
+from hypersum.control.rounds.runner import Runner
+from hypersum.control.state.machine import State
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.node.captures import Captures
 from hypersum.plan.stored import CAPTURES

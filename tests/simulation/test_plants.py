@@ -7,8 +7,8 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.control.auditor import Auditor
-from hypersum.control.running import Runner
+from hypersum.control.audit.auditor import Auditor
+from hypersum.control.rounds.runner import Runner
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.protocol import api
 from hypersum.store.journal import Journal

@@ -7,8 +7,8 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.client import health
-from hypersum.control.rounds import Rounds
-from hypersum.control.running import Runner
+from hypersum.control.rounds.runner import Runner
+from hypersum.control.rounds.scheduler import Rounds
 from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.node.captures import Captures
 from hypersum.node.transport import peer_route

@@ -7,7 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.control.compactor import Compactor
+from hypersum.control.rounds.compactor import Compactor
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store.blob_names import JOURNAL

@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.control import recovery
+from hypersum.control.restore import survey
 from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
@@ -59,7 +59,7 @@ def test_a_growing_file_that_another_tap_sent_again_counts_once_after_a_restore(
 @pytest.mark.parametrize("before", [(9,), (9, 12)], ids=str)
 def test_a_restore_that_read_only_an_early_copy_is_run_again_with_a_backup(before, days):
     async def scenario():
-        cluster, read = await started(), recovery._read_journal
+        cluster, read = await started(), survey._read_journal
         await publish(cluster, map(GROWING.get, before), *days)
         backup, earlier = await cluster.ask(api.Backup()), set(cluster.judge.copies.data)
         await cluster.send(GROWING[4])
@@ -69,7 +69,7 @@ def test_a_restore_that_read_only_an_early_copy_is_run_again_with_a_backup(befor
 
         await cluster.lose_the_catalog({})
         with (
-            patch.object(recovery, "_read_journal", only_the_last_batches),
+            patch.object(survey, "_read_journal", only_the_last_batches),
             pytest.raises(HypersumError, match="has a gap"),
         ):
             await cluster.ask(api.Restore())
@@ -106,7 +106,7 @@ def test_restores_that_fail_write_nothing_and_the_next_one_counts_a_growing_file
         backup = await cluster.ask(api.Backup())
         await cluster.lose_the_catalog({})
         written = set(cluster.judge.copies.data)
-        with patch.object(recovery, "merge", side_effect=Busy("a node didn't answer")):
+        with patch.object(survey, "merge", side_effect=Busy("a node didn't answer")):
             for _ in range(5):
                 with pytest.raises(HypersumError, match="didn't answer"):
                     await cluster.ask(api.Restore())

@@ -6,7 +6,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.merging import _Version
+from hypersum.control.restore.merge_histories import _Version
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from tests.simulation.loop import DAY, simulate

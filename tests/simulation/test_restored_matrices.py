@@ -8,8 +8,8 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control import expiry
-from hypersum.control.running import Runner
+from hypersum.control.rounds.runner import Runner
+from hypersum.control.upkeep import expiry
 from hypersum.errors import HypersumError, Stale, Unavailable
 from hypersum.plan.day import Share
 from hypersum.protocol import api

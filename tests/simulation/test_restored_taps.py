@@ -40,7 +40,7 @@ def test_the_last_word_on_a_tap_stands_and_it_is_listed_if_that_is_unknown(share
 
 def test_a_tap_that_an_earlier_release_listed_in_the_side_history_stays_listed():
     async def scenario():
-        with patch("hypersum.control.admin.TAPS_SET", "none/"):
+        with patch("hypersum.control.calls.admin.TAPS_SET", "none/"):
             cluster, fork = await forked()
             await fork.true_history((), ADD, REMOVE)
             await fork.side_history()

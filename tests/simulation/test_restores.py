@@ -8,9 +8,9 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control import recovery
-from hypersum.control.heartbeat import Heartbeats
-from hypersum.control.running import Runner
+from hypersum.control.nodes.heartbeat import Heartbeats
+from hypersum.control.restore import survey
+from hypersum.control.rounds.runner import Runner
 from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.node.ingest import Ingest
 from hypersum.node.transport import Peers
@@ -86,7 +86,7 @@ def test_a_restore_that_fails_says_so_to_all_who_wait_for_it_and_can_be_run_agai
         await publish(cluster := await started(), FILES[:2])
         await cluster.lose_the_catalog({})
         await asyncio.sleep(5)  # Until every node has joined.
-        with patch.object(recovery, "_read_journal", fail):
+        with patch.object(survey, "_read_journal", fail):
             calls = (cluster.ask_once(api.Restore()) for _ in range(2))
             answers = await asyncio.gather(*calls, return_exceptions=True)
         assert all("a node didn't answer" in str(answer) for answer in answers)
@@ -119,7 +119,7 @@ def test_a_coordinator_is_killed_at_each_commit_of_a_restore(old, commits):
 def test_a_capture_is_restored_though_a_holders_disk_goes_bad_during_the_restore(emptied):
     async def scenario():
         await publish(cluster := await started(), FILES[:1])
-        stripe, read = cluster.judge.receipts(DAY)[0].stored.stripes[0], recovery._read_journal
+        stripe, read = cluster.judge.receipts(DAY)[0].stored.stripes[0], survey._read_journal
         disk = cluster.judge.copies.disks[min(cluster.judge.copies.spared[stripe.shard(0)])]
         await cluster.lose_the_catalog({})
 
@@ -127,7 +127,7 @@ def test_a_capture_is_restored_though_a_holders_disk_goes_bad_during_the_restore
             disk.lose("") if emptied else disk.rot()
             return await read(*arguments)
 
-        with patch.object(recovery, "_read_journal", spoil_first):
+        with patch.object(survey, "_read_journal", spoil_first):
             await restored(cluster)
         await is_whole(cluster, 5, api.Rebuild)
 
@@ -284,7 +284,7 @@ def test_a_catalog_that_lacks_only_a_publication_since_the_last_heartbeat_is_not
 
 def test_a_node_may_join_while_a_restore_reads_the_journal():
     async def scenario():
-        cluster, take = await started(), recovery.list_blobs
+        cluster, take = await started(), survey.list_blobs
         await publish(cluster, FILES[:1], DAY)
         cluster.host(late := cluster.members[3]).kill(silent=False)
         await cluster.lose_the_catalog({})
@@ -295,7 +295,7 @@ def test_a_node_may_join_while_a_restore_reads_the_journal():
                 await state.follower.ask(Join(cluster.host(late).node.follower.me, restarted=True), 5)
             return await take(state, folder)
 
-        with patch.object(recovery, "list_blobs", join_first):
+        with patch.object(survey, "list_blobs", join_first):
             [status] = await cluster.ask(api.Restore())
         assert status.published == 1 and not cluster.judge.broken
 
@@ -332,7 +332,7 @@ def test_a_restore_keeps_the_last_sound_version_when_the_newest_has_lost_its_til
     async def scenario():
         cluster = await published_without_captures()
         judge, members = cluster.judge, cluster.members
-        with patch("hypersum.control.expiry.secured", return_value=[]):
+        with patch("hypersum.control.upkeep.expiry.secured", return_value=[]):
             await publish(cluster, FILES[1:2], DAY)
             older, newer = map(judge.blobs_of, judge.day(DAY).snapshots[-2:])
             cluster.lose_everywhere(*(blob for blob in newer - older if ".tile" in blob))

@@ -7,8 +7,8 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.client.spreading import NODE_FAULTS
-from hypersum.control.running import Runner
+from hypersum.client.upload.machine import NODE_FAULTS
+from hypersum.control.rounds.runner import Runner
 from hypersum.errors import Unavailable
 from hypersum.node.ingest import Ingest
 from hypersum.plan.stored import CAPTURES

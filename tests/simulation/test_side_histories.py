@@ -7,10 +7,10 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.histories import histories
-from hypersum.control.restored_tokens import made_by
-from hypersum.control.state import HALTED
-from hypersum.control.tables import token_key
+from hypersum.control.restore.histories import histories
+from hypersum.control.restore.restored_tokens import made_by
+from hypersum.control.state.machine import HALTED
+from hypersum.control.state.tables import token_key
 from hypersum.errors import Busy, Denied, Unavailable
 from hypersum.node.storage import Storage
 from hypersum.plan import records
@@ -367,7 +367,7 @@ def test_a_withdrawal_outweighs_only_a_sign_off_that_did_not_follow_it(again, mo
 def as_release_0_5():
     withdrawn = Day.withdrawn
     with (
-        patch.multiple("hypersum.control.first_token", FIRST_TOKEN="nothing", UPGRADED="none"),
+        patch.multiple("hypersum.control.restore.first_token", FIRST_TOKEN="nothing", UPGRADED="none"),
         patch.object(Day, "withdrawn", lambda *given: replace(withdrawn(*given), withdrawal_ids=())),
     ):
         yield
@@ -429,7 +429,7 @@ def test_a_token_that_an_earlier_release_revoked_in_the_side_history_stays_revok
 
     async def scenario():
         no_traces = patch.multiple(
-            "hypersum.control.tables", replace=with_no_term, revoked_key=lambda _: "no"
+            "hypersum.control.state.tables", replace=with_no_term, revoked_key=lambda _: "no"
         )
         with as_release_0_5(), no_traces:
             cluster, fork = await forked()

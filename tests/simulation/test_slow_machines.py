@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control import rounds
+from hypersum.control.rounds import scheduler
 from hypersum.node import sending
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
@@ -97,10 +97,10 @@ def test_a_background_round_waits_for_the_files_that_come_with_the_first_but_not
     async def scenario():
         cluster, _ = await started()
         await asyncio.gather(*(cluster.send(file, at / 4) for at, file in enumerate(FILES[:4])))
-        await asyncio.sleep(rounds.GATHER_S + 5)
+        await asyncio.sleep(scheduler.GATHER_S + 5)
         assert [snapshot.cutoff for snapshot in cluster.judge.day(DAY).snapshots] == [4]
         sending = asyncio.gather(*(cluster.send(file, at) for at, file in enumerate(FILES[4:])))
-        await asyncio.sleep(rounds.GATHER_S + 5)
+        await asyncio.sleep(scheduler.GATHER_S + 5)
         assert cluster.judge.day(DAY).included > 4
         await sending
 

@@ -265,8 +265,8 @@ async def run():
 async def run_in_steps():
     """The same, but as if every few files were a backlog."""
     with (
-        patch("hypersum.control.round_order.STEP_RECEIPTS", random.choice([1, 1, 2])),
-        patch("hypersum.control.leases.BACKLOG_LEASES", random.choice([1, 3])),
+        patch("hypersum.control.rounds.priority.STEP_RECEIPTS", random.choice([1, 1, 2])),
+        patch("hypersum.control.state.leases.BACKLOG_LEASES", random.choice([1, 3])),
     ):
         return await run()
 

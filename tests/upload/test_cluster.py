@@ -13,10 +13,10 @@ import pytest
 import zstandard
 from msgspec.structs import replace
 
-from hypersum.client import delegation, resuming, spreading, upload
 from hypersum.client.cluster import Cluster
-from hypersum.client.delegation import Delegation
-from hypersum.client.spreading import Spreading
+from hypersum.client.upload import driver, machine, parity_choice, resuming
+from hypersum.client.upload.machine import Spreading
+from hypersum.client.upload.parity_choice import Delegation
 from hypersum.errors import Busy, Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import start_s
 from hypersum.protocol import api, cutting
@@ -153,9 +153,9 @@ def test_an_upload_holds_up_the_sign_off_of_its_own_day_only(client, ends_well):
 
 
 def test_small_files_take_one_request_each_until_their_node_fails(start_cluster, day, monkeypatch):
-    cluster, traffic, requests, run = start_cluster(6), Traffic(day, 120), [], upload.Exchange.run
-    monkeypatch.setattr(upload, "USUAL_S", 1000)
-    monkeypatch.setattr(upload.Exchange, "run", lambda *given: requests.append(given) or run(*given))
+    cluster, traffic, requests, run = start_cluster(6), Traffic(day, 120), [], driver.Exchange.run
+    monkeypatch.setattr(driver, "USUAL_S", 1000)
+    monkeypatch.setattr(driver.Exchange, "run", lambda *given: requests.append(given) or run(*given))
     with Cluster(cluster.client_file) as client:
         client.upload("tap", "first", forms.pcap(traffic.packets[:40]))
         requests.clear()
@@ -163,7 +163,7 @@ def test_small_files_take_one_request_each_until_their_node_fails(start_cluster,
         with pytest.raises(Refused, match="damaged"):
             client.upload("tap", "damaged", traffic.corrupt())
         assert len(requests) == 2
-        monkeypatch.setattr(upload.random, "choice", min)
+        monkeypatch.setattr(driver.random, "choice", min)
         address = min(client._usual["tap"][0]).partition("@")[2]
         os.kill(next(node.pid for node in cluster.nodes if node.address == address), signal.SIGKILL)
         assert client.upload("tap", "third", forms.pcap(traffic.packets[80:])).new_packets == 40
@@ -196,12 +196,12 @@ def own_parity(monkeypatch):
     ("packets", "index", "cause"), [(PACKETS, 4, "parity"), (PACKETS, 5, "parity"), (50, 2, "copies")]
 )
 def test_false_redundancy_is_never_acknowledged(client, day, monkeypatch, own_parity, packets, index, cause):
-    def falsified(source, offset, sizes, at, chunk_bytes=2**18, honest=upload.shard_chunks):
+    def falsified(source, offset, sizes, at, chunk_bytes=2**18, honest=driver.shard_chunks):
         data = bytearray().join(map(bytes, honest(source, offset, sizes, at)))
         data[-1] ^= at == index and not offset
         return [data]
 
-    monkeypatch.setattr(upload, "shard_chunks", falsified)
+    monkeypatch.setattr(driver, "shard_chunks", falsified)
     with pytest.raises(Corrupt, match=cause):
         client.upload("tap", "name", capture(day, packets)[0])
     assert client.receipts(day) == []
@@ -236,9 +236,9 @@ def test_no_node_can_be_given_other_bytes_under_an_acknowledged_shards_name(nine
         Spreading, "on_reply", lambda self, job, *rest: (puts.append(job), on_reply(self, job, *rest))
     )
     client.upload("tap", "name", data := capture(day, 50)[0])
-    head = next(job.head for job in puts if isinstance(job, spreading.Put))
+    head = next(job.head for job in puts if isinstance(job, machine.Put))
     for member in client.call(api.GetRoster()).members:
-        exchange = upload.Exchange(client._transport, member.endpoint, 60)
+        exchange = driver.Exchange(client._transport, member.endpoint, 60)
         exchange.run("PUT", replace(head, node=member.id).path("/v1"), len(data), [data[::-1]])
     [receipt] = client.receipts(day)
     copies = files(nine, receipt.stored.stripes[0].shard(0))
@@ -254,7 +254,7 @@ def test_a_stopped_sender_resumes_at_a_piece_while_it_has_its_lease(
     path, stored, on_reply = saved(tmp_path, plain), [], Spreading.on_reply
 
     def stop_midway(self, job, *rest):
-        if isinstance(job, spreading.Put):
+        if isinstance(job, machine.Put):
             stored.append((job.head.first_piece, job.head.index))
             if len(stored) == 30:
                 if lapsed:
@@ -331,10 +331,10 @@ def test_the_timeout_ends_an_upload_that_cannot_be_made_safe(start_cluster, day)
 
 def test_parity_that_a_node_has_made_gives_lost_pieces_back(nine, client, day, tmp_path, monkeypatch):
     monkeypatch.setattr(cutting, "PIECE_BYTES", 2**18)
-    monkeypatch.setattr(delegation, "NODE_DELAY_S", -1)
-    monkeypatch.setattr(delegation, "FIRST_IDLE_SHARE", -1)
-    data, own, honest = capture(day)[0], set(), upload.shard_chunks
-    monkeypatch.setattr(upload, "shard_chunks", lambda *given: own.add(given[1::2]) or honest(*given))
+    monkeypatch.setattr(parity_choice, "NODE_DELAY_S", -1)
+    monkeypatch.setattr(parity_choice, "FIRST_IDLE_SHARE", -1)
+    data, own, honest = capture(day)[0], set(), driver.shard_chunks
+    monkeypatch.setattr(driver, "shard_chunks", lambda *given: own.add(given[1::2]) or honest(*given))
     client.upload("tap", "name", saved(tmp_path, data))
     assert {index for offset, index in own if not offset} == {0, 1, 2, 3}
     (receipt,) = client.receipts(day)

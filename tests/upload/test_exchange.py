@@ -7,10 +7,10 @@ import time
 import msgspec
 import pytest
 
-from hypersum.client import turns
-from hypersum.client.bodies import CHUNK_BYTES, FileSource, Overwritten, shard_chunks
-from hypersum.client.exchange import Exchange
-from hypersum.client.transport import Unreachable
+from hypersum.client.net.transport import Unreachable
+from hypersum.client.upload import turns
+from hypersum.client.upload.bodies import CHUNK_BYTES, FileSource, Overwritten, shard_chunks
+from hypersum.client.upload.exchange import Exchange
 from hypersum.errors import Denied, DiskFull
 from hypersum.protocol.uploads import PAD
 from tests.client.conftest import fakes  # noqa: F401

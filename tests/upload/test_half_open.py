@@ -4,7 +4,7 @@ import select
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
-from hypersum.client.exchange import Exchange
+from hypersum.client.upload.exchange import Exchange
 from tests.client.commands import Traffic, cells_of
 
 PATIENCE_S = 120

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from hypersum.client.upload import Upload
+from hypersum.client.upload.driver import Upload
 from hypersum.errors import DiskFull
 from hypersum.protocol.uploads import OpenUpload
 from tests.ops.days import connect

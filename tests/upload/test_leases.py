@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from hypersum.control import leases
-from hypersum.control.leases import Leases
+from hypersum.control.state import leases
+from hypersum.control.state.leases import Leases
 from hypersum.plan import records
 from hypersum.protocol.api import Upload
 from hypersum.protocol.uploads import LEASE_S, RESUMABLE_LEASE_S, OpenUpload

@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from hypersum.control.loads import LAPSE_STEPS, Loads, Saturation
+from hypersum.control.state.loads import LAPSE_STEPS, Loads, Saturation
 
 
 def report(shards, *, busy=True):

@@ -10,9 +10,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hypersum.client import delegation, link
-from hypersum.client.progress import Progress
-from hypersum.client.spreading import Ask, Put, Reach, Spreading
+from hypersum.client.net import link
+from hypersum.client.upload import parity_choice
+from hypersum.client.upload.machine import Ask, Put, Reach, Spreading
+from hypersum.client.upload.shard_state import Progress
 from hypersum.errors import Busy, Corrupt, Refused, Unavailable
 from hypersum.plan import records
 from hypersum.plan.receipt import Ack
@@ -204,7 +205,7 @@ def test_a_file_is_cut_into_whole_stripes_of_bounded_shards(size):
     ("size", "times"), [(0, 3), (MIB, 3), (8 * MIB, 1.5), (80 * MIB, 1.5), (999 * MIB, 1.5)]
 )
 def test_each_shard_is_sent_once(size, times, stream, monkeypatch):
-    monkeypatch.setattr(delegation, "FIRST_IDLE_SHARE", 1)
+    monkeypatch.setattr(parity_choice, "FIRST_IDLE_SHARE", 1)
     world = World(size, stream=stream)
     assert world.run() == ACK
     assert world.sent == pytest.approx(times * size, rel=0.01)

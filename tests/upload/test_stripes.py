@@ -11,7 +11,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hypersum.client.bodies import Spool, shard_chunks
+from hypersum.client.upload.bodies import Spool, shard_chunks
 from hypersum.native import _loops
 from hypersum.protocol import stripes
 from tests.capture.fuzz import run_sanitized

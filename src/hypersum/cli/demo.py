@@ -35,7 +35,7 @@ def _run(folder: Path, packets: int, nodes: int) -> None:
     from hypersum.analysis.selection import Selection
     from hypersum.analysis.view import View
     from hypersum.client.cluster import Cluster
-    from hypersum.client.sending import Sender, send
+    from hypersum.client.send.sending import Sender, send
     from hypersum.deploy import local
     from hypersum.generate.check import compare_cells
     from hypersum.generate.folder import write_files

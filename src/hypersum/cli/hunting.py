@@ -219,7 +219,7 @@ def _print_findings(findings: list[dict[str, Any]]) -> None:
 def _state_file(identity: object) -> Path:
     from hashlib import sha256
 
-    from hypersum.client.notes_file import state_folder
+    from hypersum.client.spool.notes_file import state_folder
 
     return state_folder() / f"hunt-{sha256(repr(identity).encode()).hexdigest()[:16]}.sqlite"
 

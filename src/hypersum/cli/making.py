@@ -28,7 +28,7 @@ from hypersum.periods import parse_day
 
 if TYPE_CHECKING:
     from hypersum.client.cluster import Cluster
-    from hypersum.client.pipes import Pipes
+    from hypersum.client.send.pipes import Pipes
     from hypersum.plan.receipt import Ack
     from hypersum.protocol.api import DayStatus
 
@@ -70,7 +70,7 @@ def build(
 ) -> None:
     """Publish every day found in some captures, with no cluster. Run it again to add files."""
     from hypersum.build import build
-    from hypersum.client.sending import require_tap_name
+    from hypersum.client.send.sending import require_tap_name
 
     require_tap_name(tap)
     result = build(
@@ -118,7 +118,7 @@ def send(
     as_json: Json = False,
 ) -> None:
     """Send captures to a cluster. Sending one again never counts it twice."""
-    from hypersum.client import sending
+    from hypersum.client.send import sending
 
     def report(result: "Ack | HypersumError") -> None:
         _warn(result)
@@ -140,7 +140,7 @@ def send(
     )
     if watch and paths:
         from hypersum.cli.unblocked import unblocked_output
-        from hypersum.client.watch import Watcher
+        from hypersum.client.send.watch import Watcher
 
         watcher = Watcher(sender, paths, remove_sent=remove_sent)
         naming = f"as the tap {tap}" if tap else "each as the tap that its folder is named for"

@@ -11,7 +11,7 @@ from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 
 if TYPE_CHECKING:
-    from hypersum.client.windows import Progress
+    from hypersum.client.progress import Progress
     from hypersum.protocol.api import ClusterStatus, DayStatus
     from hypersum.protocol.copies import DayUsage
 
@@ -30,7 +30,7 @@ def status(
     """Show the nodes, and exactly what each day does and does not include so far."""
     from hypersum.analysis.store import open_source
     from hypersum.client.cluster import Cluster
-    from hypersum.client.windows import progress
+    from hypersum.client.progress import progress
     from hypersum.protocol import api
 
     day = parse_day(day) if day is not None else None
@@ -110,7 +110,7 @@ def _print_waits(day: "DayStatus") -> None:
 
 
 def _print_progress(report: "Progress", windows: bool) -> None:
-    from hypersum.client.windows import runs_text
+    from hypersum.client.progress import runs_text
 
     print(
         f"{report.day}: " + (f"published as version {report.version}" if report.version else "not published")

@@ -19,13 +19,13 @@ from urllib.parse import quote
 import msgspec
 from msgspec.structs import replace
 
-from hypersum.client.bodies import Body, FileSource
-from hypersum.client.bundles import send_bundle
-from hypersum.client.download import Download
-from hypersum.client.link import MAX_STRETCH
-from hypersum.client.race import HANDSHAKE_SILENCE_S, Ask, Race, Sign, Suspects
-from hypersum.client.transport import Failure, Transport
-from hypersum.client.upload import Upload
+from hypersum.client.net.download import Download
+from hypersum.client.net.hedged_call import HANDSHAKE_SILENCE_S, Ask, Race, Sign, Suspects
+from hypersum.client.net.link import MAX_STRETCH
+from hypersum.client.net.transport import Failure, Transport
+from hypersum.client.upload.bodies import Body, FileSource
+from hypersum.client.upload.bundles import send_bundle
+from hypersum.client.upload.driver import Upload
 from hypersum.errors import (
     Busy,
     Corrupt,

@@ -7,7 +7,7 @@ from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
 from hypersum.client.cluster import Cluster
 from hypersum.client.health import check
-from hypersum.client.windows import ReceiptWindows, progress, runs_text, union
+from hypersum.client.progress import ReceiptWindows, progress, runs_text, union
 from hypersum.console.days import has_begun
 from hypersum.errors import NotFound
 from hypersum.periods import HOURS

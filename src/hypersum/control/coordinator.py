@@ -9,32 +9,31 @@ from collections.abc import Awaitable, Callable
 from contextlib import nullcontext, suppress
 from functools import partial
 from time import monotonic
-from typing import Any, TypeVar, cast
+from typing import Any, Protocol, TypeVar, cast
 
-from hypersum.control.admin import Admin
-from hypersum.control.days import Days
-from hypersum.control.decisions import DECIDED, Decisions
-from hypersum.control.doubts import DOUBT, Doubts
-from hypersum.control.first_token import settle_first_token
-from hypersum.control.heartbeat import Heartbeats
-from hypersum.control.janitor import Janitor
-from hypersum.control.journal_holders import JournalHolders
-from hypersum.control.losses import Losses
-from hypersum.control.migration import Migration
-from hypersum.control.opening import Opening
-from hypersum.control.orphans import Orphans
-from hypersum.control.recovery import RESTORING
-from hypersum.control.restoring import Restoring
-from hypersum.control.rounds import Rounds
-from hypersum.control.slots import Slots
-from hypersum.control.state import LINEAGE, MIGRATING
-from hypersum.control.term import Term
+from hypersum.control.calls.admin import Admin
+from hypersum.control.calls.days import Days
+from hypersum.control.calls.delete_and_salvage import Losses
+from hypersum.control.nodes.heartbeat import Heartbeats
+from hypersum.control.restore.calls import Restoring
+from hypersum.control.restore.first_token import settle_first_token
+from hypersum.control.restore.journal_holders import JournalHolders
+from hypersum.control.restore.reoffer import Orphans
+from hypersum.control.restore.startup import Opening
+from hypersum.control.restore.survey import RESTORING
+from hypersum.control.rounds.scheduler import Rounds
+from hypersum.control.state.call_outcomes import DECIDED, Decisions
+from hypersum.control.state.incomplete_days import DOUBT, Doubts
+from hypersum.control.state.machine import LINEAGE, MIGRATING
+from hypersum.control.state.term import Term
+from hypersum.control.upkeep.janitor import Janitor
+from hypersum.control.uploads.stripe_placement import Slots
 from hypersum.errors import Busy, HypersumError, NotFound, Stale
 from hypersum.node.follower import first_digest
 from hypersum.node.storage import Storage
 from hypersum.node.transport import outcome
 from hypersum.plan import records
-from hypersum.plan.admission import Verdict
+from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.sharing import MayRepeat
 from hypersum.protocol import api
 from hypersum.protocol.messages import (
@@ -78,6 +77,32 @@ class _Restarted(Exception):
     """Carries `Admitted.restarted`."""
 
 
+class Imports(Protocol):
+    """Takes the captures that a migration uploads again, under the name `tap`."""
+
+    tap: str
+
+    def on_offer(self, offer: Offer) -> Verdict: ...
+
+
+class Migrator(Protocol):
+    """What a coordinator needs of `format1/migration.py`, which is in a layer above it."""
+
+    waits_for: str
+
+    @property
+    def disks(self) -> Imports | None: ...
+
+    async def is_owed(self) -> bool: ...
+
+    async def run(self) -> None: ...
+
+    async def give_up(self, call: api.Drain) -> bool: ...
+
+
+NewMigration = Callable[[Term, Heartbeats, DayIndex, Journal, Pieces], Migrator]
+
+
 class Coordinator:
     def __init__(
         self,
@@ -88,6 +113,7 @@ class Coordinator:
         doubts: Doubts,
         decisions: Decisions,
         admin_token: str,
+        new_migration: NewMigration,
     ) -> None:
         self.term, self.state = term, term.state
         self.index, self.journal, self._pieces = index, journal, pieces
@@ -101,7 +127,7 @@ class Coordinator:
         self._decisions, self._holders = decisions, JournalHolders(term, journal.notes)
         self._days = days = Days(term, index, self.rounds, doubts)
         losses = Losses(term.state, index, self.rounds, self.janitor.redundancy)
-        self._migration = Migration(term, self.heartbeats, index, journal, pieces)
+        self._migration = new_migration(term, self.heartbeats, index, journal, pieces)
         self._opening = Opening(term, self.heartbeats, doubts)
         orphans = Orphans(term, index, pieces)
         self._restoring = Restoring(term, self.heartbeats, self._opening, orphans, admin_token)
@@ -141,7 +167,13 @@ class Coordinator:
 
     @classmethod
     async def load(
-        cls, storage: Storage, pieces: Pieces, commits: Commits, admin_token: str, absent: str | None
+        cls,
+        storage: Storage,
+        pieces: Pieces,
+        commits: Commits,
+        admin_token: str,
+        absent: str | None,
+        new_migration: NewMigration,
     ) -> "Coordinator":
         """`absent` is the last coordinator, if that was another node."""
         journal = await Journal.attach(commits, (await commits.catalog.read(LINEAGE))[LINEAGE])
@@ -151,7 +183,7 @@ class Coordinator:
         )
         doubts = Doubts(term, await commits.catalog.read(DOUBT))
         decisions = Decisions(term, await commits.catalog.read(DECIDED))
-        return cls(term, index, journal, pieces, doubts, decisions, admin_token)
+        return cls(term, index, journal, pieces, doubts, decisions, admin_token, new_migration)
 
     async def run(self) -> None:
         """Raises Restored to have the next term start from another catalog."""

@@ -1,6 +1,6 @@
 """A control node's watch on the catalog. When the head stops moving, it takes over as coordinator.
 
-It also does when most nodes can't work with the coordinator: see `canvass.py`.
+It also does when most nodes can't work with the coordinator: see `nodes/coordinator_reach.py`.
 Timing decides only who tries. The compare-and-swap on the head decides who may write.
 """
 
@@ -13,14 +13,14 @@ from typing import Any, TypeVar, cast
 
 from msgspec.structs import replace
 
-from hypersum.control.canvass import Canvassing
-from hypersum.control.coordinator import Coordinator
-from hypersum.control.heartbeat import HEARTBEAT_S
-from hypersum.control.migration import UNMOVED, move_aside
-from hypersum.control.proving import FOLLOWED_S, UNPROVEN
-from hypersum.control.recovery import Restored
-from hypersum.control.state import HALTED, LINEAGE, speaks_truly
-from hypersum.control.tables import MEMBERS
+from hypersum.control.coordinator import Coordinator, NewMigration
+from hypersum.control.nodes.coordinator_reach import Canvassing
+from hypersum.control.nodes.heartbeat import HEARTBEAT_S
+from hypersum.control.restore.old_keys import UNMOVED, move_aside
+from hypersum.control.restore.survey import Restored
+from hypersum.control.state.catalog_proof import FOLLOWED_S, UNPROVEN
+from hypersum.control.state.machine import HALTED, LINEAGE, speaks_truly
+from hypersum.control.state.tables import MEMBERS
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.node.joining import Crowd
 from hypersum.node.reach import reaches
@@ -46,10 +46,17 @@ ASK_S = 1.0
 
 
 class Election:
-    def __init__(self, catalog: Catalog, storage: Storage, pieces: Pieces, admin_token: str) -> None:
+    def __init__(
+        self,
+        catalog: Catalog,
+        storage: Storage,
+        pieces: Pieces,
+        admin_token: str,
+        new_migration: NewMigration,
+    ) -> None:
         self.coordinator: Coordinator | None = None
         self._catalog, self._storage, self._admin_token = catalog, storage, admin_token
-        self._pieces = pieces
+        self._pieces, self._new_migration = pieces, new_migration
         self._restored: Restored | None = None
         self._me = storage.follower.me.id
         self._term_ended: asyncio.Future[None] | None = None
@@ -212,7 +219,7 @@ class Election:
                     await restored.write(commits)
                 absent = before.writer if before and before.writer not in ("", self._me) else None
                 self.coordinator = await Coordinator.load(
-                    self._storage, self._pieces, commits, self._admin_token, absent
+                    self._storage, self._pieces, commits, self._admin_token, absent, self._new_migration
                 )
                 await self.coordinator.run()
         except* Restored:

@@ -8,9 +8,9 @@ import msgspec
 import zstandard
 from msgspec import Struct
 
-from hypersum.control.histories import Past
-from hypersum.control.state import LINEAGE, speaks_truly
-from hypersum.control.tables import TAPS, TOKENS, revoked_key, under
+from hypersum.control.restore.histories import Past
+from hypersum.control.state.machine import LINEAGE, speaks_truly
+from hypersum.control.state.tables import TAPS, TOKENS, revoked_key, under
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.paths import real_path
 from hypersum.protocol.api import Tap

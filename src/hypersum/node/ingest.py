@@ -14,10 +14,10 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from hypersum.client.bodies import shard_chunks
-from hypersum.client.link import Link
-from hypersum.client.race import pause_s
-from hypersum.client.spreading import MAX_SETBACKS, Ask, Job, Put, Reach, Spreading
+from hypersum.client.net.hedged_call import pause_s
+from hypersum.client.net.link import Link
+from hypersum.client.upload.bodies import shard_chunks
+from hypersum.client.upload.machine import MAX_SETBACKS, Ask, Job, Put, Reach, Spreading
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Stale, Unavailable
 from hypersum.node import assembly
 from hypersum.node.captures import Captures

@@ -5,8 +5,8 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 from msgspec.structs import replace
 
-from hypersum.client.bodies import SPOOL_MEMORY_BYTES, Spool, shard_chunks
-from hypersum.client.trial import request_for
+from hypersum.client.upload.bodies import SPOOL_MEMORY_BYTES, Spool, shard_chunks
+from hypersum.client.upload.room_request import request_for
 from hypersum.errors import DiskFull
 from hypersum.node.receiving import SENDER_SILENCE_S, WRITE_BYTES
 from hypersum.node.storage import Storage

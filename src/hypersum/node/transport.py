@@ -21,7 +21,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from hypersum.client.transport import least_round_trip_s
+from hypersum.client.net.transport import least_round_trip_s
 from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Unavailable, from_status
 from hypersum.plan import records
 from hypersum.protocol.api import DISK_HEADER, Call

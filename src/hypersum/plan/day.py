@@ -65,8 +65,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
     unasked: bool = False  # It is requested only because it fell due.
     # Each tap's last withdrawals, with ids, by which a restore tells whether a sign-off came after them.
     withdrawal_ids: tuple[tuple[str, str], ...] = ()
-    # Only while a rebuild is owed (`control/drafts.py`): the first receipts, as it has counted them again,
-    # and how many more a new coordinator adds to those in its first step.
+    # Only while a rebuild is owed (`control/rounds/rebuild_steps.py`): the first receipts, as it has counted
+    # them again, and how many more a new coordinator adds to those in its first step.
     draft: Snapshot | None = None
     step: int = 0
     expired_at: int = 0  # The commit in which `expired` last grew, unless an earlier release made that.

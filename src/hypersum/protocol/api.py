@@ -65,7 +65,10 @@ class Stamp(Struct, frozen=True):
 
 
 class Change(Call[R], frozen=True, kw_only=True):
-    """A call that changes something: see `control/decisions.py`. A node stamps one that has no stamp."""
+    """A call that changes something: see `control/state/call_outcomes.py`.
+
+    A node stamps one that has no stamp.
+    """
 
     stamp: Stamp | None = None
     grant: bytes = b""  # The digest of the caller's token, which the node fills in.

@@ -1,7 +1,7 @@
 """Where copies go, and where to look for them. Pure functions of the members and the placement groups.
 
 A record names slots of one group, and never changes. The catalog says which node has each slot, and
-`control/balance.py` changes that. A group's nodes all differ, and it is wider than a stripe, so a
+`control/state/slot_plans.py` changes that. A group's nodes all differ, and it is wider than a stripe, so a
 writer has spares. Where the slots of a blob have become unsafe together, others of its group stand in.
 
 A machine may run several nodes. A stripe is always on six machines, unless the whole cluster is on one.

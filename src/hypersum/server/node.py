@@ -21,18 +21,20 @@ from typing import Any
 
 from aiohttp import web
 
-from hypersum.control import coordinator, proving
+from hypersum.control import coordinator
 from hypersum.control.election import Election
-from hypersum.control.state import shape_of
+from hypersum.control.state import catalog_proof
+from hypersum.control.state.machine import shape_of
 from hypersum.errors import DiskFull, HypersumError, Unavailable
 from hypersum.etcd import onlooker
 from hypersum.etcd.member import EtcdMember, open_catalog
+from hypersum.format1.importing import Importer
+from hypersum.format1.migration import Migration
 from hypersum.node import memory, reach, relay
 from hypersum.node.bundles import Bundles
 from hypersum.node.captures import Captures
 from hypersum.node.counting import Counting
 from hypersum.node.follower import Follower
-from hypersum.node.importing import Importer
 from hypersum.node.ingest import Ingest
 from hypersum.node.own_sums import on_add_own
 from hypersum.node.pushing import Pushing
@@ -141,7 +143,7 @@ class Node:
         self.handlers[messages.Join] = self._refuse_join
         if me.control:
             catalog = open_catalog(config, config_dir, self.identity)
-            self.election = Election(catalog, self.storage, self.pieces, config.admin_token)
+            self.election = Election(catalog, self.storage, self.pieces, config.admin_token, Migration)
             self.handlers.update(dict.fromkeys(coordinator.CALLS, self.election.answer))
             self.handlers[messages.Join] = partial(self._on_join, self.election)
         self.handlers.update(
@@ -307,7 +309,7 @@ class Node:
     def _needs_workers(self) -> bool | None:
         if not (self.follower.view and self.follower.is_trusting):
             return None
-        return proving.needs_workers(self.follower.layout.members.values())
+        return catalog_proof.needs_workers(self.follower.layout.members.values())
 
     def _is_onlooker(self) -> bool | None:
         if not (self.follower.view and self.follower.is_trusting):

@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
 from hypersum.client.cluster import Cluster
-from hypersum.client.watch import DENIED_S
+from hypersum.client.send.watch import DENIED_S
 from hypersum.errors import Denied, HypersumError
 from hypersum.paths import for_sqlite
 from hypersum.periods import parse_day

@@ -1,0 +1,163 @@
+"""Pooled TLS connections to nodes. Every failure comes out as one of the classes in `errors`."""
+
+import encodings.idna  # noqa: F401  # Or else a thread would import it, perhaps during a fork.
+import os
+import re
+import socket
+import ssl
+import sys
+import threading
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from http.client import HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
+
+import msgspec
+
+from hypersum.client.net.link import Link
+from hypersum.errors import Denied, HypersumError, Unavailable, from_status
+from hypersum.forks import await_this_thread, per_process
+from hypersum.protocol.config import ClientConfig, host_of
+
+READ_BYTES = 1 << 20
+_RTT_AT = 148  # Of `tcpi_min_rtt` in Linux's `struct tcp_info`.
+
+
+class Unreachable(Unavailable):
+    """No reply came, as opposed to a reply that says to wait."""
+
+
+class Untrusted(HypersumError):
+    """A node's certificate has expired, or is another cluster's."""
+
+
+class Failure(msgspec.Struct):
+    error: str
+    status: int = 400
+
+
+@contextmanager
+def network_errors(address: str) -> Iterator[None]:
+    try:
+        yield
+    except ssl.SSLCertVerificationError as error:
+        raise Untrusted(
+            f"{address}: {error.verify_message}: check that the client file is this cluster's"
+        ) from error
+    except (OSError, HTTPException) as error:
+        raise Unreachable(f"{address}: {getattr(error, 'strerror', None) or error}") from error
+
+
+def least_round_trip_s(link: socket.socket) -> float:
+    info = link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RTT_AT + 4)
+    return int.from_bytes(info[_RTT_AT:], sys.byteorder) / 1e6
+
+
+def check(response: HTTPResponse) -> None:
+    """Raise the error that a reply reports."""
+    if response.status == 200:
+        return
+    try:
+        message = msgspec.json.decode(response.read(), type=Failure).error
+    except msgspec.DecodeError:
+        message = f"HTTP {response.status} {response.reason}"
+    raise Denied(message) if response.status == 401 else from_status(response.status, message)
+
+
+def read_body(response: HTTPResponse) -> Iterator[bytes]:
+    """Yield the body as it arrives."""
+    while chunk := response.read1(READ_BYTES):
+        yield chunk
+    # http.client reports a missing chunk, but not a body shorter than its Content-Length.
+    if response.length:
+        raise IncompleteRead(b"", response.length)
+    response.close()
+
+
+class Transport:
+    """Thread-safe: a connection belongs to one thread from `take` until `give_back`."""
+
+    def __init__(self, config: ClientConfig) -> None:
+        if not [host_of(address) for address in config.addresses]:
+            raise ValueError("`addresses` must list at least one node")
+        if not re.fullmatch(r"[!-~]+", config.token):
+            raise Denied("the token is malformed: give it as `hypersum token create` printed it")
+        self.cluster = config.ca_certificate  # No two clusters have the same.
+        self.headers = {"Authorization": f"Bearer {config.token}"}
+        await_this_thread()
+        self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        # Some systems prefer P-384, which makes a handshake five times dearer at both ends.
+        self._context.set_ecdh_curve("prime256v1")
+        try:
+            self._context.load_verify_locations(cadata=config.ca_certificate)
+        except (ssl.SSLError, TypeError, ValueError) as error:
+            raise ValueError("`ca_certificate` must be the text of the cluster's ca.pem") from error
+        per_process(self, Transport._start_pool)
+
+    def _start_pool(self) -> None:
+        self.link = Link(len(os.sched_getaffinity(0)))
+        self.leasing, self.renewing = threading.Lock(), threading.Lock()
+        self.unanswered: Unreachable | None = None  # The latest call for a lease that no node answered.
+        self._idle: defaultdict[str, deque[HTTPSConnection]] = defaultdict(deque)
+
+    def connect(self, address: str, timeout_s: float) -> HTTPSConnection:
+        """Return a new connection. A paused node accepts one, but never ends the handshake."""
+        await_this_thread()
+        connection = HTTPSConnection(address, timeout=timeout_s, context=self._context)
+        with network_errors(address):
+            connection.connect()
+            round_trip_s = least_round_trip_s(connection.sock)
+        self.link.round_trip_s = min(self.link.round_trip_s or round_trip_s, round_trip_s)
+        return connection
+
+    def take(self, address: str, timeout_s: float) -> HTTPSConnection:
+        await_this_thread()
+        idle = self._idle[address]
+        while True:
+            try:
+                connection = idle.pop()
+            except IndexError:
+                return self.connect(address, timeout_s)
+            if _still_open(connection):
+                connection.sock.settimeout(timeout_s)
+                return connection
+            connection.close()
+
+    def give_back(self, address: str, connection: HTTPSConnection) -> None:
+        if connection.sock is not None:
+            self._idle[address].append(connection)
+
+    def stream(
+        self, address: str, path: str, body: bytes | None, timeout_s: float, on_connect: Callable[[], None]
+    ) -> Iterator[bytes]:
+        """POST `body`, or GET if there is none, and yield the reply's body."""
+        connection = self.take(address, timeout_s)
+        on_connect()
+        try:
+            with network_errors(address):
+                connection.request("GET" if body is None else "POST", path, body, self.headers)
+                response = connection.getresponse()
+                check(response)
+                yield from read_body(response)
+        except BaseException as error:
+            # Senders that are told to wait would otherwise cost a handshake each time they ask.
+            if isinstance(error, Unreachable) or not isinstance(error, Unavailable):
+                connection.close()
+            raise
+        finally:
+            self.give_back(address, connection)
+
+    def close(self) -> None:
+        idle, self._idle = self._idle, defaultdict(deque)
+        for connections in list(idle.values()):
+            for connection in list(connections):
+                connection.close()
+
+
+def _still_open(connection: HTTPSConnection) -> bool:
+    connection.sock.setblocking(False)
+    try:
+        connection.sock.recv(1)
+    except OSError as error:
+        return isinstance(error, ssl.SSLWantReadError)
+    return False

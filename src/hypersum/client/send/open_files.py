@@ -1,0 +1,355 @@
+"""Sends a tap's open files as they grow, and knows them again once they are closed, renamed or compressed.
+
+A file is known by the identity of its first packets, never by its name. Whatever can't be shown to be just
+what was appended is left to be sent whole, which counts nothing twice. Notes only save work: a file is
+acknowledged once the cluster has said that it still holds the appends, since their day may have been deleted.
+"""
+
+import os
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from math import inf
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest, xxh3_128
+
+from hypersum.capture import names
+from hypersum.capture.census import SHARED_START
+from hypersum.capture.compression import Content
+from hypersum.capture.writers import Overwritten, Past, is_local
+from hypersum.client.net.transport import Untrusted
+from hypersum.client.send.sending import Sender
+from hypersum.client.send.workers import each
+from hypersum.client.spool import files
+from hypersum.client.spool.appends import NO_RECORDS, Append, Chain, Mark
+from hypersum.client.spool.day_end import MovingOn
+from hypersum.client.spool.files import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, day_at
+from hypersum.client.spool.notes import SentLog
+from hypersum.client.spool.unsent_files import Owed, Sight
+from hypersum.client.upload.driver import Unfit
+from hypersum.errors import ChainEnded, Corrupt, Denied, HypersumError, Refused, Unavailable
+from hypersum.periods import DAY_S, start_s
+from hypersum.plan.receipt import Parent
+
+APPEND_S = 3.0  # With a round every four seconds, this puts a packet in a snapshot within ten.
+CHECK_BYTES = 2**27  # In one step, so that checking an hour's file holds up no append.
+
+
+class Unsent(NamedTuple):
+    stamp: Stamp
+    closed: bool
+    past: Past
+
+
+@dataclass(eq=False)
+class _Track:
+    path: Path
+    tap: str
+    chain: Chain
+    due_s: float
+    closed: bool = False
+    is_nameless: bool = False  # It is still being written, but is no longer in the folder.
+    has_waited: bool = False
+    read_s: float = 0  # All that the file held at the first such time of a day is acknowledged.
+    sent_s: float = 0
+    pause_s: float = 0
+    ended_at: int = -1  # The most packets after which the cluster has ended its chain.
+    stuck_s: float = 0  # The pause before its latest fresh start.
+    unanswered: Append | None = None  # Sent again as it is, so that the cluster finds it equal.
+    new_days: tuple[str, ...] = ()  # Of the latest append, until they are noted.
+
+
+@dataclass
+class _Check:
+    """Whether a closed file's content is what was appended."""
+
+    stamp: Stamp
+    mark: Mark
+    digests: Iterator[bytes]
+    digest: bytes = b""
+
+
+class Following:
+    def __init__(
+        self, sender: Sender, log: SentLog, moving: MovingOn, owed: Owed, clock: Callable[[], float]
+    ) -> None:
+        self._sender, self._log, self._moving, self._clock = sender, log, moving, clock
+        self._owed = owed
+        self._tracks: list[_Track] = []
+        self._checks: dict[Path, _Check] = {}
+        self._awaited: set[Path] = set()  # Copies of files whose last appends are still to be sent.
+        self._declined: dict[Path, Stamp] = {}  # Closed files that are to be sent whole.
+        self._retry_s: dict[Path, float] = {}  # Open files that can't be followed.
+        self.is_busy = False  # The next step has something to do at once.
+
+    @property
+    def folders(self) -> set[Path]:
+        return {track.path.parent for track in self._tracks}
+
+    @property
+    def due_s(self) -> float:
+        """When the next append is to be sent."""
+        return min((track.due_s for track in self._tracks), default=inf)
+
+    def close(self) -> None:
+        for track in list(self._tracks):
+            self._drop(track)
+
+    def has(self, path: Path) -> bool:
+        """Whether this file needn't be sent whole, as far as is known."""
+        return path in self._checks or path in self._awaited or bool(self._track_of(path))
+
+    def speaks_for(self, path: Path, day: str) -> bool:
+        """Whether `holding` answers for this file."""
+        return bool((track := self._track_of(path)) and _has_begun(track, day))
+
+    def holding(self, tap: str, day: str) -> Iterator[Path]:
+        """Yield the followed files that may have packets of that tap and day that aren't acknowledged."""
+        late_s = start_s(day) + DAY_S + LATE_S
+
+        def is_past(track: _Track) -> bool:
+            chain = track.chain
+            if track.closed or chain.is_blocked or (chain.cut_short and chain.latest_s < late_s):
+                return False  # Late packets may be in its writer's buffer.
+            return day < day_at(chain.latest_s) <= day_at(self._clock()) and track.read_s >= late_s
+
+        for track in (track for track in self._tracks if track.tap == tap):
+            if (_has_begun(track, day) and not is_past(track)) or (
+                track.is_nameless and not track.chain.days
+            ):
+                yield track.path
+
+    def hurry(self) -> None:
+        """Make everything due, since the clock has been set back."""
+        self._retry_s.clear()
+        for track in self._tracks:
+            track.due_s = track.sent_s = track.read_s = 0
+
+    def _track_of(self, path: Path) -> _Track | None:
+        return next((track for track in self._tracks if track.path == path and not track.is_nameless), None)
+
+    def _mark_of(self, path: Path, stamp: Stamp) -> Mark | None:
+        start = self._log.has_marks() and files.start_of(path, stamp)
+        return self._log.mark(self._sender.tap_of(path), start) if start else None
+
+    def _drop(self, track: _Track) -> None:
+        self._tracks.remove(track)
+        track.chain.close()
+
+    def step(self, unsent: Mapping[Path, Unsent]) -> Iterator[tuple[Path, Mark]]:
+        """Yield each file at the moment when the cluster has confirmed that it holds all its packets."""
+        self.is_busy = False
+        closed_files = {path: file.stamp for path, file in unsent.items() if file.closed}
+        self._checks = {p: c for p, c in self._checks.items() if closed_files.get(p) == c.stamp}
+        self._declined = {p: stamp for p, stamp in self._declined.items() if closed_files.get(p) == stamp}
+        self._retry_s = {p: at_s for p, at_s in self._retry_s.items() if p in unsent and at_s > self._clock()}
+        for track in list(self._tracks):
+            if not track.closed and not self._is_still_open(track, unsent):
+                track.closed, track.due_s = True, 0
+            if track.closed and not track.chain.mark:
+                self._drop(track)
+        self._send([track for track in self._tracks if self._clock() >= track.due_s])
+        self._awaited.clear()
+        for path, file in unsent.items():
+            if not self.has(path) and path not in self._declined:
+                with suppress(OSError):  # Sending it whole will report the cause.
+                    self._meet_closed(path, file.stamp) if file.closed else self._meet_open(path, file)
+        yield from self._check()
+
+    def _is_still_open(self, track: _Track, unsent: Mapping[Path, Unsent]) -> bool:
+        """One that has a new name in the folder is followed afresh under that."""
+        inode = track.chain.inode
+        if not track.is_nameless and (file := unsent.get(track.path)) and file.stamp.inode == inode:
+            return not file.closed
+        is_open = False
+        with suppress(OSError):  # Its disk has failed, and reading it will say so.
+            is_open = bool(track.chain.has_writer())
+            self._owed.note_gone(_sight_of(track), self._clock())  # No scan may have seen its packets.
+        if not is_open or any(file.stamp.inode == inode for file in unsent.values()):
+            return False
+        if not track.is_nameless:
+            track.is_nameless = True
+            self._sender.on_note(f"{track.path}: it has left the folder, but is followed until it is closed")
+        return True
+
+    def _meet_open(self, path: Path, file: Unsent) -> None:
+        # Over a network, the end of a file that another machine writes can read as zeros for a while.
+        with path.open("rb", buffering=0) as opened:
+            may_follow = path not in self._retry_s and is_local(opened.fileno())
+        if may_follow:
+            # The file before it may be a day's last, whose sign-off mustn't queue behind this one's append.
+            due_s = max(_next_turn_s(self._sender.tap_of(path), self._clock()), self._clock() + SETTLE_S)
+            self._follow(path, self._mark_of(path, file.stamp), due_s, file.past)
+
+    def _meet_closed(self, path: Path, stamp: Stamp) -> None:
+        mark = self._mark_of(path, stamp)
+        begun = (t.chain.mark.parent.start for t in self._tracks if t.chain.mark and t.closed)
+        if mark and mark.parent.start in begun:
+            self._awaited.add(path)
+        elif mark and mark.whole:
+            self._checks[path] = _Check(stamp, mark, _digests(path))
+        else:
+            self._declined[path] = stamp
+            if mark and not mark.whole:
+                self._follow(path, mark, 0, Past.REUSED)
+                self.is_busy = True
+
+    def _follow(self, path: Path, mark: Mark | None, due_s: float, past: Past) -> None:
+        self._tracks.append(track := _Track(path, self._sender.tap_of(path), Chain(path, past), due_s))
+        if mark:
+            try:
+                track.chain.resume(mark)
+            except Corrupt as error:
+                self._sender.on_note(f"{path}: sending it afresh: {error}")
+                self._log.drop_mark(track.tap, mark.parent.start)
+
+    def _send(self, due: list[_Track]) -> None:
+        if not due:
+            return
+        now_s, outage = self._clock(), None
+        for track, failure in list(each(lambda track: (track, self._append(track)), due, self._sender.jobs)):
+            if isinstance(failure, Unfit):
+                self._sender.on_note(f"{track.path}: {failure}; will keep trying")
+                track.due_s = self._clock() + RETRY_S
+            elif isinstance(failure, Unavailable | Untrusted | Denied):
+                outage = outage if isinstance(outage, Denied) else failure
+            elif failure:
+                self._on_failure(track, failure)
+            else:
+                self._on_progress(track, now_s)
+        if outage:
+            raise outage
+
+    def _append(self, track: _Track) -> HypersumError | OSError | None:
+        chain = track.chain
+        try:
+            again = bool(track.unanswered)
+            append = track.unanswered or chain.cut(closed=track.closed)
+            if append and (again or self._is_worth_sending(track, append)):
+                track.unanswered, version = append, append.records.position.identity
+                ack = self._sender.upload_body(
+                    track.path, track.tap, append.body, version, parent=append.parent
+                )
+                chain.advance(append, ack)
+                track.unanswered, track.new_days = None, ack.days
+                chain.is_behind |= again
+        except (HypersumError, OSError) as error:
+            return error
+        return None
+
+    def _is_worth_sending(self, track: _Track, append: Append) -> bool:
+        """A file that is too short to be continued costs a receipt each time, so those times grow apart."""
+        position, now_s = append.records.position, self._clock()
+        same_day = day_at(position.latest_s) == day_at(track.chain.latest_s)
+        # A sign-off rests on the first reading after the day's late packets, so that one leaves none unsent.
+        same_day &= day_at(track.read_s - LATE_S) == day_at(now_s - LATE_S)
+        if position.packets < SHARED_START and same_day and now_s < track.sent_s + track.pause_s:
+            return False
+        track.sent_s, track.pause_s = now_s, min(2 * track.pause_s or APPEND_S, IDLE_S)
+        return True
+
+    def _on_progress(self, track: _Track, read_s: float) -> None:
+        chain = track.chain
+        if chain.is_blocked and not track.has_waited:
+            track.has_waited = True
+            self._sender.on_note(
+                f"{track.path}: it waits to grow or be closed, since it may be written in place"
+            )
+        mark = chain.finished() if track.closed and not chain.is_behind else chain.mark
+        if ack := chain.mark.ack if chain.mark else chain.ack:  # An append vouches for its earlier days too.
+            self._log.note_days(track.tap, track.path, ack, anew=track.new_days)
+            self._moving.note_end(track.tap, ack.head, chain.latest_s, chain.written_s, self._clock())
+        track.new_days = ()
+        if mark:
+            self._log.put_mark(track.tap, mark)
+        if chain.is_behind or track.closed:
+            self.is_busy = True
+        else:
+            track.read_s = read_s
+            track.due_s = min(_next_turn_s(track.tap, read_s), read_s + DAY_S - (read_s - LATE_S) % DAY_S)
+        if mark and mark.whole:
+            if chain.has_writer() is False:
+                self._owed.settle(_sight_of(track, chain.size))
+            self._drop(track)
+            self._declined.pop(track.path, None)
+            self._sender.on_file(replace(mark.ack, file=names.text_of(track.path)))
+
+    def _on_failure(self, track: _Track, error: HypersumError | OSError) -> None:
+        if isinstance(error, ChainEnded | Overwritten):
+            cause = "it has been cut or overwritten" if isinstance(error, Overwritten) else error
+            self._sender.on_note(f"{track.path}: following it afresh: {cause}")
+            if mark := track.chain.mark:
+                self._log.drop_mark(track.tap, mark.parent.start)
+            # A chain that gets no further than the last one may never do so. Closing the file ends the wait.
+            reached = mark.parent.packets if mark else 0
+            is_stuck = isinstance(error, ChainEnded) and reached <= track.ended_at
+            track.stuck_s = min(2 * track.stuck_s or APPEND_S, IDLE_S) if is_stuck else 0
+            track.ended_at = max(reached, track.ended_at) if isinstance(error, ChainEnded) else -1
+            track.chain.restart()
+            track.unanswered, track.due_s, self.is_busy = None, self._clock() + track.stuck_s, True
+            return
+        if track.chain.days or not isinstance(error, Refused):  # Otherwise it may just be compressed.
+            self._sender.on_note(f"{track.path}: it will be sent once it is closed: {error}")
+        self._drop(track)
+        self._retry_s[track.path] = self._clock() + RETRY_S
+        if track.closed and (mark := track.chain.mark):
+            self._log.drop_mark(track.tap, mark.parent.start)
+
+    def _check(self) -> Iterator[tuple[Path, Mark]]:
+        for path, check in list(self._checks.items()):
+            try:
+                check.digest = check.digest or next(check.digests)
+            except (HypersumError, OSError):
+                check.digest = b"unreadable"
+            self.is_busy = True
+            if not check.digest:
+                break
+            is_held = check.digest == check.mark.whole and self.is_held(path, check.mark.parent)
+            del self._checks[path]
+            if is_held:
+                yield path, check.mark
+            else:
+                self._declined[path] = check.stamp
+
+    def is_held(self, path: Path, parent: Parent) -> bool:
+        """The cluster takes an append only if each of the file's days holds all the packets before it."""
+        sender, tap = self._sender, self._sender.tap_of(path)
+        try:
+            ack = sender.cluster.upload(
+                tap, names.name_of(path), NO_RECORDS, timeout_s=sender.timeout_s, parent=parent
+            )
+        except (Unavailable, Untrusted, Denied):
+            raise
+        except HypersumError:
+            self._log.drop_mark(tap, parent.start)
+            return False
+        return ack.receipt == parent.identity.hex()
+
+
+def _sight_of(track: _Track, size: int | None = None) -> Sight:
+    stamp = Stamp.of((handle := track.chain.handle).stat())
+    return Sight.of(track.tap, track.path, stamp._replace(size=size or stamp.size), handle)
+
+
+def _has_begun(track: _Track, day: str) -> bool:
+    return bool(track.chain.days) and min(track.chain.days) <= day
+
+
+def _next_turn_s(tap: str, now_s: float) -> float:
+    """Each tap has its own moment. Those that rotate together would otherwise all send at once."""
+    return now_s + APPEND_S - (now_s - xxh3_64_intdigest(os.fsencode(tap)) / 2**64 * APPEND_S) % APPEND_S
+
+
+def _digests(path: Path) -> Iterator[bytes]:
+    """Yield an empty value at each pause, and then the digest of a file's content."""
+    digest, size = xxh3_128(), 0
+    with path.open("rb") as file:
+        for chunk in Content(file):
+            digest.update(chunk)
+            if (size := size + len(chunk)) >= CHECK_BYTES:
+                size = 0
+                yield b""
+    yield digest.digest()

@@ -1,0 +1,216 @@
+"""One file that is sent while it grows: its beginning as a capture, and then its new records as appends.
+
+An append is a run of the file's own bytes, compressed by itself. So joined again, they are the file.
+"""
+
+import os
+from collections import Counter, deque
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from io import FileIO
+from itertools import chain
+from pathlib import Path
+
+import zstandard
+from msgspec import Struct
+from msgspec.structs import replace
+from xxhash import xxh3_128
+
+from hypersum.capture.appends import WholeRecords
+from hypersum.capture.census import SHARED_START
+from hypersum.capture.compression import codec_of
+from hypersum.capture.writers import HEAD_BYTES, Overwritten, Past, Progress, has_any_writer
+from hypersum.client.spool.files import IDLE_S
+from hypersum.errors import Corrupt, InvariantError, Refused
+from hypersum.plan.receipt import Ack, Parent
+from hypersum.work.pieces import first_carry
+
+READ_BYTES = 2**17
+APPEND_BYTES = 12 * 2**20  # Compressed. It is held in memory, and one node counts it.
+APPEND_CONTENT_BYTES = 2**27  # However well it compresses.
+NO_RECORDS = zstandard.compress(b"")  # As an append, it asks whether the cluster holds its parent.
+
+
+class Mark(Struct, frozen=True):
+    """How far a file has been acknowledged."""
+
+    parent: Parent
+    offset: int
+    digest: bytes  # Of the bytes before `offset`.
+    ack: Ack  # As if those had been sent in one.
+    whole: bytes = b""  # The digest of the closed file, if it has no more packets.
+
+
+@dataclass(frozen=True)
+class Append:
+    body: bytes
+    parent: Parent | None  # None at the file's beginning.
+    records: WholeRecords
+    digest: xxh3_128
+    edges: tuple[bytes, bytes]
+
+
+class Chain:
+    """It reads the file that it opened, even once a compressor has removed that."""
+
+    def __init__(self, path: Path, past: Past = Past.UNKNOWN) -> None:
+        self._file = FileIO(path)
+        self._progress = Progress(self._file.fileno(), past)
+        self.inode = os.fstat(self._file.fileno()).st_ino
+        self.restart()
+
+    def close(self) -> None:
+        self._file.close()
+
+    @property
+    def written_s(self) -> float:
+        return os.fstat(self._file.fileno()).st_mtime
+
+    @property
+    def handle(self) -> Path:
+        """A path to the file, whatever has become of its name."""
+        return Path(f"/proc/self/fd/{self._file.fileno()}")
+
+    def has_writer(self) -> bool | None:
+        return has_any_writer(self._file.fileno())
+
+    def restart(self) -> None:
+        self.mark: Mark | None = None  # A file of under SHARED_START packets has none, and is sent whole.
+        self.ack: Ack | None = None  # From this process, and not from its notes.
+        self.is_behind = False  # The last `cut` left some of the file for the next.
+        self.days: tuple[str, ...] = ()  # Of the acknowledged packets.
+        self.latest_s = 0  # The last one's time.
+        self._digest, self._edges, self._left_over = xxh3_128(), (b"", b""), 0
+        self.size, self.cut_short = 0, False  # As the last `cut` found the file.
+        self.is_blocked = False  # The last `cut` couldn't tell how far the writer had got.
+
+    def resume(self, mark: Mark) -> None:
+        """Go on from a mark, if the file has the very bytes that it stands for.
+
+        Raises Corrupt if it says other things of them than they do. The cluster takes its word for how the
+        next records are laid out.
+        """
+        edges, digest, records = self._edges_at(mark.offset), xxh3_128(), WholeRecords(None, closed=True)
+        try:
+            for chunk in chain(self._chunks(0, mark.offset), [b""]):
+                digest.update(chunk)
+                records.feed(chunk)
+                deque(records.take(), maxlen=0)
+        except Refused:
+            return
+        if digest.digest() != mark.digest:
+            return
+        days = mark.parent.days  # The cluster checks these.
+        if (
+            records.position.packets < SHARED_START
+            or (mark.offset, mark.parent) != (records.offset, _parent_after(records, None, days))
+            or set(mark.ack.days) != dict(days).keys()
+        ):
+            raise Corrupt("the watcher's notes of it are damaged")
+        self.mark, self._digest, self._edges = replace(mark, whole=b""), digest, edges
+        self.days, self.latest_s = mark.ack.days, mark.parent.latest_s
+
+    def _chunks(self, offset: int, end: int) -> Iterator[bytes]:
+        while chunk := os.pread(self._file.fileno(), max(0, min(READ_BYTES, end - offset)), offset):
+            yield chunk
+            offset += len(chunk)
+
+    def _edges_at(self, offset: int) -> tuple[bytes, bytes]:
+        """The first and last bytes before an offset. Both hold timestamps, so another capture has others."""
+        size = min(offset, HEAD_BYTES)
+        return os.pread(self._file.fileno(), size, 0), os.pread(self._file.fileno(), size, offset - size)
+
+    def cut(self, *, closed: bool) -> Append | None:
+        """Return the next whole records, if there are new packets. Raises Refused or Overwritten."""
+        parent, start = (self.mark.parent, self.mark.offset) if self.mark else (None, 0)
+        head, size = self._edges_at(HEAD_BYTES)[0], os.fstat(self._file.fileno()).st_size
+        if codec_of(head):
+            raise Refused("it is compressed")
+        self.is_behind = self.is_blocked = False
+        writing = self.has_writer()  # Another writer may have opened it since it was closed.
+        if not (closed := closed and not writing) and writing is not False:
+            if (final := self._progress.final_size(IDLE_S)) is None:
+                self.is_blocked = True
+                return None
+            size = max(start, min(size, final))
+        if not head.startswith((seen := self._edges_at(size))[0][: len(head)]):
+            raise Overwritten
+        records, digest = WholeRecords(first_carry(parent), closed=closed), self._digest.copy()
+        packer, body = zstandard.ZstdCompressor(1, write_checksum=True).compressobj(), bytearray()
+
+        def pack() -> None:
+            for data in records.take():
+                digest.update(data)
+                body.extend(packer.compress(data))
+
+        try:
+            for chunk in self._chunks(start, size):
+                records.feed(chunk)
+                pack()
+                is_full = len(body) >= APPEND_BYTES or records.offset - start >= APPEND_CONTENT_BYTES
+                if is_full and records.position.packets >= SHARED_START + (parent.packets if parent else 0):
+                    self.is_behind = True
+                    break
+            else:
+                with suppress(*() if closed else (Refused,)):  # A half-written record may look damaged.
+                    records.feed(b"")
+                pack()
+            edges = self._edges_at(records.offset)
+        finally:
+            # tcpdump reuses a name by truncating, and one capture's end mustn't follow another's beginning.
+            if (self._edges_at(start), self._edges_at(size)) != (self._edges, seen):
+                raise Overwritten
+        self.size, self.cut_short, self._left_over = size, records.cut_short, records.left_over
+        if records.position.packets == (parent.packets if parent else 0):
+            return None
+        if self.ack and self.ack.receipt == records.position.identity.hex():
+            return None
+        return Append(bytes(body + packer.flush()), parent, records, digest, edges)
+
+    def advance(self, append: Append, ack: Ack) -> None:
+        records, before = append.records, append.parent
+        position = records.position
+        if ack.receipt != position.identity.hex():
+            raise InvariantError("the cluster has read other packets in it than this tap: upgrade hypersum")
+        earlier = self.mark.ack if self.mark else None
+        self.ack = _joined(earlier, ack) if earlier else ack
+        self.days, self.latest_s = self.ack.days, position.latest_s
+        if position.packets >= SHARED_START:
+            days = dict(before.days if before else ()) | dict.fromkeys(ack.days, position.identity)
+            parent = _parent_after(records, before, tuple(days.items()))
+            self.mark = Mark(parent, records.offset, append.digest.digest(), self.ack)
+            self._digest, self._edges = append.digest, append.edges
+
+    def finished(self) -> Mark | None:
+        """Return the mark of a closed file in which `cut` has found nothing more."""
+        if not self.mark:
+            return None
+        digest = self._digest.copy()
+        for chunk in self._chunks(self.mark.offset, self.size):
+            digest.update(chunk)
+        ack = replace(self.mark.ack, cut_short=self.cut_short, left_over=self._left_over)
+        return replace(self.mark, ack=ack, whole=digest.digest())
+
+
+def _parent_after(
+    records: WholeRecords, before: Parent | None, days: tuple[tuple[str, bytes], ...]
+) -> Parent:
+    head, start = (before.head, before.start) if before else records.identities.values()
+    position = records.position
+    return Parent(head, start, position.packets, position.identity, position.latest_s, days, records.framing)
+
+
+def _joined(earlier: Ack, ack: Ack) -> Ack:
+    return replace(
+        ack,
+        new_packets=earlier.new_packets + ack.new_packets,
+        duplicate=earlier.duplicate and ack.duplicate,
+        unaddressed=dict(Counter(earlier.unaddressed) + Counter(ack.unaddressed)),
+        tunnelled=dict(Counter(earlier.tunnelled) + Counter(ack.tunnelled)),
+        days=tuple(sorted({*earlier.days, *ack.days})),
+        overlaps=tuple(dict.fromkeys((*earlier.overlaps, *ack.overlaps))),
+        lives=earlier.lives | ack.lives,
+        last_s=max(earlier.last_s, ack.last_s),
+        uncredited=tuple(sorted({*earlier.uncredited}.difference(ack.days).union(ack.uncredited))),
+    )

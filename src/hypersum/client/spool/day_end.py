@@ -1,0 +1,58 @@
+"""Whether a tap has moved on from a day: one of its files ends in a later day, or it has long been quiet.
+
+None of this outlasts a restart or a clock that is set back, since it may be a wrong clock's work.
+Forgetting it only delays a sign-off, until the tap's next packet or by `IDLE_S`.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+
+from hypersum.client.spool.files import IDLE_S, day_at, day_reached
+from hypersum.periods import DAY_S, start_s
+
+# A copier may bring the same files at each run. Once one has come so often in a day, a whole run has begun
+# in that day and ended, so the next runs bring nothing of the days before.
+COPIES_OF_NOTE = 2
+
+
+class MovingOn:
+    def __init__(self, now_s: float) -> None:
+        self.restart(now_s)
+
+    def restart(self, now_s: float) -> None:
+        self._began_s, self._today = now_s, day_at(now_s)
+        self.noted_s = now_s  # The clock may be wrong for only a part of a step.
+        self._reached: dict[str, str] = {}  # By tap: see `day_reached`.
+        self._early_s: dict[tuple[str, str], int] = {}  # By tap and head, a file's end that was too early.
+        self._arrived_s: dict[str, float] = {}  # By tap.
+        self._copies = Counter[tuple[Path, str]]()  # Today's, by name and receipt.
+
+    def reached(self, tap: str) -> str:
+        """Return the tap's latest day, or ""."""
+        return self._reached.get(tap, "")
+
+    def note_end(self, tap: str, head: str, last_s: int, written_s: float, now_s: float) -> None:
+        """Note the day that a file's last packet shows its tap to have reached.
+
+        If it ended earlier in that day before, that packet is no stray, but from a clock that is ahead.
+        """
+        day_s, self.noted_s = start_s(day_at(last_s)), max(now_s, self.noted_s)
+        is_steady = day_s <= self._early_s.pop((tap, head), last_s) < last_s
+        if day := day_reached(day_s if is_steady else last_s, written_s, now_s):
+            self._reached[tap] = max(day, self.reached(tap))
+        else:
+            self._early_s[tap, head] = last_s
+
+    def note_arrival(self, tap: str, path: Path, receipt: str, seen_s: float) -> None:
+        """Note a closed file that has been acknowledged."""
+        if (day := day_at(seen_s)) > self._today:
+            self._today, self._copies = day, Counter()
+        self._copies[path, receipt] += day == self._today
+        if self._copies[path, receipt] <= COPIES_OF_NOTE:
+            self._arrived_s[tap] = max(seen_s, self._arrived_s.get(tap, seen_s))
+
+    def is_quiet(self, tap: str, day: str, unsent_s: Iterable[float], now_s: float) -> bool:
+        """`unsent_s` has when each of the tap's other files last changed."""
+        times_s = self._began_s, start_s(day) + DAY_S, self._arrived_s.get(tap, 0), *unsent_s
+        return now_s - max(times_s) >= IDLE_S

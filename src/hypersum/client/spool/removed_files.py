@@ -1,0 +1,49 @@
+"""How `send --remove-sent` tells its user's watchers of the files that it removes, so that they miss none.
+
+There is one list for each cluster, once a watcher has begun it. Losing it only leaves days to `send --done`.
+"""
+
+import hashlib
+import os
+from collections.abc import Iterator
+from contextlib import suppress
+from io import FileIO
+from pathlib import Path
+
+import msgspec
+
+from hypersum.client.spool.files import Stamp
+from hypersum.client.spool.notes_file import state_folder
+from hypersum.client.spool.unsent_files import Sight, length_of
+
+MOST_BYTES = 2**23  # Some 40,000 files. Then it begins again.
+_Line = tuple[bytes, int, bytes, Stamp, str, int]
+
+
+class SentByHand:
+    def __init__(self, cluster_id: str) -> None:
+        self._path = state_folder() / f"removed-{hashlib.sha256(cluster_id.encode()).hexdigest()[:16]}"
+        self._offset = 0
+
+    def tell(self, tap: str, path: Path, stamp: Stamp) -> None:
+        """Call this before an acknowledged file is removed."""
+        with suppress(OSError), FileIO(os.open(self._path, os.O_WRONLY | os.O_APPEND), "w") as file:
+            sight = Sight.of(tap, path, stamp)
+            length = length_of(path) if sight.codec else stamp.size
+            if length and Stamp.of(path.stat()) == stamp:
+                if os.fstat(file.fileno()).st_size > MOST_BYTES:
+                    file.truncate(0)
+                line = os.fsencode(tap), sight.key[1], bytes(path.absolute()), stamp, sight.codec, length
+                file.write(b"\n" + msgspec.json.encode(line))
+                os.fsync(file.fileno())
+
+    def news(self) -> Iterator[tuple[Sight, int]]:
+        """Yield the files that have been told of, each with its content's length. Some may come again."""
+        with suppress(OSError), self._path.open("ab+") as file:
+            if (size := file.tell()) == (offset := self._offset):
+                return
+            self._offset, start = size, offset if offset < size else 0
+            for line in os.pread(file.fileno(), size - start, start).splitlines():
+                with suppress(msgspec.DecodeError, UnicodeError):
+                    tap, first_us, path, stamp, codec, length = msgspec.json.decode(line, type=_Line)
+                    yield Sight((os.fsdecode(tap), first_us), Path(os.fsdecode(path)), stamp, codec), length

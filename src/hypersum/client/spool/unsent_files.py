@@ -1,0 +1,286 @@
+"""What a watcher has seen and not yet sent. If that goes meanwhile, it holds its days.
+
+Each copy of a capture that is seen is owed until one that is at least as long has been acknowledged. A
+capture is known by its tap and its first packet's time, so it may come back renamed or compressed.
+Files that come and go unseen hold nothing. The cluster tells readers of the time that they leave uncovered.
+"""
+
+import os
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hypersum.capture.compression import MAGIC_BYTES, Content, codec_of
+from hypersum.capture.files import uncompressed_name
+from hypersum.client.spool.files import Stamp, day_at, first_packet, is_set_aside
+from hypersum.client.spool.notes import SentLog, Table
+from hypersum.client.spool.notes_file import DEBTS
+from hypersum.errors import HypersumError
+
+KEPT_CAPTURES = 10_000  # Sent ones that have left the folder.
+
+CaptureKey = tuple[str, int]  # Its tap, and its first packet's time in microseconds, or 0 if it has none yet.
+Beginning = tuple[str, int, str]  # The same, and that packet's identity.
+
+
+class Copy(Struct, frozen=True):
+    codec: str
+    size: int
+    modified_ns: int
+    length: int  # Of its content, or 0 if it is compressed and hasn't been measured.
+    head: str = ""  # Its first packet's identity, if known. Two threads may begin in the same microsecond.
+
+    def is_dated_as(self, other: "Copy") -> bool:
+        """Compressors keep a file's time. A whole second may be a rounded one, and shows nothing."""
+        is_telling = bool(self.modified_ns % 10**9) or self.size == other.size
+        return self.modified_ns == other.modified_ns and is_telling
+
+    def covers(self, other: "Copy") -> bool:
+        if self.head and other.head and self.head != other.head:
+            return False
+        if not other.size:  # Its size was taken just before its first packets came.
+            return True
+        if self.length and other.length:
+            return self.length >= other.length
+        return self.size >= other.size if self.codec == other.codec else self.is_dated_as(other)
+
+
+class Debt(Struct, frozen=True):
+    path: bytes
+    copy: Copy
+    is_open: bool
+    since: str  # The first day of which it may have packets.
+    gone_on: str = ""  # The day on which it was missed.
+    is_refused: bool = False  # Then a corrected copy settles it, even a shorter one.
+    is_corrected: bool = False  # It is settled, and kept only so that its file isn't owed anew.
+    refused_ns: int = 0  # The change time of the file that was refused.
+
+    def is_unreadable(self, key: CaptureKey) -> bool:
+        """Whether it was refused, and has no first packet to be known by."""
+        return self.is_refused and not (key[1] or self.is_open)
+
+
+class Sight(NamedTuple):
+    """A file as one look found it."""
+
+    key: CaptureKey
+    path: Path
+    stamp: Stamp
+    codec: str
+    head: str = ""  # The identity of its first packet, if that was read.
+
+    @classmethod
+    def of(cls, tap: str, path: Path, stamp: Stamp, handle: Path | None = None) -> "Sight":
+        """Reserved zeros read as a packet at time 0."""
+        codec = None
+        with suppress(OSError), (handle or path).open("rb", buffering=0) as file:
+            codec = codec_of(file.read(MAGIC_BYTES))
+        first_us, head = first_packet(handle or path)
+        return cls((tap, first_us or 0), path, stamp, codec.name if codec else "", head)
+
+    @property
+    def beginning(self) -> Beginning:
+        return *self.key, self.head
+
+    def day(self, now_s: float) -> str:
+        return day_at(self.key[1] / 1e6 or min(self.stamp.modified_ns / 1e9, now_s))
+
+
+class Owed:
+    def __init__(self, log: SentLog) -> None:
+        self._debts = Table(log, DEBTS, tuple[str, int], dict[int, Debt])  # And then by inode.
+        self._sent = Table(log, "captures", tuple[str, int], dict[str, Copy])  # The longest of each form.
+        self._noted = {
+            (key[0], copy.size, copy.modified_ns): (key, copy.codec)
+            for key, copies in self._sent.items()
+            for copy in copies.values()
+        }
+        self._sights: list[Sight] = []  # At the last look.
+
+    def recall(self, tap: str, path: Path, stamp: Stamp) -> Sight:
+        """Meet a file that was sent before this start, and read it only if the notes lack its length."""
+        if noted := self._noted.pop((tap, stamp.size, stamp.modified_ns), None):
+            return Sight(noted[0], path, stamp, noted[1])
+        self.settle(sight := Sight.of(tap, path, stamp))
+        return sight
+
+    def note(self, sight: Sight, now_s: float, *, is_open: bool) -> None:
+        """Note a file that is new, or has changed or been closed."""
+        key, inode = sight.key, sight.stamp.inode
+        debts = dict(self._debts.get(key, {}))
+        if sight.codec and is_open and key[1] and (key in self._sent or debts.keys() - {inode}):
+            return  # A compressor is at work. Its file is measured once it is whole.
+        copy = self._copy_of(sight, may_read=bool(key[1]) and not is_open)
+        earlier = debts.get(inode)
+        if earlier and (earlier.is_corrected or (earlier.is_unreadable(key) and not earlier.gone_on)):
+            return  # It is met again, unchanged.
+        if earlier := debts.pop(inode, None):
+            # An open file that shrinks may only have given back reserved room.
+            is_cut = not earlier.is_open and not copy.covers(earlier.copy)
+            if is_cut if key[1] else earlier.gone_on:
+                debts[min([0, *debts]) - 1] = earlier  # Its inode is now another copy's.
+        if key[1] and not self._is_sent(key, copy):
+            debts[inode] = Debt(os.fsencode(sight.path), copy, is_open, sight.day(now_s))
+        self._debts.put(key, debts)
+
+    def note_gone(self, sight: Sight, now_s: float) -> None:
+        """Note how long a followed file is that has just left its place, or has no place any more."""
+        key, inode, debts = sight.key, sight.stamp.inode, self._debts.get(sight.key, {})
+        if key[1] and not self._is_sent(key, copy := self._copy_of(sight, may_read=False)):
+            debt = debts.get(inode) or Debt(os.fsencode(sight.path), copy, True, sight.day(now_s))
+            self._debts.put(key, debts | {inode: replace(debt, copy=copy)})
+
+    def _copy_of(self, sight: Sight, *, may_read: bool = True) -> Copy:
+        key, stamp = sight.key, sight.stamp
+        copy = Copy(sight.codec, stamp.size, stamp.modified_ns, 0 if sight.codec else stamp.size, sight.head)
+        known = [*self._sent.get(key, {}).values()]
+        for inode, debt in self._debts.get(key, {}).items():
+            if inode != stamp.inode or debt.copy.length:
+                known.append(debt.copy)
+        if copy.length or not known:
+            return copy
+        if twins := [other.length for other in known if other.is_dated_as(copy)]:
+            return replace(copy, length=max(twins))
+        return replace(copy, length=length_of(sight.path)) if may_read else copy
+
+    def _is_sent(self, key: CaptureKey, copy: Copy) -> bool:
+        return any(sent.covers(copy) for sent in self._sent.get(key, {}).values())
+
+    def note_refusal(self, sight: Sight) -> None:
+        debt = (debts := self._debts.get(sight.key, {})).get(sight.stamp.inode)
+        is_noted = debt and debt.is_unreadable(sight.key)
+        if not (is_noted or sight.key[1] or is_set_aside(sight.path)) and _is_in_place(sight):
+            # Nothing shows how early its packets are.
+            debt = Debt(os.fsencode(sight.path), self._copy_of(sight, may_read=False), False, since="")
+            debt = replace(debt, is_corrected=any(_corrects(one, debt) for one in self._sights))
+        if debt:
+            debt = replace(debt, is_refused=True, refused_ns=sight.stamp.changed_ns)
+            self._debts.put(sight.key, debts | {sight.stamp.inode: debt})
+
+    def settle(self, sight: Sight, *, cut_short: bool = False) -> None:
+        """It is closed and acknowledged."""
+        if cut_short and sight.codec and not length_of(sight.path):
+            debts = self._debts.get(sight.key, {})  # What a compressor left unfinished stands for no other.
+            if _is_in_place(sight):
+                self._debts.put(sight.key, {one: d for one, d in debts.items() if one != sight.stamp.inode})
+        else:
+            self._pay(sight, self._copy_of(sight))
+
+    def settle_removed(self, sight: Sight, length: int) -> None:
+        """The same, for one that `send` has removed, or a holed one whose whole copy is acknowledged."""
+        copy = Copy(sight.codec, sight.stamp.size, sight.stamp.modified_ns, length)
+        self._pay(sight, copy, may_be_old=True)
+        debts = self._debts.get(unbegun := (sight.key[0], 0), {})
+
+        def is_paid(inode: int, debt: Debt) -> bool:
+            came_later = _came_later(sight, debt) and sight.stamp.changed_ns >= debt.copy.modified_ns
+            return _is_unchanged(sight, inode, debt) or (came_later and _corrects(sight, debt))
+
+        self._debts.put(unbegun, {one: debt for one, debt in debts.items() if not is_paid(one, debt)})
+
+    def _pay(self, sight: Sight, copy: Copy, *, may_be_old: bool = False) -> None:
+        key, debts = sight.key, self._debts.get(sight.key, {})
+        if not key[1]:
+            return
+
+        def corrects(debt: Debt) -> bool:
+            return debt.is_refused and (not may_be_old or _came_later(sight, debt) or copy.covers(debt.copy))
+
+        left = {
+            inode: replace(debt, is_corrected=True, gone_on="") if corrects(debt) else debt
+            for inode, debt in debts.items()
+            if debt.is_refused or not copy.covers(debt.copy)
+        }
+        own = debts.get(inode := sight.stamp.inode)
+        if own and (own.copy.size == copy.size or (own.is_open and own.copy.modified_ns <= copy.modified_ns)):
+            left.pop(inode, None)
+        sent = self._sent.get(key, {})
+        if (form := copy.codec + copy.head) not in sent or copy.covers(sent[form]):
+            self._sent.put(key, sent | {form: copy})
+        self._debts.put(key, left)
+
+    def look(self, sights: list[Sight], now_s: float) -> None:
+        """Note what has gone, given all that is there."""
+        keys, copies = {sight.key for sight in sights}, {(sight.key, sight.stamp.inode) for sight in sights}
+
+        def what_is_left(key: CaptureKey, inode: int, debt: Debt) -> Debt | None:
+            if debt.is_corrected:
+                return _while_it_stays(inode, debt, sights)
+            if debt.is_unreadable(key):
+                return _what_is_left_of_unreadable(inode, debt, sights, now_s)
+            if (key, inode) in copies:
+                return replace(debt, gone_on="") if debt.gone_on else debt
+            if not key[1] or self._is_sent(key, debt.copy):
+                return None
+            last_s = min(debt.copy.modified_ns / 1e9, now_s) if debt.is_refused else now_s
+            return debt if debt.gone_on else replace(debt, gone_on=max(debt.since, day_at(last_s)))
+
+        for key, debts in list(self._debts.items()):
+            left = {inode: what_is_left(key, inode, debt) for inode, debt in debts.items()}
+            self._debts.put(key, {inode: debt for inode, debt in left.items() if debt})
+        self._sights = sights
+        if (surplus := len(self._sent) - len(keys) - KEPT_CAPTURES) > 0:
+            for key in list(islice((key for key in self._sent if key not in keys), surplus)):
+                self._sent.put(key, None)
+
+    def lost(self, tap: str, day: str) -> Iterator[str]:
+        """Each may have had packets up to the day on which it was missed."""
+        for key, debts in self._debts.items():
+            for debt in debts.values():
+                if key[0] == tap and debt.since <= day <= debt.gone_on:
+                    yield f"{_path_of(debt)} was removed or overwritten before all of it was sent"
+
+
+def _path_of(debt: Debt) -> Path:
+    return Path(os.fsdecode(debt.path))
+
+
+def _corrects(sight: Sight, debt: Debt) -> bool:
+    """A ring's next file of that name begins after the last one was written."""
+    is_early = 0 < sight.key[1] * 1000 <= debt.copy.modified_ns
+    return is_early and _plain(sight.path) == _plain(_path_of(debt))
+
+
+def _came_later(sight: Sight, debt: Debt) -> bool:
+    """Each start is told of all removed files again. A copier may keep any time but the change time."""
+    return sight.stamp.changed_ns > debt.refused_ns
+
+
+def _plain(path: Path) -> Path:
+    return (uncompressed_name(path) or path).absolute()
+
+
+def _is_unchanged(sight: Sight, inode: int, debt: Debt) -> bool:
+    return sight.stamp[:3] == (inode, debt.copy.size, debt.copy.modified_ns)
+
+
+def _while_it_stays(inode: int, debt: Debt, sights: list[Sight]) -> Debt | None:
+    return replace(debt, gone_on="") if any(_is_unchanged(one, inode, debt) for one in sights) else None
+
+
+def _what_is_left_of_unreadable(inode: int, debt: Debt, sights: list[Sight], now_s: float) -> Debt | None:
+    """A corrected copy is owed in its place."""
+    if any(_corrects(one, debt) for one in sights):
+        return _while_it_stays(inode, replace(debt, is_corrected=True), sights)
+    gone_on = debt.gone_on or day_at(min(debt.copy.modified_ns / 1e9, now_s))
+    return _while_it_stays(inode, debt, sights) or replace(debt, gone_on=gone_on)
+
+
+def _is_in_place(sight: Sight) -> bool:
+    with suppress(OSError):
+        return Stamp.of(sight.path.stat()) == sight.stamp
+    return False
+
+
+def length_of(path: Path) -> int:
+    """Return the length of a compressed file's content, or 0 unless it can be decoded to its end."""
+    length = 0
+    with suppress(HypersumError, OSError), path.open("rb") as file:
+        decoded = sum(map(len, content := Content(file)))
+        length = 0 if content.cut_short else decoded
+    return length

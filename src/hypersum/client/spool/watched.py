@@ -1,0 +1,40 @@
+"""What a watcher knows of each file in its folders."""
+
+from dataclasses import dataclass
+from math import inf
+from typing import Literal
+
+from hypersum.capture.writers import Past
+from hypersum.client.spool.appends import Mark
+from hypersum.client.spool.files import AHEAD_S, Stamp
+from hypersum.client.spool.unsent_files import Sight
+from hypersum.plan.receipt import Ack
+
+
+@dataclass
+class WatchedFile:
+    """One content of a path. It is dropped when the stamp changes."""
+
+    stamp: Stamp
+    seen_s: float
+    state: Literal["new", "acknowledged", "refused"]
+    past: Past
+    sight: Sight
+    begun_at: int = 0  # The number of the scan that first found its first packet, in any file.
+    closed: bool = False
+    is_guessed: bool = False  # Linux won't say, so `closed` only means that its folder has a newer file.
+    is_unreadable: bool = False  # That has been reported.
+    is_named: bool = False  # As one that holds a sign-off up.
+    was_latest: bool = False  # Its removal has waited for its writer's next file.
+    retry_s: float = 0
+    ack: Ack | None = None
+    mark: Mark | None = None  # If it was sent in appends.
+    confirmed_s: float = -inf  # When the cluster said that it holds all of it.
+
+    @property
+    def last_s(self) -> int:
+        """The second of its latest acknowledged packet, or else of its first."""
+        first_s, written_s = self.sight.key[1] // 10**6, self.stamp.modified_ns // 10**9 + AHEAD_S
+        last_s = max(first_s, self.ack.last_s if self.ack else 0)
+        # A packet from after the file was written is a stray, unless the capture's clock is ahead throughout.
+        return min(last_s, written_s) if first_s <= written_s else last_s

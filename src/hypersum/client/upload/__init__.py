@@ -1,0 +1,1 @@
+"""Gets one file's bytes stored and counted by a cluster."""

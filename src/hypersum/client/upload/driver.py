@@ -1,0 +1,333 @@
+"""A tap's upload of one file: drives the jobs of `machine.py`, side by side on reused threads."""
+
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from queue import Empty, SimpleQueue
+from time import monotonic
+from typing import Any, Protocol, TypeVar
+
+import msgspec
+
+from hypersum.client.net.hedged_call import pause_s
+from hypersum.client.net.threads import request_threads
+from hypersum.client.net.transport import Transport, Unreachable, Untrusted
+from hypersum.client.upload.bodies import CHUNK_BYTES, Body, FileSource, Source, Spool, shard_chunks
+from hypersum.client.upload.exchange import Exchange
+from hypersum.client.upload.machine import MAX_SETBACKS, Ask, Job, Put, Reach, Spreading
+from hypersum.client.upload.resuming import Bookmark
+from hypersum.client.upload.turns import Queue, Turn
+from hypersum.errors import Corrupt, DiskFull, HypersumError, InvariantError, NotFound, Unavailable
+from hypersum.plan.receipt import Ack, Parent
+from hypersum.protocol.api import ASK_FOR_ROOM_S, MAKING_ROOM, AskForRoom, Call
+from hypersum.protocol.cutting import MAX_FILE_BYTES
+from hypersum.protocol.stripes import Bytes
+from hypersum.protocol.uploads import MAX_LINE_BYTES, DropUpload, EndUpload, Lease, OpenUpload, PutFile
+
+T = TypeVar("T")
+TICK_S = 0.25
+USUAL_S = 15.0
+WHOLE_BYTES = 2**18  # With more, passing two copies on costs a node more than the requests that it saves.
+WHOLE_S = 60.0  # How long a node may keep trying with a whole file.
+DROP_PATIENCE_S = 1.0
+# A cancelled job keeps its thread while it connects to a silent node. With so many, no new job starts.
+MAX_CANCELLED = 32
+
+
+class Caller(Protocol):
+    def __call__(
+        self, call: Call[T], *, patience_s: float | None = None, busy_s: float = 0, via: Sequence[str] = ()
+    ) -> T: ...
+
+
+class Unfit(DiskFull):
+    """No room is made for one file. Others may well be taken."""
+
+    request: AskForRoom
+
+
+def lack_of_room(request: AskForRoom, answer: str) -> DiskFull:
+    message = f"the disks are too full for it, and {answer}: see `hypersum health`"
+    if answer == MAKING_ROOM:
+        return DiskFull(message)
+    (error := Unfit(message)).request = request
+    return error
+
+
+@dataclass(eq=False)
+class _Attempt:
+    job: Job
+    exchange: Exchange | None = None
+
+
+@dataclass
+class Upload:
+    transport: Transport
+    call: Caller
+    usual: dict[str, tuple[list[str], float]]  # By tap: the nodes for its small files, and until when.
+    patience_s: float
+    timeout_s: float  # Counted only while nothing gets further.
+    on_sent: Callable[[int], None]
+    on_retry: Callable[[HypersumError], None]
+    separate: bool = False
+
+    def __post_init__(self) -> None:
+        self._events: SimpleQueue[tuple[_Attempt, Any]] = SimpleQueue()
+        self._queue = Queue(self.transport.link.cores)
+        self._running: dict[Job, _Attempt] = {}
+        self._threads = 0  # One for each running job, and for each cancelled one that has yet to end.
+        self._sent: dict[tuple[int, int], int] = {}  # Of each shard, at the furthest.
+        self._file_bytes: dict[int, int] = {}  # The same of each piece.
+        self._failure: HypersumError = Unavailable(f"the upload has got no further for {self.timeout_s:g} s")
+        self._advanced_s, self._settled, self._told = monotonic(), 0, 0
+        self._reaching = threading.Lock()
+
+    def run(self, tap: str, name: str, body: Body | FileSource, parent: Parent | None) -> Ack:
+        if not isinstance(body, Body):
+            self._source: Source = body
+            return self._send(tap, name, body, parent)
+        with Spool(memory_bytes=body.memory_bytes) as spool:
+            self._source, self._chunks = spool, iter(body.chunks())
+            try:
+                return self._send(tap, name, body, parent)
+            except Exception:
+                body.on_failure(spool)
+                raise
+
+    def _send(self, tap: str, name: str, body: Body | FileSource, parent: Parent | None) -> Ack:
+        small = body.size is not None and body.size < WHOLE_BYTES
+        if small and (ack := self._send_whole(PutFile(tap, name, body.size or 0, parent, self.separate))):
+            self.on_sent(self._source.size)
+            return ack
+        request = None
+        while not (ack := self._spread(tap, name, body, parent)):
+            request = request or self._read_through(tap, name, parent)
+            self._await_room(request)
+        if small:
+            endpoints = [shard.target.endpoint for shard in self._spreading.progress.runs[0].shards]
+            self.usual[tap] = endpoints, monotonic() + USUAL_S
+        self.on_sent(self._source.size)
+        return ack
+
+    def _spread(self, tap: str, name: str, body: Body | FileSource, parent: Parent | None) -> Ack | None:
+        """Return None if it began and ran out of room. What it has stored is then given up."""
+        if isinstance(body, Body):
+            # What is in memory anyway gets its places with its lease, in one call.
+            arrived = self._reach(body.size + 1) if body.size and body.size <= body.memory_bytes else 0
+            whole = arrived if arrived == body.size else 0
+            bookmark, spreading = (
+                None,
+                Spreading(tap, name, body.size, arrived=whole, parent=parent, separate=self.separate),
+            )
+        else:
+            bookmark = Bookmark(self.transport.cluster, tap, body)
+            spreading = Spreading(
+                tap,
+                name,
+                body.size,
+                arrived=body.size,
+                parent=parent,
+                progress=bookmark.load(),
+                separate=self.separate,
+            )
+        self._spreading, spreading.link = spreading, self.transport.link
+        try:
+            ack = self._drive(bookmark)
+        except Exception as error:
+            ran_out = isinstance(error, DiskFull) and spreading.progress.ticket and self._left_s()
+            if ran_out or not (bookmark and bookmark.exists and isinstance(error, Unavailable)):
+                self._drop(bookmark)
+            if ran_out:
+                return None
+            raise
+        finally:
+            spreading.link.sending.discard(spreading)
+            self._cancel(set(self._running))
+        if bookmark:
+            bookmark.remove()
+        return ack
+
+    def _read_through(self, tap: str, name: str, parent: Parent | None) -> AskForRoom:
+        from hypersum.client.upload.room_request import (
+            request_for,  # It needs NumPy, which a tap has no other use for.
+        )
+
+        chunks = shard_chunks(self._source, 0, [self._reach(MAX_FILE_BYTES + 1)], 0)
+        request, self._advanced_s = request_for(tap, name, chunks, parent), monotonic()
+        return request
+
+    def _await_room(self, request: AskForRoom) -> None:
+        while answer := self.call(request, patience_s=max(self._left_s(), self.patience_s)):
+            self._failure = lack_of_room(request, answer)
+            if not self._left_s():
+                raise self._failure
+            self.on_retry(self._failure)
+            time.sleep(min(ASK_FOR_ROOM_S, self._left_s()))
+
+    def _send_whole(self, head: PutFile) -> Ack | None:
+        """Try one request to a node that kept the tap's last small file, since five cost more than it."""
+        endpoints, until_s = self.usual.get(head.tap, ([], 0))
+        if monotonic() > until_s or self.timeout_s < WHOLE_S or self._reach(head.size + 1) != head.size:
+            return None
+        if len(f"PUT {(path := head.path('/v1'))} HTTP/1.1") > MAX_LINE_BYTES:
+            return None  # Its parent has many interfaces or days. The other calls have that in their bodies.
+        chunks = shard_chunks(self._source, 0, [head.size], 0)
+        try:
+            exchange = Exchange(
+                self.transport, random.choice(endpoints), self.transport.link.silence_s(monotonic())
+            )
+            return msgspec.msgpack.decode(exchange.run("PUT", path, head.size, chunks), type=Ack)
+        except (Unavailable, Untrusted, Corrupt, InvariantError, NotFound):
+            self.usual.pop(head.tap, None)
+            return None
+
+    def _reach(self, end: int) -> int:
+        with self._reaching:  # The job of an earlier try may still be waiting for a chunk.
+            while isinstance(self._source, Spool) and self._source.size < end:
+                if (chunk := next(self._chunks, None)) is None:
+                    break
+                self._source.extend([chunk])
+        return self._source.size
+
+    def _drop(self, bookmark: Bookmark | None) -> None:
+        """Let the cluster delete what it has, and the tap sign off."""
+        self._cancel(set(self._running))
+        if bookmark:
+            bookmark.remove()
+        if ticket := self._spreading.progress.ticket:
+            with suppress(HypersumError):
+                self.call(DropUpload(ticket), patience_s=DROP_PATIENCE_S)
+
+    def _drive(self, bookmark: Bookmark | None) -> Ack:
+        spreading = self._spreading
+        while not spreading.ack:
+            wanted = spreading.jobs(monotonic())
+            self._cancel(self._running.keys() - set(wanted))
+            if self._threads - len(self._running) < MAX_CANCELLED:
+                for job in (job for job in wanted if job not in self._running):
+                    self._start(job)
+            with suppress(Empty):
+                attempt, outcome = self._events.get(timeout=TICK_S)
+                self._threads -= 1
+                if self._running.get(attempt.job) is attempt:
+                    self._report(attempt.job, outcome)
+            if (sent := sum(self._file_bytes.copy().values())) > self._told:
+                self._told = sent
+                self.on_sent(sent)
+            if spreading.progress.settled > self._settled or any(map(self._may_take_long, self._running)):
+                self._settled, self._advanced_s = max(self._settled, spreading.progress.settled), monotonic()
+            # A call for a lease ends in time by itself, and knows the cause.
+            if (
+                not self._left_s()
+                and not spreading.ack
+                and not any(isinstance(j, OpenUpload) for j in self._running)
+            ):
+                raise self._failure
+            if bookmark:
+                bookmark.save_if_due(spreading.progress)
+                spreading.resumable = bookmark.exists
+        return spreading.ack
+
+    def _may_take_long(self, job: Job) -> bool:
+        """A pipe may be idle, and one node may have to count a huge file."""
+        progress = self._spreading.progress
+        counting = isinstance(job, Ask) and isinstance(job.call, EndUpload) and progress.counted_whole
+        return isinstance(job, Reach) or (counting and len(progress.runs) > 1)
+
+    def _cancel(self, jobs: set[Job]) -> None:
+        for job in jobs:
+            if exchange := self._running.pop(job).exchange:
+                exchange.cancel()
+
+    def _report(self, job: Job, outcome: Any) -> None:
+        del self._running[job]
+        if not isinstance(outcome, Exception):
+            return self._spreading.on_reply(job, outcome, monotonic())
+        if not isinstance(outcome, HypersumError) or not isinstance(job, Put | Ask):
+            raise outcome
+        if isinstance(outcome, DiskFull) and self._spreading.setbacks > MAX_SETBACKS:
+            raise outcome
+        # One node's certificate may be bad. If all are, the next lease says so.
+        failure = Corrupt(str(outcome)) if isinstance(outcome, Untrusted) else outcome
+        self._spreading.on_failure(job, failure, monotonic())
+        self._failure = outcome
+        self.on_retry(outcome)
+
+    def _left_s(self) -> float:
+        return max(0, self._advanced_s + self.timeout_s - monotonic())
+
+    def _start(self, job: Job) -> None:
+        def perform() -> None:
+            try:
+                outcome = self._perform(attempt)
+            except Exception as error:
+                outcome = error
+            self._events.put((attempt, outcome))
+
+        attempt = self._running[job] = _Attempt(job)
+        if isinstance(job, Put | Ask):
+            turn = Turn(self._queue, job.rank) if isinstance(job, Put) else None
+            attempt.exchange = Exchange(
+                self.transport, job.endpoint, self._spreading.silence_s(job.node), turn
+            )
+        self._threads += 1
+        request_threads.start(perform)
+
+    def _perform(self, attempt: _Attempt) -> object:
+        job, exchange = attempt.job, attempt.exchange
+        if isinstance(job, Reach):
+            return self._reach(job.end)
+        if isinstance(job, OpenUpload):
+            time.sleep(pause_s(self._spreading.setbacks) if self._spreading.setbacks else 0)
+            return self.lease(job)
+        assert exchange
+        if isinstance(job, Put):
+            began_s = monotonic()
+            reply = exchange.run("PUT", job.head.path("/v1"), job.head.size, self._shard(job))
+            self.transport.link.shard_bytes_per_s = job.head.size / (monotonic() - began_s)
+            return msgspec.msgpack.decode(reply, type=bytes)
+        request = msgspec.msgpack.encode(job.call)
+        reply = exchange.run("POST", job.call.route(), len(request), [request])
+        return msgspec.msgpack.decode(reply, type=job.call.reply())
+
+    def lease(self, call: OpenUpload) -> Lease:
+        with ExitStack() as stack:
+            # One file asks at a time, so that a sender needs few connections, and a control node only once.
+            # Begun files have their own queue, since a new one may be waiting for the room that they hold.
+            turn = self.transport.renewing if call.ticket else self.transport.leasing
+            unanswered = self.transport.unanswered
+            if turn.acquire(timeout=self._left_s()):
+                stack.callback(turn.release)
+            # So those who waited share its failure, or each would wait as long again.
+            if self.transport.unanswered is not unanswered and not call.ticket:
+                raise Unreachable(str(self.transport.unanswered))
+            link, referrals = self.transport.link, 0
+            while True:
+                # A cluster that has never answered is more likely a mistake than a link that will come back.
+                left_s, began_s = max(self._left_s(), TICK_S), monotonic()
+                patience_s = left_s if call.ticket else min(left_s, self.patience_s)
+                via = [address for node, address in link.via.items() if node not in call.doubted]
+                try:
+                    lease = self.call(call, patience_s=patience_s, busy_s=left_s, via=via)
+                except Unreachable as error:
+                    self.transport.unanswered = error
+                    raise
+                link.note_lease(lease, call.doubted, monotonic() - began_s)
+                if not lease.ask:
+                    return lease
+                if not self._left_s():
+                    raise Unavailable("no node has had time to give it a lease: see `hypersum health`")
+                time.sleep(pause_s(referrals := referrals + 1) if via else 0)
+
+    def _shard(self, put: Put) -> Iterator[Bytes]:
+        head, sent, chunk_bytes = put.head, 0, self.transport.link.chunk_bytes(CHUNK_BYTES)
+        for chunk in shard_chunks(self._source, put.offset, put.sizes, head.index, chunk_bytes):
+            yield chunk
+            if (sent := sent + len(chunk)) > self._sent.get(key := (head.first_piece, head.index), 0):
+                self._sent[key], self._advanced_s = sent, monotonic()
+            if head.index < head.pieces:
+                piece = head.first_piece + head.index
+                self._file_bytes[piece] = max(self._file_bytes.get(piece, 0), sent)

@@ -1,0 +1,39 @@
+"""Whether a sender makes a stripe's parity, or leaves that to a node. No I/O.
+
+The sender's parity costs its own core half as much again, and a node's costs the cluster 2.5 times as many
+transfers as that. journal/redundancy.md has the runs behind these numbers.
+"""
+
+from math import inf
+
+from hypersum.client.net.link import Link
+from hypersum.client.upload.shard_state import Progress, Run
+from hypersum.protocol.stripes import SHARDS
+
+IDLE_SHARE = 0.4  # Of the nodes that were asked. When all taps delegated to busier ones, each lost a second.
+FIRST_IDLE_SHARE = 0.1  # For a lone file's first stripe, which only a slow tap has the time to delegate.
+NODE_BYTES_PER_S, NODE_DELAY_S = 52e6, 0.3  # How long a node takes over a stripe.
+
+
+class Delegation:
+    def __init__(self) -> None:
+        self._began_s, self._stored_bytes = inf, 0
+
+    def note_sending(self, now_s: float) -> None:
+        self._began_s = min(self._began_s, now_s)
+
+    def note_stored(self, size: int) -> None:
+        self._stored_bytes += size
+
+    def is_worthwhile(
+        self, run: Run, progress: Progress, link: Link, moving_bytes: int, now_s: float
+    ) -> bool:
+        """Whether nodes have time for its parity, and would be done before the sender."""
+        least_share = IDLE_SHARE if run.first_piece or len(link.sending) > 1 else FIRST_IDLE_SHARE
+        if not run.may_delegate or link.idle_share <= least_share:
+            return False
+        if any(shard.bound for shard in run.shards[len(run.sizes) : SHARDS]):
+            return False
+        sent, left = self._stored_bytes + moving_bytes / 2, progress.bytes_to_send() - moving_bytes / 2
+        left_s = left * max(0, now_s - self._began_s) / max(1, sent)
+        return not progress.all_cut or left_s > NODE_DELAY_S + sum(run.sizes) / NODE_BYTES_PER_S

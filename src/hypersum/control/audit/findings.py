@@ -1,0 +1,248 @@
+"""What the audits have found, and which of them are owed. No I/O.
+
+A section is audited when its records change, and a placement group when one of its nodes or slots does.
+So the work follows what has changed, and not the number of days that are kept.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import accumulate
+
+from hypersum.control.audit.blob_index import Holding, Holdings
+from hypersum.control.audit.compare import Trouble
+from hypersum.control.audit.index_loader import CatalogReader
+from hypersum.control.state.term import Term
+from hypersum.plan.day import Day
+from hypersum.plan.receipt import Receipt
+from hypersum.plan.stored import Stripe
+from hypersum.protocol.copies import DayUsage
+from hypersum.protocol.machines import most_survived
+from hypersum.store.index import DayIndex
+
+NAMED_LOSSES = 20
+
+Days = tuple[str, ...]  # All that keep some blob.
+
+
+@dataclass(frozen=True)
+class Loss:
+    """What a day has too few copies of to restore, on the nodes that are in service."""
+
+    captures: frozenset[Stripe] = frozenset()
+    snapshot: bool = False
+    receipts: bool = False
+
+    def has(self, receipt: Receipt) -> bool:
+        """This goes by its bytes. An id is no guide, since a file has the same one as its last append."""
+        return bool(receipt.stored and not self.captures.isdisjoint(receipt.stored.stripes))
+
+
+def _stripes(lost: Iterable[Holding]) -> frozenset[Stripe]:
+    return frozenset(kept.stripe for kept in lost if kept.receipt)
+
+
+class _Totals:
+    """The groups' troubles and the sections' sizes, by day."""
+
+    def __init__(self, troubles: Iterable[Trouble], sizes: Mapping[str, Mapping[Days, int]]) -> None:
+        self.missing, self.capture_bytes = Counter[str](), Counter[str]()
+        self.extra = Counter[str]()  # By node.
+        self.weak, self.lost = set[str](), defaultdict[str, dict[Holding, int]](dict)
+        for trouble in troubles:
+            self.missing.update(trouble.missing)
+            self.extra.update(trouble.extra)
+            self.weak |= trouble.weak
+            for kept, copies in trouble.lost.items():
+                for day in kept.days:
+                    self.lost[day][kept] = copies
+        self.captures = Counter[Days]()
+        for section, by_days in sizes.items():
+            self.captures.update(
+                {days: size for days, size in by_days.items() if days and section not in days}
+            )
+        for days, size in self.captures.items():
+            self.capture_bytes.update(dict.fromkeys(days, size))
+
+
+class Redundancy:
+    def __init__(self, term: Term, index: DayIndex, holdings: Holdings, reader: CatalogReader) -> None:
+        self._term, self._state, self._index, self._holdings, self._reader = (
+            term,
+            term.state,
+            index,
+            holdings,
+            reader,
+        )
+        self.troubles: dict[str, Trouble] = {}  # By group.
+        self.owed_sections: set[str] = set()
+        self.owed_groups: set[str] = set()
+        self.suspect_groups: set[str] = (
+            set()
+        )  # Those of them that may have lost a copy, and not only moved one.
+        self.holders = set(term.state.members)  # Without the new nodes that have had no blob to lose.
+        self.owed_nodes: set[str] = set()  # They may have come back with copies of other groups.
+        # By group, its former nodes that have a part of something lost, each with a day that it belongs to.
+        self.last_holders: dict[str, dict[str, str]] = {}
+        self.thin_groups: set[str] = set()  # As in `Audit`.
+        self._survived: dict[str, int] = {}  # As in `Audit` too.
+        self.urgent: set[str] = set()  # Days for which an operator is waiting.
+        self.has_begun = self.has_seen_all = False  # In this term, some section or each has had an audit.
+        self._sizes: dict[str, Mapping[Days, int]] = {}  # By section.
+
+    @cached_property
+    def _totals(self) -> _Totals:
+        return _Totals(self.troubles.values(), self._sizes)
+
+    def record_group(self, group: str, trouble: Trouble | None) -> None:
+        self.owed_groups.discard(group)
+        self.suspect_groups.discard(group)
+        if trouble:
+            self.troubles[group] = trouble
+        else:
+            self.troubles.pop(group, None)
+        vars(self).pop("_totals", None)
+
+    def note_troubles(self, found: Mapping[str, Trouble]) -> None:
+        """Take in what an audit of sections has seen. Only a group's own audit can clear or mend it.
+
+        One that is being mended owes no other, or a long move would keep everything else waiting.
+        """
+        for group, trouble in found.items():
+            if (known := self.troubles.get(group)) and not trouble.lost:
+                known.weak |= trouble.weak
+                known.missing |= trouble.missing
+            else:
+                self.owed_groups.add(group)
+                if not known and (trouble.lost or trouble.missing):
+                    self.suspect_groups.add(group)
+        # What was lost may have been let go since, or sent again.
+        self.owed_groups.update(group for group, trouble in self.troubles.items() if trouble.lost)
+
+    def note_survived(self, found: Mapping[str, int], whole: Collection[str] = ()) -> None:
+        """Take in how many machines each group's blobs outlast. Only a `whole` one's audit raises that."""
+        for group in whole:
+            self._survived.pop(group, None)
+        self._survived |= {group: min(n, self._survived.get(group, n)) for group, n in found.items()}
+
+    def machines_survived(self) -> int:
+        return min([most_survived(self._state.layout, self._state.down), *self._survived.values()])
+
+    def record_section(self, section: str, sizes: Mapping[Days, int]) -> None:
+        self.owed_sections.discard(section)
+        self._sizes[section] = sizes
+        if not sizes:
+            del self._sizes[section]
+        vars(self).pop("_totals", None)
+
+    @property
+    def is_current(self) -> bool:
+        """Whether every node and slot that has changed has been looked at since."""
+        return not (self._term.disturbed or self.owed_groups or self.owed_nodes)
+
+    @property
+    def extra_bytes(self) -> Mapping[str, int]:
+        """By node, those of copies beyond the number that each blob should have."""
+        return self._totals.extra
+
+    @property
+    def has_unread(self) -> bool:
+        return bool(self._reader.unread)
+
+    def unlistable_days(self) -> list[str]:
+        """Return those whose blobs can't be listed, since a record that names them is lost."""
+        return sorted(self._reader.unread & self._totals.lost.keys())
+
+    def could_lose(self, nodes: Iterable[str]) -> bool:
+        """Whether a change to one of these may have cost a copy that is needed."""
+        return any(node in self.holders and not self._state.members[node].drained for node in nodes)
+
+    def unchecked(self) -> str:
+        """Return what the findings don't speak for, so that no loss there would be known."""
+        if not self.has_seen_all:
+            return "this coordinator has not yet counted the copies"
+        if self.could_lose(self._term.disturbed_nodes) or self.suspect_groups:
+            return "the copies have not been counted since a node came or went"
+        if unread := sorted(self._reader.unread - self._totals.lost.keys()):
+            return f"the records of {unread[0]} can't be read, so its copies can't be counted"
+        return ""
+
+    def freed_bytes(self, days: Sequence[str]) -> list[int]:
+        """Return the bytes freed as each of these loses its captures. A file goes with its last day."""
+        places, freed = {day: place for place, day in enumerate(days)}, [0] * len(days)
+        for keepers, size in self._totals.captures.items():
+            if all(day in places for day in keepers):
+                freed[max(places[day] for day in keepers)] += size
+        return list(accumulate(freed))
+
+    def is_audited(self, day: Day) -> bool:
+        """Whether the findings speak for the day as it is now."""
+        if not self.is_current or not self._reader.has_read(day) or day.day in self.owed_sections:
+            return False
+        return not self.owed_sections or self.owed_sections.isdisjoint(
+            self._holdings.capture_sections(day.day)
+        )
+
+    def is_redundant(self, day: Day) -> bool:
+        """Whether the day's newest matrix is seen to have all its copies."""
+        sound = day.day not in self._reader.unread_matrices and day.day not in self._totals.weak
+        return sound and self.is_audited(day)
+
+    def next_matrix(self) -> str:
+        """Return the oldest day whose published captures can't go until its matrix is repaired, if any."""
+        totals = self._totals
+        days = (day for day in map(self._index.day, totals.weak) if day.expired < day.published)
+        return min(
+            (day.day for day in days if all(kept.kind != "matrix" for kept in totals.lost.get(day.day, ()))),
+            default="",
+        )
+
+    def damaged_days(self) -> Collection[str]:
+        return self._totals.lost.keys()
+
+    def is_lost(self, day: str, receipt: Receipt) -> bool:
+        return Loss(_stripes(self._totals.lost.get(day, ()))).has(receipt)
+
+    def lost(self, day: str) -> dict[Holding, int]:
+        """Return the copies that each lacks. A capture whose packets all lie in sound ones is no loss."""
+        lost = self._totals.lost.get(day, {})
+        if (loss := Loss(_stripes(lost))).captures and (ledger := self._index.loaded(day)):
+            receipts = ledger.receipts
+            gone = [index for index, receipt in enumerate(receipts) if loss.has(receipt)]
+            unkept = (index for index, receipt in enumerate(receipts) if not receipt.segment.is_readable)
+            expired = *range(self._index.day(day).expired), *unkept
+            firsts = ledger.share_out(0, len(receipts), {*gone, *expired}, adds_last=False)
+            needed = (receipts[index].stored for index in gone if firsts[index] < receipts[index].segment.end)
+            loss = Loss(frozenset(stripe for stored in needed if stored for stripe in stored.stripes))
+        return {
+            kept: copies for kept, copies in lost.items() if not kept.receipt or kept.stripe in loss.captures
+        }
+
+    def usage(self, day: Day) -> DayUsage:
+        name, totals, gone = day.day, self._totals, self.lost(day.day)
+        lost = {f"{k.origin} (receipt {k.receipt})" if k.receipt else k.stripe.blob for k in gone}
+        capture_bytes, matrix_bytes = totals.capture_bytes[name], self._sizes.get(name, {}).get((name,), 0)
+        seen = bool(capture_bytes or matrix_bytes or lost or not day.receipts)
+        return DayUsage(
+            day=name,
+            capture_bytes=capture_bytes,
+            matrix_bytes=matrix_bytes,
+            missing_copies=totals.missing[name] + sum(gone.values()),
+            lost=tuple(sorted(lost)[:NAMED_LOSSES]),
+            lost_count=len(lost),
+            audited=seen and self.is_current and name not in self._reader.unread,
+        )
+
+    def loss(self, name: str) -> Loss | None:
+        """Return None while an audit is owed."""
+        if not self.is_audited(day := self._index.day(name)):
+            self.hurry(name)
+            return None
+        blobs = {kept.stripe.blob for kept in self.lost(name) if kept.kind == "matrix"}
+        unlisted = day.archived and not self._index.is_loaded(name) and blobs & self._reader.list_blobs(name)
+        return Loss(captures=_stripes(self.lost(name)), snapshot=bool(blobs), receipts=bool(unlisted))
+
+    def hurry(self, day: str) -> None:
+        """Audit a day now, for an operator who is waiting."""
+        self.urgent.add(day)

@@ -1,0 +1,159 @@
+"""Keeps the holdings up with the catalog. Only a day that has changed is read again.
+
+A day's newest snapshot is listed whole. Each older one lists only the blobs that the next one has dropped,
+so of a day that is filling, only the pages that changed are read. A rebuild's draft counts as the oldest.
+However a read fails or ends, a day stays marked as unread until all that it names is in the holdings.
+"""
+
+import logging
+from collections.abc import Callable
+from typing import TypeVar
+
+from hypersum.control.audit.blob_index import CaptureKey, Holdings, Packed
+from hypersum.node.transport import as_error
+from hypersum.plan import records
+from hypersum.plan.day import Day
+from hypersum.plan.manifest import Manifest, Page, Part
+from hypersum.plan.stored import Ref
+from hypersum.store.index import DayIndex
+from hypersum.store.pacing import paced
+from hypersum.work.site import Site, all_of
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+READERS = 4
+
+
+def _put(table: dict[str, T], day: str, value: T) -> None:
+    table[day] = value
+    if not value:
+        del table[day]
+
+
+class _Pages:
+    """Reads a day's snapshots, from the newest back. Each page is read once."""
+
+    def __init__(self, site: Site) -> None:
+        self._site, self._refs = site, dict[Part, list[Ref]]()
+
+    async def manifest(self, root: Part) -> Manifest:
+        return records.decode_manifest(await self._site.part(root))
+
+    async def _read(self, page: Part) -> list[Ref]:
+        if page not in self._refs:
+            tiles = records.unpack(await self._site.part(page), Page).tiles
+            self._refs[page] = [ref for tile in tiles for ref in tile.refs]
+        return self._refs[page]
+
+    async def tiles(self, manifest: Manifest, successor: Part | None) -> list[Ref]:
+        """Return at least the layers of a snapshot's tiles whose blobs its successor lacks."""
+        own = {period.page for period in manifest.periods.values()}
+        later = (
+            {one.page for one in (await self.manifest(successor)).periods.values()} if successor else set()
+        )
+        # Sorted, so that a simulation repeats itself.
+        dropped, added = (sorted(pages, key=lambda page: page.digest) for pages in (own - later, later - own))
+        kept = {ref.blob for refs in await all_of(map(self._read, added)) for ref in refs}
+        layers = await all_of(map(self._read, dropped))
+        self._refs = {page: refs for page, refs in self._refs.items() if page in own}
+        return [ref for refs in layers for ref in refs if ref.blob not in kept]
+
+
+class CatalogReader:
+    def __init__(
+        self, site: Site, index: DayIndex, holdings: Holdings, is_busy: Callable[[str], bool]
+    ) -> None:
+        self._site, self._index, self._holdings, self._is_busy = site, index, holdings, is_busy
+        # Days with blobs that can't be listed. Nothing is deleted from the folders where those may be.
+        self.unread_snapshots: dict[str, set[Part]] = {}
+        self.unread_matrices: set[str] = set()  # It is the newest snapshot.
+        self.unread_ledgers: set[str] = set()
+        self._stamps: dict[str, tuple[object, ...]] = {}
+        self._lists: dict[str, frozenset[str]] = {}
+        self._successors: dict[str, dict[Part, Part | None]] = {}  # Whose blobs each table leaves out.
+
+    @property
+    def unread(self) -> set[str]:
+        return self.unread_matrices | self.unread_ledgers
+
+    def _stamp(self, day: Day) -> tuple[object, ...]:
+        return day.snapshots, day.draft, day.receipts, day.expired, self._index.edits[day.day]
+
+    def has_read(self, day: Day) -> bool:
+        return self._stamps.get(day.day) == self._stamp(day)
+
+    def list_blobs(self, day: str) -> frozenset[str]:
+        """Return the blobs without which a day's archived receipts can't be read."""
+        return self._lists.get(day, frozenset())
+
+    async def catch_up(self, changed: set[str], *, retry: bool) -> None:
+        """Take in at least what the catalog said at the call, and note the sections that change."""
+        again = self.unread_ledgers | self.unread_snapshots.keys() if retry else set()
+        names = [name for name, day in self._index.days.items() if name in again or not self.has_read(day)]
+        names.sort()
+
+        async def read_some() -> None:
+            while names:
+                stamp = self._stamp(day := self._index.day(name := names.pop()))
+                await self._read_snapshots(day, changed)
+                await self._read_captures(name, changed)
+                self._stamps[name] = stamp
+
+        await all_of(read_some() for _ in range(READERS))
+
+    async def _read_snapshots(self, day: Day, changed: set[str]) -> None:
+        name, known, pages = day.day, self._holdings.snapshots(day.day), _Pages(self._site)
+        failed, before = self.unread_snapshots.get(name, set()), self._successors.get(name, {})
+        unread, lists = set[Part](), self.list_blobs(name)
+        tables, successors, later = dict[Part, Packed](), dict[Part, Part | None](), None
+        for root in (snapshot.manifest for snapshot in (*reversed(day.snapshots), day.draft) if snapshot):
+            sound = root in known and root in before and root not in failed
+            if sound and before[root] == later:
+                tables[root], successors[root], later = known[root], later, root
+                continue
+            manifest, refs = None, [root.ref]
+            try:
+                manifest = await pages.manifest(root)
+                refs += (period.page.ref for period in manifest.periods.values())
+                refs += (run.part.ref for run in manifest.lists)
+                refs += await pages.tiles(manifest, later)
+                tables[root], successors[root], later = Packed(refs), later, root
+            except Exception as error:
+                if sound and before[root] is None:
+                    tables[root], successors[root], later = known[root], None, root
+                    continue
+                log.warning("can't read a snapshot of %s: %s", name, as_error(error))
+                unread.add(root)
+                tables[root], later = Packed(refs), None  # What is known, so that an audit names the loss.
+            if len(tables) == 1:
+                listed = (run.part for run in manifest.lists) if manifest else ()
+                lists = frozenset(part.ref.blob for part in (root, *listed))
+        _put(self._successors, name, successors)
+        _put(self._lists, name, lists if tables else frozenset())
+        _put(self.unread_snapshots, name, unread)
+        is_newest = day.newest and day.newest.manifest in unread
+        (self.unread_matrices.add if is_newest else self.unread_matrices.discard)(name)
+        changed |= self._holdings.put_snapshots(name, tables)
+
+    async def _read_captures(self, name: str, changed: set[str]) -> None:
+        index, loaded = self._index, self._index.is_loaded(name)
+        try:
+            receipts = await index.kept(name)
+        except Exception as error:
+            log.warning("can't read the receipts of %s: %s", name, as_error(error))
+            self.unread_ledgers.add(name)
+            return
+        kept = set[CaptureKey]()
+        async for receipt in paced(receipts):
+            if stored := (segment := receipt.segment).stored:
+                kept.add(key := (segment.upload, hash(stored.stripes)))
+                if not self._holdings.keeps(name, key):
+                    changed |= self._holdings.keep_capture(
+                        name, key, stored.stripes, segment.id, segment.origin
+                    )
+        changed |= self._holdings.keep_only(name, kept)
+        self.unread_ledgers.discard(name)
+        day = index.day(name)
+        if not loaded and day.published == day.receipts and not self._is_busy(name):
+            index.evict(name)

@@ -1,0 +1,1 @@
+"""The coordinator's answers to calls about days, taps and tokens."""

@@ -1,0 +1,137 @@
+"""The coordinator's answers about days: their progress, their publication, and who has signed them off."""
+
+import asyncio
+from contextlib import suppress
+from itertools import islice
+
+from msgspec.structs import replace
+
+from hypersum.control.rounds.scheduler import Rounds
+from hypersum.control.state.incomplete_days import Doubts
+from hypersum.control.state.term import Term
+from hypersum.errors import HypersumError, NotFound, Stale
+from hypersum.periods import DAY_S, start_s
+from hypersum.plan.day import Day
+from hypersum.plan.manifest import DayInfo
+from hypersum.plan.receipt import VOID
+from hypersum.protocol import api
+from hypersum.protocol.listing import Listed
+from hypersum.store.blob_names import new_owner
+from hypersum.store.index import DayIndex
+from hypersum.store.pacing import paced
+
+GOAL_WAIT_S = 1.0
+LATE_S = 600
+EARLY_S = 10  # A tap's clock may be this far ahead without delaying its sign-off.
+RECEIPTS_PAGE = 2000
+
+
+class Days:
+    def __init__(self, term: Term, index: DayIndex, rounds: Rounds, doubts: Doubts) -> None:
+        self._doubts = doubts
+        self._term, self._state, self._index, self._rounds = term, term.state, index, rounds
+
+    def present(self) -> list[Day]:
+        return [day for _, day in sorted(self._index.days.items()) if day.receipts or day.signed_off]
+
+    def sign_off(self, call: api.SignOff) -> None:
+        day = self._index.day(call.day)
+        if (
+            call.resent is not None
+            and call.tap not in day.signed_off
+            and day.lacks_files(call.tap, call.resent, call.resent_packets)
+        ):
+            raise NotFound(f"{call.day} has been deleted with files that {call.tap} hasn't sent again")
+        day = day.signed(call.tap, now_s := self._term.now_s())
+        if call.ended and now_s + EARLY_S < start_s(call.day) + DAY_S:
+            raise HypersumError(
+                f"{call.day} hasn't ended, so {call.tap} can't sign it off: check the tap's clock"
+            )
+        self._index.put(day)
+        self._rounds.on_sign_off(call.day)
+
+    async def withdraw_sign_off(self, call: api.WithdrawSignOff) -> None:
+        if call.tap not in self._state.taps:
+            raise NotFound(f"there is no tap {call.tap!r}: see `hypersum tap list`")
+        if call.tap in (day := self._index.day(call.day)).signed_off:
+            self._rounds.cancel(call.day)  # Its manifest would name the tap.
+        self._index.put(day.withdrawn(call.tap, new_owner(self._term.commits.head.commit)))
+
+    async def publish(self, call: api.Publish) -> api.Goal:
+        if (day := self._index.day(call.day)).published == day.receipts:  # No round would look at it.
+            await self._rounds.require_copies(day)
+        self._rounds.ask(day := self._index.day(call.day).request(self._term.now_s()))
+        version = day.last_version * day.is_outnumbered + 1
+        correction = day.rebuild if 0 < day.wrong_version == day.last_version < day.rebuild else 0
+        return api.Goal(day.requested, version, day.deleted, correction, self._term.witness)
+
+    async def rebuild(self, call: api.Rebuild) -> api.Goal:
+        day = (before := self._index.day(call.day)).request_rebuild(self._term.now_s())
+        if before.rebuild < day.rebuild:
+            self._rounds.forget(call.day)  # A round that is under way would take that number.
+        self._rounds.ask(day)
+        return api.Goal(day.requested, day.rebuild, day.deleted, day.rebuild, self._term.witness)
+
+    async def list_days(self, _: api.ListDays) -> list[DayInfo]:
+        return [info for _, day in sorted(self._index.days.items()) if (info := day.info())]
+
+    async def find_manifest(self, call: api.FindManifest) -> api.Found:
+        day = self._index.day(call.day)
+        found = day.find(version=call.version, so_far=call.so_far)
+        silences = {name: tap.silence_s for name, tap in self._state.taps.items() if tap.silence_s}
+        ref, digest = found.manifest.ref, found.manifest.digest
+        return api.Found(ref, digest, self._doubts.covers(day), found.withdrawn, day.expired, silences)
+
+    async def list_receipts(self, call: api.ListReceipts) -> list[Listed]:
+        has_more = call.start + call.after < self._index.day(call.day).receipts
+        receipts = (await self._index.ledger(call.day)).receipts[call.after :] if has_more else []
+        if call.life not in (None, (day := self._index.day(call.day)).deleted):
+            raise Stale(f"{call.day} has been deleted since the page before: list its receipts again")
+        if not receipts:
+            return []
+        numbered = enumerate(receipts, call.after + 1)
+        page = islice(((n, r) for n, r in numbered if r is not VOID), call.start, call.start + RECEIPTS_PAGE)
+        return [
+            Listed.of(
+                replace(receipt, segment=receipt.segment.expired()) if number <= day.expired else receipt,
+                number,
+                day.deleted,
+            )
+            async for number, receipt in paced(list(page))
+        ]
+
+    async def get_day(self, call: api.GetDay) -> api.DayStatus:
+        since = call.goal.since if call.goal else None
+        if since and not self._state.lineage.follows(since, self._term.witness.term_id):
+            raise HypersumError(
+                f"the catalog has gone back or been restored since a version of {call.day} was asked for: "
+                "ask for it again"
+            )
+        with suppress(TimeoutError):
+            async with asyncio.timeout(GOAL_WAIT_S):
+                while call.goal and not call.goal.is_reached(self.status(self._index.day(call.day))):
+                    await self._rounds.swapped.wait()
+        return self.status(self._index.day(call.day))
+
+    def status(self, day: Day) -> api.DayStatus:
+        failure = self._rounds.failure(day.day)
+        return api.DayStatus(
+            day=day.day,
+            receipts=day.receipts,
+            packets=day.packets,
+            included=day.included,
+            included_packets=day.newest.packets if day.newest else 0,
+            published=day.published,
+            version=day.publication.version if day.publication else 0,
+            requested=day.awaited,
+            late=day.awaited and self._term.now_s() - day.requested_s > LATE_S,
+            signed_off=day.signed_off,
+            unsigned_taps=tuple(tap for tap in self._state.listed_taps if tap not in day.signed_off),
+            waiting_for=failure.reason,
+            alarm=failure.alarm,
+            left_out=day.newest.left_out if day.newest else (),
+            doubtful=self._doubts.covers(day),
+            life=day.deleted,
+            rebuilt=day.rebuilt,
+            called_off=day.called_off,
+        )

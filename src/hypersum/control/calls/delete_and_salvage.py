@@ -1,0 +1,166 @@
+"""Deleting a day, and an operator's two ways out of one that waits for data which is gone.
+
+No other day is consulted or changed: a capture's bytes last for as long as any day keeps them.
+A lost capture keeps its receipt, so the day waits for it and names it until it is sent again.
+"""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from hypersum.control.audit.findings import Loss, Redundancy
+from hypersum.control.rounds.scheduler import Rounds
+from hypersum.control.state.machine import State
+from hypersum.errors import Busy, HypersumError, NotFound
+from hypersum.plan.day import Day
+from hypersum.plan.receipt import Receipt
+from hypersum.protocol import api
+from hypersum.store.index import DayIndex
+
+log = logging.getLogger(__name__)
+
+LEDGER_S = 10  # How long a deletion waits for the day's receipts.
+
+
+def _is_unfinished(day: Day) -> bool:
+    """A day that is owed only a new number has nothing to lose by it."""
+    return day.published < day.receipts or day.rebuild > day.last_version
+
+
+class Losses:
+    def __init__(self, state: State, index: DayIndex, rounds: Rounds, redundancy: Redundancy) -> None:
+        self._state, self._index, self._rounds, self._redundancy = state, index, rounds, redundancy
+
+    def _day(self, name: str) -> Day:
+        if not (day := self._index.day(name)).receipts:
+            raise NotFound(f"{name} has no captures and no matrix: see `hypersum days`")
+        return day
+
+    def _require_loss(self, name: str) -> Loss:
+        if (loss := self._redundancy.loss(name)) is None:
+            raise Busy(f"the copies of {name} have not been counted since a node came or went")
+        if loss == Loss():
+            raise HypersumError(
+                f"nothing of {name} is known to be lost. Start its silent nodes, "
+                "or `hypersum cluster drain` those that are gone for good"
+            )
+        return loss
+
+    async def salvage(self, call: api.Salvage) -> api.Salvaged:
+        """Make a snapshot, which is no publication, of all but the captures that can't be counted."""
+        name = self._day(call.day).day
+        if (loss := self._require_loss(name)).receipts:
+            raise HypersumError(f"the receipts of {name} are lost, so nothing can be added to it")
+        receipts, day = (await self._index.ledger(name)).receipts, self._day(name)
+        if loss.captures and day.rebuild > day.last_version:
+            self._rounds.forget(name)
+            self._index.put(day := replace(day, rebuild=0))
+        if day.publication:  # Every later snapshot would be a publication, so it stays as it is.
+            if loss.snapshot and (loss.captures or not day.keeps_all):
+                raise HypersumError(f"the matrix of {name} is lost, with captures that it needs")
+            left_out = [r for r in receipts[day.published :] if loss.has(r) and r.hours]
+        elif day.newest and day.included == day.receipts and not loss.snapshot:
+            left_out = [receipts[number - 1] for number in day.newest.left_out]
+        else:
+            self._rounds.salvage(name, frozenset(r.segment.key for r in receipts if loss.has(r)))
+            raise Busy(f"what is left of {name} is being added up")
+        lost = tuple(
+            api.LostCapture(r.id, r.tap, r.name, r.packets, loss.has(r) or not r.segment.parent)
+            for r in left_out
+        )
+        included = day.published or day.included - len(lost)
+        return api.Salvaged(day.publication.version if day.publication else 0, included, lost)
+
+    async def delete(self, call: api.Delete) -> api.Deletion:
+        day = self._day(call.day)
+        if call.give_up and call.captures_only:
+            raise HypersumError("a day is given up whole: leave out --captures")
+        lacking = self._require_stuck(day) if call.give_up else []
+        if lacking and await self._rounds.may_count(day.day, lacking):
+            raise Busy(f"{day.day} may yet be published")
+        if not call.give_up and _is_unfinished(day):
+            raise HypersumError(
+                f"{day.day} has captures that are not yet published: run `hypersum publish {day.day}` first, "
+                f"or `hypersum salvage {day.day}` if some are lost"
+            )
+        if call.captures_only and day.expired < day.receipts:
+            await self._require_redundant(day)
+        if not (call.captures_only or call.dry_run):
+            await self._load_ledger(day)
+        # A file may have been sent again meanwhile, or a node come back. Neither changes the day's record.
+        if call.give_up and self._require_stuck(self._day(day.day)) != lacking:
+            raise Busy(f"{day.day} may yet be published")
+        usage, captures = self._redundancy.usage(day), day.receipts - day.expired
+        lacks_size = (captures and not usage.capture_bytes) or not (call.captures_only or usage.matrix_bytes)
+        is_unmeasured = lacks_size and not self._redundancy.is_audited(day)
+        if not call.dry_run:
+            self._rounds.forget(day.day)
+            if call.captures_only:
+                self._index.put(replace(day, expired=day.receipts))
+            else:
+                self._index.delete(day.day)
+                log.info("deleted %s, with %d acknowledged captures", day.day, day.receipts)
+            self._redundancy.hurry(day.day)
+        matrix_bytes = 0 if call.captures_only else usage.matrix_bytes
+        return api.Deletion(captures, usage.capture_bytes, matrix_bytes, int(is_unmeasured))
+
+    async def _load_ledger(self, day: Day) -> None:
+        """A deletion counts each tap's files. If they can't be read, the day goes all the same."""
+        with suppress(HypersumError, TimeoutError):
+            async with asyncio.timeout(LEDGER_S):
+                await self._index.ledger(day.day)
+        if self._index.day(day.day) != day:
+            raise Busy(f"{day.day} has changed while its receipts were read")
+
+    def _require_stuck(self, day: Day) -> list[Receipt]:
+        """Return the receipts that it can't do without, if they are why."""
+        name, loss = day.day, self._require_loss(day.day)
+        if loss.receipts or not _is_unfinished(day):
+            return []
+        if not day.awaited:
+            raise HypersumError(f"{name} may yet be published: run `hypersum publish {name}` first")
+        if not (lacking := self._lacking(day, loss)):
+            raise Busy(f"{name} may yet be published")
+        if all(hopes := [self._silent_holders(receipt) for receipt in lacking]):
+            raise HypersumError(
+                f"{name} may yet be published, since node {hopes[0][0]} has counted its lost captures: "
+                "start that node, or `hypersum cluster drain` it if it is gone for good"
+            )
+        return lacking
+
+    def _silent_holders(self, receipt: Receipt) -> list[str]:
+        """Return the nodes with its leaves that are down, and not yet given up on."""
+        holders = (h for piece in receipt.segment.pieces for leaf in piece.leaves for h in leaf.ref.holders)
+        members = filter(None, map(self._state.layout.member, holders))
+        return [member.id for member in members if member.id in self._state.down and member.state == "in"]
+
+    def _lacking(self, day: Day, loss: Loss) -> list[Receipt]:
+        """Return those that a round has missed, the audits call gone, and no sound snapshot has.
+
+        If only a rebuild needs it, `salvage` calls that off.
+        """
+        receipts = ledger.receipts if (ledger := self._index.loaded(day.day)) else []
+        left_out, missing = day.newest.left_out if day.newest else (), self._rounds.missing(day.day)
+        return [
+            receipt
+            for number, receipt in enumerate(receipts, 1)
+            if loss.snapshot or number > day.included or number in left_out
+            if receipt.segment.key in missing
+            and (loss.has(receipt) or number <= day.expired or not receipt.stored)
+        ]
+
+    async def _require_redundant(self, day: Day) -> None:
+        """Captures are what a matrix is restored from, so they go only while that has all its copies."""
+        if (loss := self._redundancy.loss(day.day)) and loss.snapshot:
+            raise HypersumError(
+                f"a part of the matrix of {day.day} is lost, and only its captures can make it again: "
+                "see `hypersum health`"
+            )
+        if self._redundancy.is_redundant(day):
+            await self._rounds.require_copies(day, all_copies=True)
+        # The audits' findings, and the day itself, may have changed meanwhile.
+        if not self._redundancy.is_redundant(day) or self._index.day(day.day) != day:
+            self._redundancy.hurry(day.day)
+            raise Busy(f"the matrix of {day.day} has not yet been seen at full redundancy")

@@ -1,0 +1,1 @@
+"""How control nodes hear from the other nodes: heartbeats, disk listings and reachability."""

@@ -1,0 +1,242 @@
+"""Sends the coordinator's heartbeats through each team's relay, and takes nodes in.
+
+What follows from an echo or a miss is decided in `control/state/machine.py`.
+"""
+
+import asyncio
+import logging
+import os
+import random
+from collections.abc import Container, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import chain
+from time import monotonic
+
+from hypersum.control.state import events
+from hypersum.control.state.liveness import DOWN_MISSES, DOWN_S
+from hypersum.control.state.speeds import STALLING, slower_than
+from hypersum.control.state.term import Term
+from hypersum.errors import Unavailable
+from hypersum.node.follower import ECHO_S, SURE_S, running_s
+from hypersum.node.relay import RELAY_TRIES, is_mostly_silent
+from hypersum.node.transport import first_answer
+from hypersum.plan.bands import TEAM
+from hypersum.protocol.messages import Echo, Heartbeat, HeartbeatTeam, Join, Refusal
+from hypersum.protocol.placement import Layout
+from hypersum.protocol.view import Grant
+from hypersum.store.journal import Journal
+from hypersum.store.waiting import wait_at_most
+
+log = logging.getLogger(__name__)
+
+HEARTBEAT_S = 0.5
+ECHOES_A_SECOND = 8000  # A sixth of a core. A cluster that would send more has its heartbeats less often.
+RELAY_S = ECHO_S + 0.3
+TEAM_PATIENCE_S = 4.0
+SETTLE_S = 5.0
+KNOCK_S = 10.0  # For so long after its join, a node that has been given up on gets heartbeats.
+SECOND_RELAY_EVERY = 10  # Beats, for a team that has long been mostly silent.
+# In a backlog the coordinator takes only so many batches of each kind of call, and makes so many commits.
+BATCHES_A_SECOND, COMMITS_A_SECOND = 60, 5
+MAX_PAUSE_S = 0.5  # A sender soon asks another node too.
+BACKLOG_STRETCH = 3  # Of the waits for busy nodes. To try others instead would only make all busier.
+LONGER_THAN_A_CLOSE_S = 10.0  # Nodes that have been saturated for so long are in a backlog, however few.
+
+
+class Teams:
+    """The layout's teams, once the roster has settled. Until then newcomers form teams at the end.
+
+    Each join shifts the layout's teams. Following it would cost the coordinator a new connection to nearly
+    every relay at every beat, just when thousands of nodes are connecting to it.
+    """
+
+    def __init__(self) -> None:
+        self._teams: list[list[str]] = []
+        self._layout: Layout | None = None
+        self._arranged: Layout | None = None
+        self._changed_s = 0.0
+
+    def arrange(self, layout: Layout, nodes: Container[str], now_s: float) -> list[list[str]]:
+        if layout is not self._layout:
+            self._layout, self._changed_s = layout, now_s
+        if len(self._teams) <= 1 or now_s - self._changed_s > SETTLE_S:
+            if self._arranged is not layout:
+                self._teams, self._arranged = layout.teams(layout.members), layout
+        else:
+            placed = set(chain(*self._teams))
+            for node in (node for node in layout.members if node not in placed):
+                if len(self._teams[-1]) >= TEAM:
+                    self._teams.append([])
+                self._teams[-1].append(node)
+        return [some for team in self._teams if (some := [node for node in team if node in nodes])]
+
+
+class Heartbeats:
+    def __init__(self, term: Term, journal: Journal) -> None:
+        self.beats = 0
+        self._term, self._state, self._journal = term, term.state, journal
+        self._begun = 0
+        self._teams = Teams()
+        self._sent_s: dict[str, float] = {}  # Each node's last echo, by its own clock.
+        self._echoed: dict[str, tuple[int, float]] = {}  # The last beat that each answered, and when.
+        self._began_s = monotonic()
+        self._grants: tuple[Grant, ...] = ()
+        self._regranted = 0, 0.0  # The first beat that had those, and its time.
+        self._knocked_s: dict[str, float] = {}
+        self._poor_relays: set[str] = set()  # Each found most of its team silent, when it last relayed.
+        self._hurry, self._ended = asyncio.Event(), asyncio.Condition()
+        term.handle(events.Joined(Join(term.follower.me, restarted=False)))
+
+    async def fresh(self) -> None:
+        """Return after a beat that began after this call: live nodes have then heard and reported."""
+        wanted = self._begun + 1
+        self._hurry.set()
+        await self.reach(wanted)
+
+    async def tell_all(self) -> None:
+        """Return once every node has the present tokens, or can't be sure that it has."""
+        await self.fresh()
+        state, (beat, since_s) = self._state, self._regranted
+
+        def may_be_behind(node: str) -> bool:
+            answered, at_s = self._echoed.get(node, (0, self._began_s))
+            return answered < beat and monotonic() - at_s <= SURE_S
+
+        while monotonic() - since_s <= SURE_S and any(map(may_be_behind, state.members)):
+            await self.reach(self.beats + 1)
+
+    async def reach(self, beats: int) -> None:
+        if self.beats < beats:
+            async with self._ended:
+                await self._ended.wait_for(lambda: self.beats >= beats)
+
+    async def run(self) -> None:
+        while True:
+            self._hurry.clear()
+            self._begun += 1
+            started_s = monotonic()
+            await self._beat()
+            async with self._ended:
+                self.beats += 1
+                self._ended.notify_all()
+            every_s = max(HEARTBEAT_S, len(self._state.members) / ECHOES_A_SECOND)
+            await wait_at_most(self._hurry, max(0.05, started_s + every_s - monotonic()))
+
+    async def _beat(self) -> None:
+        state, me = self._state, self._term.follower.me
+        self._term.handle(events.BeatDue(os.urandom(16)))
+        self._sent_s[me.id] = running_s()
+        view, layout, halted = state.view(), state.layout, state.halted
+        if view.grants is not self._grants and view.grants != self._grants:
+            self._regranted = self._begun, monotonic()
+        self._grants = view.grants
+        trusted = state.is_trusted and not state.unproven
+        backlog = self._term.leases.backlog
+        self._term.leases.save()
+        reports = (state.reports.get(member.id) for member in layout.ring)
+        self._term.saturation.note([report.waiting for report in reports if report], monotonic())
+        self._term.commits.pause_s = backlog / COMMITS_A_SECOND
+        await self._term.commits.flush()
+        self._term.follower.offer_view(view)
+        quiet = (state.quiet | slower_than(STALLING, state.reports)) - state.down
+        liveness = view.pack(state.down, quiet, state.full)
+        beat = Heartbeat(
+            me.address,
+            self._term.witness,
+            view.number,
+            me.address,
+            liveness,
+            bool(halted),
+            state.closing,
+            self._journal.written,
+            state.bands,
+            backlog * min(MAX_PAUSE_S, len(layout.members) / TEAM / BATCHES_A_SECOND),
+            backlog or state.rebuilding_much,
+            state.rebuilding,
+            trusted=trusted,
+            follows_s=self._sent_s[me.id],
+        )
+        self._on_echo(me.id, await self._term.follower.on_heartbeat(beat))
+        # A node that has been given up on says so itself when it is back. But each term tries it first.
+        self._knocked_s = {n: at_s for n, at_s in self._knocked_s.items() if monotonic() - at_s < KNOCK_S}
+        tried = {node for node in state.down if state.misses.get(node, 0) >= DOWN_MISSES}
+        nodes = {m.id for m in view.members if m.state == "in" or m.id not in tried} | {*self._knocked_s}
+        teams = self._teams.arrange(layout, nodes, monotonic())
+        await asyncio.gather(*(self._beat_team(beat, team, direct=len(teams) == 1) for team in teams))
+        self._term.handle(events.BeatEnded(self._term.follower.control_count))
+        if state.halted != halted and not state.is_trusted:
+            await self._term.commits.flush()  # A deposed coordinator sees nodes ahead too, and ends here.
+            log.error(state.halted)
+
+    def _on_echo(self, node: str, echo: Echo | float) -> None:
+        if isinstance(echo, Echo):
+            self._sent_s[node], self._echoed[node] = echo.sent_s, (self._begun, monotonic())
+            self._term.handle(events.Echoed(node, echo))
+        else:
+            self._sent_s[node], self._echoed[node] = echo, (self._echoed.get(node, (0,))[0], monotonic())
+            self._term.handle(events.Late(node))
+
+    async def _beat_team(self, beat: Heartbeat, team: Sequence[str], *, direct: bool) -> None:
+        state, follower = self._state, self._term.follower
+        stretch = BACKLOG_STRETCH if beat.pause_s else 1
+        endpoints = {node: state.members[node].endpoint for node in team}
+        call = HeartbeatTeam(beat, endpoints, tuple(self._sent_s.get(node, 0) for node in team))
+
+        def rank(node: str) -> tuple[int, bool, bool]:
+            # Control nodes come last: in a large cluster they are kept free for this side of the work.
+            return state.misses.get(node, 0), node in self._poor_relays, state.members[node].control
+
+        async def through(relay: str) -> dict[str, Echo | float]:
+            echoes = await follower.peers.call(follower.me.address if direct else endpoints[relay], call)
+            is_poor = not direct and is_mostly_silent(team, [node for node in team if node not in echoes])
+            (self._poor_relays.add if is_poor else self._poor_relays.discard)(relay)
+            return echoes
+
+        async def through_any(relays: Sequence[str], patience_s: float) -> dict[str, Echo | float]:
+            with suppress(Unavailable, TimeoutError):
+                async with asyncio.timeout(patience_s * stretch):
+                    attempts = (partial(through, relay) for relay in relays)
+                    echoes = await first_answer(attempts, RELAY_S * stretch)
+                for node, echo in echoes.items():
+                    self._on_echo(node, echo)
+                return echoes
+            return {}
+
+        relays = sorted(team, key=rank)[:RELAY_TRIES]
+        echoes = await through_any([follower.me.id] if direct else relays, TEAM_PATIENCE_S)
+        missed = team if echoes else relays
+        silent = [node for node in team if node not in echoes]
+        if echoes and not direct and is_mostly_silent(team, silent):
+            is_new = not beat.pause_s and not all(node in state.down for node in silent)
+            if is_new or not self._begun % SECOND_RELAY_EVERY:
+                echoes |= await through_any([random.choice(silent)], RELAY_S)
+        if self._term.saturation.has_lasted(LONGER_THAN_A_CLOSE_S, monotonic()):
+            stretch = BACKLOG_STRETCH
+        for node in missed:
+            if node not in echoes:
+                self._term.handle(events.Missed(node, DOWN_S * stretch))
+
+    async def join(self, call: Join) -> Refusal | None:
+        """Admit a node, unless a running one has its id. One whose address or disk it has is retired."""
+        state, member = self._state, call.member
+        before = state.members.get(member.id)
+        if before and before.address != member.address and await self._answers(member.id):
+            reason = f"the node at {before.address} has the id {member.id}: stop it, or give another --id"
+            return Refusal(reason, rival=before)
+        others = state.forerunners(member) if not before or before.endpoint != member.endpoint else ()
+        replaced = [old.id for old in others if not await self._answers(old.id)]
+        # A join that was held up on its way may be older than the drain.
+        now = state.members.get(member.id)
+        if call.restarted and now and now.state == "draining" and call.drain != now.changed:
+            return Refusal(f"node {member.id} is draining", drain=now.changed)
+        self._term.handle(events.Joined(call, replaced))
+        self._knocked_s[member.id] = monotonic()
+        return None
+
+    async def _answers(self, node: str) -> bool:
+        """Give it as long as any node gets before it is found down."""
+        asked_s = monotonic()
+        while node not in self._state.down and self._state.heard_s.get(node, 0) <= asked_s + ECHO_S:
+            await self.fresh()
+        return node not in self._state.down

@@ -1,0 +1,84 @@
+"""The coordinator's answers to `cluster backup` and `cluster restore`."""
+
+import asyncio
+from time import monotonic
+from typing import NoReturn
+
+from hypersum.control.nodes.heartbeat import Heartbeats
+from hypersum.control.restore.reoffer import Orphans
+from hypersum.control.restore.startup import Opening
+from hypersum.control.restore.survey import RESTORING, Restored, plan_restore
+from hypersum.control.state import events
+from hypersum.control.state.machine import MIGRATING
+from hypersum.control.state.term import Term
+from hypersum.errors import Busy, HypersumError
+from hypersum.protocol import api
+from hypersum.store.waiting import wait_at_most
+
+RESTORE_WAIT_S = 3.0
+
+
+class Restoring:
+    def __init__(
+        self, term: Term, heartbeats: Heartbeats, opening: Opening, orphans: Orphans, admin_token: str
+    ) -> None:
+        self._term, self._state, self._heartbeats = term, term.state, heartbeats
+        self._opening, self._orphans, self._admin_token = opening, orphans, admin_token
+        self._asked = asyncio.Event()
+        self._planning: asyncio.Task[None] | None = None
+        self.restored: asyncio.Future[Restored] = asyncio.get_running_loop().create_future()
+
+    @property
+    def obstacle(self) -> str:
+        """What holds up the proof of the catalog or the end of its restore, until an operator acts."""
+        if stuck := self._orphans.obstacle:
+            return f"{RESTORING}, but {stuck}"
+        return self._opening.obstacle
+
+    async def finish(self, *, migration_owed: bool) -> None:
+        await self._orphans.take_in()
+        # For the operator's next call, which may be their token's last.
+        self._asked.clear()
+        await wait_at_most(self._asked, RESTORE_WAIT_S)
+        self._term.handle(events.Resumed(RESTORING, migration_owed))
+
+    async def end_term(self) -> NoReturn:
+        """Raise Restored once there is a catalog for the next term to start from."""
+        try:
+            raise await self.restored
+        finally:
+            if self._planning:
+                self._planning.cancel()
+
+    async def backup(self, _: api.Backup) -> dict[str, bytes]:
+        await self._term.commits.flush()
+        return await self._term.commits.catalog.read("")
+
+    async def restore(self, call: api.Restore) -> None:
+        """Return once the catalog serves. The work outlasts the calls that ask for it, and their term."""
+        state = self._state
+        self._opening.give_up(call.without)
+        self._orphans.give_up(call.without)
+        if state.founded or not state.is_trusted:
+            await self._opening.wait()
+        give_up_s = monotonic() + RESTORE_WAIT_S
+        while state.halted == RESTORING and monotonic() < give_up_s:
+            self._orphans.refuse_if_stuck()
+            self._asked.set()
+            await self._heartbeats.fresh()
+        if state.founded and not state.halted:
+            return await self._heartbeats.fresh()
+        if state.halted not in (RESTORING, MIGRATING):
+            work = self._planning = self._planning or asyncio.create_task(self._plan(call))
+            if (await asyncio.wait([work], timeout=RESTORE_WAIT_S))[0]:
+                self._planning = None
+                work.result()
+        raise Busy(state.halted if state.halted == MIGRATING else RESTORING)
+
+    async def _plan(self, call: api.Restore) -> None:
+        try:
+            restored = await plan_restore(self._term, self._heartbeats, call, self._admin_token)
+        except HypersumError as error:
+            raise HypersumError(f"the catalog is not recovered: {error}") from error
+        if not self.restored.done():
+            self.restored.set_result(restored)

@@ -1,0 +1,341 @@
+"""The days and other records that a restore makes of its histories. No I/O.
+
+The first history stands. Another adds the deletions, sign-offs, withdrawals, revocations and taps that it
+made since they parted, and its receipts are offered again by the ordinary rules (`reoffer.py`).
+"""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+from msgspec.structs import replace
+
+from hypersum.control.restore.histories import History, common_entries
+from hypersum.control.restore.old_keys import OLD
+from hypersum.control.restore.reoffer import PUBLISHED, orphan_key
+from hypersum.control.state.incomplete_days import DOUBT, UNHEARD, Doubt
+from hypersum.control.state.tables import GROUPS, TAPS, TAPS_SET, TOKENS, under
+from hypersum.control.state.unexplained_blobs import spared_entries
+from hypersum.plan import records
+from hypersum.plan.day import Day, Snapshot
+from hypersum.plan.receipt import Receipt, Segment
+from hypersum.protocol.api import Group, Tap
+from hypersum.protocol.witness import Witness
+from hypersum.store import layout
+from hypersum.store.blob_names import epoch_of, owner_of
+from hypersum.store.index import lost_with
+
+OF_DAYS = (layout.DAYS, layout.RECEIPTS, layout.RESENT, layout.SHELVES)
+OUTDATED = (OLD, UNHEARD)  # What another history has of these, a whole first one has done with.
+
+
+@dataclass(frozen=True)
+class _Version:
+    """One history's records of a day."""
+
+    name: str
+    history: History
+    entries: Mapping[str, bytes]
+    common: Mapping[str, bytes]  # Those that all the histories once had.
+
+    @cached_property
+    def day(self) -> Day:
+        return _day_in(self.entries, self.name)
+
+    @cached_property
+    def common_receipts(self) -> int:
+        """All the histories have had its first so many receipts."""
+        common = _day_in(self.common, self.name)
+        return common.receipts if common.deleted == self.day.deleted else 0
+
+    @cached_property
+    def common_loss(self) -> Mapping[str, tuple[int, int]]:
+        """By tap, the files and packets that each history's deletion of the day is known to have taken."""
+        common = _day_in(self.common, self.name)
+        keys = (layout.receipt_key(self.name, at + 1) for at in range(common.archived, common.receipts))
+        receipts = [records.decode(self.common[key], Receipt) for key in keys if key in self.common]
+        return lost_with(common.lost or {}, receipts)
+
+    @cached_property
+    def is_unchanged(self) -> bool:
+        """Whether its captures and its matrix are as the others once had them."""
+
+        def essence(day: Day) -> tuple[object, ...]:
+            matrix = day.newest and day.newest.manifest
+            return day.deleted, day.receipts, day.expired, day.requested, day.rebuild, matrix
+
+        return bool(self.common_receipts) and essence(self.day) == essence(_day_in(self.common, self.name))
+
+    @cached_property
+    def sound(self) -> bool:
+        """A history with a gap may have a day without some of its receipts, which then can't be numbered."""
+        numbers = range(self.day.archived + 1, self.day.receipts + 1)
+        keys = layout.day_key(self.name), *(layout.receipt_key(self.name, number) for number in numbers)
+        return all(key in self.entries for key in (*keys, *self.day.shares))
+
+    def parted_from(self, other: "_Version") -> int | None:
+        return self.history.parted_from(other.history)
+
+    def has_deleted(self, other: "_Version") -> bool:
+        """Whether it has deleted the day since they parted."""
+        parted = self.parted_from(other)
+        return self.day.deleted != other.day.deleted and self.day.deleted > (
+            other.day.deleted if parted is None else parted
+        )
+
+    def has_added_up(self, other: "_Version") -> bool:
+        """Whether its newest snapshot is from after they parted."""
+        newest = self.day.newest
+        return bool(newest and _epoch(newest) > (self.parted_from(other) or 0))
+
+    def has_let_go(self, other: "_Version") -> bool:
+        """Whether it may have let captures go since they parted. Earlier ones are in the other's matrix."""
+        if self.day.keeps_all:
+            return False
+        if not self.day.expired_at:
+            return not self.history.was_upgraded_within(other.history)
+        return self.day.expired_at > (self.parted_from(other) or 0)
+
+    def is_unique(self, other: "_Version") -> bool:
+        """Whether it has a matrix that the other lacks, and can't make from its own and kept captures."""
+        made = self.has_added_up(other) and self.day.newest not in other.day.snapshots
+        return made and self.has_let_go(other)
+
+    def has_recounted(self, other: "_Version") -> bool:
+        """Whether it owes or has made a rebuild, and the other's last is earlier, or by an older rule."""
+        own, theirs = (max(day.rebuild, day.rebuilt) for day in (self.day, other.day))
+        rule, their_rule = (min(d.newest.rules, default=0) if d.newest else 0 for d in (self.day, other.day))
+        return own > theirs or (own > 0 and rule > their_rule > 0)
+
+    def outweighs(self, other: "_Version") -> bool:
+        """Whether only its own matrix may have some capture, while the other's can all be added to that."""
+        # The clocks can only mislead it into a restore that names a capture and waits (`reoffer.py`).
+        has_more = self.day.last_received_s > other.day.last_received_s
+        is_covered = other.day.published >= self.day.expired and not (has_more or self.has_recounted(other))
+        is_alone = self.sound and self.history.told and self.is_unique(other) and not is_covered
+        return is_alone and not other.is_unique(self)
+
+    def succeeds(self, other: "_Version") -> bool:
+        """Whether it may have deleted blobs that the other needs, and can take all that the other adds."""
+        if not (self.sound and self.history.told and self.has_added_up(other)):
+            return False
+        # A snapshot names parts of the one before, so the other's may rest on the last that they shared.
+        # And it archives its receipts when it compacts appends, which the other may still name.
+        rests = (other.day.archived or self.day.archived or other.day.unkept) and not other.is_unique(self)
+        is_same_life = self.day.first_received_s == other.day.first_received_s
+        has_pruned = min(map(_epoch, self.day.snapshots)) > (self.parted_from(other) or 0)
+        return other.is_unchanged or bool(rests and is_same_life and has_pruned and self.history.is_present)
+
+    def has_withdrawn(self, tap: str, signer: "_Version") -> bool:
+        """Whether its last word on a tap is a withdrawal that the other's sign-off may not have followed."""
+        own, known = ({id_ for of, id_ in one.day.withdrawal_ids if of == tap} for one in (self, signer))
+        has_forgotten, parted = signer.has_deleted(self), self.parted_from(signer) or 0
+        if own:  # The signer may have dropped the id of one that they shared, to note later ones.
+            shared = parted if has_forgotten else min(parted, max(map(epoch_of, known), default=0))
+            is_known = all(id_ in known or epoch_of(id_) <= shared for id_ in own)
+        else:  # Release 0.5.0 gave them no ids.
+            was_noted = has_forgotten or tap in signer.day.withdrawals
+            is_known = was_noted and self.history.was_upgraded_within(signer.history)
+        return tap in self.day.withdrawals and tap not in self.day.signed_off and not is_known
+
+    def has_started_anew(self, other: "_Version") -> bool:
+        """Whether both have deleted the day since they parted, so that neither took what it has now."""
+        return self.history.told and self.has_deleted(other) and other.has_deleted(self)
+
+    def may_vouch(self, tap: str, base: "_Version") -> bool:
+        """Whether its sign-off rests on no file that only the base has deleted."""
+        if not base.has_deleted(self):
+            return True
+        losses, shared = (self.day.lost, base.day.lost), self.common_loss.get(tap)
+        is_alike = all(lost is not None and lost.get(tap) == shared for lost in losses)
+        return is_alike and self.has_started_anew(base)
+
+    def expired_of(self, publication: Snapshot, other: "_Version") -> int:
+        """Return how many of the first captures in the other's matrix it has let go."""
+        if self.day.newest and self.day.newest.manifest.digest == publication.manifest.digest:
+            return self.day.expired
+        shared = min(self.common_receipts, other.common_receipts, publication.cutoff)
+        return 0 if publication.weak else min(self.day.expired, shared)
+
+    def has_reached(self, publication: Snapshot) -> bool:
+        """Whether it has used that number, and hasn't ended with that matrix."""
+        own = self.day.publication
+        is_same = own and own.manifest.digest == publication.manifest.digest
+        return self.day.last_version >= publication.version and not is_same
+
+
+def _epoch(snapshot: Snapshot) -> int:
+    return epoch_of(owner_of(snapshot.manifest.ref.blob))
+
+
+def _day_in(entries: Mapping[str, bytes], name: str) -> Day:
+    return layout.days(entries).get(name) or Day(name)
+
+
+def joined(found: Sequence[History]) -> list[History]:
+    """Leave out a catalog that has only gone backwards, unless it may fill a gap."""
+    return [found[0], *(other for other in found[1:] if other.told or not found[0].whole)]
+
+
+def merge(found: Sequence[History], commit: int) -> dict[str, bytes]:
+    """Return all but the tokens. `commit` is above every commit of every history."""
+    first, merged = found[0], dict[str, bytes]()
+    for history in reversed(found):
+        left_out = (*OF_DAYS, TOKENS, *(OUTDATED if history is not first and first.whole else ()))
+        merged |= {key: value for key, value in history.entries.items() if not key.startswith(left_out)}
+    doubts = [records.decode(history.entries[DOUBT], Doubt) for history in found if DOUBT in history.entries]
+    if doubts and (latest := max(doubts, key=lambda doubt: doubt.at_s)) is not doubts[0]:
+        merged[DOUBT] = records.encode(replace(latest, epoch=commit))
+    for group in (group for other in found[1:] for group in under(other.entries, GROUPS, Group)):
+        # The other's lists are read before any audit has looked for copies that are out of place.
+        own = records.decode(merged[GROUPS + group.id], Group)
+        more = sorted({*group.nodes, *group.leaving} - {*own.nodes, *own.leaving, ""})
+        merged[GROUPS + own.id] = records.encode(replace(own, leaving=(*own.leaving, *more)))
+    shared = common_entries(found)
+    for name, listed in sorted(_taps_set(found, shared)):  # If they disagree, to wait for it is the safer.
+        merged[TAPS + name] = records.encode(replace(records.decode(merged[TAPS + name], Tap), listed=listed))
+    days, common = dict[str, list[_Version]](), _by_day(shared)
+    for history in found:
+        for name, entries in _by_day(history.entries).items():
+            days.setdefault(name, []).append(_Version(name, history, entries, common.get(name, {})))
+    for versions in days.values():
+        merged |= _merge_day(versions, commit)
+    return merged
+
+
+def _taps_set(found: Sequence[History], common: Mapping[str, bytes]) -> Iterator[tuple[str, bool]]:
+    """Yield each tap that a history has listed or retired since they parted, with which of the two."""
+    before = {tap.name: tap.listed for tap in under(common, TAPS, Tap)}
+    for history in found:
+        for tap in under(history.entries, TAPS, Tap):
+            is_new = tap.listed != before.get(tap.name, tap.listed)  # Release 0.5.0 left no other trace.
+            if mark := history.entries.get(key := TAPS_SET + tap.name):
+                at = records.decode(mark, Witness)
+                is_new = not all(one.past.includes(at) or one.entries.get(key) == mark for one in found)
+            if is_new:
+                yield tap.name, tap.listed
+
+
+def _by_day(entries: Mapping[str, bytes]) -> dict[str, dict[str, bytes]]:
+    days: dict[str, dict[str, bytes]] = {}
+    for key, value in entries.items():
+        if key.startswith(OF_DAYS):
+            days.setdefault(key.split("/")[1], {})[key] = value
+    return days
+
+
+def _base(versions: Sequence[_Version]) -> _Version:
+    """Return the first that is sound or published, unless another deleted, outweighs or succeeds it."""
+    base, *others = versions
+    for other in others:
+        ends_it = other.has_deleted(base) and other.parted_from(base) != 0
+        is_better = other.sound and not base.sound and not base.day.publication
+        is_ahead = other.outweighs(base) or other.succeeds(base)
+        if (ends_it or is_better or is_ahead) and not base.has_deleted(other):
+            base = other
+    return base
+
+
+def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
+    base = _base(versions)
+    day, merged = (base.day, dict(base.entries)) if base.sound else (_start_of(base.day), {})
+    alive = [version for version in versions if not base.has_deleted(version)]
+    for version in versions:
+        if version is not base or not base.sound:
+            merged |= _orphans(version, base)
+        # The first one's matrix too may be all that is left of a capture, if that has been lost.
+        gave_way = version is versions[0] and version.has_added_up(base) and not base.has_deleted(version)
+        if version is not base and (version.is_unique(base) or gave_way) and version.history.told:
+            merged |= spared_entries(f"a matrix of {day.day} that a restore has replaced", below=commit)
+    # After they parted, which came last can't be told. A day that waits for a tap is the safer.
+    told = [version for version in versions if version.history.told or version is base]
+    signed = {
+        tap
+        for signer in versions
+        for tap in signer.day.signed_off
+        if signer.may_vouch(tap, base) and not any(version.has_withdrawn(tap, signer) for version in told)
+    }
+    heard = [version for version in told if not base.has_deleted(version)]
+    anew = [version for version in versions if version.has_started_anew(base)]
+    for tap in set(day.signed_off) - signed:
+        day = day.without_sign_off(tap)
+    last_version, others = max(v.day.last_version for v in versions), (v for v in versions if v is not base)
+    if day.publication and any(other.has_reached(day.publication) for other in others):
+        last_version = max(last_version, day.publication.version + 1)  # See `Day.is_outnumbered`.
+    if day.publication:
+        expired = max((version.expired_of(day.publication, base) for version in alive), default=0)
+        if expired > day.expired:
+            day = replace(day, expired=expired, expired_at=commit, archived=max(day.archived, expired))
+    elif any(v.day.publication or (v.day.requested and not v.day.unasked) for v in heard + anew):
+        merged[PUBLISHED + day.day] = b""
+    recounted = [version.day for version in heard if version.has_recounted(base)]
+    if day.receipts and (
+        recounted or any(v.day.rebuild > max(v.day.last_version, day.rebuilt) for v in heard)
+    ):
+        if day.keeps_all and all(other.keeps_all for other in recounted):
+            day = replace(day, rebuild=last_version + 1)
+        else:
+            day = replace(day, rebuild=0, called_off="a restore found that its captures are no longer kept")
+    day = replace(
+        day,
+        last_version=last_version,
+        draft=None,
+        signed_off=tuple(sorted(signed)),
+        withdrawals=tuple(sorted({tap for version in alive + told for tap in version.day.withdrawals})),
+        withdrawal_ids=tuple(dict.fromkeys(pair for v in alive + told for pair in v.day.withdrawal_ids)),
+        doubtful=any(version.day.doubtful for version in alive + anew),
+    )
+    if rivals := [v.day for v in versions if v.has_deleted(base) and base.has_deleted(v)]:
+        day = _with_deletions(day, rivals, base.common_loss, under(base.history.entries, DOUBT, Doubt))
+    record, old = layout.split(day)
+    written = {layout.day_key(day.day): record, **layout.shelves(day.day, old)}
+    merged = {key: value for key, value in merged.items() if not key.startswith(layout.SHELVES)}
+    return merged | {key: records.encode(value) for key, value in written.items()}
+
+
+def _with_deletions(
+    day: Day, others: Sequence[Day], shared: Mapping[str, tuple[int, int]], doubts: Iterable[Doubt]
+) -> Day:
+    """All have deleted it since they parted. No tap may sign it off without the files that any took."""
+    lost, days = None, (day, *others)
+    if len(known := [one.lost for one in days if one.lost is not None]) == len(days):
+        # Which files they took isn't known, so only counts of just the `shared` ones are of the same.
+        lost = {}
+        for tap in sorted(set().union(*known)):
+            counts = [one[tap] for one in known if tap in one]
+            counts = [one for one in counts if one != shared.get(tap)] or counts[:1]
+            lost[tap] = sum(files for files, _ in counts), sum(packets for _, packets in counts)
+    later = replace(day, deleted=max(one.deleted for one in days), lost=lost)
+    is_lifted = any(doubt.covers(day) and not doubt.covers(later) for doubt in doubts)
+    return replace(later, doubtful=day.doubtful or is_lifted)
+
+
+def _orphans(loser: _Version, base: _Version) -> Iterator[tuple[str, bytes]]:
+    """Yield the records that may have receipts which the base neither has nor has deleted."""
+    parted, deleted = loser.parted_from(base), base.has_deleted(loser)
+    knows_past = base.sound and loser.history.left_first(base.history)
+    since = base.day.deleted * deleted if parted is None else (parted + 1) * (deleted or knows_past)
+    had = loser.common_receipts if base.sound else 0
+    for key, value in loser.entries.items():
+        is_settled = base.sound and value in (base.entries.get(key), loser.common.get(key))
+        if is_settled or key.startswith((layout.SHELVES, layout.shares_prefix(loser.name))):
+            continue
+        if key.startswith(layout.RESENT):  # An upload may have begun before they parted, and ended after.
+            wanted = not deleted or epoch_of(records.decode(value, Segment).upload) >= since
+        elif key.startswith(layout.DAYS) and since:
+            # Its lists may have gone with the day, and aren't needed if all in them came before the parting.
+            lists_own = loser.day.archived > loser.day.expired or loser.has_let_go(base)
+            wanted = not deleted if parted is None else loser.has_added_up(base) and lists_own
+        else:
+            wanted = True
+        if wanted:
+            yield orphan_key(key, value, since, had), value
+
+
+def _start_of(day: Day) -> Day:
+    """Return as much of a day as needs none of the catalog's receipts."""
+    if (day.archived or day.publication) and day.newest:  # A snapshot lists its receipts.
+        cutoff = day.newest.cutoff
+        packets = day.newest.packets
+        return replace(day, receipts=cutoff, archived=cutoff, packets=packets, requested=0, shares=())
+    return Day(day.day, signed_off=day.signed_off, deleted=day.deleted, lost=day.lost)

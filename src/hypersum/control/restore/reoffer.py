@@ -1,0 +1,185 @@
+"""The end of a restore: it offers again the receipts that only a history which lost has.
+
+Each was acknowledged, so the cluster stays halted until its day has taken it, or an operator gives it up.
+"""
+
+import asyncio
+import logging
+from time import monotonic
+
+from msgspec.structs import replace
+
+from hypersum.control.state.catalog_proof import names_text
+from hypersum.control.state.term import Term
+from hypersum.errors import HypersumError, NotFound
+from hypersum.plan import records
+from hypersum.plan.admission import Offer, Verdict, judge
+from hypersum.plan.day import Day
+from hypersum.plan.receipt import Receipt, Segment
+from hypersum.store import layout
+from hypersum.store.blob_names import epoch_of
+from hypersum.store.index import DayIndex, read_lists
+from hypersum.work.intake import admit
+from hypersum.work.pieces import Pieces
+
+log = logging.getLogger(__name__)
+
+ORPHANS = "orphan/"  # Before the key of a day's record that lost to another history's.
+PUBLISHED = f"{ORPHANS}published/"  # Before a day that some history had published, or was asked to.
+RETRY_S = 1.0
+STUCK_S = 20.0  # Longer than a node's restart, or a pause that it comes back from.
+
+
+def orphan_key(key: str, value: bytes, since: int, had: int) -> str:
+    """The day has, or has deleted, the first `had` receipts of a list, and those of epochs below `since`."""
+    return f"{ORPHANS}{key}/{records.digest(value).hex()}@{since}-{had}"
+
+
+def _day_of(key: str) -> str:
+    return key.split("/")[2]
+
+
+class Orphans:
+    def __init__(self, term: Term, index: DayIndex, pieces: Pieces) -> None:
+        self._term, self._state, self._index, self._pieces = term, term.state, index, pieces
+        self._given_up, self._refused = 0, False
+        self._stuck: dict[str, str] = {}  # By key, what has long been failing and why.
+
+    def give_up(self, nodes: int) -> None:
+        """Until an operator has been told what is stuck, the number means the nodes that held the journal."""
+        if self._refused:
+            self._given_up = max(self._given_up, nodes)
+
+    def refuse_if_stuck(self) -> None:
+        if obstacle := self.obstacle:
+            self._refused = True
+            raise HypersumError(f"the restore hasn't ended: {obstacle}")
+
+    def _absent(self) -> list[str]:
+        return sorted(node for node in self._state.down if self._state.members[node].state == "in")
+
+    @property
+    def obstacle(self) -> str:
+        """What only an operator can help it past."""
+        absent = self._absent()
+        if not self._stuck or self._given_up >= (needed := max(1, len(absent))):
+            return ""
+        days = names_text(sorted(set(map(_day_of, self._stuck))))
+        start = f"start node {names_text(absent)}, or " if absent else ""
+        return (
+            f"acknowledged captures of {days} can't be taken in ({next(iter(self._stuck.values()))}): {start}"
+            f"run this again with --without {needed}, which keeps them on the disks uncounted, "
+            "and marks those days as possibly incomplete"
+        )
+
+    async def take_in(self) -> None:
+        # In the order of their keys, an append comes after its parent, and a re-send after what it heals.
+        left = dict(sorted((await self._term.commits.catalog.read(ORPHANS)).items()))
+        published = {_day_of(key) for key, value in left.items() if _was_published(key, value)}
+        left = {key: value for key, value in left.items() if not key.startswith(PUBLISHED)}
+        progressed_s = monotonic()
+        while failures := {key: why for key, value in left.items() if (why := await self._offer(key, value))}:
+            progressed_s = monotonic() if len(failures) < len(left) else progressed_s
+            left = {key: left[key] for key in failures}
+            self._stuck = failures if monotonic() > progressed_s + STUCK_S else {}
+            if self._stuck and not self.obstacle:
+                self._leave_out()
+                break
+            await asyncio.sleep(RETRY_S)
+        self._stuck = {}
+        for day in list(self._index.days.values()):
+            if (day.publication or day.day in published) and day.published < day.receipts:
+                self._index.put(day.request(self._term.now_s()))
+            if day.is_outnumbered:
+                self._index.put(replace(self._index.day(day.day), requested_s=self._term.now_s()))
+        self._term.commits.stage({}, [ORPHANS])
+
+    def _leave_out(self) -> None:
+        for why in self._stuck.values():
+            log.error("left out of the restore: %s", why)
+        for name in sorted(set(map(_day_of, self._stuck))):
+            self._doubt(name)
+
+    def _doubt(self, name: str) -> None:
+        # A list that can't be read doesn't say whose blobs it names.
+        reason = f"captures of {name} that a restore couldn't take in"
+        self._term.spared.add(reason, below=self._state.lineage.forgotten)
+        self._index.put(replace(self._index.day(name), doubtful=True))
+
+    async def _offer(self, key: str, value: bytes) -> str:
+        """Return why some of a record's receipts can't be taken in now, or nothing."""
+        failure = ""
+        try:
+            segments = await self._segments_in(key, value)
+        except HypersumError as error:
+            return f"the receipts of {_day_of(key)}: {error}"
+        for segment, has_expired in segments:
+            try:
+                await self._admit(segment, has_expired=has_expired)
+            except HypersumError as error:
+                failure = failure or f"{segment.origin}: {error}"
+        return failure
+
+    async def _segments_in(self, key: str, value: bytes) -> list[tuple[Segment, bool]]:
+        """Return the unsettled ones that a day's record holds or names, each with whether it has expired."""
+        (key, marked, bounds), deleted = key.partition("@"), self._index.day(_day_of(key)).deleted
+        # Release 0.5.0 may have left this restore half done, and its keys say nothing of that.
+        least, had = map(int, bounds.split("-")) if marked else (deleted, 0)
+        receipts, expired = list[Receipt](), 0
+        if key.startswith(ORPHANS + layout.RESENT):
+            copy = records.decode(value, Segment)
+            return [(copy, False)] if marked or epoch_of(copy.upload) >= least else []
+        if key.startswith(ORPHANS + layout.RECEIPTS):
+            receipts, had = [records.decode(value, Receipt)], 0
+        elif (day := records.decode(value, Day)).deleted == deleted or marked:
+            expired = day.expired
+            for data in await read_lists(day, self._term.storage.part, had):
+                receipts += records.each_listed(data)
+        elif day.receipts:
+            self._doubt(day.day)
+        # That release took the deletion with the higher number, which need not have come after them.
+        if not marked and any(0 < receipt.epoch < least for receipt in receipts):
+            self._doubt(_day_of(key))
+        # Void receipts have no day, nor have those of format 1 that added nothing.
+        return [
+            (r.segment, at < expired)
+            for at, r in enumerate(receipts)
+            if r.segment.days
+            if (r.epoch >= least and at >= had) or (at >= expired and await self._may_heal(r))
+        ]
+
+    async def _may_heal(self, joined: Receipt) -> bool:
+        """Whether it replaced appends which the day still names, and whose bytes may have gone since."""
+        if not joined.compacts_from:
+            return False
+        segment, [day] = joined.segment, joined.segment.days
+        ledger = await self._index.ledger(day)
+        if not ledger.ending_with(segment.head, segment.identity):
+            return False
+        kept = (at for at in ledger.relatives(segment) if at >= self._index.day(day).expired)
+        for other in [ledger.receipts[at].segment for at in kept]:
+            if other.upload != segment.upload and not await self._pieces.is_whole(other):
+                return True
+        return False
+
+    async def _admit(self, segment: Segment, *, has_expired: bool) -> None:
+        [day], index = segment.days, self._index
+        at = (ledger := await index.ledger(day)).index_of(segment.key)
+        # One that the day has already may have healed a loss, so its bytes must not be dropped.
+        other_bytes = at is not None and ledger.receipts[at].segment.upload != segment.upload
+        is_gone = at is None and has_expired and not await self._pieces.is_whole(segment)
+
+        async def offer(one: Offer) -> Verdict:
+            # No round could add it, so the day would never take another file.
+            days = {day: (index.day(day), ledger, one.segment)}
+            if is_gone and any(receipt.packets for receipt in judge(one, days, 0).receipts.values()):
+                raise NotFound("it has expired, and is only in a matrix that the restore replaces")
+            return await index.offer(one)
+
+        if at is None or (other_bytes and await self._pieces.is_whole(segment)):
+            await admit(segment, self._pieces, offer, restored=True)
+
+
+def _was_published(key: str, value: bytes) -> bool:
+    is_day = key.startswith(ORPHANS + layout.DAYS)
+    return bool(records.decode(value, Day).publication) if is_day else key.startswith(PUBLISHED)

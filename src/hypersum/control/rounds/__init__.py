@@ -1,0 +1,1 @@
+"""Schedules and runs the rounds that add a day's receipts to its matrix."""

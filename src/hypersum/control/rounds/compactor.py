@@ -1,0 +1,180 @@
+"""Has nodes store runs of appends again as one segment each, for the day's next round to list instead.
+
+Nothing here is recorded. That round's commit is the only step that counts, so a crash before it leaves the
+appends as they were, and the new blobs are deleted like those of any upload that was given up.
+"""
+
+import asyncio
+import logging
+from collections import Counter, defaultdict
+from contextlib import suppress
+from math import inf
+from time import monotonic
+from typing import NamedTuple
+
+from hypersum.control.state.term import Term
+from hypersum.errors import HypersumError, Refused, Unavailable
+from hypersum.plan.compaction import Compaction, compaction, runs
+from hypersum.plan.ledger import Ledger
+from hypersum.plan.receipt import Segment
+from hypersum.plan.stored import Stripe
+from hypersum.protocol.api import Member
+from hypersum.protocol.messages import Boots, Compact
+from hypersum.store.index import DayIndex
+from hypersum.store.waiting import wait_at_most
+
+log = logging.getLogger(__name__)
+
+TICK_S = 2.0
+CATCH_UP_S = 100.0  # A node goes at the pace that would clear its queue in this time,
+LEAST_BYTES_PER_S = 4e6  # and at least this fast for each core.
+ROUND_WAIT_S = 60.0
+LIST_EVERY_S = 15.0  # A round that lists any writes all the receipts since its first append again.
+RETRY_S = 15.0
+FILLING_S = 10.0  # A published day has rounds only while it gets captures.
+
+
+class _Job(NamedTuple):
+    day: str
+    run: list[int]
+    segments: list[Segment]
+    owed: int  # Bytes, with those of its file's later runs that are due too.
+
+    @property
+    def stripes(self) -> tuple[Stripe, ...]:
+        return tuple(stripe for one in self.segments if one.stored for stripe in one.stored.stripes)
+
+
+class Compactor:
+    def __init__(self, term: Term, index: DayIndex) -> None:
+        self._term, self._state, self._index = term, term.state, index
+        self._ready: dict[str, dict[bytes, tuple[list[int], Segment]]] = defaultdict(dict)  # By day and head.
+        self._boots: dict[str, Boots] = {}  # Of the holders of each upload that waits for a round.
+        self._listed_s: dict[str, float] = {}
+        self._busy: set[tuple[str, bytes]] = set()
+        self._skipped: set[str] = set()  # Uploads whose bytes don't join up with their neighbours'.
+        self._storing, self._stored = set[str](), asyncio.Event()  # By node, each with one run at a time.
+
+    def has_ready(self, day: str) -> bool:
+        return bool(self._ready.get(day)) and monotonic() >= self._listed_s.get(day, -inf) + LIST_EVERY_S
+
+    def ready(self, day: str, ledger: Ledger, cutoff: int) -> list[Compaction]:
+        """Return those that a round may list, which adds to a snapshot with this cutoff."""
+        found = []
+        for head, (run, segment) in list(self._ready[day].items()) if self.has_ready(day) else ():
+            one = compaction(ledger, self._index.day(day), run, segment)
+            if not one or not self._is_intact(segment.upload):
+                del self._ready[day][head]
+            elif run[-1] < cutoff:
+                found.append(one)
+        return found
+
+    def take(self, day: str, listed: list[Compaction]) -> None:
+        """Call this in the same step as the commit, so that their blobs are spared up to it."""
+        for one in listed:
+            self._listed_s[day] = monotonic()
+            self._ready[day].pop(one.receipt.segment.head, None)
+        if not all(self._is_intact(one.receipt.segment.upload) for one in listed):
+            raise Unavailable("the round's compacted appends were given up, or a holder of theirs restarted")
+
+    def _is_intact(self, upload: str) -> bool:
+        """A holder that has restarted may lack its shard, and that restart's audit knew of no receipt."""
+        if upload not in self._boots or self._state.watermark.is_aborted(upload):
+            return False
+        reports = self._state.reports
+        return all(reports[node].boot == boot for node, boot in self._boots[upload] if node in reports)
+
+    async def run(self) -> None:
+        state, looked_s, queues = self._state, -inf, dict[str, list[_Job]]()
+        async with asyncio.TaskGroup() as group:
+            while True:
+                await wait_at_most(self._stored, TICK_S)
+                self._stored.clear()
+                self._index.release(before_s=self._term.now_s() - state.settings.keep_snapshots_s)
+                if state.halted or state.closing or self._term.is_crowded:
+                    continue
+                if monotonic() >= looked_s + TICK_S:  # A look passes over every append that is left.
+                    queues, looked_s = self._queues(self._due()), monotonic()
+                for node, queue in queues.items():
+                    if queue and node not in self._storing and (member := state.members.get(node)):
+                        owed = sum(job.owed for job in queue)
+                        bytes_per_s = max(LEAST_BYTES_PER_S * member.cores, owed / CATCH_UP_S)
+                        job = queue.pop(0)
+                        self._busy.add((job.day, job.segments[0].head))
+                        self._storing.add(node)
+                        group.create_task(self._compact(job, member, bytes_per_s))
+
+    def _due(self) -> list[_Job]:
+        due, now_s = [], self._term.now_s()
+        for name, day in self._index.days.items():
+            ledger = self._index.loaded(name)
+            if not ledger or (day.publication and now_s - day.last_received_s > FILLING_S):
+                continue
+            for head in [head for head in ledger.chains if (name, head) not in self._busy]:
+                if not (found := list(runs(ledger, head, day, self._skipped))):
+                    ledger.chains.discard(head)
+                ripe = [run for run, due_s in found if due_s <= now_s and run[-1] < day.included]
+                if stored := [[ledger.receipts[at].segment for at in run] for run in ripe]:
+                    owed = sum(one.stored.size for run in stored for one in run if one.stored)
+                    due.append(_Job(name, ripe[0], stored[0], owed))
+        return sorted(due, key=lambda job: job[:2])
+
+    def _queues(self, due: list[_Job]) -> dict[str, list[_Job]]:
+        """Give each run to a node that has much of it on its own disk, and time to spare."""
+        state, queues = self._state, defaultdict[str, list[_Job]](list)
+        able = (
+            ({m.id for m in state.layout.ring} & state.reports.keys()) - state.down - state.quiet - state.full
+        )
+        for job in due if able else ():
+            slots = Counter(slot for stripe in job.stripes for slot in stripe.holders)
+            held = Counter[str]()
+            for slot, count in slots.items():
+                held[state.layout.homes.get(slot, "")] += count
+
+            def cost(node: str, held: Counter[str] = held, stripes: int = len(job.stripes)) -> float:
+                waiting = len(queues[node]) + (node in self._storing)
+                return (
+                    (waiting + 1) * (2 - held[node] / stripes) ** 2 / (1.01 - state.reports[node].busy) ** 2
+                )
+
+            queues[min(sorted(able & held.keys() or able), key=cost)].append(job)
+        return queues
+
+    async def _compact(self, job: _Job, member: Member, bytes_per_s: float) -> None:
+        name, run, head = job.day, job.run, job.segments[0].head
+        try:
+            try:
+                segment = await self._store(job, member, bytes_per_s)
+            finally:
+                self._storing.remove(member.id)
+                self._stored.set()
+            with self._term.owner(segment.upload):
+                self._term.leases.end(segment.upload)
+                self._ready[name][head] = run, segment
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(ROUND_WAIT_S):
+                        while head in self._ready[name]:
+                            await asyncio.sleep(TICK_S / 4)
+                self._ready[name].pop(head, None)
+                del self._boots[segment.upload]
+        except HypersumError as error:
+            log.warning("%d appends of %s are not compacted yet: %s", len(run), name, error)
+            await asyncio.sleep(RETRY_S)
+        finally:
+            self._busy.discard((name, head))
+
+    async def _store(self, job: _Job, member: Member, bytes_per_s: float) -> Segment:
+        name, run, segments, _ = job
+        call = Compact(segments[-1].name, job.stripes, segments[0].parent, bytes_per_s)
+        try:
+            segment, boots = await self._term.follower.peers.call(member.endpoint, call)
+            if not compaction(await self._index.ledger(name), self._index.day(name), run, segment):
+                self._term.leases.end(segment.upload)
+                raise Refused("joined, they are not the same packets")
+        except HypersumError as error:
+            if not isinstance(error, Unavailable):
+                # A file's beginning may be another sender's copy of it, in any form.
+                self._skipped.update(one.upload for one in (segments if segments[0].parent else segments[:1]))
+            raise
+        self._boots[segment.upload] = boots
+        return segment

@@ -1,0 +1,372 @@
+"""One round on the coordinator, from its receipts to the commit, and what it does when inputs are lost."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from functools import partial
+from math import inf
+
+from msgspec.structs import replace
+
+from hypersum.control.audit.copy_check import Unreadable, are_in_place, require_copies
+from hypersum.control.rounds.compactor import Compactor
+from hypersum.control.rounds.leaf_trust import LeafTrust
+from hypersum.control.rounds.priority import Need, step_of
+from hypersum.control.rounds.rebuild_steps import Drafts
+from hypersum.control.state import events
+from hypersum.control.state.machine import shape_of
+from hypersum.control.state.speeds import STALLING, slower_than
+from hypersum.control.state.term import Term
+from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
+from hypersum.node.own_sums import OwnSums
+from hypersum.node.transport import first_answer
+from hypersum.periods import WHOLE_DAY
+from hypersum.plan import records
+from hypersum.plan.bands import Band, Worker
+from hypersum.plan.compaction import Compaction
+from hypersum.plan.day import Day, Snapshot
+from hypersum.plan.manifest import Part
+from hypersum.plan.receipt import Receipt
+from hypersum.plan.schedule import InputLost
+from hypersum.plan.snapshot import BandResult
+from hypersum.plan.stored import Piece, Ref
+from hypersum.protocol.messages import Lead
+from hypersum.store.blob_names import owner_of
+from hypersum.store.index import DayIndex
+from hypersum.work.gathering import Gathered, gather
+from hypersum.work.pieces import Pieces
+from hypersum.work.round import Contents, Round, read_contents
+
+log = logging.getLogger(__name__)
+
+AWAITED_STEPS = 4  # In one round, when someone waits, since each writes much of the day again.
+QUICK_TILES = 3  # With more tiles' worth of cells for each core to read, appends get quick rounds.
+TRIES_AT_ONCE = 4  # After a leaf is lost or a lead fails. Each keeps what the ones before it finished.
+LEAD_TRIES = 4
+CACHED_DAYS = 4
+
+
+@dataclass
+class Failure:
+    """What the next round of a day must work around."""
+
+    reason: str = ""
+    alarm: bool = False  # A count didn't add up. The same round would fail again, so an operator must ask.
+    missing: frozenset[str] = frozenset()  # The keys of receipts whose captures it needs, and couldn't read.
+    absent: frozenset[str] = frozenset()  # The nodes that were down at its start or its end.
+    full: bool = False  # A disk had no room for it.
+    afresh: bool = False  # A tile is lost, so start from the leaves.
+    damaged: bool = False  # An audit found the newest snapshot incomplete, so a round is owed.
+    salvage: frozenset[str] | None = None  # Leave out the receipts with these keys, if they can't be read.
+    salvage_tries: int = 0  # Since somebody last asked for that.
+    leaves: LeafTrust = field(default_factory=LeafTrust)
+    tries: int = 0  # In a row, since somebody last asked.
+    retry_s: float = 0
+
+
+@dataclass
+class Running:
+    task: asyncio.Task[None]
+    day: Day  # As it was at the start.
+    need: Need
+    awaited: bool
+    salvage: bool
+    started_s: float
+    is_closing: bool  # A tap has lately signed the day off.
+    compactions: list[Compaction] = field(default_factory=list)
+    is_quick: bool = False  # It can't be published, and has little to lose.
+    is_step: bool = False  # It stops short of the day's receipts.
+
+    @property
+    def rebuilds(self) -> bool:
+        return self.day.rebuild > self.day.last_version
+
+    @property
+    def draft(self) -> Snapshot | None:
+        """What a rebuild goes on from."""
+        return self.day.draft if self.rebuilds and not self.salvage else None
+
+
+def _may_merge(running: Running, new: Gathered, tile_cells: int) -> bool:
+    """Not in a close, which a sign-off announces, nor for a small late file."""
+    if running.is_closing or (running.day.awaited and running.is_step):
+        return False
+    if running.day.publication:
+        return not running.awaited and sum(leaf.cells for leaf in new.leaves) >= tile_cells
+    return not running.awaited and not running.day.signed_off
+
+
+def _is_quick(running: Running, base: Contents, new: Gathered, most_cells: int) -> bool:
+    """Reading every tile for its summary would make open files' packets wait longer as the day grows."""
+    waited_for = running.awaited or running.day.awaited or running.day.publication or running.salvage
+    if waited_for or running.is_step or not any(receipt.segment.parent for receipt in new.receipts):
+        return False
+    periods = {WHOLE_DAY, *(leaf.epoch_hour % 24 for leaf in new.leaves)} & base.pages.keys()
+    return sum(tile.cells for period in periods for tile in base.pages[period].tiles) > most_cells
+
+
+class Runner:
+    def __init__(
+        self, term: Term, index: DayIndex, pieces: Pieces, failures: defaultdict[str, Failure]
+    ) -> None:
+        self._term, self._state, self._index, self._pieces = term, term.state, index, pieces
+        self._failures = failures
+        self.compactor, self.drafts = Compactor(term, index), Drafts(term.storage, index)
+        self.is_lost: Callable[[str, Receipt], bool] = lambda *_: False  # Of a day, by the audits.
+        self.is_matrix_lost: Callable[[str], bool] = lambda _: False  # By audits since a node came or went.
+        self._turn = asyncio.Lock()
+        self._contents: dict[str, tuple[Part, Contents]] = {}
+
+    def is_bare(self, day: str) -> bool:
+        """Whether its last round left a summary out."""
+        return day in self._contents and self._contents[day][1].is_bare
+
+    def forget(self, day: str) -> None:
+        self._contents.pop(day, None)
+
+    async def require_copies(self, day: Day, copies: int = 1) -> None:
+        """Raise unless the nodes have so many of each blob of the day's newest snapshot."""
+        if day.newest:
+            refs = [day.newest.manifest.ref, *(await self._base(day)).refs()]
+            await require_copies(self._term, day.day, refs, copies)
+
+    @contextmanager
+    def _or_afresh(self, day: str, *, afresh: bool) -> Iterator[None]:
+        """If a snapshot can't be read, have the next try take the other way."""
+        try:
+            yield
+        except (Unavailable, NotFound, Corrupt):
+            self._failures[day].afresh = not afresh
+            raise
+
+    async def run(self, running: Running, new_id: Callable[[], str]) -> None:
+        """Return once the day has a new snapshot or draft, or one that seemed damaged is found whole."""
+        state, index, name = self._state, self._index, running.day.day
+        failure = self._failures.get(name) or Failure()
+        if failure.damaged and not (failure.afresh or running.day.is_behind or running.day.awaited):
+            with self._or_afresh(name, afresh=False):
+                return await self.require_copies(running.day)
+        afresh = failure.afresh or running.rebuilds
+        round_, new, contents = await self._add(running, new_id)
+        if running.rebuilds and running.is_step:
+            draft, _ = await round_.write(contents, version=0, now_s=self._term.now_s())
+            if state.halted:
+                raise Unavailable(state.halted)
+            log.info("draft", extra={"fields": {"day": name, "cutoff": draft.cutoff}})
+            return self.drafts.keep(name, draft)
+        ledger = await index.ledger(name)
+        sent_since = {receipt.tap for receipt in ledger.receipts[contents.cutoff :]}
+        day = index.day(name)
+        # Once a day is published, every later snapshot is a new version.
+        satisfies = 0 < day.requested <= contents.cutoff and not contents.left_out
+        publishes = (running.awaited or day.publication or satisfies) and not contents.is_bare
+        taps = {*state.listed_taps, *day.signed_off}
+        at_cutoff = replace(running.day, signed_off=()) if running.is_step else running.day
+        unsigned = day.unsigned(sorted(taps), at_cutoff=at_cutoff, sent_since=sent_since)
+        changed = contents.pages.keys() - contents.parts.keys()
+        pointer, contents = await round_.write(
+            contents,
+            version=day.last_version + 1 if publishes else 0,
+            unsigned_taps=[tap for tap in unsigned if tap in state.listed_taps],
+            signed_off=sorted(taps.difference(unsigned)),
+            now_s=self._term.now_s(),
+        )
+        if publishes or failure.damaged or running.salvage:  # No task has read the tiles that gain no cells.
+            with self._or_afresh(name, afresh=afresh):
+                await require_copies(self._term, name, [pointer.manifest.ref, *contents.refs()])
+        own = {round_.id, *round_.resumes}
+        few = (
+            r for r in (pointer.manifest.ref, *contents.refs(changed)) if len(r.holders) < state.layout.copies
+        )
+        weak = any(owner_of(ref.blob) in own for ref in few)
+        # It takes over the blobs of what it has added to.
+        if not weak and (running.draft or (not afresh and day.newest and day.newest.weak)):
+            try:
+                await require_copies(self._term, name, contents.refs(), state.layout.copies)
+            except Unreadable:
+                weak = True
+        pointer = replace(pointer, weak=weak)
+        joined = (one.receipt.segment.stored for one in running.compactions)
+        stripes = [stripe for stored in joined if stored for stripe in stored.stripes]
+        if stripes and not await are_in_place(self._term, stripes):  # No audit has covered them yet.
+            self.compactor.take(name, running.compactions)
+            raise Unavailable("a copy of its compacted appends is missing, so the appends stay")
+        await index.ledger(name)
+        if state.halted:
+            raise Unavailable(state.halted)
+        # The nodes of a snapshot that couldn't be read may be back, and it may be all that has a capture.
+        if (newest := index.day(name).newest) and not self.is_matrix_lost(name):
+            dropped = set(contents.left_out).difference(newest.left_out)
+            keys = {ledger.receipts[n - 1].segment.key for n in dropped if n <= newest.cutoff}
+            if keys.intersection(failure.salvage or ()):
+                raise Unavailable("its last snapshot has a capture that is lost, and may still be readable")
+        # It would be the only place of something. Receipts that are archived already have an older snapshot.
+        is_alone = not (index.day(name).keeps_all or index.day(name).footing) or running.compactions
+        if pointer.weak and (is_alone or index.archives(name, pointer, round_.listed)):
+            raise Unavailable(f"too few nodes are up for {state.layout.copies} copies: see `hypersum health`")
+        self.compactor.take(name, running.compactions)
+        if not state.clock.agreed:  # One slow clock would cut short the time of the snapshot before.
+            pointer = replace(pointer, committed_s=inf)
+        index.point(name, pointer, round_.listed, running.compactions, self._term.now_s())
+        self._contents.pop(name, None)
+        self._contents[name] = pointer.manifest, contents
+        if len(self._contents) > CACHED_DAYS:
+            del self._contents[min(self._contents, key=lambda other: index.day(other).packets)]
+        if WHOLE_DAY in contents.pages and len(starts := contents.pages[WHOLE_DAY].bands) > 1:
+            self._term.handle(events.BandsCut(name, starts))
+        tasks = [sum(level.tasks for level in band.levels) for band in round_.bands]
+        fields = {"day": name, "version": pointer.version, "cutoff": pointer.cutoff, "bands": len(tasks)}
+        fields |= {"tasks": sum(tasks), "attempts": sum(band.attempts for band in round_.bands)}
+        fields |= {"step": running.is_step, "quick": running.is_quick}
+        log.info(
+            "snapshot",
+            extra={"fields": fields | {"leaves": len(new.leaves), "seconds": round_.note("ended")}},
+        )
+
+    async def _add(self, running: Running, new_id: Callable[[], str]) -> tuple[Round, Gathered, Contents]:
+        """Add the day's new receipts to its newest snapshot."""
+        state, day, failure = self._state, running.day, self._failures.get(running.day.day) or Failure()
+        started_s = asyncio.get_running_loop().time()
+        started_s -= max(0, self._term.now_s() - day.requested_s) if running.awaited else 0
+        ledger, rebuild = await self._index.ledger(day.day), running.rebuilds
+        # Trying each way in turn covers both a tile that is gone and nodes that come back.
+        afresh, failure.afresh = rebuild or failure.afresh, False
+        with self._or_afresh(day.day, afresh=afresh):
+            base = await (self._footing(day) if afresh else self._base(day))
+        owed = {number - 1 for number in base.left_out}
+        if ledger.with_appends(owed, base.cutoff) != owed:
+            # A capture that has come since would skip the gap before the appends that a salvage added.
+            afresh, base = True, Contents()
+        cutoff, drafted = day.receipts, list[Receipt]()
+        if rebuild and not (running.salvage or failure.missing):
+            cutoff = self.drafts.cutoff(day)
+        if running.draft:
+            base, drafted = await self.drafts.read(running.draft)
+        shape, cores = shape_of(state.settings), sum(member.cores for member in state.layout.ring)
+        # What stands in for a missing capture may come much later. A new number needn't wait for that.
+        if not (afresh or running.salvage or base.left_out) and (day.is_outnumbered or not failure.missing):
+            cutoff = base.cutoff + (not failure.missing) * step_of(
+                ledger.receipts[base.cutoff : day.receipts],
+                cores * (AWAITED_STEPS if day.awaited else 1),
+                shape.tile_cells,
+            )
+        if cutoff < day.receipts:
+            day, running.is_step, running.awaited = replace(day, receipts=cutoff), True, False
+        recounted, lost = dict[tuple[str, int, int], Piece](), (running.salvage and failure.salvage) or ()
+        keys = failure.missing.union(lost)  # Nothing is left of these captures but their leaves.
+        missing = [receipt for receipt in ledger.receipts if receipt.segment.key in keys] if keys else []
+        # A salvage can use each by itself, and any other round needs them all.
+        for together in [[receipt] for receipt in missing] if lost else [missing]:
+            await failure.leaves.check(self._term, together)
+
+        def distrusts(leaf: Ref) -> bool:
+            # In a close, a piece is sooner counted again than its quiet node is given up on.
+            missed = state.quiet if running.awaited else ()
+            holders = map(state.layout.member, leaf.holders)
+            absent = all(not m or m.id in state.down or m.id in missed for m in holders)
+            return rebuild or not failure.leaves.allows(leaf, is_absent=absent)
+
+        sums = OwnSums(self._term.follower, day.day, shape)
+        round_: Round | None = None
+        while True:
+            round_ = Round(self._term.storage, day=day.day, round_id=new_id(), shape=shape, after=round_)
+            round_.started_s = started_s
+            new = await gather(
+                self._pieces,
+                day,
+                ledger,
+                start=base.cutoff,
+                owed=[number - 1 for number in base.left_out],
+                prefix=round_.prefix,
+                distrusts=distrusts,
+                is_lost=partial(self.is_lost, day.day),
+                may_leave_out=failure.salvage if running.salvage else None,
+                recounted=recounted,
+                suspects=failure.missing,
+            )
+            failure.missing -= {r.segment.key for r in new.receipts} if failure.missing else set()
+            round_.note("counted")
+            if len(fewer := await sums.fewer(new.leaves, round_.id)) < len(new.leaves):
+                new = Gathered(new.receipts, fewer, new.left_out)
+                round_.note("summed")
+            earlier, homes = drafted or ledger.receipts[: base.cutoff], state.layout.homes
+            merge = _may_merge(running, new, shape.tile_cells)
+            running.is_quick = _is_quick(running, base, new, QUICK_TILES * shape.tile_cells * cores)
+            if not (running.awaited or day.awaited or running.salvage or base.left_out):
+                running.compactions = self.compactor.ready(day.day, ledger, base.cutoff)
+            try:
+                contents = await round_.add(
+                    base,
+                    earlier,
+                    new,
+                    self._workers(),
+                    self._lead,
+                    homes=homes,
+                    merge=merge,
+                    quick=running.is_quick,
+                    compactions=running.compactions,
+                    relists=afresh and bool(day.credits),
+                )
+                if drafted:  # The ledger has yet to hear what the earlier steps counted.
+                    round_.listed = [*drafted[: contents.cutoff - len(round_.listed)], *round_.listed]
+                return round_, new, contents
+            except Unavailable as error:
+                if isinstance(error, InputLost):
+                    if not any(leaf.ref.blob == error.ref.blob for leaf in new.leaves):
+                        self._failures[day.day].afresh = not afresh
+                        raise
+                    failure.leaves.on_lost(error.ref)
+                    self._failures[day.day].leaves = failure.leaves
+                    recounted = {
+                        key: piece
+                        for key, piece in recounted.items()
+                        if all(leaf.ref.holders != error.ref.holders for leaf in piece.leaves)
+                    }
+                if len(round_.resumes) + 1 == TRIES_AT_ONCE or isinstance(error, DiskFull):
+                    raise
+                log.warning("a round of %s goes on after a failure: %s", day.day, error)
+
+    def _workers(self) -> list[Worker]:
+        state = self._state
+        if not (up := {member.id for member in state.layout.ring} - state.down):
+            raise Unavailable("no node is up to do the work")
+        able = up - slower_than(STALLING, state.reports) or up
+        return [
+            Worker(member.id, member.cores * (member.id in able), member.control)
+            for member in state.layout.ring
+        ]
+
+    async def _base(self, day: Day) -> Contents:
+        if not day.newest:
+            return Contents()
+        root, contents = self._contents.get(day.day, (None, None))
+        if contents is not None and root == day.newest.manifest:
+            return contents
+        return await read_contents(self._term.storage, day.newest.manifest)
+
+    async def _footing(self, day: Day) -> Contents:
+        """Return what a day starts from if its newest snapshot won't do."""
+        if day.footing and day.footing != day.newest:
+            with suppress(Unavailable, NotFound, Corrupt):
+                await self.require_copies(earlier := replace(day, snapshots=(day.footing,)))
+                return await self._base(earlier)
+        return Contents()
+
+    async def _lead(self, band: Band) -> BandResult:
+        state = self._state
+        # One band to a turn of the loop: encoding a full day's all at once would hold up the commits
+        # for so long that another coordinator would take over.
+        async with self._turn:
+            await asyncio.sleep(0)
+        leads = (
+            state.members[worker.id].endpoint
+            for worker in sorted(band.team[:LEAD_TRIES], key=lambda worker: worker.id in state.quiet)
+            if worker.id not in state.down
+        )
+        # A lead that is alive gives slow tasks second attempts itself, so only its silence replaces it.
+        call = Lead(records.pack(band))
+        attempts = (partial(self._term.follower.peers.call, endpoint, call) for endpoint in leads)
+        return records.unpack(await first_answer(attempts, patience_s=None), BandResult)

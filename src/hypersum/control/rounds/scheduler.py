@@ -1,0 +1,286 @@
+"""When the coordinator runs rounds, and when it tries a failed one again."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import ExitStack
+from math import inf
+from time import monotonic
+
+from msgspec.structs import replace
+
+from hypersum.capture.census import TRUSTING_RULE
+from hypersum.control.rounds.priority import STEP_TILES, Need, choose, spans, standing
+from hypersum.control.rounds.runner import Failure, Runner, Running
+from hypersum.control.state.term import Term
+from hypersum.errors import Busy, Corrupt, DiskFull, InvariantError, NotFound, Unavailable
+from hypersum.node.transport import as_error
+from hypersum.plan.day import Day
+from hypersum.plan.receipt import Receipt
+from hypersum.store.index import DayIndex
+from hypersum.store.waiting import wait_at_most
+from hypersum.work.gathering import CapturesMissing
+from hypersum.work.pieces import Pieces
+
+log = logging.getLogger(__name__)
+
+TICK_S = 0.25
+GATHER_S = 2.0  # From a day's first new file, or from the start of its last round, to a background round.
+# A publication waits for one that has run this long, since adding the rest takes less than starting again.
+KEEP_AFTER_S = 2.0
+# While taps are signing off, a background round would most likely be cancelled. So unless there is much more
+# than a close to add, it waits for such a gap between them, but for no longer than twice that.
+SIGNING_S = 3.0
+CLOSING_S = 60.0  # No tile is merged for this long after a sign-off.
+# While the nodes are saturated, background rounds rest until a step is waiting, for up to so long. A few
+# large rounds cost less than many small ones (journal/backlog.md).
+MAX_REST_S = 120.0
+RETRY_S = 1.0
+# After so many failures in a row, a day rests for twice as long as its last try took, and is no close.
+QUICK_TRIES, MAX_RETRY_S = 3, 30.0
+SETTLE_S = 10.0  # Once a day has had no receipt for this long, its bare pages get their summaries.
+# Each kept version has its own copy of the tiles that it changed, and is in every audit of its day.
+# So while files keep coming, only the first versions are prompt. The rest are spread over `keep_versions_s`.
+PROMPT_VERSIONS, PACED_VERSIONS = 32, 120
+ASKED_FACTOR = 3  # So many times more are prompt if somebody asks for them.
+
+
+def _behind(day: Day) -> int:
+    return day.packets - (day.newest.packets if day.newest else 0)
+
+
+class Rounds:
+    def __init__(self, term: Term, index: DayIndex, pieces: Pieces) -> None:
+        self.wake = asyncio.Event()
+        self.swapped = asyncio.Event()  # Set and cleared at once, whenever a pointer has been swapped.
+        self._term, self._state, self._index = term, term.state, index
+        self._failures = defaultdict[str, Failure](Failure)
+        self.runner = Runner(term, index, pieces, self._failures)
+        self.compactor = self.runner.compactor
+        self._running: dict[str, Running] = {}
+        self.ended: set[str] = set()  # Days whose folders may have gained garbage, for the janitor to take.
+        self._asked: set[str] = set()
+        self._unfit: set[str] = set()  # Days whose rebuilds this term has called off.
+        self._ready_s: dict[str, float] = {}  # Since when each day has waited for its turn.
+        self._failed_s = self._ended_s = -inf
+        self._due_s: dict[str, float] = {}  # When each day's next background round may start.
+        self._signed_s: dict[str, float] = {}  # Of each day's latest sign-off, while that counts.
+
+    @property
+    def closing(self) -> bool:
+        hopeful = (one for name, one in self._running.items() if self.failure(name).tries < QUICK_TRIES)
+        return any((one.awaited or one.is_step) and one.need.asked for one in hopeful)
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._running
+
+    def is_running(self, day: str) -> bool:
+        return day in self._running
+
+    def failure(self, day: str) -> Failure:
+        return self._failures.get(day) or Failure()
+
+    def missing(self, day: str) -> frozenset[str]:
+        """Return the keys of the receipts that its rounds can't read, unless a node has come back since."""
+        failure = self.failure(day)
+        return failure.missing if failure.absent <= self._state.down else frozenset()
+
+    def ask(self, day: Day) -> None:
+        """Record an operator's request, which also has a round tried again after an alarm."""
+        self._index.put(day)
+        self._asked.add(day.day)
+        if self.failure(day.day).alarm:
+            del self._failures[day.day]
+        elif failure := self._failures.get(day.day):
+            failure.tries, failure.retry_s = 0, min(failure.retry_s, monotonic() + RETRY_S)
+        self.wake.set()
+
+    async def require_copies(self, day: Day, *, all_copies: bool = False) -> None:
+        """For an operator who counts on the day's newest snapshot."""
+        try:
+            await self.runner.require_copies(day, self._state.layout.copies if all_copies else 1)
+        except (Unavailable, NotFound, Corrupt) as error:
+            self.ended.add(day.day)  # Its next audit tells whether it must be made again.
+            raise Busy(f"{day.day} is not whole: {error}") from error
+
+    async def may_count(self, day: str, missing: Sequence[Receipt]) -> bool:
+        return await self.failure(day).leaves.has_hope(self._term, missing)
+
+    def on_sign_off(self, day: str) -> None:
+        recent = {name: at_s for name, at_s in self._signed_s.items() if at_s > monotonic() - CLOSING_S}
+        self._signed_s = recent | {day: monotonic()}
+        self.wake.set()
+
+    def cancel(self, day: str) -> None:
+        if running := self._running.pop(day, None):
+            running.task.cancel()
+
+    def forget(self, day: str) -> None:
+        self.cancel(day)
+        self._failures.pop(day, None)
+        self.runner.forget(day)
+
+    def on_damage(self, day: str) -> None:
+        """The newest snapshot has lost a blob. Make it again, if all that it was made of is kept."""
+        if (known := self._index.day(day)).keeps_all or known.footing not in (None, known.newest):
+            self._failures[day].damaged = self._failures[day].afresh = True
+
+    def salvage(self, day: str, lost: frozenset[str]) -> None:
+        """Have the day's next snapshot leave out the lost captures, though a publication waits for them."""
+        if (failure := self._failures[day]).salvage != lost:
+            self.cancel(day)
+            failure.salvage, failure.tries, failure.retry_s = lost, 0, 0
+        failure.salvage_tries = 0
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            while True:
+                self.wake.clear()
+                days = [] if self._state.halted else [*self._index.days.values()]
+                ready = self._needs([day.day for day in days if self._consider(day)])
+                for name in choose(ready.values(), [one.need for one in self._running.values()], monotonic()):
+                    del self._ready_s[name]
+                    day, salvage = self._index.day(name), self.failure(name).salvage is not None
+                    task, awaited = group.create_task(self._attempt(name)), day.awaited and not salvage
+                    closing = (now_s := monotonic()) < self._signed_s.get(name, -inf) + CLOSING_S
+                    self._running[name] = Running(task, day, ready[name], awaited, salvage, now_s, closing)
+                await wait_at_most(self.wake, TICK_S)
+
+    def _needs(self, names: list[str]) -> dict[str, Need]:
+        steady_s, now_s, needs = monotonic(), self._term.now_s(), {}
+        self._ready_s = {name: self._ready_s.get(name, steady_s) for name in names}
+        spanned = spans(self._index.days.values() if names else ())
+        for day in map(self._index.day, names):
+            asked = day.awaited and (day.day in self._asked or bool(day.signed_off))
+            rank = standing(day, spanned, now_s, asked=asked)
+            needs[day.day] = Need(rank, asked, _behind(day), self._ready_s[day.day], day.day)
+        return needs
+
+    def _end_unfit_rebuild(self, day: Day, failure: Failure) -> Day:
+        """Each try would fill the disks again, and so stop the uploads. The version before stays."""
+        state = self._state
+        # With a node down, that may be why it failed, and the next try may fit.
+        is_cause = failure.full or not state.down or failure.tries >= QUICK_TRIES
+        if day.rebuild > day.last_version and failure.tries and state.short_of_room and is_cause:
+            cause = "for it" if failure.full else f"for another try ({failure.reason})"
+            reason = f"the disks had no room {cause}: add nodes, or free space with `hypersum delete`"
+            log.warning("the rebuild of %s is called off, since %s", day.day, reason)
+            self._index.put(day := replace(day, rebuild=0, recounted_for=0, called_off=reason))
+            self._unfit.add(day.day)
+            self.forget(day.day)
+        return day
+
+    def _consider(self, day: Day) -> bool:
+        """Return whether a day's round may start now."""
+        state, name = self._state, day.day
+        if name in self._failures and name not in self._running:
+            day = self._end_unfit_rebuild(day, self._failures[name])
+        # A later rule changes the keys of few taps' packets, so it is for an operator to ask for a rebuild.
+        if day.has_old_rule(TRUSTING_RULE) and name not in self._unfit:
+            self._index.put(
+                day := replace(day.request_rebuild(self._term.now_s()), recounted_for=TRUSTING_RULE)
+            )
+        if day.published == day.receipts and not day.awaited and name not in self._failures:
+            self._asked.discard(name)
+            return False
+        failure, now_s = self.failure(name), monotonic()
+        agreed_s = self._term.now_s() if state.clock.agreed else -inf
+        if day.is_due(state.listed_taps, agreed_s, state.settings.publish_after_s):
+            self._index.put(day := day.request(self._term.now_s(), unasked=True))
+        pace_s = self._version_pace_s(day) if day.awaited and not failure.damaged else 0
+        if pace_s and now_s < self._due_s.setdefault(name, now_s) + pace_s:
+            return False
+        if running := self._running.get(name):
+            if running.salvage or running.awaited or running.is_step or not day.awaited:
+                return False
+            running.awaited = running.day.receipts >= day.requested and not running.is_quick
+            if running.awaited or (now_s - running.started_s > KEEP_AFTER_S and not running.is_quick):
+                return False
+            self._running.pop(name).task.cancel()
+        if failure.tries and not failure.alarm and not failure.absent <= state.down:
+            failure.tries, failure.retry_s = 0, 0  # A node has come back.
+        # On full disks all that fail rest together, so that their garbage goes and room can be made.
+        if now_s < failure.retry_s or (
+            failure.tries and self._term.is_crowded and now_s < self._failed_s + MAX_RETRY_S
+        ):
+            return False
+        # Room is made only in a pause, which publications that keep coming would never leave.
+        if self._term.makes_room and not failure.damaged and now_s < self._ended_s + MAX_RETRY_S:
+            return False
+        behind = _behind(day)
+        if not day.awaited and failure.salvage is None:
+            unsettled = self.runner.is_bare(name) and self._term.now_s() - day.last_received_s > SETTLE_S
+            if not (day.is_behind or failure.damaged or unsettled or self.compactor.has_ready(name)):
+                return False
+            # Progress reports aren't worth the room that a full cluster keeps for publishing.
+            # While room is made for one file the uploads go on, so late files' versions must wait too.
+            rests = (
+                self._term.makes_room and not failure.damaged if day.publication else self._term.is_crowded
+            )
+            if now_s < self._due_s.setdefault(name, now_s + GATHER_S) or rests:
+                return False
+            if now_s < min(self._signed_s.get(name, -inf), self._due_s[name] + SIGNING_S) + SIGNING_S:
+                cores = sum(member.cores for member in state.layout.ring)
+                if behind < 2 * state.settings.tile_cells * cores:
+                    return False
+            if not failure.damaged and now_s < self._due_s[name] + self._version_pace_s(day):
+                return False
+            if not failure.damaged and now_s < self._due_s[name] + MAX_REST_S and self._rests(behind):
+                return False
+        return True
+
+    def _version_pace_s(self, day: Day) -> float:
+        """How long the next version is put off, so that few are kept."""
+        most = PROMPT_VERSIONS * (ASKED_FACTOR if day.awaited else 1)
+        has_many = sum(bool(snapshot.version) for snapshot in day.snapshots) >= most
+        is_busy = self._term.now_s() - day.last_received_s < SETTLE_S
+        return self._state.settings.keep_versions_s / PACED_VERSIONS if has_many and is_busy else 0
+
+    def _rests(self, behind: int) -> bool:
+        """Whether a day that lacks so many packets is in a backlog that needs every core."""
+        tiles = (
+            behind / self._state.settings.tile_cells / max(1, sum(m.cores for m in self._state.layout.ring))
+        )
+        # A day of live taps lacks less. With more than a step waiting, a close would pay for the rest.
+        return 1 / 2 <= tiles < STEP_TILES and self._term.saturation.has_lasted(0, monotonic())
+
+    async def _attempt(self, name: str) -> None:
+        running, absent = self._running[name], frozenset(self._state.down)
+        self._due_s.pop(name, None)
+        try:
+            with ExitStack() as owners:
+                await self.runner.run(running, lambda: owners.enter_context(self._term.owner()))
+            if self._index.day(name).is_behind:
+                self._due_s[name] = running.started_s + GATHER_S * (not running.is_step)
+            self.swapped.set()
+            self.swapped.clear()
+            self._failures.pop(name, None)
+        except Exception as error:
+            failure = self._failures[name]
+            failure.alarm, failure.full = isinstance(error, InvariantError), isinstance(error, DiskFull)
+            if isinstance(error, CapturesMissing):
+                failure.missing = error.keys
+                failure.leaves.on_missed_capture()
+            failure.reason, self._failed_s = str(as_error(error)), monotonic()
+            failure.tries, failure.absent = failure.tries + 1, absent.union(self._state.down)
+            failure.salvage_tries += running.salvage
+            if failure.salvage_tries >= QUICK_TRIES:  # Or every later round would be a salvage too.
+                failure.salvage = None
+            if failure.alarm or failure.tries >= QUICK_TRIES:  # The draft may be the cause, and takes room.
+                self.runner.drafts.drop(name)
+            rest_s = min(MAX_RETRY_S, 2 * (monotonic() - running.started_s)) * (failure.tries >= QUICK_TRIES)
+            failure.retry_s = inf if failure.alarm else monotonic() + max(RETRY_S, rest_s)
+            log.log(
+                logging.CRITICAL if failure.alarm else logging.WARNING,
+                "a round of %s failed: %s",
+                name,
+                failure.reason,
+            )
+        finally:
+            self.ended.add(name)
+            self._ended_s = monotonic()
+            if self._running.get(name) is running:
+                del self._running[name]
+                self.wake.set()

@@ -1,0 +1,61 @@
+"""Which days may lack acknowledged captures, because an operator went on without proof that none was lost."""
+
+from collections.abc import Collection, Mapping
+
+from msgspec import Struct
+
+from hypersum.control.state.catalog_proof import unheard_witnesses
+from hypersum.control.state.term import Term
+from hypersum.periods import start_s
+from hypersum.plan import records
+from hypersum.plan.day import Day
+from hypersum.protocol.api import Member
+
+DOUBT = "doubt"  # That of a restore, which stays.
+UNHEARD = "doubt/"  # Those that last until the nodes which were given up are heard.
+
+
+class Doubt(Struct, frozen=True):
+    at_s: float = 0
+    epoch: int = 0
+    members: tuple[Member, ...] = ()  # The cluster as it then was.
+    unheard: frozenset[str] = frozenset()
+    parted: int = 0  # A history that the unheard nodes know would have left this one after that commit.
+
+    def covers(self, day: Day) -> bool:
+        existed = start_s(day.day) <= self.at_s or 0 < day.first_received_s <= self.at_s
+        return existed and day.deleted < self.epoch
+
+
+class Doubts:
+    def __init__(self, term: Term, entries: Mapping[str, bytes]) -> None:
+        self._term, self._state = term, term.state
+        self._doubts = {key: records.decode(value, Doubt) for key, value in entries.items()}
+
+    def covers(self, day: Day) -> bool:
+        return day.doubtful or any(doubt.covers(day) for doubt in self._doubts.values())
+
+    def add(self, members: Collection[Member]) -> None:
+        """Note that the catalog serves though some of these have not been heard."""
+        unheard = frozenset(member.id for member in members) - self._state.reports.keys()
+        epoch = self._term.witness.commit + 1
+        parted = max((end.commit for end in self._state.lineage.ends), default=epoch)
+        doubt = Doubt(self._term.now_s(), epoch, tuple(members), unheard, parted)
+        self._doubts[key := f"{UNHEARD}{epoch}/"] = doubt
+        self._term.commits.stage({key: doubt})
+
+    @property
+    def may_be_lifted(self) -> bool:
+        return any(doubt.unheard for doubt in self._doubts.values())
+
+    def lift(self) -> None:
+        """Drop those whose nodes are back, with their own disks, and have not objected."""
+        state = self._state
+        for key, doubt in list(self._doubts.items()):
+            # A node can't object to commits that the lineage has forgotten.
+            if doubt.unheard and not state.ahead and state.lineage.forgotten < doubt.parted:
+                disks = {report.disk for report in state.reports.values()}
+                heard = {m.id for m in doubt.members if m.id not in doubt.unheard or m.disk in disks}
+                if not unheard_witnesses(doubt.members, heard):
+                    del self._doubts[key]
+                    self._term.commits.stage({}, [key])

@@ -1,0 +1,1 @@
+"""The coordinator's housekeeping: repairs, moves, drains and expiry."""

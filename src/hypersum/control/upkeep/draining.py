@@ -1,0 +1,99 @@
+"""Taking a node out of service. It only marks the node: the janitor moves its slots like any others."""
+
+from collections.abc import Iterable
+from time import monotonic
+
+from hypersum.control.audit.findings import Redundancy
+from hypersum.control.nodes.heartbeat import Heartbeats
+from hypersum.control.state import events
+from hypersum.control.state.term import Term
+from hypersum.errors import Busy, HypersumError, NotFound
+from hypersum.protocol import api
+
+SETTLE_S = 15.0  # In this time the audits let go of a node whose copies have all moved.
+
+
+class Draining:
+    def __init__(self, term: Term, heartbeats: Heartbeats, redundancy: Redundancy) -> None:
+        self._term, self._state, self._heartbeats, self._redundancy = term, term.state, heartbeats, redundancy
+        self._dead: set[str] = set()  # Silent ever since their drains began.
+        self._waits: dict[str, float] = {}  # Since when each has had nothing but a lost day to wait for.
+
+    def _require_spare_vote(self, node: str) -> None:
+        """A control node that is on may be switched off only if the catalog serves without it."""
+        state = self._state
+        live = {n: r for n, r in state.reports.items() if state.members[n].control and n not in state.down}
+        live = {n: r for n, r in live.items() if r.etcd_members} or live
+        if node not in live:
+            return
+        members = max(report.etcd_members for report in live.values())
+        needed, voters = members // 2 + 1, members or len(live)  # Any one control node can serve from SQLite.
+        others = [report for n, report in live.items() if n != node and state.members[n].state == "in"]
+        if (serving := sum(not report.etcd_waiting for report in others)) < needed:
+            raise (Busy if len(others) >= needed else HypersumError)(
+                f"without node {node}, {serving} of {voters} control nodes would serve the catalog, which "
+                "would stop the cluster: first start or replace the others that are off or drained"
+            )
+
+    def _is_empty(self, node: str) -> bool:
+        state, redundancy = self._state, self._redundancy
+        if state.members[node].state != "draining" or state.layout.groups_of(node):
+            return False
+        is_leaving = any(node in group.leaving for group in state.groups.values())
+        return redundancy.has_seen_all and not is_leaving and node not in redundancy.owed_nodes
+
+    def finish(self) -> None:
+        """A dead node's drain may have returned while copies were missing, so nobody may ask again."""
+        for node in sorted(self._state.down):
+            if not self._state.members[node].drained and self._is_empty(node):
+                self._term.handle(events.Emptied(node))
+
+    async def drain(self, call: api.Drain) -> bool:
+        state, redundancy, node = self._state, self._redundancy, call.node
+        if not (member := state.members.get(node)):
+            raise NotFound(f"there is no node {node!r}: see `hypersum status`")
+        self._require_spare_vote(node)
+        if member.drained:
+            return True
+        if member.state != "draining":
+            self._term.handle(events.DrainAsked(node))
+            await self._heartbeats.fresh()
+            self._dead.add(node)
+        if node not in state.down | state.quiet:
+            self._dead.discard(node)
+        member = state.members[node]
+        if member.state != "draining" or state.layout.groups_of(node) or not redundancy.has_seen_all:
+            return False
+        groups = {group.id for group in state.groups.values() if node in group.leaving}
+        if self._is_empty(node):
+            self._term.handle(events.Emptied(node))
+            return True
+        # A dead node gives nothing, so waiting won't bring what others can't. One that fell silent
+        # during its drain may only be rebooting, with the last copy. Neither is called drained.
+        if node in self._dead & state.down or state.is_long_gone(node):
+            troubles = [redundancy.troubles[group] for group in groups if group in redundancy.troubles]
+            hopeless = redundancy.has_unread or any(trouble.absent for trouble in troubles)
+            return redundancy.is_current and hopeless and not any(trouble.inflow for trouble in troubles)
+        is_moving = any(trouble.orders for trouble in redundancy.troubles.values())
+        if is_moving or node in state.down or not (obstacle := self._obstacle(node, groups)):
+            self._waits.pop(node, None)
+        elif monotonic() > self._waits.setdefault(node, monotonic()) + SETTLE_S:
+            del self._waits[node]
+            raise HypersumError(obstacle)
+        return False
+
+    def _obstacle(self, node: str, groups: Iterable[str]) -> str:
+        """Return why no waiting will empty a running node, if a damaged day is the cause."""
+        redundancy = self._redundancy
+        if days := redundancy.unlistable_days():
+            return (
+                f"node {node} may hold parts of {days[0]}, whose list of them is lost: leave it on, "
+                f"heal the day or run `hypersum delete {days[0]}`, and drain it again"
+            )
+        if days := sorted(filter(None, (redundancy.last_holders.get(g, {}).get(node) for g in groups))):
+            return (
+                f"node {node} holds part of {days[0]}, of which too few copies can be read to make more: "
+                f"leave it on, check its disk, heal the day or run `hypersum delete {days[0]}`, "
+                "and drain it again"
+            )
+        return ""

@@ -1,0 +1,352 @@
+"""The coordinator's housekeeping: the one loop that keeps every copy in its place, and lets old data go.
+
+Repair, draining, a change of zone and evening out are all the same thing here: `balancer.py` changes which
+node has a slot, and the audits that this owes move the data. Nothing is done while the catalog is halted.
+"""
+
+import asyncio
+import logging
+import time
+from collections import Counter, deque
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from math import inf
+from time import monotonic
+
+from msgspec.structs import replace
+
+from hypersum.control.audit import room_estimates
+from hypersum.control.audit.auditor import Auditor
+from hypersum.control.audit.blob_index import Holdings
+from hypersum.control.audit.compare import Trouble
+from hypersum.control.audit.findings import Redundancy
+from hypersum.control.audit.index_loader import CatalogReader
+from hypersum.control.nodes.heartbeat import Heartbeats
+from hypersum.control.rounds.scheduler import Rounds
+from hypersum.control.state import events
+from hypersum.control.state.term import Term
+from hypersum.control.upkeep import expiry
+from hypersum.control.upkeep.balancer import Balancer
+from hypersum.control.upkeep.draining import Draining
+from hypersum.control.upkeep.early_expiry import RoomMaker
+from hypersum.control.upkeep.report import upkeep
+from hypersum.errors import HypersumError
+from hypersum.node.relay import ask_each
+from hypersum.node.transport import as_error
+from hypersum.plan.day import Day
+from hypersum.protocol import api
+from hypersum.protocol.copies import Upkeep
+from hypersum.protocol.repairs import ListSections
+from hypersum.protocol.watermark import Watermark
+from hypersum.store.blob_names import SECTION_EPOCHS, capture_section
+from hypersum.store.index import DayIndex
+from hypersum.store.journal import Journal
+
+log = logging.getLogger(__name__)
+
+TICK_S = 0.25
+ABORT_AFTER_S = 3.0  # An upload's id is leased, or in its nodes' reports, well within this.
+REST_FACTOR = 10  # Routine audits take at most a tenth of a large cluster's coordinator.
+LARGE_RECEIPTS = 2000  # Rebuilding so many takes the coordinator seconds of CPU.
+MAX_BACKOFF_S = 3.0
+YIELD_S = 30.0  # To a close or a backlog.
+OVERDUE_S = 300.0  # For a routine pass.
+BATCH_BLOBS, BATCH_SECTIONS, BATCH_GROUPS, BATCH_NODES = 50_000, 64, 64, 48
+GROUPS_A_TURN = 100  # With more than this waiting, each is looked at less often.
+BATCHES_A_PASS = 16  # So that a newer and more urgent audit is never far back in the queue.
+
+
+@dataclass(frozen=True)
+class _Waiting:
+    """A group that needs another audit, at the latest by `due_s`."""
+
+    due_s: float
+    beats: int
+    eager: bool  # The next comes as soon as its nodes are done, unless their last work changed nothing.
+
+
+class Janitor:
+    def __init__(
+        self, term: Term, heartbeats: Heartbeats, index: DayIndex, journal: Journal, rounds: Rounds
+    ) -> None:
+        self._term, self._state, self._heartbeats, self._index = term, term.state, heartbeats, index
+        self._journal, self._rounds, self._holdings = journal, rounds, (holdings := Holdings())
+        self._reader = CatalogReader(self._term.storage, index, holdings, rounds.is_running)
+        self.redundancy = Redundancy(term, index, holdings, self._reader)
+        rounds.runner.is_lost = self.redundancy.is_lost
+        rounds.runner.is_matrix_lost = lambda day: bool((loss := self.redundancy.loss(day)) and loss.snapshot)
+        self._auditor = Auditor(term, journal, holdings, self._reader, self.redundancy, self._needs_room)
+        self._balancer = Balancer(term, holdings, self.redundancy)
+        self._draining = Draining(term, heartbeats, self.redundancy)
+        self.drain = self._draining.drain
+        self._room = RoomMaker(term, index, journal, rounds, self._reader, self.redundancy)
+        self.wants = self._room.wants
+        self._waiting: dict[str, _Waiting] = {}
+        self._moved_at: dict[str, int] = {}  # By group, a commit by which every node knew its placement.
+        self._runs: dict[str, tuple[str, int]] = {}  # How each node was when last searched for strays.
+        self._rotation: deque[str] = deque()
+        self._litter: dict[str, Counter[str]] = {}  # By section and node.
+        self._sections_due: list[str] = []
+        self._batch_sections = 1
+        self._routine_s = self._swept_s = self._passed_s = monotonic()
+        self._epoch = self._term.commits.head.commit
+
+    def upkeep(self) -> Upkeep:
+        found = upkeep(self._state, self.redundancy.troubles)
+        unchecked = self.redundancy.unchecked()
+        if monotonic() > self._routine_s + OVERDUE_S:
+            unchecked = "no audit has ended for minutes, and the coordinator's log says why"
+        return replace(
+            found,
+            unexplained=self._term.spared.report(),
+            unchecked=unchecked,
+            kept_though_full=self._why_kept() if self._room.is_short or self._state.fullness.stopped else "",
+            uploads_stopped=self._state.fullness.stopped,
+            unfit_files=self.wants.refusals(),
+            machines_survived=self.redundancy.machines_survived(),
+        )
+
+    def _needs_room(self) -> bool:
+        return self._state.crowded or bool(self.wants.largest())
+
+    def _why_kept(self) -> str:
+        if why := self._room.why_captures_stay():
+            return why
+        days, next_matrix = self._index.days.values(), self.redundancy.next_matrix()
+        if next_matrix and not any(d.expired < d.published and self.redundancy.is_redundant(d) for d in days):
+            return f"the matrix of {next_matrix} lacks copies"
+        return ""
+
+    async def discard(self, call: api.Discard) -> None:
+        self.redundancy.owed_sections.update(self._term.spared.sections())
+        self._term.spared.discard(call.ids)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._balancer.run())
+            group.create_task(self._raise_watermark())
+            group.create_task(self._watch())
+            while True:
+                await asyncio.sleep(TICK_S)
+                busy = self._state.closing or self._term.leases.backlog
+                yielding = busy and monotonic() < self._passed_s + YIELD_S
+                if not yielding and not self._state.halted:
+                    started_s = monotonic()
+                    try:
+                        await self._pass()
+                    except Exception as error:
+                        log.warning("housekeeping failed: %s", as_error(error))
+                    self._passed_s = monotonic()
+                    # Slow surveys mean busy nodes, which also miss heartbeats and so owe more surveys.
+                    if not any(trouble.orders for trouble in self.redundancy.troubles.values()):
+                        await asyncio.sleep(min(MAX_BACKOFF_S, self._passed_s - started_s))
+
+    async def _watch(self) -> None:
+        while True:
+            rebuilt = [day for day in self._index.days.values() if day.rebuild > day.last_version]
+            large = any(day.receipts >= LARGE_RECEIPTS for day in rebuilt)
+            self._term.handle(events.CloseAwaited(self._rounds.closing, bool(rebuilt), large))
+            reports, holders = self._state.reports, self.redundancy.holders
+            new = reports.keys() - holders - self._term.disturbed_nodes
+            holders.update(node for node in new if reports[node].used_bytes)
+            if not self._state.halted:
+                self._term.capacities.note(self._term.now_s())
+            self._room.watch()
+            await asyncio.sleep(TICK_S)
+
+    async def _raise_watermark(self) -> None:
+        while True:
+            floor = self._term.commits.head.commit
+            await asyncio.sleep(ABORT_AFTER_S)
+            await self._heartbeats.reach(self._heartbeats.beats + 2)
+            self._term.handle(events.OwnersListed(floor, self._term.open_ids()))
+
+    async def _pass(self) -> None:
+        state, redundancy, started_s = self._state, self.redundancy, time.process_time()
+        await self._take_disturbances()
+        urgent, redundancy.urgent = redundancy.urgent, set()
+        routine = monotonic() > min(self._routine_s, self._swept_s + 1 if self._room.is_short else inf)
+        due = [group for group, waiting in self._waiting.items() if self._is_due(group, waiting)]
+        if not (routine or urgent or due or self._sections_due or not redundancy.is_current):
+            return
+        if routine and redundancy.has_seen_all:  # What no audit has seen named might pass for unexplained.
+            self._prune()
+        if routine and self._room.is_short and not room_estimates.is_cut_down(state):
+            redundancy.owed_groups |= redundancy.thin_groups  # Their extra copies may have expired.
+        # A day must not count as read before its audit is owed, so the reader adds to that very set.
+        watermark, owed = state.watermark, redundancy.owed_sections
+        await self._reader.catch_up(owed, retry=bool(routine or urgent or redundancy.owed_nodes))
+        owed |= self._holdings.put_journal(self._journal.refs())
+        if routine or urgent:
+            extra = await self._routine_sections() if routine else set()
+            self._sections_due = sorted({*self._sections_due, *redundancy.owed_sections, *extra, *urgent})
+        await self._audit(due, watermark)
+        for name in [name for name in redundancy.damaged_days() if name not in self._reader.unread]:
+            with suppress(HypersumError):  # Its receipts tell which lost captures it needs.
+                await self._index.ledger(name)
+        self._draining.finish()
+        self._let_go()
+        for day in [] if self._sections_due else await self._room.days_to_expire():
+            log.warning("the disks are full, so the published captures of %s go early", day.day)
+            self._expire(day)
+        if routine:
+            self._room.note_routine_pass()
+            rest_s = REST_FACTOR * (time.process_time() - started_s) if len(state.members) > 32 else 0
+            self._swept_s = monotonic() + rest_s
+            self._routine_s = monotonic() + max(state.settings.audit_every_s, rest_s)
+
+    async def _take_disturbances(self) -> None:
+        state, redundancy = self._state, self.redundancy
+        if not self._term.disturbed:
+            return
+        nodes, groups = self._term.take_disturbed()
+        if redundancy.has_begun:  # Until then, the sections' first audits will see it all.
+            # A node that joins may bring a second zone, or a third copy, to every group.
+            small = len(state.members) <= BATCH_NODES
+            # A node that only missed some heartbeats has no copies that it hadn't before.
+            runs = {n: (r.boot, state.members[n].changed) for n in nodes if (r := state.reports.get(n))}
+            changed = (node for node, run in runs.items() if self._runs.get(node) != run)
+            redundancy.owed_nodes.update(node for node in changed if state.reports[node].used_bytes)
+            self._runs |= {node: run for node, run in runs.items() if node not in state.down}
+            owed = {
+                group.id
+                for group in state.groups.values()
+                if (small and nodes) or not nodes.isdisjoint((*group.nodes, *group.leaving))
+            }
+            redundancy.owed_groups |= owed
+            redundancy.suspect_groups.update(owed if redundancy.could_lose(nodes) else ())
+        else:
+            groups |= {group.id for group in state.groups.values() if group.leaving}
+        redundancy.owed_groups |= groups
+        self._moved_at |= dict.fromkeys(groups, 2**63)
+        await self._heartbeats.reach(self._heartbeats.beats + 2)
+        self._moved_at |= dict.fromkeys(groups, self._term.commits.head.commit)
+
+    def _is_settled(self, group: str, watermark: Watermark) -> bool:
+        return watermark.oldest_open > self._moved_at.get(group, 0)
+
+    def _is_done(self, group: str) -> bool:
+        """Whether its nodes have reported, since its last audit, that they have no repairs left."""
+        trouble, waiting = self.redundancy.troubles.get(group), self._waiting.get(group)
+        if not trouble or not waiting or self._heartbeats.beats <= waiting.beats + 1:
+            return False
+        return not any(self._state.reports[node].repairs for node in trouble.busy)
+
+    def _is_due(self, group: str, waiting: _Waiting) -> bool:
+        if monotonic() > waiting.due_s:
+            return True
+        if group in self.redundancy.troubles:
+            return waiting.eager and self._is_done(group)
+        return waiting.eager and self._is_settled(group, self._state.watermark)
+
+    async def _routine_sections(self) -> set[str]:
+        """Return those where garbage may have appeared, and the next few in turn."""
+        state, commit = self._state, self._term.commits.head.commit
+        if not self._rotation:
+            # Refused uploads and deleted days leave sections that the catalog doesn't know.
+            lists = await ask_each(self._term.follower, dict.fromkeys(state.members, ListSections()))
+            self._rotation.extend({*self._holdings.sections(), *(s for some in lists.values() for s in some)})
+            if not self.redundancy.has_begun:  # So that what is unexplained is reported at once.
+                self.redundancy.owed_sections.update(self._rotation)
+        turn = [self._rotation.pop() for _ in range(min(self._batch_sections, len(self._rotation)))]
+        epochs, self._epoch = (
+            (*range(self._epoch, commit, SECTION_EPOCHS), commit),
+            state.watermark.floor or commit,
+        )
+        failing = (name for name in self._index.days if self._rounds.failure(name).reason)
+        ended, self._rounds.ended = self._rounds.ended, set()
+        return {*turn, *self._litter, *map(capture_section, epochs), *failing, *ended}
+
+    def _group_batches(self, names: list[str]) -> Iterator[list[str]]:
+        """Groups on the same nodes share one survey of them."""
+        groups, batch, nodes = self._state.groups, list[str](), set[str]()
+        for name in sorted(names, key=lambda name: sorted(groups[name].nodes) if name in groups else []):
+            own = {*groups[name].nodes, *groups[name].leaving} if name in groups else set()
+            if batch and (len(batch) == BATCH_GROUPS or len(nodes | own) > BATCH_NODES):
+                yield batch
+                batch, nodes = [], set()
+            batch.append(name)
+            nodes |= own
+        if batch:
+            yield batch
+
+    async def _audit(self, due: list[str], watermark: Watermark) -> None:
+        redundancy = self.redundancy
+        for _ in range(BATCHES_A_PASS):
+            if not (sections := self._sections_due[-self._batch_sections :]):
+                break
+            redundancy.has_begun = True
+            count, litter = await self._auditor.audit_sections(sections, watermark)
+            del self._sections_due[-len(sections) :]
+            self._litter = {name: by for name, by in self._litter.items() if name not in sections} | litter
+            self._room.litter = Counter()
+            for by_node in self._litter.values():
+                self._room.litter.update(by_node)
+            fitting = len(sections) * BATCH_BLOBS // max(1, count)
+            self._batch_sections = max(1, min(BATCH_SECTIONS, 4 * self._batch_sections, fitting))
+        redundancy.has_seen_all |= redundancy.has_begun and not self._sections_due
+        if nodes := sorted(redundancy.owed_nodes)[:BATCH_NODES]:
+            await self._auditor.find_strays(nodes)
+            redundancy.owed_nodes.difference_update(nodes)
+        batches = [*self._group_batches([*redundancy.owed_groups])]
+        batches += self._group_batches([group for group in due if group not in redundancy.owed_groups])
+        for batch in batches[:BATCHES_A_PASS]:
+            settled = {group for group in batch if self._is_settled(group, watermark)}
+            done = set(filter(self._is_done, batch))
+            troubles = await self._auditor.audit_groups(batch, settled)
+            for group in batch:
+                self._record(group, troubles.get(group), settled=group in settled, done=group in done)
+
+    def _record(self, group: str, trouble: Trouble | None, *, settled: bool, done: bool) -> None:
+        state, before = self._state, self.redundancy.troubles.get(group)
+        self.redundancy.record_group(group, trouble)
+        self._waiting.pop(group, None)
+        if trouble or (group in state.groups and state.groups[group].leaving):
+            eager = bool(trouble.orders) and not (done and trouble == before) if trouble else not settled
+            due_s = monotonic() + state.settings.audit_every_s * max(1, len(self._waiting) / GROUPS_A_TURN)
+            self._waiting[group] = _Waiting(due_s, self._heartbeats.beats, eager)
+        lost = Counter((kept.kind, kept.days) for kept in (trouble.lost if trouble else ()))
+        # With strays yet to be looked for, it may only be somewhere else.
+        for kind, days in lost if not self.redundancy.owed_nodes and not self._term.disturbed else ():
+            if kind == "journal":
+                self._journal.mend()
+            elif kind == "matrix" and self._reader.has_read(self._index.day(days[0])):
+                self._rounds.on_damage(days[0])
+
+    def _prune(self) -> None:
+        state, index = self._state, self._index
+        if self._term.may_expire:
+            now_s, settings = self._term.now_s(), self._room.settings()
+            for day in expiry.dated(index.days.values(), now_s):
+                index.put(day)
+            for day in expiry.pruned(index.days.values(), now_s, settings, self.redundancy.is_redundant):
+                index.put(day)
+                self._room.wait_afresh()
+        for name in filter(index.is_loaded, index.days):
+            day = index.day(name)
+            idle = self._term.now_s() - day.last_received_s > state.settings.keep_snapshots_s
+            needed = (
+                self._rounds.is_running(name)
+                or name in self.redundancy.damaged_days()
+                or day.published < day.receipts
+            )
+            if idle and not needed and self._reader.has_read(day):
+                index.evict(name)
+
+    def _let_go(self) -> None:
+        state, index, is_redundant = self._state, self._index, self.redundancy.is_redundant
+        if not self._term.may_expire:
+            return
+        now_s, days = self._term.now_s(), index.days.values()
+        for day in expiry.strengthened(days, is_redundant):
+            index.put(day)
+        for day in expiry.secured(days, now_s, state.settings, is_redundant):
+            index.put(day)
+        for day in expiry.expired(days, now_s - state.settings.keep_captures_s, is_redundant, now_s=now_s):
+            self._expire(day)
+
+    def _expire(self, day: Day) -> None:
+        self._index.put(day)
+        self.redundancy.hurry(day.day)
+        self._room.wait_afresh()

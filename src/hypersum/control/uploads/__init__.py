@@ -1,0 +1,1 @@
+"""When an upload may begin, and which nodes get its data."""

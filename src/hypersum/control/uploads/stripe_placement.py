@@ -1,0 +1,229 @@
+"""Where an upload's stripes go: to the nodes that will have least to do when they arrive."""
+
+import random
+from collections import Counter, deque
+from collections.abc import Callable, Collection, Iterator
+from itertools import count
+from math import inf
+from time import monotonic
+from typing import NamedTuple
+
+from hypersum.control.audit.room_estimates import least_stored, ring_reports
+from hypersum.control.state.loads import Loads
+from hypersum.control.state.speeds import STALLING, slowness
+from hypersum.control.state.term import Term
+from hypersum.control.uploads.append_placement import Lasting
+from hypersum.control.uploads.room_gate import Starts
+from hypersum.errors import Busy, DiskFull
+from hypersum.protocol.api import Member
+from hypersum.protocol.cutting import is_small
+from hypersum.protocol.messages import Place
+from hypersum.protocol.placement import COPIES, Layout
+from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
+from hypersum.protocol.uploads import COMPACTION, Lease, OpenUpload, Placement, Target
+from hypersum.protocol.volumes import spare_shares
+
+STEP_S = 0.6  # About how long a tap takes to send four pieces.
+CHOICES = 8  # Groups to compare, unless all are busy. Looking at all would cost nodes times stripes.
+# Work, in units of receiving one shard.
+Load = Callable[[Member], float]
+PIECE_WORK, CONTROL_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 0.5, 10.0, 100.0
+SLOW = 2.5  # Times the median. A sender that finds such a node idle still passes it over.
+
+
+_Rank = tuple[bool, float, float]  # Whether it is avoided, its load, and a draw.
+
+
+class _Choice(NamedTuple):
+    """The least is best."""
+
+    avoided: int
+    doubled: int  # Copies that share a machine, although the cluster has enough.
+    copied: bool
+    work: float
+    draw: float  # Idle groups must all get their share, or a few slots grow too large to even out.
+    chosen: list[str]
+    usable: list[str]
+    members: dict[str, Member]
+
+
+class Slots:
+    def __init__(self, term: Term) -> None:
+        self._term, self._state = term, term.state
+        self._loads, self._step = Loads(), 0
+        self._slowness, self._timed_s = dict[str, float](), -inf
+        self._starts, self._room = Starts(), 0
+        self.lasting = Lasting(term.state)
+        self._missed, self._absent_zones = (0, 0, 0, 0, 0), frozenset[str]()
+        self._layout: Layout | None = None
+        self._turns: deque[dict[str, Member]] = deque()
+        self._targets: dict[str, Target] = {}  # By slot.
+        self._standings: dict[str, tuple[float, float] | None] = {}  # They last for a step at most.
+
+    def lease(self, call: Place) -> Lease:
+        state, request, upload = self._state, call.request, call.upload
+        placements = self._place_runs(request)
+        if not upload and request.tap != COMPACTION and not state.halted and not is_small(request.size):
+            self._starts.admit(int(least_stored(state, request.size)), self._room, monotonic())
+        lapsed = request.resumed and upload not in self._term.leases  # Or it is from another catalog.
+        if not upload or request.nonce or lapsed or state.watermark.is_aborted(upload):
+            self._term.leases.end(upload)
+            upload = self._term.leases.begin(request)
+        self._term.leases.renew(upload, request)
+        # One missed heartbeat is enough where the sender has missed the node too.
+        down = state.down | (state.quiet & request.doubted) if request.wary else ()
+        return Lease(upload, placements, frozenset(down), absent_zones=self._absent_zones)
+
+    def _place_runs(self, request: OpenUpload) -> tuple[tuple[Placement, ...], ...]:
+        step = self._prepare()
+        if request.runs == (1,) and not request.avoid | request.doubted:
+            return ((self._place_small(request.tap, step),),)
+        runs = zip(request.runs, count(step))
+        place = self._place_compaction if request.tap == COMPACTION else self._place
+        return tuple(tuple(place(pieces, due, request.avoid)) for pieces, due in runs)
+
+    def _place_small(self, tap: str, step: int) -> Placement:
+        return self.lasting.place(
+            tap,
+            lambda member: self._is_usable(member) and member.id not in self._state.quiet,
+            lambda: next(self._place(1, step, (), self._lasting_load)),
+        )
+
+    def _place_compaction(self, pieces: int, step: int, avoid: Collection[str]) -> Iterator[Placement]:
+        for placement in self._place(pieces, step, avoid, self._lasting_load):
+            self.lasting.note(placement)
+            yield placement
+
+    def _lasting_load(self, member: Member) -> float:
+        return self.lasting.load(member) + (member.id in self._state.quiet)
+
+    def reserve(self, avoid: Collection[str]) -> str:
+        """Return the address of a node that can act as a file's sender."""
+        step, layout = self._prepare(), self._state.layout
+        avoided = {member.id for member in layout.ring if member.address in avoid} if avoid else ()
+        slot = self._choose(1, step, avoided).chosen[0]
+        member = layout.members[layout.homes[slot]]
+        self._add_work(member, step, RELAY_WORK)
+        return member.address
+
+    def _prepare(self) -> int:
+        state, step = self._state, int(monotonic() / STEP_S)
+        if (layout := state.layout) is not self._layout:
+            groups = random.sample(list(layout.groups), len(layout.groups))  # Neighbours share their nodes.
+            self._layout, self._turns = layout, deque(map(layout.slots, groups))
+            self._targets, self._standings = {}, {}
+            self.lasting.forget()
+        missed = len(state.down), len(state.quiet), len(state.full), len(state.reports), step
+        if self._missed != missed:
+            self._standings.clear()
+            self._missed, self._absent_zones = missed, _absent_zones(layout, state.down | state.quiet)
+        if monotonic() - self._timed_s > STEP_S:
+            self._slowness, self._timed_s = slowness(state.reports), monotonic()
+            self._loads.forget_before(step)
+            self._room = int(sum(spare_shares(ring_reports(state)).values()))
+        self._step = step
+        return step
+
+    def _add_work(self, member: Member, step: int, work: float, is_shard: bool = False) -> None:
+        self._loads.add(member.id, step, work / member.cores, is_shard=is_shard)
+
+    def _uploads(self, member: Member) -> float:
+        return len(self._state.reports[member.id].uploads) / member.cores
+
+    def _standing(self, member: Member) -> tuple[float, float] | None:
+        """Return the work that a usable node has besides what is planned, and how slow it is."""
+        if not self._is_usable(member):
+            return None
+        slowness = self._slowness.get(member.id, 1)
+        suspect = member.id in self._state.quiet or slowness > STALLING
+        overdue = self._loads.overdue(member.id, self._state.reports[member.id], self._step)
+        busy = max(overdue, self._uploads(member)) + member.control * CONTROL_WORK + suspect * SUSPECT_WORK
+        # A whole file waits for each piece's walk, so slow machines are better given the parity.
+        return busy + PIECE_WORK, slowness
+
+    def _ranks(self, slots: dict[str, Member], step: int, avoid: Collection[str]) -> dict[str, _Rank]:
+        ranks, standings, planned = {}, self._standings, self._loads.planned(step)
+        for slot, member in slots.items():
+            if (node := member.id) not in standings:
+                standings[node] = self._standing(member)
+            if standing := standings[node]:
+                ranks[slot] = (
+                    node in avoid,
+                    (planned.get(node, 0) + standing[0]) * standing[1],
+                    random.random(),
+                )
+        return ranks
+
+    def _is_usable(self, member: Member) -> bool:
+        state = self._state
+        absent = member.state != "in" or member.id in state.down or member.id not in state.reports
+        return not absent and member.id not in state.full and member.zone not in self._absent_zones
+
+    def _choose(self, pieces: int, step: int, avoid: Collection[str], load: Load | None = None) -> _Choice:
+        state, layout, choices = self._state, self._state.layout, list[_Choice]()
+        # Even before the others have joined, the control nodes say how large the cluster is at least.
+        copies = max(layout.copies, min(COPIES, self._term.follower.control_count))
+        may_code = pieces == DATA_SHARDS and state.settings.data_stripes > 1
+        shapes = [(SHARDS, True)] * may_code + [(copies, False)]
+        wanted = 2 if self._term.leases.backlog else CHOICES
+        apart = min(copies, len(layout.machines))
+        for turn in range(len(self._turns)):
+            self._turns.rotate(-1)
+            ranks = self._ranks(self._turns[-1], step, avoid)
+            if load:
+                ranks = {s: (rank[0], load(self._turns[-1][s]), rank[2]) for s, rank in ranks.items()}
+            usable = sorted(ranks, key=ranks.__getitem__)
+            for shards, striped in shapes:
+                # Copies had better share a machine than go to nodes that the sender can't reach.
+                reached = [slot for slot in usable if not ranks[slot][0]] if avoid else []
+                chosen = layout.choose(reached, shards, striped=striped) if reached else None
+                chosen = chosen or layout.choose(usable, shards, striped=striped)
+                if not chosen and striped and self._absent_zones:
+                    chosen = layout.choose(usable, shards, striped=True, crowded=True)
+                if chosen:
+                    avoided, work, _ = map(sum, zip(*map(ranks.__getitem__, chosen), strict=True))
+                    doubled = max(0, apart - len({self._turns[-1][slot].machine for slot in chosen}))
+                    rank = avoided, doubled, not striped, work / shards, random.random()
+                    choices.append(_Choice(*rank, chosen, usable, self._turns[-1]))
+                    if not avoided:
+                        break
+            if turn + 1 >= wanted and choices:
+                best = min(choices)
+                if not (best.avoided or best.doubled) or turn > 4 * CHOICES:
+                    break
+        if choices:
+            return min(choices)
+        if state.full:
+            raise DiskFull("too many disks are full: add nodes, or free space with `hypersum delete`")
+        raise Busy(f"too few nodes are up for {copies} copies across zones: see `hypersum health`")
+
+    def _place(
+        self, pieces: int, step: int, avoid: Collection[str], load: Load | None = None
+    ) -> Iterator[Placement]:
+        choice, layout = self._choose(pieces, step, avoid, load), self._state.layout
+        members = choice.members
+        held, chosen = 1 if choice.copied else pieces, choice.chosen
+        for index, slot in enumerate(chosen):
+            self._add_work(members[slot], step, PIECE_WORK if index < held else 1, not choice.copied)
+        # Each spare has a machine of its own, so a sender can take any without thinking of machines.
+        spares, machines = [], {layout.machine_of(members[slot].id) for slot in chosen}
+        for slot in choice.usable:
+            if (machine := layout.machine_of(members[slot].id)) not in machines:
+                spares.append(slot)
+                machines.add(machine)
+        limit = layout.zone_limit(len(chosen), striped=not choice.copied)
+        for slot, member in members.items():
+            slow = self._slowness.get(member.id, 1) > SLOW
+            if slot not in self._targets or self._targets[slot].slow != slow:
+                self._targets[slot] = Target(slot, member.id, member.endpoint, member.zone, slow)
+        targets, others = (tuple(map(self._targets.__getitem__, some)) for some in (chosen, spares))
+        yield Placement(held, targets, others, limit)
+        for _ in range(pieces - held):
+            yield from self._place(1, step, avoid)
+
+
+def _absent_zones(layout: Layout, missed: Collection[str]) -> frozenset[str]:
+    """Return the zone whose nodes have all missed a heartbeat, seconds before they are called down."""
+    heard = {member.zone for member in layout.ring if member.id not in missed}
+    sizes = Counter(member.zone for member in layout.ring)
+    return frozenset(zone for zone in sizes.keys() - heard if sizes[zone] >= COPIES and len(heard) > 1)
