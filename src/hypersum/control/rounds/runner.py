@@ -198,7 +198,7 @@ class Runner:
         if state.halted:
             raise Unavailable(state.halted)
         # The nodes of a snapshot that couldn't be read may be back, and it may be all that has a capture.
-        if (newest := index.day(name).newest) and not self.is_matrix_lost(name):
+        if failure.salvage and (newest := index.day(name).newest) and not self.is_matrix_lost(name):
             dropped = set(contents.left_out).difference(newest.left_out)
             keys = {ledger.receipts[n - 1].segment.key for n in dropped if n <= newest.cutoff}
             if keys.intersection(failure.salvage or ()):
