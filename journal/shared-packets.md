@@ -90,7 +90,6 @@ Comparing all the content where the captured lengths agree was not built: it wou
 
 These still count twice:
 
-- A filter of several threads' merged files, since each thread has too small a share of it. That is likely wherever such a filter is saved into a spool. It needs the upload judged against a tap's files together, which can't help if the filter comes first.
 - Up to 2 s that two writers both captured at a restart: 60 packets of 30,000 for one second.
 - If a narrow filter comes first, its packets in a rotation that it only touches. The rotations that it mostly covers are refused.
 - A part of a file that two listed taps both sent, if it comes from the one that wasn't credited. That is unlikely, since their clocks must agree to the microsecond.
@@ -101,3 +100,21 @@ These sound files are still refused, and stay on their taps:
 - A file some 20 times smaller or larger than one of its time that has expired, or that was removed after a `build`. That is likely for those who build tap by tap and delete as they go.
 - A late file of a listed tap whose twin on the same link has been retired.
 - Threads dealt identical frames in the same microsecond, or each rare frame once within one second. The bytes are a copy's.
+
+## A copy that is spread over several files
+
+A filter of 16 threads' merged files has a sixteenth of its packets in each, so no pair came near three quarters, and it counted twice with status 0.
+
+| Design | Verdict |
+| --- | --- |
+| Refuse for any one packet in common | Not built. Two interfaces that stamp one packet in 10,000 with the same microsecond would have 0.6% of their files refused (computed), and each refusal holds a sign-off. Threads that are dealt a mirror's duplicates in turn would have all refused |
+| Compare an upload with the union of the files of its time | It misses a filter that comes first, and a small file usually does when a folder is sent |
+| **Follow each capture's 16 lowest marks, its tracers, through all files of its time** | Chosen (`plan/scattered.py`) |
+
+A receipt records the tracers that it showed to be there twice, which for ordinary files is none. The upload that would complete some capture's set is refused. Only a capture with a first match is read for, and one whose lowest mark is just beyond another's sample.
+
+**No rule can refuse earlier.** After the filter and one thread's file, the day has two files with a sixteenth in common. That is byte for byte what two threads behind a mirror write, and those must need no option.
+So if the filter comes first, the threads before the refused one have counted its packets again. The refusal says that, names the filter, and holds the sign-off, and `build` publishes nothing.
+
+**A converted copy that goes on with other packets** had too little in common too. The share is now also taken over each beginning of the rare packets, with ten matches, or one if the two files have the same first 100 packets.
+The first try took all marks, and failed: one second's burst of a single unaddressed frame had 14 of the 64, and such a frame can't be matched once its time has changed. The random histories of copies no longer leave any case out.

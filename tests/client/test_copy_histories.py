@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import pytest
 
-from hypersum.capture.census import COUNTING_RULE, SHARED_START, TRUSTING_RULE
+from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
 from hypersum.errors import ChainEnded, Refused
 from hypersum.periods import start_s
 from tests.build.test_copies import NG
@@ -20,7 +20,6 @@ from tests.client.copies import DAYS, UNTIMED_DAY, edited, with_days
 pytestmark = pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
 
 COUNT, GREETINGS, FORK = 400, 5, 250
-SHARE = 3 / 4
 SEEDS = 15  # For each kind of tap.
 LENGTHS = 60, 120, 200, 300, COUNT
 FRAMES = [p.frame for p in wire.traffic(4 * COUNT) if p.pair[0] != "unaddressed"]
@@ -60,22 +59,6 @@ class File(NamedTuple):
         second = 0 if n in self.tap.unset else start_s(DAYS[1]) - 1 + 7200 * self.boot
         ticks = self.tap.first_tick + n * (per_s // 181 + 37 * self.boot)
         return NG.packet(second * per_s + ticks, self.frame(n))
-
-    def has_too_little_of(self, other):
-        """Whether a fork in another form is within a stated limit, and counts twice.
-
-        It is so if they have under three quarters in common, leaving out a beginning that counts once.
-        """
-        changed = [0] if self.tap.bits else [*self.tap.untimed, *self.tap.impossible]
-        if (
-            not changed
-            or self.boot != other.boot
-            or {self.fork, other.fork} != {FORK, COUNT}
-            or self.forms == other.forms
-        ):
-            return False
-        shared = changed[0] if changed[0] >= SHARED_START else 0
-        return FORK - shared < SHARE * (min(self.end, other.end) - shared)
 
     def may_repeat(self, other):
         """Whether it is another form of the other's packets, or has their headers and times after a fork."""
@@ -145,8 +128,6 @@ async def history(days, tap, rng, story):
             parent = parent if parent and parent.packets < COUNT else None
             first = parent.packets if parent else 0
             story.append(("append", end := min(COUNT, max(first, 100) + rng.choice([10, 90]))))
-            if any(map(File(tap, end).has_too_little_of, sent)):
-                continue
             boots.add(0)
             try:
                 parent = await days.send(data_of(File(tap, end), first), parent)
@@ -166,8 +147,6 @@ async def history(days, tap, rng, story):
             file = file._replace(fork=FORK) if not boot and rng.random() < 0.15 else file
             # Release 0.5.0 took no sample, so a deletion leaves nothing of its packets in the deleted day.
             is_old = not (step or tap.impossible) and rng.random() < 0.3
-            if any(map(file.has_too_little_of, sent)):
-                continue
             has_copy |= bool(file.forms) and not boot
             story.append((*file[1:], is_old))
             story.append(refusal := await refusal_of(days, file, TRUSTING_RULE if is_old else COUNTING_RULE))

@@ -147,6 +147,42 @@ def dealt(packets):
     return [packets[thread::16] for thread in range(16)]
 
 
+@pytest.mark.parametrize("every", [1, 7, 101, 701, 2001, 9001])
+@pytest.mark.parametrize("place", [0, 5, 32])
+def test_a_filter_of_merged_threads_never_passes_beside_them(place, every):
+    async def scenario(days):
+        rotations = [link(16_000, start_us=NOON_US + n * 120 * 10**6) for n in range(2)]
+        files = [own for packets in rotations for own in dealt(packets)]
+        files.insert(place, merged(*rotations)[20::every])
+        for index, packets in enumerate(files):
+            try:
+                await days.send(wire.pcap(packets))
+            except Refused as refusal:
+                assert "shares packets" in str(refusal) and "--separate" in str(refusal)
+                assert index == place or f"a/{place + 1}-0 " in str(refusal)
+                assert days.total == sum(map(len, files[:index]))
+                return
+            if index == place + 3:
+                await days.commits.flush()
+                await days.take_over()
+        pytest.fail("every file was counted")
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("common", [3000, 6000])
+def test_a_converted_beginning_is_refused_whatever_follows_it(common, order):
+    async def scenario(days):
+        changed = COPIES["a microsecond later"]()[:common] + link(seed=1)[common:]
+        first, second = [link(), changed][::order]
+        await days.send(wire.pcap(first))
+        with pytest.raises(Refused, match="shares packets"):
+            await days.send(wire.pcap(second))
+
+    with_days(scenario)
+
+
 def at_random(frames, count=16_000, span_s=20):
     rng = random.Random(0)
     times = sorted(rng.sample(range(NOON_US, NOON_US + span_s * 10**6), count))

@@ -16,6 +16,7 @@ from hypersum.periods import DAY_S, day_of
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
+from hypersum.plan.scattered import Lookup, Sighting, Tracing
 from hypersum.plan.sharing import Search, searches
 from hypersum.plan.stored import Piece
 
@@ -33,6 +34,7 @@ class Offer(Struct, frozen=True):
     restored: bool = False  # It was acknowledged once, so what has become of its other days is no matter.
     separate: bool = False  # Its sender says that any packets which it shares with others were seen twice.
     distinct: frozenset[str] = frozenset()  # The keys of those that a search has shown to have other packets.
+    sightings: tuple[Sighting, ...] = ()
 
     @property
     def chain_days(self) -> list[str]:
@@ -50,6 +52,7 @@ class Verdict(Struct, frozen=True):
     recounts: tuple[tuple[int, int], ...] = ()  # Count these pieces with these skips.
     wants_old_head: bool = False
     searches: tuple[Search, ...] = ()  # Read whether it shares packets with these.
+    lookups: tuple[Lookup, ...] = ()
 
 
 class Decision(Struct, frozen=True):
@@ -191,13 +194,34 @@ def _others(segment: Segment, name: str, around: Around) -> Iterator[tuple[Day, 
             yield day, ledger, [at for at in ledger.crossing if name in ledger.receipts[at].other_days]
 
 
+def _other_observers(tap: str, listed_taps: Collection[str]) -> set[str]:
+    """To list two taps is the operator's word that they are two observers."""
+    return set(listed_taps) - {tap} if tap in listed_taps else set()
+
+
+def _lookups(
+    tracing: Tracing, new: Receipt, day: Day, ledger: Ledger, listed_taps: Collection[str]
+) -> Iterator[Lookup]:
+    """Yield the readings of kept captures that a tracing needs. Raises Refused as that does."""
+
+    def beside_of(one: Receipt) -> list[Receipt]:
+        indexes = ledger.at_same_time(one.segment, _other_observers(one.tap, listed_taps))
+        return [
+            other for at in indexes if not one.segment.begins_like((other := ledger.receipts[at]).segment)
+        ]
+
+    for lookup in tracing.lookups(beside, beside_of) if (beside := beside_of(new)) else ():
+        index = ledger.index_of(lookup.holder.key)
+        if index is None or _as_kept(day, ledger, index).is_readable:
+            yield lookup
+
+
 def _searches(
     offer: Offer, name: str, new: Receipt, around: Around, listed_taps: Collection[str]
 ) -> Iterator[Search]:
     """Yield what must be read before a day adds a receipt. Raises Refused if it would count packets again."""
     own, shared = new.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
-    # To list two taps is the operator's word that they are two observers.
-    observers = set(listed_taps) - {own.tap} if own.tap in listed_taps else set()
+    observers = _other_observers(own.tap, listed_taps)
     here = *around[name], around[name][1].at_same_time(own, observers)
     for day, ledger, indexes in here, *_others(own, name, around):
         for index in indexes:
@@ -271,13 +295,16 @@ def judge(
         if first > own.first or own.old:  # Otherwise it adds all, and its pieces stay packed.
             receipt = receipt.adding(first, _counted(own, first, recounts))
         added.append(receipts.setdefault(name, replace(receipt, overlaps=ledger.overlaps(receipt))))
-    to_search = list[Search]()
+    to_search, lookups = list[Search](), list[Lookup]()
     if not (unseen or recounts or offer.separate or offer.restored):
         for name, receipt in receipts.items():
             to_search += _searches(offer, name, receipt, around, listed_taps)
-    if unseen or equals or recounts or to_search:
-        relatives, jobs = _best_kept(unseen), tuple(sorted(recounts))
-        return Decision(Verdict(None, relatives, tuple(equals.values()), jobs, searches=tuple(to_search)))
+            tracing = Tracing(receipt, ledgers[name].repeats, offer.sightings)
+            lookups += _lookups(tracing, receipt, *around[name], listed_taps)
+            receipts[name] = replace(receipt, repeats=tracing.repeats)
+    if unseen or equals or recounts or to_search or lookups:
+        verdict = Verdict(None, _best_kept(unseen), tuple(equals.values()), tuple(sorted(recounts)))
+        return Decision(replace(verdict, searches=tuple(to_search), lookups=tuple(lookups)))
     if not offer.restored:
         _require_same_dating(offer, receipts, around)
     overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)

@@ -38,6 +38,7 @@ class Ledger:
         self.olds: list[int] = []  # The indexes of those that have only the digest of format 1.
         self.crossing: list[int] = []  # The indexes of those that have packets in other days too.
         self.chains: set[bytes] = set()  # The heads of captures whose appends may yet be compacted.
+        self.repeats: dict[str, set[int]] = {}  # Those of all the receipts, by capture: see `scattered.py`.
         self._indexes: dict[str, int] = {}
         self._families: dict[bytes, list[int]] = defaultdict(list)
         # By hour and tap: the last second, the first second and the index of each receipt, in order.
@@ -64,6 +65,8 @@ class Ledger:
             self.olds.append(index)
         if receipt.other_days:
             self.crossing.append(index)
+        for sought, numbers in receipt.repeats:
+            self.repeats.setdefault(sought, set()).update(numbers)
         for fact in segment.comparisons:
             if fact.shared and fact.other != key:
                 self._shared.setdefault(key, {})[fact.other] = fact.shared

@@ -179,6 +179,9 @@ class Recount(Struct, frozen=True, gc=False):
     skip: int = 0
 
 
+Repeats = tuple[tuple[str, tuple[int, ...]], ...]  # Captures' keys, each with the indexes of some packets.
+
+
 class Receipt(Struct, frozen=True, gc=False):
     """A segment in one day, and what that day adds of it. A snapshot's own list has the last word."""
 
@@ -191,6 +194,7 @@ class Receipt(Struct, frozen=True, gc=False):
     overlaps: tuple[str, ...] = ()  # The tap's earlier files that cover the same time with other packets.
     compacts_from: int = 0  # It stands for the receipts of its capture from this number up to its own.
     resent: bool = False  # Its bytes are those of a later upload, which added nothing.
+    repeats: Repeats = ()  # The marked packets that it showed to be in two of the day's captures.
 
     @property
     def id(self) -> str:

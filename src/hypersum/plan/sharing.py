@@ -1,6 +1,7 @@
 """Whether an upload repeats packets of a receipt, other than in a beginning that they share.
 
-    Two captures share packets if, in the time that both cover, the other has three quarters of one's.
+    Two captures share packets if, in the time that both cover, the other has three quarters of one's,
+    or of a beginning of those that don't repeat.
 
 So it is with any part, merge, filtered copy or conversion, and not with two threads or two links, even if
 those have some frames in common. Their samples nearly always decide. What they leave open is a `Search`,
@@ -9,7 +10,7 @@ for which a node reads the captures. See journal/shared-packets.md.
 
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
-from itertools import groupby
+from itertools import accumulate, groupby
 
 from msgspec import Struct
 
@@ -22,6 +23,7 @@ from hypersum.plan.receipt import Receipt, Segment
 
 SHARE = 3 / 4
 ENOUGH_MARKS = 8  # Fewer may agree by chance.
+BEGINNING_MARKS = 10  # A beginning needs more, since any of its lengths may agree by chance.
 MIRRORED = 2  # A mirror may give a packet so many times in a row.
 SEPARATE = "If they are separate observations, give --separate"
 
@@ -36,6 +38,7 @@ class Search(Struct, frozen=True):
     own_first: int  # In each of the two, the packets before this index are accounted for.
     other_first: int
     least: int  # Fewer packets than this show nothing.
+    least_beginning: int  # The same, if only the first of them are in the other.
 
 
 class MayRepeat(Refused):
@@ -84,16 +87,29 @@ def are_found(search: Search, probes: Sequence[Mark], own: Sequence[Mark], found
     def is_there(probe: Mark) -> bool:
         return probe.order in orders and any(map(probe.is_same_as, found))
 
-    def is_moved(probe: Mark) -> bool:
-        ours = [mark for mark in own if mark.content == probe.content]
-        close = sum(abs(mark.number - probe.number) < SHARED_START for mark in ours)
-        if not probe.content or close > MIRRORED or any(mark.rank != probe.rank for mark in ours):
-            return False
-        theirs = [mark.number for mark in found if (mark.rank, mark.content) == (probe.rank, probe.content)]
-        return len(ours) == len(theirs) == 1 or probe.number in theirs
+    def alike(probe: Mark) -> list[Mark]:
+        return [mark for mark in own if mark.content == probe.content]
 
-    same = sum(is_there(probe) or (len(probes) >= ENOUGH_MARKS and is_moved(probe)) for probe in probes)
-    return len(probes) >= search.least and same >= SHARE * len(probes)
+    def is_rare(probe: Mark) -> bool:
+        close = sum(abs(mark.number - probe.number) < SHARED_START for mark in alike(probe))
+        return bool(probe.content) and close <= MIRRORED and all(m.rank == probe.rank for m in alike(probe))
+
+    def is_moved(probe: Mark) -> bool:
+        theirs = [mark.number for mark in found if (mark.rank, mark.content) == (probe.rank, probe.content)]
+        return (
+            bool(theirs)
+            and is_rare(probe)
+            and (len(alike(probe)) == len(theirs) == 1 or probe.number in theirs)
+        )
+
+    same = {probe for probe in probes if is_there(probe) or (len(probes) >= ENOUGH_MARKS and is_moved(probe))}
+    if len(probes) >= search.least and len(same) >= SHARE * len(probes):
+        return True
+    if len(same) < search.least_beginning:
+        return False
+    rare = sorted(filter(is_rare, probes), key=lambda probe: probe.number)
+    totals = enumerate(accumulate(int(probe in same) for probe in rare), 1)
+    return any(so_far >= max(search.least_beginning, SHARE * count) for count, so_far in totals)
 
 
 @lru_cache(4)  # An upload may meet hundreds of receipts.
@@ -102,7 +118,7 @@ def _ranks_and_seconds(marks: bytes) -> tuple[set[int], set[tuple[int, int]]]:
     return {rank for rank, _ in pairs}, pairs
 
 
-def _share_ranks(ours: bytes, theirs: bytes) -> bool:
+def share_ranks(ours: bytes, theirs: bytes) -> bool:
     """Whether two samples mark one header in one second. Low ranks alone are often equal by chance."""
     ranks, pairs = _ranks_and_seconds(ours)
     if ranks.isdisjoint(memoryview(theirs).cast("I")[:: MARK.size // 4]):
@@ -121,12 +137,12 @@ def _comparable(inner: Sample, outer: Sample, first_us: int, last_us: int) -> It
             yield Mark(*fields)
 
 
-def _decided(search: Search, ours: Sample, theirs: Sample, *, share_ranks: bool) -> bool | None:
+def _decided(search: Search, ours: Sample, theirs: Sample, *, is_alike: bool) -> bool | None:
     """Return the answer to a search, or None if the samples don't give it."""
     inner, outer = (ours, theirs) if search.is_of_upload else (theirs, ours)
     comparable = _comparable(inner, outer, search.first_us, search.last_us)
     is_exact = inner.is_complete and outer.is_complete
-    if not share_ranks:
+    if not is_alike:
         return False if is_exact or any(comparable) else None
     inner_first, outer_first = (search.own_first, search.other_first)[:: 1 if search.is_of_upload else -1]
     probes = [mark for mark in comparable if mark.number >= inner_first]
@@ -183,18 +199,22 @@ def searches(new: Receipt, earlier: Receipt, shared: int) -> list[Search]:
     if own_first >= own.end or other_first >= other.end or is_same_file:
         return []
     least = ENOUGH_MARKS if is_brief else 1
-    both = [Search(other, side, first_us, last_us, own_first, other_first, least) for side in (True, False)]
+    least_beginning = 1 if shared >= SHARED_START else BEGINNING_MARKS  # They are known to have one source.
+    both = [
+        Search(other, side, first_us, last_us, own_first, other_first, least, least_beginning)
+        for side in (True, False)
+    ]
     ours, theirs = own.census.sample, other.census.sample
     if not (ours and theirs) or ours.marks is None or theirs.marks is None:
         return [] if is_brief else both
-    share_ranks = _share_ranks(ours.marks, theirs.marks)
-    if is_brief and not share_ranks:
+    is_alike = share_ranks(ours.marks, theirs.marks)
+    if is_brief and not is_alike:
         return []
-    answers = [_decided(search, ours, theirs, share_ranks=share_ranks) for search in both]
+    answers = [_decided(search, ours, theirs, is_alike=is_alike) for search in both]
     if any(answers):
         raise refusal(other)
     # Without a sign, a short overlap is worth a reading only within one tap, where a writer was restarted.
-    is_suspect = share_ranks or (own.tap == other.tap and answers == [None, None])
+    is_suspect = is_alike or (own.tap == other.tap and answers == [None, None])
     # The longer may be a filter of a merge. If it isn't sparser, the search for the shorter one shows that.
     may_be_filter = (any(is_mostly_common) and _is_sparser(*pair) for pair in ((own, other), (other, own)))
     open_ = zip(both, answers, is_mostly_common, may_be_filter, strict=True)

@@ -8,10 +8,11 @@ from hypersum.capture.old_digest import read_head
 from hypersum.errors import Refused, Unavailable
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import Ack, Segment
+from hypersum.plan.scattered import Sighting
 from hypersum.plan.stored import CAPTURES
 from hypersum.work.comparing import compare
 from hypersum.work.pieces import Pieces, Recount
-from hypersum.work.searching import require_distinct
+from hypersum.work.searching import look_up, require_distinct
 from hypersum.work.site import all_of
 
 
@@ -34,8 +35,11 @@ async def admit(
         raise Refused(f"offset 0: it is {segment.census.misread_form}")
     whole, old_head, distinct = dict[str, bool](), None, frozenset[str]()
     unreadable: object = None
+    seen: tuple[Sighting, ...] = ()
     lost = Unavailable("the upload has lost some of its pieces: send it again")
-    while not (verdict := await offer(Offer(segment, whole, old_head, restored, separate, distinct))).ack:
+    while not (
+        verdict := await offer(Offer(segment, whole, old_head, restored, separate, distinct, seen))
+    ).ack:
         if verdict.wants_old_head:
             old_head = await pieces.read(segment, read_head)
         found = await all_of(map(pieces.is_whole, verdict.equals))
@@ -45,7 +49,8 @@ async def admit(
             raise lost
         try:
             facts = await compare(pieces, segment, verdict.relatives, separate=separate)
-            await require_distinct(pieces, segment, verdict.searches)
+            seen += tuple(await require_distinct(pieces, segment, verdict.searches))
+            seen += tuple(await look_up(pieces, verdict.lookups))
         except Refused as error:
             # A relative's bytes also go when a re-send replaces them, it is compacted, or its day is deleted.
             if not error.__cause__ or (verdict.relatives, verdict.searches) == unreadable:

@@ -2,10 +2,12 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
 
 from hypersum.capture.sample import SAMPLE_MARKS, US, Mark, Query, packed_marks, read_marks
 from hypersum.errors import NotFound, Refused
 from hypersum.plan.receipt import Segment
+from hypersum.plan.scattered import Lookup, Sighting
 from hypersum.plan.sharing import ENOUGH_MARKS, Search, are_found, refusal, times_us, uncomparable
 from hypersum.work.pieces import Pieces
 from hypersum.work.site import all_of
@@ -13,8 +15,12 @@ from hypersum.work.site import all_of
 SCOUTS = 2  # The earliest probes go first. A copy has them, and anything else is read only that far.
 
 
-async def require_distinct(pieces: Pieces, segment: Segment, searches: Sequence[Search]) -> None:
-    """Raises Refused if the upload shares packets with one of the others, or that one can't be read."""
+async def require_distinct(pieces: Pieces, segment: Segment, searches: Sequence[Search]) -> list[Sighting]:
+    """Return the packets that the searches found in common, which were too few to show a copy.
+
+    Raises Refused if the upload shares packets with one of the others, or that one can't be read.
+    """
+    sightings = []
     probed = [(search, await _probes(pieces, segment, search)) for search in searches]
     # A whole file may meet hundreds of appends, and is read once for all their scouts.
     scouts = defaultdict[str, list[Mark]](list)
@@ -29,6 +35,31 @@ async def require_distinct(pieces: Pieces, segment: Segment, searches: Sequence[
             found = [mark for mark in await _find(pieces, segment, search, probes) if mark.number >= first]
             if are_found(search, probes, probes, found):
                 raise refusal(search.other)
+            sought, holder = (segment, search.other)[:: 1 if search.is_of_upload else -1]
+            sightings.append(_sighting(sought.key, holder, probes, found))
+    return sightings
+
+
+async def look_up(pieces: Pieces, lookups: Sequence[Lookup]) -> list[Sighting]:
+    """Read each capture once for all the tracers that are sought in it. One that has gone has none."""
+    found: dict[str, list[Mark]] = {}
+    for key, holder in {one.holder.key: one.holder for one in lookups}.items():
+        tracers = [mark for one in lookups if one.holder.key == key for mark in read_marks(one.tracers)]
+        (query, indexes), found[key] = _query(holder, tracers), []
+        with suppress(NotFound, Refused):
+            found[key] += read_marks(
+                b"".join(await all_of(pieces.search(holder, at, query) for at in indexes))
+            )
+    sightings = []
+    for one in lookups:
+        added = [mark for mark in found[one.holder.key] if mark.number >= one.first]
+        sightings.append(_sighting(one.sought, one.holder, list(read_marks(one.tracers)), added))
+    return sightings
+
+
+def _sighting(sought: str, holder: Segment, probes: Sequence[Mark], found: Sequence[Mark]) -> Sighting:
+    there = tuple(probe.number for probe in probes if any(map(probe.is_same_as, found)))
+    return Sighting(sought, holder.key, tuple(probe.number for probe in probes), there)
 
 
 async def _probes(pieces: Pieces, segment: Segment, search: Search) -> list[Mark]:
@@ -49,13 +80,19 @@ async def _probes(pieces: Pieces, segment: Segment, search: Search) -> list[Mark
 
 async def _find(pieces: Pieces, segment: Segment, search: Search, probes: Sequence[Mark]) -> list[Mark]:
     """Return the packets like these of the capture in which they are sought."""
-    outer, seconds = search.other if search.is_of_upload else segment, {mark.time_us // US for mark in probes}
+    outer = search.other if search.is_of_upload else segment
     if not probes:
         return []
-    query = Query(min(seconds) * US, (max(seconds) + 1) * US - 1, probes=packed_marks(probes))
-    indexes = {index for at in seconds for index in _pieces_within(outer, at * US, (at + 1) * US - 1)}
-    found = await all_of(_read(pieces, outer, index, query, search.other) for index in sorted(indexes))
+    query, indexes = _query(outer, probes)
+    found = await all_of(_read(pieces, outer, index, query, search.other) for index in indexes)
     return [mark for marks in found for mark in marks]
+
+
+def _query(segment: Segment, probes: Sequence[Mark]) -> tuple[Query, list[int]]:
+    """Return the query for packets like these, and the indexes of the pieces that may have them."""
+    seconds = {mark.time_us // US for mark in probes}
+    indexes = {index for at in seconds for index in _pieces_within(segment, at * US, (at + 1) * US - 1)}
+    return Query(min(seconds) * US, (max(seconds) + 1) * US - 1, probes=packed_marks(probes)), sorted(indexes)
 
 
 def _pieces_within(segment: Segment, first_us: int, last_us: int) -> list[int]:
