@@ -27,6 +27,18 @@ def client(cluster, monkeypatch):
         yield client
 
 
+@pytest.mark.parametrize("removes", [False, True])
+def test_send_imports_no_large_library(client, day, tmp_path, removes):
+    """Its start-up is part of every close, and NumPy alone would add half to it."""
+    path = write(tmp_path / "east/a.pcap", Traffic(day).pcap())
+    options = ["--done", day, *["--remove-sent"] * removes]
+    lines = run("send", path, *options, env=os.environ | {"PYTHONPROFILEIMPORTTIME": "1"}).err.splitlines()
+    imported = {line.rpartition("|")[2].strip() for line in lines}
+    assert "ssl" in imported
+    assert not imported & {"numpy", "asyncio", "aiohttp", "cryptography", "pyarrow", "rich"}
+    assert removes or not imported & {"sqlite3", "zstandard"}
+
+
 def test_send_prints_a_line_for_each_file_and_a_resend_gets_the_first_receipt(client, day, tmp_path):
     path = write(tmp_path / "east/a.pcap", Traffic(day).pcap()[:-1])
     (first,), (second,) = (json_lines(run("send", path, "--json")) for _ in range(2))

@@ -24,10 +24,10 @@ from hypersum.client.net.transport import Untrusted
 from hypersum.client.send.sending import Sender
 from hypersum.client.send.workers import each
 from hypersum.client.spool import files
-from hypersum.client.spool.appends import NO_RECORDS, Append, Chain, Mark
+from hypersum.client.spool.appends import NO_RECORDS, Append, Chain
 from hypersum.client.spool.day_end import MovingOn
 from hypersum.client.spool.files import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, day_at
-from hypersum.client.spool.notes import SentLog
+from hypersum.client.spool.notes import Mark, SentLog
 from hypersum.client.spool.unsent_files import Owed, Sight
 from hypersum.client.upload.driver import Unfit
 from hypersum.errors import ChainEnded, Corrupt, Denied, HypersumError, Refused, Unavailable

@@ -29,7 +29,6 @@ from hypersum.client.send.pipes import Pipes
 from hypersum.client.send.workers import each
 from hypersum.client.spool import files as tapfiles
 from hypersum.client.spool.files import Stamp
-from hypersum.client.spool.removed_files import SentByHand
 from hypersum.client.spool.unfinished import Unfinished, skipped_captures, survey
 from hypersum.client.upload.bodies import Body, FileSource
 from hypersum.client.upload.bundles import bundled, is_tiny
@@ -309,6 +308,8 @@ class _Batch:
                 self._remove(outcome.path, outcome.stamp, was_open=outcome.was_open)
 
     def _remove(self, path: Path, stamp: Stamp, *, was_open: bool) -> None:
+        from hypersum.client.spool.removed_files import SentByHand  # It brings SQLite and the decoders.
+
         by_hand = SentByHand(self._sender.cluster.config.ca_certificate)
         tell = partial(by_hand.tell, self._sender.tap_of(path))
         if not was_open:

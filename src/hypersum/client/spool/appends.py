@@ -13,7 +13,6 @@ from itertools import chain
 from pathlib import Path
 
 import zstandard
-from msgspec import Struct
 from msgspec.structs import replace
 from xxhash import xxh3_128
 
@@ -22,6 +21,7 @@ from hypersum.capture.census import SHARED_START
 from hypersum.capture.compression import codec_of
 from hypersum.capture.writers import HEAD_BYTES, Overwritten, Past, Progress, has_any_writer
 from hypersum.client.spool.files import IDLE_S
+from hypersum.client.spool.notes import Mark
 from hypersum.errors import Corrupt, InvariantError, Refused
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.work.pieces import first_carry
@@ -30,16 +30,6 @@ READ_BYTES = 2**17
 APPEND_BYTES = 12 * 2**20  # Compressed. It is held in memory, and one node counts it.
 APPEND_CONTENT_BYTES = 2**27  # However well it compresses.
 NO_RECORDS = zstandard.compress(b"")  # As an append, it asks whether the cluster holds its parent.
-
-
-class Mark(Struct, frozen=True):
-    """How far a file has been acknowledged."""
-
-    parent: Parent
-    offset: int
-    digest: bytes  # Of the bytes before `offset`.
-    ack: Ack  # As if those had been sent in one.
-    whole: bytes = b""  # The digest of the closed file, if it has no more packets.
 
 
 @dataclass(frozen=True)

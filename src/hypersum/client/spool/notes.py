@@ -18,12 +18,11 @@ from typing import Generic, NamedTuple, TypeVar
 
 import msgspec
 
-from hypersum.client.spool.appends import Mark
 from hypersum.client.spool.files import Disk, Stamp, first_time_us
 from hypersum.client.spool.notes_file import DEBTS, OWNER, UNREAD, NotesFile, Rows
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
-from hypersum.plan.receipt import Ack
+from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import api
 
 CATCH_UP_S = 10.0
@@ -35,6 +34,16 @@ _NOT_SAVED = "until it can be written, a restart sends files again and forgets t
 ANY_TAP = ""
 K = TypeVar("K")
 V = TypeVar("V")
+
+
+class Mark(msgspec.Struct, frozen=True):
+    """How far a file has been acknowledged."""
+
+    parent: Parent
+    offset: int
+    digest: bytes  # Of the bytes before `offset`.
+    ack: Ack  # As if those had been sent in one.
+    whole: bytes = b""  # The digest of the closed file, if it has no more packets.
 
 
 class _Held(NamedTuple):

@@ -5,8 +5,8 @@ from math import inf
 from typing import Literal
 
 from hypersum.capture.writers import Past
-from hypersum.client.spool.appends import Mark
 from hypersum.client.spool.files import AHEAD_S, Stamp
+from hypersum.client.spool.notes import Mark
 from hypersum.client.spool.unsent_files import Sight
 from hypersum.plan.receipt import Ack
 
