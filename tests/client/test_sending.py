@@ -31,12 +31,12 @@ def client(cluster, monkeypatch):
 def test_send_imports_no_large_library(client, day, tmp_path, removes):
     """Its start-up is part of every close, and NumPy alone would add half to it."""
     path = write(tmp_path / "east/a.pcap", Traffic(day).pcap())
-    options = ["--done", day, *["--remove-sent"] * removes]
+    options = ["--done", "2020-01-01", *["--remove-sent"] * removes]
     lines = run("send", path, *options, env=os.environ | {"PYTHONPROFILEIMPORTTIME": "1"}).err.splitlines()
     imported = {line.rpartition("|")[2].strip() for line in lines}
     assert "ssl" in imported
     assert not imported & {"numpy", "asyncio", "aiohttp", "cryptography", "pyarrow", "rich"}
-    assert removes or not imported & {"sqlite3", "zstandard"}
+    assert removes or not imported & {"sqlite3", "hypersum.capture.compression"}
 
 
 def test_send_prints_a_line_for_each_file_and_a_resend_gets_the_first_receipt(client, day, tmp_path):
