@@ -9,7 +9,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from experiments.memory_rounds import Counted, Memory, add_files, input_cells
+from experiments.memory_rounds import Contents, Counted, Memory, add_files, input_cells
 from hypersum.matrix.tile import block_index
 from hypersum.plan.bands import Band, Shape
 from hypersum.plan.stored import Ref
@@ -17,7 +17,6 @@ from hypersum.plan.task import Order, Result
 from hypersum.work.adding import perform_together
 from hypersum.work.band import drive
 from hypersum.work.batching import Batching
-from hypersum.work.round import Contents
 from hypersum.work.summaries import Summaries
 
 

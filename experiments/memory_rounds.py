@@ -5,7 +5,7 @@ import io
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
 
@@ -19,14 +19,15 @@ from hypersum.generate.records import Compression, stream
 from hypersum.generate.traffic import File, Traffic
 from hypersum.matrix.cells import reuse_memory
 from hypersum.matrix.tile import block_index, slice_tile
-from hypersum.plan.bands import Band, Shape, Worker, plan_bands
-from hypersum.plan.manifest import Page, Part
-from hypersum.plan.snapshot import BandResult, check, join_pages, with_bands
+from hypersum.periods import WHOLE_DAY
+from hypersum.plan.bands import Band, Plan, Shape, Worker
+from hypersum.plan.manifest import Page, Part, Period
+from hypersum.plan.pages import band_page
+from hypersum.plan.snapshot import BandResult, check, join_pages
 from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.plan.task import Order, Result
 from hypersum.plan.tree import levels
 from hypersum.work.adding import perform
-from hypersum.work.round import Contents
 from hypersum.work.site import all_of
 
 T = TypeVar("T")
@@ -107,6 +108,15 @@ def ingest(site: Memory, traffic: Traffic, files: Sequence[File], jobs: int) -> 
     return receipts
 
 
+@dataclass(frozen=True)
+class Contents:
+    """A snapshot whose pages stay in memory."""
+
+    cutoff: int = 0
+    pages: dict[int, Page] = field(default_factory=dict)
+    periods: dict[int, Period] = field(default_factory=dict)
+
+
 async def add_files(
     base: Contents,
     receipts: Sequence[Counted],
@@ -123,13 +133,21 @@ async def add_files(
     leaves = [
         replace(x, ref=replace(x.ref, holders=(str(at * 7919 % machines),))) for at, x in enumerate(leaves)
     ]
-    bands = plan_bands(
-        day="day", round_id="1", old=base.pages, leaves=leaves, workers=workers, shape=shape, merge=merge
+    plan, tiles = (
+        Plan(base.periods, leaves, workers, shape, merge=merge),
+        {n: p.tiles for n, p in base.pages.items()},
     )
-    pages = join_pages(part for result in await all_of(map(lead, bands)) for part in result.pages.items())
-    pages = with_bands(pages, tuple(band.lo for band in bands))
-    check("day", pages := {**base.pages, **pages}, new, base.pages)
-    return Contents(len(receipts), pages)
+    bands = plan.bands(plan.kept_starts() or plan.new_starts(tiles.get(WHOLE_DAY, ())), "day", "1")
+    by_id, part = {worker.id: worker for worker in workers}, Part(Ref("", (), 0, 0), b"")
+    results = await all_of(
+        lead(band.with_tiles({n: tiles.get(n, ()) for n in band.pages}, by_id.get)) for band in bands
+    )
+    pages = join_pages(part for result in results for part in result.pages.items())
+    periods = {
+        n: Period(0, 0, 0, bands=tuple(band_page(one.pages[n], part) for one in results)) for n in pages
+    }
+    check("day", base.pages | pages, new, base.pages)
+    return Contents(len(receipts), base.pages | pages, base.periods | periods)
 
 
 def run_round(

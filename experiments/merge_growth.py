@@ -12,7 +12,7 @@ import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from experiments.memory_rounds import SHAPE, Done, Memory, by_level, ingest, run_round, run_task
+from experiments.memory_rounds import SHAPE, Contents, Done, Memory, by_level, ingest, run_round, run_task
 from hypersum.cli.common import print_table
 from hypersum.errors import InvariantError
 from hypersum.generate.traffic import Traffic, plan_files
@@ -20,7 +20,6 @@ from hypersum.matrix.keys import FIRST, LAST
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.stored import Ref
 from hypersum.plan.task import Input, Order
-from hypersum.work.round import Contents
 
 
 def one_tree(site: Memory, leaves: list[Ref], jobs: int) -> list[Done]:

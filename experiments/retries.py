@@ -15,7 +15,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from experiments.memory_rounds import SHAPE, Counted, Memory, add_files, ingest
+from experiments.memory_rounds import SHAPE, Contents, Counted, Memory, add_files, ingest
 from hypersum.cli.common import print_table
 from hypersum.generate.traffic import Traffic, plan_files
 from hypersum.matrix.add import add_tiles
@@ -24,7 +24,6 @@ from hypersum.matrix.tile import decode
 from hypersum.periods import WHOLE_DAY
 from hypersum.work.adding import perform
 from hypersum.work.band import drive
-from hypersum.work.round import Contents
 
 PAUSE_S, NAIVE_TIMEOUT_S = 6.0, 1.0
 TROUBLES = {"none": (0, 0), "30% duplicated": (0.3, 0), "10% paused": (0, 0.1), "both": (0.3, 0.1)}

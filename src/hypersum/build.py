@@ -38,10 +38,11 @@ from hypersum.store.commits import Commits, Deposed
 from hypersum.store.folder import CATALOG_FILE, Folder, is_old
 from hypersum.store.index import DayIndex
 from hypersum.store.sqlite import SqliteCatalog, read_file
-from hypersum.work.band import drive
+from hypersum.work.band import lead
 from hypersum.work.crew import HERE, Crew, FileCount
 from hypersum.work.folder_intake import take_in
 from hypersum.work.gathering import CapturesMissing, gather
+from hypersum.work.pages import snapshot_refs
 from hypersum.work.round import Contents, Round, read_contents
 from hypersum.work.site import all_of
 
@@ -316,7 +317,7 @@ class _Builder:
             if day.newest:
                 try:
                     base = await read_contents(self.crew, day.newest.manifest)
-                    await all_of(self.crew.part(run.part) for run in base.lists)
+                    await all_of(map(self.crew.part, base.parts()))
                     return await self._round(day, base, recount=False)
                 except _DAMAGE as error:
                     self.result.notices.append(f"{name} is added up again from its receipts: {error}")
@@ -338,7 +339,7 @@ class _Builder:
             ledger.receipts[: base.cutoff],
             new,
             [Worker(HERE, self.jobs)],
-            lambda band: drive(band, lambda _, order: self.crew.perform(order), down=tuple),
+            lambda band: lead(self.crew, band, lambda _, order: self.crew.perform(order)),
             merge=True,  # A folder has no other rounds.
         )
         pointer, _ = await round_.write(contents, version=day.last_version + 1)
@@ -366,8 +367,7 @@ class _Builder:
                 self._say_once(f"no captures' files are cleared away, since {name} is damaged: {error}")
             try:
                 for snapshot in day.snapshots if name in swept else ():
-                    live |= {ref.blob for ref in (await read_contents(self.crew, snapshot.manifest)).refs()}
-                    live.add(snapshot.manifest.ref.blob)
+                    live |= {ref.blob for ref in await snapshot_refs(self.crew, snapshot.manifest)}
             except _DAMAGE as error:
                 folders.discard(name)
                 self._say_once(f"{name} has a damaged version, so its old files are kept: {error}")

@@ -71,7 +71,7 @@ def test_the_scanner_and_the_server_span_tiles(source):
 def test_a_cluster_reads_a_blob_s_pages_together_and_checks_each(source):
     if not isinstance(source, Clustered):
         pytest.skip("a folder reads each page by itself")
-    pages = [period.page for period in source.manifest(DAYS[0]).periods.values()]
+    pages = source.manifest(DAYS[0]).tile_lists()
     ((blob, _),) = Counter(page.ref.blob for page in pages).most_common(1)
     pages = [page for page in reversed(pages) if page.ref.blob == blob]
     assert len(pages) > 1

@@ -98,7 +98,7 @@ def test_a_tile_whose_sync_is_slow_and_fails_is_never_named(tmp_path, monkeypatc
     monkeypatch.setattr(Crew, "_sync", failing)
     with pytest.raises(OSError, match="the disk has failed"):
         build(files, store, jobs=2)
-    assert not [*store.rglob("*.pages"), *store.rglob("*.manifest")]
+    assert not [*store.rglob("*.pages-*"), *store.rglob("*.manifest")]
     assert [day.version for day in build(files, store, jobs=2).days] == [1]
     check(store, cells)
 

@@ -15,8 +15,7 @@ import pytest
 from hypersum.analysis.store import open_source
 from hypersum.build import build
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan import records
-from hypersum.plan.manifest import Page
+from hypersum.plan.pages import tiles_of
 from hypersum.store import index
 from hypersum.store.blobs import Blobs
 from hypersum.store.folder import Folder
@@ -233,12 +232,12 @@ def test_a_reader_that_may_not_write_sees_past_a_commit_that_was_killed(spool, s
 def spoil(store, what):
     source = open_source(store)
     manifest = source.manifest(DAY)
-    page = manifest.periods[WHOLE_DAY].page
+    page = manifest.periods[WHOLE_DAY].bands[0].tiles
     ref = {
         "manifest": Folder(store, None)._day(DAY).newest.manifest.ref,
         "page": page.ref,
         "list": manifest.lists[0].part.ref,
-        "tile": records.unpack(source.part(page), Page).tiles[0].ref,
+        "tile": tiles_of(source.part(page))[0].ref,
     }[what]
     data = bytearray((path := Blobs(store).path(ref.blob)).read_bytes())
     data[ref.offset + ref.size // 2] ^= 1

@@ -62,12 +62,12 @@ def test_a_newer_catalog_is_refused_whatever_its_fields():
 
 def test_a_newer_manifest_is_refused_whatever_its_fields():
     with pytest.raises(HypersumError, match=r"manifest .* newer hypersum: upgrade"):
-        records.decode_manifest(records.encode({"format": FORMAT_VERSION + 1, "periods": "elsewhere"}))
+        records.decode_manifest(records.encode({"format": FORMAT_VERSION + 1, "periods": "elsewhere"}), None)
 
 
 def test_a_reader_that_is_upgraded_before_its_cluster_is_told_so():
     with pytest.raises(HypersumError, match=r"format 1, from an older hypersum: upgrade its cluster"):
-        records.decode_manifest(records.encode({"format": 1, "receipts": "elsewhere"}))
+        records.decode_manifest(records.encode({"format": 1, "receipts": "elsewhere"}), None)
 
 
 @pytest.mark.parametrize(

@@ -8,8 +8,7 @@ import pytest
 from hypersum.errors import Unavailable
 from hypersum.node import transport
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan import records
-from hypersum.plan.manifest import Page
+from hypersum.plan.pages import read_tiles
 from hypersum.protocol import api
 from hypersum.protocol.messages import GetView
 from tests.matrix.oracle import summed
@@ -28,7 +27,7 @@ def test_a_deep_tree_adds_a_row_that_spans_several_tiles(start_cluster):
         assert "level 4" in manifest.timeline
         found = {}
         for period, entry in manifest.periods.items():
-            tiles = records.unpack(client.part(entry.page), Page).tiles
+            tiles = read_tiles(client.part, entry)
             found[period] = [
                 summed(client.slice(ref, tile.lo, tile.hi) for ref in tile.refs) for tile in tiles
             ]

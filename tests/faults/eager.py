@@ -1,6 +1,6 @@
 """The `hypersum` command, with nodes that treat small days as large ones.
 
-Three open uploads are a backlog, a few waiting files are added in steps, and any appends get quick rounds.
+Three open uploads are a backlog, and a few waiting files are added in steps.
 """
 
 import os
@@ -13,6 +13,5 @@ if __name__ == "__main__":
     with (
         patch("hypersum.control.state.leases.BACKLOG_LEASES", 3),
         patch("hypersum.control.rounds.priority.STEP_RECEIPTS", 8),
-        patch("hypersum.control.rounds.runner.QUICK_TILES", 0),
     ):
         main()

@@ -23,7 +23,7 @@ DISK_BYTES = 16 << 30
 FIRST_GROUP = 61000
 CORES = (1, 2, 4, 2)  # The nodes take turns, whatever the machine has.
 FIRST_ADDED_PORT = 2000  # Below those that `cluster up` picks.
-PATHS = {"steps": '"step":true', "quick rounds": '"quick":true'}  # As a node's log shows them.
+PATHS = {"steps": '"step":true'}  # As a node's log shows them.
 
 
 def run(*command, **options):

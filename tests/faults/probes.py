@@ -95,11 +95,10 @@ def _needed_by(client, day):
 @lru_cache(256)
 def _snapshot(client, found):
     """Return a snapshot's blobs. It never changes, and reading it at every probe would outlast the limits."""
-    manifest = decode_manifest(client.part(found))
-    blobs = {found.ref.blob, *(run.part.ref.blob for run in manifest.lists)}
-    for period in manifest.periods.values():
-        blobs.add(period.page.ref.blob)
-        for _, _, base, _, additions, _ in unpack(client.part(period.page), dict)["tiles"]:
+    manifest = decode_manifest(client.part(found), found.ref)
+    blobs = {found.ref.blob, *(part.ref.blob for part in manifest.parts())}
+    for part in manifest.tile_lists():
+        for _, _, base, _, additions, _ in unpack(client.part(part), dict)["tiles"]:
             blobs.update(ref[0] for ref in (base, *additions))
     return set(map(whole, blobs))
 

@@ -267,7 +267,7 @@ def stripes(folder, seed, count, isolated):
 
 
 def backlogs(folder, seed, count, isolated):
-    """At least `count` faults, while full bundles are added in steps, and appends in quick rounds."""
+    """At least `count` faults, while full bundles are added in steps, beside appends."""
     shape = Shape(files_per_s=2, bundle_s=4, bundle_streams=22)
     return mixed(folder, seed, count, isolated, shape=shape, eager=True)
 

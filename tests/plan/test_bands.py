@@ -10,12 +10,26 @@ from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.summary import merge as merge_summaries
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import bands
-from hypersum.plan.bands import Shape, Worker, plan_bands
-from hypersum.plan.manifest import Page, TileEntry
+from hypersum.plan.bands import Plan, Shape, Worker
+from hypersum.plan.cuts import overlapping
+from hypersum.plan.manifest import Page, Part, Period, TileEntry
+from hypersum.plan.pages import band_page
 from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.plan.task import Result
 from hypersum.plan.tiling import Tiling
 from hypersum.plan.tree import levels
+
+
+def plan_bands(leaves, workers, shape, tiles=(), starts=(FIRST,), merge=False):
+    """Return a round's bands as their leads see them, on a day of these tiles."""
+    part, by_id = Part(Ref("day/pages", ("0",), 0, 1), b""), {worker.id: worker for worker in workers}
+    runs = (overlapping(tiles, lo, hi) for lo, hi in pairwise([*starts, LAST]))
+    pages = tuple(band_page(Page(merge_summaries([]), run), part) for run in runs if run)
+    plan = Plan({WHOLE_DAY: Period(0, 0, 0, bands=pages)}, leaves, workers, shape, merge=merge)
+    planned = plan.bands(plan.kept_starts() or plan.new_starts(tiles), "day", "1")
+    return [
+        band.with_tiles(dict.fromkeys(band.pages, ()) | {WHOLE_DAY: tiles}, by_id.get) for band in planned
+    ]
 
 
 def test_leaves_of_one_size_do_not_all_offer_the_same_quantiles(monkeypatch):
@@ -25,7 +39,7 @@ def test_leaves_of_one_size_do_not_all_offer_the_same_quantiles(monkeypatch):
         LeafEntry(0, ref, 0, tuple(sorted(b"\x01" + rng.randbytes(8) for _ in range(64)))) for _ in range(500)
     ]
     workers = [Worker(str(number), 1) for number in range(320)]
-    planned = plan_bands(day="day", round_id="1", old={}, leaves=leaves, workers=workers, shape=Shape())
+    planned = plan_bands(leaves=leaves, workers=workers, shape=Shape())
     shares = [sum(len(leaf.samples) for leaf in band.leaves) for band in planned]
     assert (len(shares), sum(shares)) == (19, 500 * 64)
     assert max(shares) < 1.25 * 500 * 64 / 19
@@ -34,9 +48,7 @@ def test_leaves_of_one_size_do_not_all_offer_the_same_quantiles(monkeypatch):
 def test_a_leaf_with_very_many_samples_does_not_hold_up_its_lead():
     samples = tuple(b"\x01" + at.to_bytes(4) for at in range(60_000))
     leaves = [LeafEntry(0, Ref("day/leaf", ("0",), 0, 1), len(samples), samples)]
-    [band] = plan_bands(
-        day="day", round_id="1", old={}, leaves=leaves, workers=[Worker("0", 1)], shape=Shape()
-    )
+    [band] = plan_bands(leaves=leaves, workers=[Worker("0", 1)], shape=Shape())
     began_s = time.thread_time()
     assert band.leaves == leaves
     assert time.thread_time() - began_s < 1
@@ -54,11 +66,9 @@ def _bands_after(new_cells, made=(31, 33, 32), down=(), merge=False):
     )
     samples = tuple(b"\x01\x00" + at.to_bytes(2) for at in range(new_cells // Shape().sample_stride))
     leaves = [LeafEntry(0, Ref("day/leaf", ("0",), 0, 1), new_cells, samples)]
-    old = {WHOLE_DAY: Page(merge_summaries([]), tiles, (FIRST, cuts[made[0]], cuts[made[0] + made[1]]))}
+    starts = FIRST, cuts[made[0]], cuts[made[0] + made[1]]
     shape = Shape(fan_in=16)
-    return plan_bands(
-        day="day", round_id="1", old=old, leaves=leaves, workers=workers, shape=shape, merge=merge
-    )
+    return plan_bands(leaves, workers, shape, tiles, starts, merge=merge)
 
 
 def _stay_home(planned):
@@ -125,7 +135,7 @@ def test_a_worker_gathers_the_leaves_of_one_team_only():
         )
         for hour in range(1500)
     ]
-    band = plan_bands(day="day", round_id="1", old={}, leaves=leaves, workers=workers, shape=Shape())[7]
+    band = plan_bands(leaves=leaves, workers=workers, shape=Shape())[7]
     tasks = next(levels(band, {}))
     assert {piece.ref for task in tasks for piece in task.stored} == {leaf.ref for leaf in leaves}
     for task in tasks:
@@ -138,12 +148,7 @@ def test_a_band_of_ipv6_tiles_has_a_quarter_of_the_cells():
         TileEntry(lo, hi, Ref("day/tile", ("gone",), 0, (16 if lo >= b"\x02" else 4) * 1_200_000), 1_200_000)
         for lo, hi in pairwise(cuts)
     )
-    leaves, old = (
-        [LeafEntry(0, Ref("day/leaf", ("0",), 0, 1), 1, ())],
-        {WHOLE_DAY: Page(merge_summaries([]), tiles)},
-    )
+    leaves = [LeafEntry(0, Ref("day/leaf", ("0",), 0, 1), 1, ())]
     workers = [Worker(str(number), 1) for number in range(32)]
-    planned = plan_bands(
-        day="day", round_id="1", old=old, leaves=leaves, workers=workers, shape=Shape(fan_in=8)
-    )
+    planned = plan_bands(tiles=tiles, leaves=leaves, workers=workers, shape=Shape(fan_in=8))
     assert [len(band.old[WHOLE_DAY]) for band in planned] == [40, 40, 10, 10]

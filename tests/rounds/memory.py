@@ -10,14 +10,16 @@ from hypersum.errors import NotFound
 from hypersum.matrix.cells import count_keys, sample_keys
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summarize import summarize
+from hypersum.matrix.summary import merge
 from hypersum.matrix.tile import encode, slice_tile
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan.bands import Shape, Worker, plan_bands
+from hypersum.plan.bands import Plan, Shape, Worker
+from hypersum.plan.manifest import Page, Period
 from hypersum.plan.merging import HARD
-from hypersum.plan.snapshot import join_pages, with_bands
+from hypersum.plan.pages import read_tiles, summary_of
 from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.work.adding import perform_together
-from hypersum.work.band import drive
+from hypersum.work.band import lead
 from hypersum.work.batching import Batching
 from hypersum.work.summaries import Summaries
 from tests.matrix.oracle import summed
@@ -39,6 +41,9 @@ class Site:
         data = read(self.blobs, ref)
         return slice_tile(lambda offset, size: data[offset : offset + size], ref.size, lo, hi)
 
+    async def part(self, part):
+        return read(self.blobs, part.ref)
+
     async def save(self, blob, data, *, durable):
         self.blobs[blob] = data
         return Ref(blob, (self.name,), 0, len(data))
@@ -51,13 +56,31 @@ class Day:
     """Six workers in two teams, which add cells with a few busy rows to one hour."""
 
     def __init__(self, seed=0, held_bytes=200_000):
-        self.blobs, self.pages, self.truth, self.orders = {}, {}, Counter(), []
+        self.blobs, self.periods, self.truth, self.orders = {}, {}, Counter(), []
         self.calls, self.summaries = 0, defaultdict(lambda: Summaries(held_bytes))
         self._random = random.Random(seed)
 
+    def part(self, part):
+        return read(self.blobs, part.ref)
+
+    @property
+    def pages(self):
+        """With the long top lists."""
+        return {
+            number: Page(
+                merge(summary_of(self.part(band.summary)) for band in period.bands),
+                read_tiles(self.part, period),
+            )
+            for number, period in self.periods.items()
+        }
+
     @property
     def tiles(self):
-        return self.pages[WHOLE_DAY].tiles
+        return read_tiles(self.part, self.periods[WHOLE_DAY]) if self.periods else ()
+
+    @property
+    def starts(self):
+        return tuple(band.lo for band in self.periods[WHOLE_DAY].bands)
 
     def leaf(self, packets, *, row=None, holder="a"):
         draw = self._random
@@ -68,16 +91,11 @@ class Day:
         samples = sample_keys([cells], SHAPE.sample_stride, draw.randrange(1000))
         return LeafEntry(0, Ref(blob, (holder,), 0, len(data)), len(cells), samples)
 
-    def plan(self, leaves, round_id="1", down="", **options):
+    def plan(self, leaves, round_id="1", down="", merge=False, resumes=(), starts=()):
         workers = [Worker(name, int(name not in down)) for name in "abcdef"]
-        return plan_bands(
-            day="day",
-            round_id=round_id,
-            old=self.pages,
-            leaves=leaves,
-            workers=workers,
-            shape=SHAPE,
-            **options,
+        plan = Plan(self.periods, leaves, workers, SHAPE, merge=merge)
+        return plan.bands(
+            starts or plan.kept_starts() or plan.new_starts(self.tiles), "day", round_id, resumes
         )
 
     def send(self, worker, orders):
@@ -88,15 +106,17 @@ class Day:
     def run(self, bands, wrap=lambda band, dispatch: dispatch):
         """Return the inputs that were lost. With none, the day has the bands' result."""
 
+        def run(band):
+            site, dispatch = Site(self.blobs, band.team[0].id), wrap(band, Batching(self.send))
+            return lead(site, band, dispatch, worker_of=lambda holder: Worker(holder, 1))
+
         async def drive_all():
-            return await asyncio.gather(
-                *(drive(band, wrap(band, Batching(self.send)), frozenset) for band in bands)
-            )
+            return await asyncio.gather(*map(run, bands))
 
         results = asyncio.run(drive_all())
         if not (lost := {result.lost for result in results if result.lost}):
-            pages = join_pages(part for result in results for part in result.pages.items())
-            self.pages = with_bands(pages, tuple(band.lo for band in bands))
+            for number in results[0].stored:
+                self.periods[number] = Period(0, 0, 0, bands=tuple(one.stored[number] for one in results))
         return lost
 
     def add(self, packets, *, merge, row=None):

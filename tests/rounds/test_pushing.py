@@ -33,7 +33,7 @@ class Cluster:
             self.fetched.append((me.id, *ref.holders))
             return await Site(self.day.blobs, me.id).slice(ref, lo, hi)
 
-        heartbeat = SimpleNamespace(bands=[(day_of(0), self.day.pages[24].bands)])
+        heartbeat = SimpleNamespace(bands=[(day_of(0), self.day.starts)])
         follower = SimpleNamespace(me=me, heartbeat=heartbeat, layout=SimpleNamespace(ring=ring), peers=self)
         follower.down = follower.quiet = ()
         return SimpleNamespace(follower=follower, read_local=read_local, slice=fetch)
@@ -78,7 +78,7 @@ def test_the_first_level_fetches_only_what_lies_on_its_own_node(cluster):
 @pytest.mark.parametrize("fault", ["wider range", "other leaf", "damaged", "too old", "no room"])
 def test_anything_else_is_fetched(cluster, monkeypatch, fault):
     async def scenario():
-        ref, node, hi = cluster.leaf("f").ref, cluster.nodes["a"], cluster.day.pages[24].bands[1]
+        ref, node, hi = cluster.leaf("f").ref, cluster.nodes["a"], cluster.day.starts[1]
         data = await Site(cluster.day.blobs, "").slice(ref, FIRST, hi)
         if limit := {"too old": "HELD_S", "no room": "HELD_BYTES"}.get(fault):
             monkeypatch.setattr(pushing, limit, 0)

@@ -28,7 +28,6 @@ TIERS = {
     "restores": restores.run,
     "sets": sets.run,
     "live": live.run,
-    "quick": live.run_quick,
     "steps": whole_nodes.run_in_steps,
     "drains": restores.run_with_drains,
     "drafts": drafts.run,

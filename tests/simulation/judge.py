@@ -14,7 +14,7 @@ from hypersum.matrix.keys import FIRST, LAST
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
 from hypersum.plan.day import Day
-from hypersum.plan.manifest import Page
+from hypersum.plan.pages import read_tiles
 from hypersum.store import layout
 from tests.matrix.oracle import summed
 from tests.simulation.captures import longest, truth
@@ -85,7 +85,10 @@ class Judge:
         return self._snapshots[snapshot.manifest][1]
 
     def lists_of(self, snapshot):
-        return [run.part.ref for run in records.decode_manifest(self._read(snapshot.manifest.ref)).lists]
+        return [
+            run.part.ref
+            for run in records.decode_manifest(self._read(snapshot.manifest.ref), snapshot.manifest.ref).lists
+        ]
 
     def _read(self, ref):
         return self.copies.data[ref.blob][ref.offset : ref.offset + ref.size]
@@ -152,7 +155,10 @@ class Judge:
 
     def _check_snapshot(self, name, snapshot):
         self.tally["publications" if snapshot.version else "snapshots"] += 1
-        manifest, lists = records.decode_manifest(self._read(snapshot.manifest.ref)), self.lists_of(snapshot)
+        manifest, lists = (
+            records.decode_manifest(self._read(snapshot.manifest.ref), snapshot.manifest.ref),
+            self.lists_of(snapshot),
+        )
         listed = [receipt for ref in lists for receipt in records.each_listed(self._read(ref))]
         self._check_listed(name, listed, snapshot.cutoff)
         self.require(not (snapshot.version and manifest.left_out), "P5", f"{name} is published with a gap")
@@ -166,8 +172,8 @@ class Judge:
 
         found, refs = {}, [snapshot.manifest.ref, *lists]
         for period, entry in manifest.periods.items():
-            tiles = records.unpack(self._read(entry.page.ref), Page).tiles
-            refs += [entry.page.ref, *(ref for tile in tiles for ref in tile.refs)]
+            tiles = read_tiles(lambda part: self._read(part.ref), entry)
+            refs += [*(part.ref for part in entry.parts()), *(ref for tile in tiles for ref in tile.refs)]
             whole = [FIRST, *(tile.hi for tile in tiles)] == [*(tile.lo for tile in tiles), LAST]
             self.require(whole, "P5", f"{name} period {period} has a gap or an overlap")
             found[period] = [cell for tile in tiles for cell in summed(map(self._read, tile.refs))]

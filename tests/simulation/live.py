@@ -159,9 +159,3 @@ async def run():
         finally:
             for tap in cluster.taps:
                 tap.chain.close()
-
-
-async def run_quick():
-    """The same, but as if the days were so large that appends get quick rounds."""
-    with patch("hypersum.control.rounds.runner.QUICK_TILES", 0):
-        return await run()

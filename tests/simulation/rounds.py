@@ -18,7 +18,7 @@ from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
 from hypersum.work.adding import perform
-from hypersum.work.band import drive
+from hypersum.work.band import lead
 from hypersum.work.gathering import Gathered, gather
 from hypersum.work.intake import admit
 from hypersum.work.round import Contents, Round, read_contents
@@ -163,7 +163,7 @@ class World:
             ledger.receipts[: base.cutoff],
             new,
             workers,
-            lambda band: drive(band, self.dispatch, lambda: self.down),
+            lambda band: lead(self.anywhere(), band, self.dispatch, lambda: self.down),
             merge=day.receipts % 2 == 1,
         )
         pointer, _ = await round_.write(contents, version=day.last_version + 1)

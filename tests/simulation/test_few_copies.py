@@ -109,7 +109,7 @@ def alike_files(early_tap="tap0"):
 
 def assert_each_tap_has_its_own(cluster):
     judge, newest = cluster.judge, cluster.judge.day(DAY).newest
-    taps = records.decode_manifest(judge._read(newest.manifest.ref)).taps
+    taps = records.decode_manifest(judge._read(newest.manifest.ref), newest.manifest.ref).taps
     assert [sum(taps[tap].packets) for tap in ("tap0", "tap1")] == [60, 60]
     listed = next(records.each_listed(judge._read(judge.lists_of(newest)[0])))
     assert listed.tap == "tap1" and (newest.left_out or judge.receipts(DAY)[0].tap == "tap1")

@@ -13,7 +13,7 @@ from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Add
 from hypersum.work.adding import perform
-from hypersum.work.band import drive
+from hypersum.work.band import lead
 from hypersum.work.round import Contents, Round
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
@@ -44,7 +44,7 @@ async def add_while_a_leaf_fails(error, lasting_s, holders=("a", "b", "c"), noti
         [],
         new,
         [Worker(name, 1) for name in "abc"],
-        lambda band: drive(band, lambda _, order: perform(site, order), frozenset),
+        lambda band: lead(site, band, lambda _, order: perform(site, order), frozenset),
     )
 
 

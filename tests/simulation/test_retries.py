@@ -8,8 +8,9 @@ import pytest
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import schedule
 from hypersum.plan.bands import Shape, Worker
+from hypersum.plan.pages import read_page
 from hypersum.work.adding import perform
-from hypersum.work.band import drive
+from hypersum.work.band import lead
 from hypersum.work.round import Contents, Round
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
@@ -36,13 +37,13 @@ async def add_in_rounds(kind):
     files = [file_of(stream, start_s=3600 - 5 * stream, packets=20) for stream in range(14)]
     batches, receipts = [await world.gathered(some) for some in (files[:6], files[6:10], files[10:])], []
 
-    def lead(band):
-        return drive(band, lambda worker, order: perform(sites[worker], order), frozenset)
+    def run(band):
+        return lead(Site(world, "x"), band, lambda worker, order: perform(sites[worker], order), frozenset)
 
     for new, merge in zip(batches, (False, False, True), strict=True):
         round_ = Round(Site(world, "x"), day=DAY, round_id="1", shape=Shape(tile_cells=64, fan_in=3))
         contents = await round_.add(
-            contents, receipts, new, [Worker(name, 8) for name in sites], lead, merge=merge
+            contents, receipts, new, [Worker(name, 8) for name in sites], run, merge=merge
         )
         receipts += new.receipts
         extra += sum(band.attempts - sum(level.tasks for level in band.levels) for band in round_.bands)
@@ -51,6 +52,10 @@ async def add_in_rounds(kind):
 
 
 def stored_tiles(world, contents):
+    def read(part):
+        return world.blobs[part.ref.blob][part.ref.offset :][: part.ref.size]
+
+    pages = {number: read_page(read, period) for number, period in contents.periods.items()}
     return {
         period: (
             page.summary,
@@ -59,7 +64,7 @@ def stored_tiles(world, contents):
                 for tile in page.tiles
             ],
         )
-        for period, page in contents.pages.items()
+        for period, page in pages.items()
     }
 
 

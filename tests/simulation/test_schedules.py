@@ -40,7 +40,7 @@ def test_whole_nodes_keep_the_promises(first):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("tier", "first"), [("sets", 0), ("sets", NODES), ("live", 0), ("quick", 0)])
+@pytest.mark.parametrize(("tier", "first"), [("sets", 0), ("sets", NODES), ("live", 0)])
 def test_any_history_of_a_set_of_captures_gives_its_matrix(tier, first):
     broken, summary = run(tier, first, first + NODES)
     assert not broken

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import lru_cache
 from itertools import accumulate, chain, count, pairwise
-from operator import attrgetter, itemgetter
+from operator import itemgetter
 from random import Random
 from typing import Any, NamedTuple, TypeVar
 
@@ -18,7 +18,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.outline import Outline
+from hypersum.analysis.outline import Outline, fetch
 from hypersum.analysis.reductions import TILE_BYTES, Reduction, Take
 from hypersum.analysis.scan import (
     MAX_SLICES,
@@ -39,7 +39,6 @@ from hypersum.errors import HypersumError
 from hypersum.matrix.cells import concatenate, transpose
 from hypersum.matrix.keys import Section
 from hypersum.matrix.tile import encode
-from hypersum.plan.manifest import TileEntry
 from hypersum.plan.stored import Ref
 from hypersum.store.source import Source
 
@@ -105,8 +104,9 @@ def sweep_together(source: Source, node: str, jobs: Sequence[Job]) -> list[list[
 def by_holder(source: Source, layers: Layers, keys: Sequence[bytes]) -> list[Group]:
     """Share each layer's tile at each key among a few nodes. What no node holds comes last."""
     node_of = nodes_of(source)
+    fetch((layer[0] for layer in layers if layer), [(key, after(key)) for key in sorted(keys)])
     holders = {
-        (k, n): shared_nodes(_overlapping(layer[0], key, after(key))[0].refs, node_of) if layer else ()
+        (k, n): shared_nodes(layer[0].within(key, after(key))[0].refs, node_of) if layer else ()
         for k, key in enumerate(keys)
         for n, layer in enumerate(layers)
     }
@@ -146,11 +146,6 @@ def spans_of(section: Section, by: Filter) -> list[Span]:
 _recent_spans = lru_cache(maxsize=2)(spans_of)  # Each hour of a day is planned with the same list.
 
 
-def _overlapping(page: Outline, lo: bytes, hi: bytes) -> Sequence[TileEntry]:
-    key = attrgetter("lo")
-    return page.tiles[bisect_right(page.tiles, lo, key=key) - 1 : bisect_left(page.tiles, hi, key=key)]
-
-
 def _clip(spans: Sequence[Span], lo: bytes, hi: bytes) -> tuple[Span, ...]:
     inside = spans[bisect_right(spans, lo, key=itemgetter(1)) : bisect_left(spans, hi, key=itemgetter(0))]
     return tuple((max(start, lo), min(end, hi)) for start, end in inside)
@@ -159,12 +154,14 @@ def _clip(spans: Sequence[Span], lo: bytes, hi: bytes) -> tuple[Span, ...]:
 def _cost(layers: Layers, section: Section, by: Filter) -> int:
     """Estimate the cells read. A tile that is read only in part counts as a narrow slice."""
     spans, cost = spans_of(section, by), 0
+    is_whole = spans == [(section.prefix, section_end(section))]
+    fetch(chain(*layers), () if is_whole else spans)
     for page in (page for layer in layers for page in layer if section in page.cells):
         whole = page.cells[section]
-        if spans == [(section.prefix, section_end(section))]:
+        if is_whole:
             cost += whole
         else:
-            tiles = ((tile, lo, hi) for lo, hi in spans for tile in _overlapping(page, lo, hi))
+            tiles = ((tile, lo, hi) for lo, hi in spans for tile in page.within(lo, hi))
             read = (
                 t.cells if lo <= t.lo and t.hi <= hi else min(t.cells, _SLICE_CELLS) for t, lo, hi in tiles
             )
@@ -215,7 +212,7 @@ def _cuts(pages: Sequence[Outline], lo: bytes, hi: bytes, most_cells: int) -> li
 
     A scan costs a request for each period, so it takes in as many edges as it can.
     """
-    tiles = [tile for page in pages for tile in _overlapping(page, lo, hi)]
+    tiles = [tile for page in pages for tile in page.within(lo, hi)]
     edges = sorted({lo, hi, *(tile.lo for tile in tiles if tile.lo > lo)})
     if len(pages) == 1:
         return edges
@@ -238,9 +235,9 @@ def _cuts(pages: Sequence[Outline], lo: bytes, hi: bytes, most_cells: int) -> li
 
 def plan_scans(layers: Layers, model: Scan) -> list[Scan]:
     section = model.section
+    fetch(chain(*layers), spans := _recent_spans(section, model.filter))
     layers = [[page for page in layer if section in page.cells] for layer in layers]
     pages = [page for layer in layers for page in layer]
-    spans = _recent_spans(section, model.filter)
     if not spans or not pages:
         return []
     end_name = "dst" if section.by_destination else "src"
@@ -251,8 +248,7 @@ def plan_scans(layers: Layers, model: Scan) -> list[Scan]:
         if inside := _clip(spans, start, end):
             hull = inside[0][0], inside[-1][1]
             refs = tuple(
-                tuple(ref for page in layer for t in _overlapping(page, *hull) for ref in t.refs)
-                for layer in layers
+                tuple(ref for page in layer for t in page.within(*hull) for ref in t.refs) for layer in layers
             )
             few = len(inside) <= min(MAX_SPANS, MAX_SLICES // sum(map(len, refs)))
             # Spans that are exact select the rows already. Otherwise a scan carries its own part of the list.

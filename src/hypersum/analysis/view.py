@@ -6,35 +6,29 @@ a later publication never shows through. Views are immutable and thread-safe.
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, Literal, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.analysis.caveats import Caveat, caveats, is_unfinished
-from hypersum.analysis.outline import Outline
+from hypersum.analysis.outline import Outline, fetch_summaries
 from hypersum.analysis.reductions import Reduction, Summarize, Take, Tally
 from hypersum.analysis.rows import Rows, joined
 from hypersum.analysis.selection import Selection, days_text
-from hypersum.analysis.sites import Clustered
 from hypersum.analysis.sweep import Job, sweep
 from hypersum.analysis.threads import READERS, each
 from hypersum.errors import NotFound
-from hypersum.forks import Lock
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary, merge
 from hypersum.periods import HOURS, parse_day
-from hypersum.plan.manifest import Manifest, Part
+from hypersum.plan.manifest import SHORT_TOP, Manifest, Part
+from hypersum.plan.pages import shortened
 from hypersum.store.source import Source
 
 R = TypeVar("R")
-
-RECENT_PAGES = 100  # Four days'. A page of 4,000 tiles takes about 2 MB, and an hour's far less.
-
-# A part is named by its digest, so this can't go stale, whichever store or version is opened next.
-_recent: dict[Part, Outline] = {}
-_recent_lock = Lock()
 
 
 class Totals(Struct, frozen=True):
@@ -158,48 +152,33 @@ class View:
 
     def summary(self, sections: Iterable[Section] = Section) -> Summary:
         """Summarize these sections, given in order. It reads no tile where a page has the answer."""
-        self.pages()  # Fetched once, before the threads start.
-        return merge(each(self._summary, list(sections), workers=1 if self.is_stored else READERS))
+        if len(pages := self.pages()) == 1 and any(map(self.selection.keeps_all, Section)):
+            fetch_summaries(pages)  # Once, before the threads start.
+        found = each(self._summary, list(sections), workers=1 if self.is_stored else READERS)
+        return shortened(merge(found), SHORT_TOP)
 
     def _summary(self, section: Section) -> Summary:
-        pages = self.pages()
-        if len(pages) == 1 and self.selection.keeps_all(section) and (summary := pages[0].summary):
-            stored = summary.sections
-            return Summary({section: stored[section]} if section in stored else {})
-        return merge(self.reduce(section, Summarize()))
+        return self.stored_summary([section], SHORT_TOP) or merge(self.reduce(section, Summarize()))
+
+    def stored_summary(self, sections: Sequence[Section], top: int) -> Summary | None:
+        """Return their summary, if one is stored whose top lists are exact that far."""
+        if len(pages := self.pages()) != 1 or not all(map(self.selection.keeps_all, sections)):
+            return None
+        found = each(partial(pages[0].summary_to, top), sections)
+        return None if None in found else merge(filter(None, found))
 
     def reduce(self, section: Section, reduction: Reduction[R], layers: Sequence["View"] = ()) -> Iterator[R]:
         """Run a reduction beside the tiles. With `layers`, their periods replace this view's."""
         return sweep(self.source, Job(pages_of(layers or [self]), section, self.selection, reduction))
 
-    def _parts(self) -> list[Part]:
+    def _outlines(self) -> list[Outline]:
         periods = (m.periods.get(n) for m in self.manifests.values() for n in self.selection.periods)
-        return [period.page for period in periods if period is not None]
+        return [self._pages.setdefault(one.summary_part, Outline(self.source, one)) for one in periods if one]
 
 
 def pages_of(views: Sequence[View]) -> list[list[Outline]]:
-    """Return each view's pages. Those not yet held are fetched together."""
-
-    def fetch(wanted: list[tuple[Part, View]]) -> None:
-        source, parts = wanted[0][1].source, [part for part, _ in wanted]
-        found = source.parts(parts) if isinstance(source, Clustered) else map(source.part, parts)
-        for (part, view), data in zip(wanted, found, strict=True):
-            view._pages[part] = page = Outline(data)
-            with _recent_lock:
-                _recent[part] = page
-                if len(_recent) > RECENT_PAGES:
-                    del _recent[next(iter(_recent))]
-
+    """Return each view's pages."""
     if of_taps := [view for view in views if hasattr(view.source, "all_taps")]:  # Added up side by side.
         periods = [(m, n) for v in of_taps for m in v.manifests.values() for n in v.selection.periods]
         each(lambda period: period[0].periods.get(period[1]), periods, workers=len(HOURS))
-    parts = [view._parts() for view in views]
-    pairs = [(part, view) for view, own in zip(views, parts, strict=True) for part in own]
-    missing: dict[tuple[int, str], list[tuple[Part, View]]] = {}  # A round puts its pages in one blob.
-    for part, view in pairs:
-        if page := _recent.get(part):
-            view._pages[part] = page
-        elif part not in view._pages:
-            missing.setdefault((id(view.source), part.ref.blob), []).append((part, view))
-    each(fetch, list(missing.values()))
-    return [[view._pages[part] for part in own] for view, own in zip(views, parts, strict=True)]
+    return [view._outlines() for view in views]

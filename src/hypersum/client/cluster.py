@@ -97,7 +97,9 @@ class Cluster:
         self._patience_s = patience_s
         self._suspects = Suspects()
         self._usual: dict[str, tuple[list[str], float]] = {}
-        self._manifest_at = lru_cache(MANIFESTS_KEPT)(lambda part: records.decode_manifest(self.part(part)))
+        self._manifest_at = lru_cache(MANIFESTS_KEPT)(
+            lambda part: records.decode_manifest(self.part(part), part.ref)
+        )
         self._map: _Map | None = None
         self._map_asked_s = 0.0
         self._reserve_failure: tuple[float, Unavailable] | None = None

@@ -32,8 +32,8 @@ from hypersum.store.format1 import OldDay, OldManifest, OldReceipt, converted
 from hypersum.store.index import ARCHIVE_RECEIPTS
 from hypersum.work.comparing import compare
 from hypersum.work.gathering import CapturesMissing, gather
+from hypersum.work.pages import save_parts
 from hypersum.work.pieces import Pieces, first_carry, sums_before
-from hypersum.work.round import save_parts
 from hypersum.work.site import Site
 
 T = TypeVar("T")
@@ -99,7 +99,7 @@ class _Snapshots:
     async def read(self, before: Snapshot) -> tuple[OldManifest, dict[int, Page]] | None:
         with suppress(NotFound, Corrupt):
             manifest = records.decode(await self._store.part(before.manifest), OldManifest)
-            parts = {number: period.page for number, period in manifest.periods.items()}
+            parts = {number: period.summary_part for number, period in manifest.periods.items()}
             return manifest, {n: records.unpack(await self._store.part(p), Page) for n, p in parts.items()}
         return None
 

@@ -17,7 +17,7 @@ from time import monotonic
 from msgspec.structs import replace
 
 from hypersum.control.audit import room_estimates
-from hypersum.control.audit.copy_check import require_copies
+from hypersum.control.audit.copy_check import require_whole
 from hypersum.control.nodes.heartbeat import Heartbeats
 from hypersum.control.restore.old_keys import FROM_DISKS, OLD
 from hypersum.control.state import events
@@ -200,8 +200,8 @@ class Migration:
         with suppress(Unavailable, NotFound, Corrupt):
             if day.newest:
                 root = day.newest.manifest
-                refs = [root.ref, *(await read_contents(self._term.storage, root)).refs()]
-                await require_copies(self._term, day.day, refs, self._state.layout.copies)
+                contents = await read_contents(self._term.storage, root)
+                await require_whole(self._term, day.day, contents, self._state.layout.copies, root)
                 return True
         return False
 

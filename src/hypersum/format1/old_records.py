@@ -170,7 +170,9 @@ async def _versions(disks: OldDisks, day: OldDay, numbered: Sequence[bytes]) -> 
                 coverage = await disks.part(manifest.coverage)
                 digests = [coverage[at : at + DIGEST_BYTES] for at in range(0, len(coverage), DIGEST_BYTES)]
             with suppress(NotFound, Corrupt):
-                pages = [records.unpack(await disks.part(p.page), Page) for p in manifest.periods.values()]
+                pages = [
+                    records.unpack(await disks.part(p.summary_part), Page) for p in manifest.periods.values()
+                ]
                 is_whole = all(tile.ref.blob in blobs for page in pages for tile in page.tiles)
             packets = sum(sum(tap.packets) for tap in manifest.taps.values())
             root = Part(ref, records.digest(data))

@@ -33,8 +33,8 @@ from hypersum.matrix import add
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.periods import HOURS, WHOLE_DAY
-from hypersum.plan import records
-from hypersum.plan.manifest import Manifest, Page, TileEntry
+from hypersum.plan.manifest import Manifest, TileEntry
+from hypersum.plan.pages import read_tiles
 from hypersum.store.source import Source
 
 
@@ -95,7 +95,7 @@ class Sums(Struct, frozen=True, array_like=True):
 
 def _tiles(source: Source, manifest: Manifest, period: int) -> Sequence[TileEntry]:
     held = manifest.periods.get(period)
-    return records.unpack(source.part(held.page), Page).tiles if held else ()
+    return read_tiles(source.part, held) if held else ()
 
 
 def _read(source: Source, tiles: Iterable[TileEntry]) -> Iterator[Cells]:

@@ -5,11 +5,10 @@ A band needs nothing from any other, so its lead plans and drives the rest alone
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
 from itertools import pairwise
 from math import isqrt
-from types import MappingProxyType
 from typing import TypeVar
 
 import zstandard
@@ -19,16 +18,15 @@ from msgspec.structs import replace
 from hypersum.matrix.keys import LAST
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
-from hypersum.plan.cuts import overlapping, tile_weight
-from hypersum.plan.edges import choose_helpers, choose_starts
-from hypersum.plan.manifest import Page, TileEntry
+from hypersum.plan.cuts import overlapping, weight
+from hypersum.plan.edges import are_kept, choose_helpers, choose_starts
+from hypersum.plan.manifest import BandPage, Period, TileEntry
 from hypersum.plan.stored import LeafEntry, Ref
 
 T = TypeVar("T")
 MAX_SAMPLES = 50_000  # Hundreds for each band. Sorting all of a full day's would take seconds.
 TEAM = 32
 SMALL_TEAM = 8
-NO_HOMES: Mapping[str, str] = MappingProxyType({})
 
 
 class Shape(Struct, frozen=True):
@@ -55,7 +53,6 @@ class Shape(Struct, frozen=True):
 class Worker(Struct, frozen=True, array_like=True):
     id: str
     cores: int  # 0 if it takes no work now. It keeps its place, so that the teams stay the same.
-    control: bool = False
 
 
 Team = Sequence[Worker]
@@ -66,7 +63,7 @@ class Band(Struct, frozen=True, dict=True):
     round_id: str
     lo: bytes
     hi: bytes
-    old: dict[int, tuple[TileEntry, ...]]  # By period, for those that gain cells.
+    pages: dict[int, tuple[BandPage, ...]]  # Those with some of its keys, of the periods that gain cells.
     packed_leaves: bytes  # Without samples, and the same for every band. Neighbours' holders are near.
     samples: tuple[tuple[bytes, int], ...]  # Those in the band, each with its leaf's index.
     team: tuple[Worker, ...]
@@ -76,12 +73,26 @@ class Band(Struct, frozen=True, dict=True):
     alone: bool  # No other band reads these leaves.
     seats: tuple[str, ...]  # The whole team, with those who take no work.
     origins: bytes  # For each leaf, how far round the cluster it lies, in 256ths.
+    # The lead fills in the next three, by `with_tiles`.
+    old: dict[int, tuple[TileEntry, ...]] = {}
     guests: tuple[Worker, ...] = ()  # Outside the team. They only take tasks that are near them.
     homes: dict[str, str] = {}  # The node of each holder of an old tile, where their names differ.
     resumes: tuple[str, ...] = ()  # Failed rounds whose blobs are still spared, so their results may be used.
     merge: bool = False  # Nobody waits for this round, so it may merge old additions.
     helpers: tuple[Worker, ...] = ()  # Guests that make the new tiles of a burst, such as a late scanner.
-    quick: frozenset[int] = frozenset()  # The periods whose kept tiles it doesn't read.
+    idle: frozenset[str] = frozenset()  # The cluster's workers that take no work now.
+
+    def with_tiles(
+        self, tiles: Mapping[int, Sequence[TileEntry]], worker_of: Callable[[str], Worker | None]
+    ) -> "Band":
+        """Return it with the tiles of its `pages`. `worker_of` gives the node of a `Ref`'s holder."""
+        old = {period: tuple(overlapping(run, self.lo, self.hi)) for period, run in tiles.items()}
+        holders = sorted({holder for run in old.values() for tile in run for holder in tile.ref.holders})
+        nodes = {holder: worker for holder in holders if (worker := worker_of(holder))}
+        others = {worker.id: worker for worker in (*nodes.values(), *self.helpers)}
+        taken = self.idle.union(worker.id for worker in self.team)
+        guests = tuple(worker for name, worker in others.items() if name not in taken)
+        return replace(self, old=old, guests=guests, homes={slot: node.id for slot, node in nodes.items()})
 
     @property
     def is_backlog(self) -> bool:
@@ -145,92 +156,91 @@ def seat_of(origin: int, team: Sequence[T]) -> T:
     return team[origin * len(team) // 256]
 
 
-def plan_bands(
-    *,
-    day: str,
-    round_id: str,
-    old: Mapping[int, Page],
-    leaves: Sequence[LeafEntry],
-    workers: Sequence[Worker],
-    shape: Shape,
-    homes: Mapping[str, str] = NO_HOMES,
-    merge: bool = False,
-    quick: bool = False,
-    resumes: Sequence[str] = (),
-    starts: tuple[bytes, ...] = (),
-) -> list[Band]:
-    """Plan adding `leaves` to the `old` pages. `workers` come in the order that copies are placed in.
+class Plan:
+    """Of adding `leaves` to the `old` periods. `workers` come in the order that copies are placed in."""
 
-    `homes` gives the node for each holder that a `Ref` names. It only guides where tasks run.
-    A round that `resumes` others is given the `starts` of their bands, or none of their results would fit.
-    """
-    growing = {period for leaf in leaves for period in (leaf.epoch_hour % 24, WHOLE_DAY)}
-    if not (touched := growing | {period for period, page in old.items() if page.is_bare}):
-        return []
-    tiles = {period: old[period].tiles if period in old else () for period in touched}
-    # The first sample taken differs from leaf to leaf, or leaves of one size would all offer the same few
-    # quantiles.
-    step = 1 + sum(len(leaf.samples) for leaf in leaves) // MAX_SAMPLES
-    stride = shape.sample_stride * step
-    keys = sorted(key for at, leaf in enumerate(leaves) for key in leaf.samples[at % step :: step])
-    # A new cell is added twice: into its hour and into the day.
-    total = 2 * stride * len(keys) + sum(sum(map(tile_weight, run)) for run in tiles.values())
+    def __init__(
+        self,
+        old: Mapping[int, Period],
+        leaves: Sequence[LeafEntry],
+        workers: Sequence[Worker],
+        shape: Shape,
+        *,
+        merge: bool = False,
+    ) -> None:
+        self._leaves, self._workers, self._shape, self._merge = leaves, workers, shape, merge
+        touched = {leaf.period for leaf in leaves} | {n for n in old if old[n].cells is None}
+        self._pages = {n: old[n].bands if n in old else () for n in (*sorted(touched), WHOLE_DAY)}
+        self.is_empty, self.day_pages = not touched, self._pages[WHOLE_DAY]
+        # The first sample taken differs from leaf to leaf, or leaves of one size would all offer the same few
+        # quantiles.
+        step = 1 + sum(len(leaf.samples) for leaf in leaves) // MAX_SAMPLES
+        keys = sorted(key for at, leaf in enumerate(leaves) for key in leaf.samples[at % step :: step])
+        self._new = [(key, shape.sample_stride * step) for key in keys]
+        # A new cell is added twice: into its hour and into the day.
+        self._total = 2 * weight(self._new) + sum(page.weight for own in self._pages.values() for page in own)
+        size = team_size(len(workers), shape.fan_in)
+        most, self._least_weight = -(-len(workers) // size), size * shape.least_task_weight
+        self._count = max(1, min(most, self._total // self._least_weight))
+        self._kept = self.day_pages if len(self.day_pages) <= most + most // 4 else ()
 
-    size, kept = team_size(len(workers), shape.fan_in), old[WHOLE_DAY].bands if WHOLE_DAY in old else ()
-    most, least_weight = -(-len(workers) // size), size * shape.least_task_weight
-    new, count = [(key, stride) for key in keys], max(1, min(most, total // least_weight))
-    kept = kept if len(kept) <= most + most // 4 else ()
-    starts = starts or choose_starts(kept, tiles[WHOLE_DAY], new, count, may_move=merge)
-    shares = shares_of(starts, workers, shape.fan_in)
-    teams = [[worker for worker in seats if worker.cores] for *_, seats in shares]
-    helpers: Sequence[tuple[Worker, ...]] = (
-        [()] * len(starts) if merge else choose_helpers(starts, teams, new, least_weight)
-    )
-    # Tasks are small enough to keep every core busy.
-    cores = sum(worker.cores for worker in workers)
-    task_weight, gather_weight = (
-        max(shape.least_task_weight, min(share, shape.most_task_weight))
-        for share in (total // (2 * cores), stride * len(keys) // cores)
-    )
+    def kept_starts(self) -> tuple[bytes, ...]:
+        """Return where the day's bands begin, or nothing if they must be cut again."""
+        keeps = are_kept(self._kept, self._new, self._count, may_move=self._merge)
+        return tuple(page.lo for page in self._kept if keeps)
 
-    position = {worker.id: index for index, worker in enumerate(workers)}
+    def new_starts(self, tiles: Sequence[TileEntry]) -> tuple[bytes, ...]:
+        """Cut them again, given the tiles of `day_pages`."""
+        return choose_starts(tuple(page.lo for page in self._kept), tiles, self._new, self._count)
 
-    def origin(leaf: LeafEntry) -> int:
-        return position.get(homes.get(holder := leaf.ref.holders[0], holder), 0)
-
-    leaves = sorted(leaves, key=lambda leaf: (leaf.epoch_hour, origin(leaf)))
-    origins = bytes(origin_of(origin(leaf), len(workers)) for leaf in leaves)
-    packed, samples = pack_leaves(leaves, starts)
-    able = [worker for worker in workers if worker.cores]
-
-    def band(number: int, lo: bytes, hi: bytes, seats: Team) -> Band:
-        team = teams[number] or shares_of(starts, able, shape.fan_in)[number][2]
-        own = {period: tuple(overlapping(run, lo, hi)) for period, run in tiles.items()}
-        holders = {holder for run in own.values() for tile in run for holder in tile.ref.holders}
-        others = {homes.get(holder, holder) for holder in holders} | {worker.id for worker in helpers[number]}
-        others -= {worker.id for worker in team}
-        guests = (workers[at] for at in sorted(position[node] for node in others if node in position))
-        return Band(
-            day=day,
-            round_id=round_id,
-            lo=lo,
-            hi=hi,
-            old=own,
-            packed_leaves=packed,
-            samples=tuple(samples[number]),
-            team=tuple(team),
-            shape=shape,
-            task_weight=task_weight,
-            gather_weight=gather_weight,
-            alone=len(starts) == 1,
-            seats=tuple(worker.id for worker in seats),
-            origins=origins,
-            guests=tuple(worker for worker in guests if worker.cores),
-            homes={holder: homes[holder] for holder in holders if holder in homes},
-            merge=merge,
-            quick=frozenset(growing if quick else ()),
-            resumes=tuple(resumes),
-            helpers=helpers[number],
+    def bands(
+        self, starts: Sequence[bytes], day: str, round_id: str, resumes: Sequence[str] = ()
+    ) -> list[Band]:
+        """A round that `resumes` others needs the `starts` of their bands, or their results wouldn't fit."""
+        workers, shape = self._workers, self._shape
+        shares = shares_of(starts, workers, shape.fan_in)
+        teams = [[worker for worker in seats if worker.cores] for *_, seats in shares]
+        helpers: Sequence[tuple[Worker, ...]] = (
+            [()] * len(starts)
+            if self._merge
+            else choose_helpers(starts, teams, self._new, self._least_weight)
         )
+        # Tasks are small enough to keep every core busy.
+        cores = sum(worker.cores for worker in workers)
+        task_weight, gather_weight = (
+            max(shape.least_task_weight, min(share, shape.most_task_weight))
+            for share in (self._total // (2 * cores), weight(self._new) // cores)
+        )
+        position = {worker.id: index for index, worker in enumerate(workers)}
 
-    return [band(number, *share) for number, share in enumerate(shares)]
+        def origin(leaf: LeafEntry) -> int:
+            return position.get(leaf.ref.holders[0], 0)
+
+        leaves = sorted(self._leaves, key=lambda leaf: (leaf.epoch_hour, origin(leaf)))
+        origins = bytes(origin_of(origin(leaf), len(workers)) for leaf in leaves)
+        packed, samples = pack_leaves(leaves, starts)
+        able = [worker for worker in workers if worker.cores]
+        idle = frozenset(worker.id for worker in workers if not worker.cores)
+        return [
+            Band(
+                day=day,
+                round_id=round_id,
+                lo=lo,
+                hi=hi,
+                pages={period: tuple(overlapping(own, lo, hi)) for period, own in self._pages.items()},
+                packed_leaves=packed,
+                samples=tuple(samples[number]),
+                team=tuple(teams[number] or shares_of(starts, able, shape.fan_in)[number][2]),
+                shape=shape,
+                task_weight=task_weight,
+                gather_weight=gather_weight,
+                alone=len(starts) == 1,
+                seats=tuple(worker.id for worker in seats),
+                origins=origins,
+                merge=self._merge,
+                resumes=tuple(resumes),
+                helpers=helpers[number],
+                idle=idle,
+            )
+            for number, (lo, hi, seats) in enumerate(shares)
+        ]

@@ -11,12 +11,13 @@ from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from math import ceil
 from operator import itemgetter
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from hypersum.matrix.block import Block
 from hypersum.matrix.keys import Section
-from hypersum.plan.manifest import TileEntry
+from hypersum.plan.manifest import BandPage, TileEntry
 
+Ranged = TypeVar("Ranged", TileEntry, BandPage)
 Mark = tuple[bytes, int]  # A key, and about what the cells weigh from there to the next mark.
 WORD_BYTES = 4  # About what a tile stores for each word of its keys.
 READ_SHARE = 6  # Reading a kept tile for its summary costs about a sixth of adding and storing as much.
@@ -106,7 +107,7 @@ def recut(lo: bytes, hi: bytes, old: Sequence[TileEntry], new: Sequence[Mark], t
     return stretches
 
 
-def overlapping(tiles: Sequence[TileEntry], lo: bytes, hi: bytes) -> Sequence[TileEntry]:
-    """Return those of a run of neighbouring tiles that share keys with [lo, hi)."""
+def overlapping(tiles: Sequence[Ranged], lo: bytes, hi: bytes) -> Sequence[Ranged]:
+    """Return those of a run of neighbouring tiles or pages that share keys with [lo, hi)."""
     first = bisect_left(tiles, True, key=lambda tile: tile.hi > lo)
     return tiles[first : bisect_left(tiles, hi, key=lambda tile: tile.lo)]

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.plan.cuts import Mark, marks_within, overlapping, split, stored_weight, tile_weight, weight
-from hypersum.plan.manifest import TileEntry
+from hypersum.plan.manifest import BandPage, TileEntry
 
 T = TypeVar("T")
 MAX_KEPT_SHARE = 1.25  # Of the mean. Moving the edges costs about one more writing of the day.
@@ -18,15 +18,19 @@ BURST_SHARE = 1.5  # Of the mean band's new cells.
 MAX_HELPING_TEAMS = 4  # Helpers keep the tiles that they make, so the band's lead calls them in every round.
 
 
+def are_kept(pages: Sequence[BandPage], new: Sequence[Mark], count: int, *, may_move: bool) -> bool:
+    """Whether the bands of the day's `pages` will do for a round that would have `count` of them."""
+    if not pages or (not may_move and 2 * len(pages) > count):
+        return bool(pages)
+    weights = [page.stored_weight + weight(marks_within(new, page.lo, page.hi)) for page in pages]
+    return max(weights) <= MAX_KEPT_SHARE * sum(weights) / count
+
+
 def choose_starts(
-    kept: tuple[bytes, ...], tiles: Sequence[TileEntry], new: Sequence[Mark], count: int, *, may_move: bool
+    kept: tuple[bytes, ...], tiles: Sequence[TileEntry], new: Sequence[Mark], count: int
 ) -> tuple[bytes, ...]:
     """Return about `count` bands, given the day's last ones, its tiles and the new cells."""
-    if not may_move and 2 * len(kept) > count:
-        return kept
     marks = sorted([*new, *((tile.lo, stored_weight(tile)) for tile in tiles)])
-    if kept and max(_weights(kept, marks)) <= MAX_KEPT_SHARE * weight(marks) / count:
-        return kept
 
     def at_an_edge(cut: bytes) -> bytes:
         """A tile that lies across a cut is written again, which is only worth it if it gains much."""

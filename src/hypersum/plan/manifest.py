@@ -1,4 +1,4 @@
-"""Snapshots: a small root manifest, and a page for each period that lists its tiles."""
+"""Snapshots: a manifest, and for each period and band a page that lists its tiles. See plan/pages.py."""
 
 from collections.abc import Collection
 
@@ -9,7 +9,8 @@ from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Summary
 from hypersum.plan.stored import Ref
 
-FORMAT_VERSION = 2
+FORMAT_VERSION, OLDEST_FORMAT = 3, 2
+SHORT_TOP = 100  # The entries of each top list in a whole period's stored summary.
 Sums = tuple[tuple[Section, int, int, int], ...]  # For each section: cells, packets and fingerprint.
 
 
@@ -21,7 +22,7 @@ class TileEntry(Struct, frozen=True, array_like=True, gc=False):
     ref: Ref  # The base.
     cells: int  # Of the sum, over all sections.
     additions: tuple[Ref, ...] = ()  # Oldest first. Each is in the tile format, with keys in [lo, hi).
-    sums: Sums | None = None  # Of its layers, after a quick round. `cells` is then only an upper bound.
+    sums: Sums | None = None  # Only in a bare page of release 0.6.0. `cells` is then an upper bound.
 
     @property
     def refs(self) -> tuple[Ref, ...]:
@@ -34,16 +35,16 @@ class TileEntry(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Page(Struct, frozen=True):
-    """One period. Its tiles are in key order, and cover the key space once."""
+    """Neighbouring tiles of one period, in key order. Before format 3, a whole period was stored as one."""
 
     summary: Summary
     tiles: tuple[TileEntry, ...]
-    bands: tuple[bytes, ...] = ()  # Of a whole day: where each band of its last round began.
 
-    @property
-    def is_bare(self) -> bool:
-        """Whether a quick round made it, so that its summary has only totals."""
-        return any(tile.sums is not None for tile in self.tiles[:1])
+    def total(self, by_destination: bool) -> tuple[int, int]:
+        return self.summary.total(by_destination)
+
+    def ranges(self) -> list[tuple[bytes, bytes]]:
+        return [(tile.lo, tile.hi) for tile in self.tiles]
 
 
 class Part(Struct, frozen=True, array_like=True):
@@ -53,11 +54,54 @@ class Part(Struct, frozen=True, array_like=True):
     digest: bytes
 
 
-class Period(Struct, frozen=True):
+class BandPage(Struct, frozen=True, array_like=True):
+    """One period's tiles with keys in [lo, hi), as their band's lead stored them."""
+
+    lo: bytes
+    hi: bytes
+    tiles: Part
+    summary: Part | None  # None if `tiles` is a whole page from before format 3.
+    top: int  # The entries of each of that summary's top lists.
+    sums: Sums
+    weight: int  # The sums of `cuts.tile_weight` and `cuts.stored_weight`, by which rounds are planned.
+    stored_weight: int
+
+
+class Period(Struct, frozen=True, omit_defaults=True):
     packets: int
-    cells: int | None  # Addressed cells, counted once. A quick round leaves them uncounted.
+    cells: int | None  # Addressed cells, counted once. None for a bare page, which has no top lists either.
     unaddressed: int  # Packets.
-    page: Part
+    page: Part | None = None  # Before format 3: the whole `Page`, in place of the next two.
+    bands: tuple[BandPage, ...] = ()
+    summary: Part | None = None  # Of all its bands.
+
+    @property
+    def top(self) -> int:
+        """The entries of each top list in `summary_part`."""
+        return SHORT_TOP
+
+    @property
+    def summary_part(self) -> Part:
+        part = self.page or self.summary
+        assert part
+        return part
+
+    def tile_lists(self) -> list[Part]:
+        return [self.page] if self.page else [band.tiles for band in self.bands]
+
+    def parts(self) -> list[Part]:
+        return [self.summary_part, *(p for band in self.bands for p in (band.tiles, band.summary) if p)]
+
+    def total(self, by_destination: bool) -> tuple[int, int]:
+        """Return its bands' packets and fingerprint in one orientation, as `Summary.total` would."""
+        each = (sums for band in self.bands for sums in band.sums)
+        own = [
+            one for one in each if one[0] is Section.UNADDRESSED or one[0].by_destination == by_destination
+        ]
+        return sum(sums[2] for sums in own), sum(sums[3] for sums in own) % 2**64
+
+    def ranges(self) -> list[tuple[bytes, bytes]]:
+        return [(band.lo, band.hi) for band in self.bands]
 
 
 class TapHours(Struct, frozen=True):
@@ -116,6 +160,15 @@ class Manifest(Struct, frozen=True):
     gaps: dict[str, tuple[Gap, ...]] | None = None  # Of the taps that have some. None before release 0.7.0.
     of_cluster: bool = False  # Never stored: a cluster's reader sets it. Its days are meant to be whole.
     silences: dict[str, int] = {}  # Never stored either: the seconds of each `tap add --silence`.
+
+    def tile_lists(self) -> list[Part]:
+        """Return the records that name its tiles. `pages.tiles_of` decodes each."""
+        return [part for period in self.periods.values() for part in period.tile_lists()]
+
+    def parts(self) -> list[Part]:
+        """Return every record that it names."""
+        pages = (part for period in self.periods.values() for part in period.parts())
+        return [*pages, *(run.part for run in self.lists)]
 
     @property
     def files(self) -> int:

@@ -7,16 +7,18 @@ from typing import TypeVar
 import msgspec
 import xxhash
 import zstandard
+from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, HypersumError
-from hypersum.plan.manifest import FORMAT_VERSION, Manifest, Part
+from hypersum.plan.manifest import FORMAT_VERSION, OLDEST_FORMAT, Manifest, Part
 from hypersum.plan.receipt import VOID, Receipt
+from hypersum.plan.stored import Ref
 
 T = TypeVar("T")
 
 encode = msgspec.msgpack.encode
 _decode_item = msgspec.msgpack.Decoder(Receipt | int).decode
-PLAIN_BYTES = 2**15
+PLAIN_BYTES = 2**12
 _INT_BYTES = 9  # The most that a number takes, and far less than any receipt.
 
 
@@ -38,12 +40,23 @@ class Versioned(msgspec.Struct):
     format: int
 
 
-def decode_manifest(data: bytes) -> Manifest:
-    if (found := decode(data, Versioned).format) > FORMAT_VERSION:
+def decode_manifest(data: bytes, ref: Ref) -> Manifest:
+    """Decode the one that was read from `ref`."""
+    if (found := unpack(data, Versioned).format) > FORMAT_VERSION:
         raise HypersumError(f"the manifest has format {found}, from a newer hypersum: upgrade this one")
-    if found < FORMAT_VERSION:
+    if found < OLDEST_FORMAT:
         raise HypersumError(f"the manifest has format {found}, from an older hypersum: upgrade its cluster")
-    return decode(data, Manifest)
+    return placed(unpack(data, Manifest), ref)
+
+
+def placed(manifest: Manifest, ref: Ref) -> Manifest:
+    """Give the summaries in a manifest's own blob their holders, which weren't known when it was written."""
+    periods = {
+        number: replace(period, summary=replace(part, ref=replace(part.ref, holders=ref.holders)))
+        for number, period in manifest.periods.items()
+        if (part := period.summary) and part.ref.blob == ref.blob
+    }
+    return replace(manifest, periods=manifest.periods | periods)
 
 
 def encode_receipts(receipts: Iterable[Receipt]) -> bytes:

@@ -1,19 +1,17 @@
-"""Join the bands' tiles into pages, and refuse a snapshot that doesn't add up to its receipts."""
+"""Join the tasks' tiles into pages, and refuse a snapshot that doesn't add up to its receipts."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from hypersum.errors import InvariantError
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.summary import merge
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan.manifest import Page, TapHours
+from hypersum.plan.manifest import BandPage, Page, Period, TapHours
 from hypersum.plan.receipt import VOID, Receipt
 from hypersum.plan.stored import Ref
-from hypersum.plan.sums import add_sums, bare_summary
 
 
 class Level(Struct, frozen=True):
@@ -27,7 +25,9 @@ class BandResult(Struct, frozen=True):
     pages: dict[int, Page] = {}
     levels: tuple[Level, ...] = ()
     attempts: int = 0
-    lost: Ref | None = None  # Instead of all that: a leaf or an old tile that didn't answer.
+    lost: Ref | None = None  # Instead of all that: a leaf, an old tile or a page that didn't answer.
+    stored: dict[int, BandPage] = {}  # Once they are stored, `pages` has short summaries and no tiles.
+    copies: frozenset[int] = frozenset()  # How many the new tiles got.
 
 
 def join_pages(parts: Iterable[tuple[int, Page]]) -> dict[int, Page]:
@@ -41,21 +41,13 @@ def join_pages(parts: Iterable[tuple[int, Page]]) -> dict[int, Page]:
     }
 
 
-def with_bands(pages: Mapping[int, Page], starts: tuple[bytes, ...]) -> dict[int, Page]:
-    """Return a round's pages, of which the day's says where its bands began."""
-    return {n: replace(page, bands=starts) if n == WHOLE_DAY else page for n, page in pages.items()}
-
-
-def with_sums(page: Page) -> Page:
-    """Give a bare page the totals of its tiles, which `check` then compares as it would a summary's."""
-    return Page(bare_summary(add_sums(tile.sums or () for tile in page.tiles)), page.tiles)
-
-
-def expected_totals(receipts: Iterable[Receipt], base: Mapping[int, Page]) -> dict[int, tuple[int, int]]:
+def expected_totals(
+    receipts: Iterable[Receipt], base: Mapping[int, Page | Period]
+) -> dict[int, tuple[int, int]]:
     """Return the packets and the fingerprint that each period must have."""
     packets, fingerprints = Counter[int](), Counter[int]()
     for period, page in base.items():
-        packets[period], fingerprints[period] = page.summary.total(False)
+        packets[period], fingerprints[period] = page.total(False)
     for receipt in receipts:
         for hour in receipt.hours:
             for period in hour.epoch_hour % 24, WHOLE_DAY:
@@ -65,7 +57,10 @@ def expected_totals(receipts: Iterable[Receipt], base: Mapping[int, Page]) -> di
 
 
 def check(
-    day: str, pages: Mapping[int, Page], receipts: Iterable[Receipt], base: Mapping[int, Page] = {}
+    day: str,
+    pages: Mapping[int, Page | Period],
+    receipts: Iterable[Receipt],
+    base: Mapping[int, Page | Period] = {},
 ) -> None:
     """Raise unless every period is whole, and holds just `base` and the receipts, in both orientations."""
     expected = expected_totals(receipts, base)
@@ -73,10 +68,11 @@ def check(
         raise InvariantError(f"{day}: receipts have periods {sorted(expected)}, and tiles {sorted(pages)}")
     for period, page in pages.items():
         name = day if period == WHOLE_DAY else f"{day} hour {period}"
-        if [FIRST, *(tile.hi for tile in page.tiles)] != [*(tile.lo for tile in page.tiles), LAST]:
+        ranges = page.ranges()
+        if [FIRST, *(hi for _, hi in ranges)] != [*(lo for lo, _ in ranges), LAST]:
             raise InvariantError(f"{name}: the tiles leave a gap or overlap")
         for by_destination in False, True:
-            if (found := page.summary.total(by_destination)) != expected[period]:
+            if (found := page.total(by_destination)) != expected[period]:
                 raise InvariantError(
                     f"{name}: packets and fingerprint are {found} in the tiles "
                     f"but {expected[period]} in the receipts"

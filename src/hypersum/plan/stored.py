@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hypersum.capture.census import HourCount, PieceCensus
 from hypersum.capture.sample import Sample, joined
 from hypersum.errors import Corrupt, HypersumError
-from hypersum.periods import DAY_S, start_s
+from hypersum.periods import DAY_S, WHOLE_DAY, start_s
 
 CAPTURES = "captures"  # The folder of every blob of an upload, since those belong to no one day.
 MAX_UNPACKED_BYTES = 2**27
@@ -37,6 +37,11 @@ class LeafEntry(Struct, frozen=True, array_like=True, gc=False):
     ref: Ref
     cells: int
     samples: tuple[bytes, ...]
+
+    @property
+    def period(self) -> int:
+        """Its hour of the day. A leaf with a negative hour goes only into the whole day."""
+        return WHOLE_DAY if self.epoch_hour < 0 else self.epoch_hour % 24
 
 
 def shard_name(stem: str, checksum: bytes) -> str:

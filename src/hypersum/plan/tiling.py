@@ -27,10 +27,9 @@ from hypersum.plan.cuts import (
     weight,
 )
 from hypersum.plan.manifest import TileEntry
-from hypersum.plan.merging import HARD, ROOMY, SOFT, paced_merges
+from hypersum.plan.merging import HARD, SOFT, paced_merges
 
 FULL_SHARE = 0.8  # Of a tile's cells. A background round splits a fuller tile, so that a close needn't.
-CATALOG_CORES = 0.4  # What a control node spends on commits while appends come, as in quick rounds.
 TILES_EACH = 3  # Of the day, for each worker. Whole tiles are shared out, so one may get a tile too many.
 
 
@@ -124,7 +123,7 @@ class Tiling:
                 old,
                 new_bytes,
                 [far or tile_weight(t) > most for t, far in zip(old, due, strict=True)],
-                ROOMY if band.quick else SOFT,
+                SOFT,
             )
         return [0 if self._must_be_cut(tile) else layers for tile, layers in zip(old, kept, strict=True)]
 
@@ -208,8 +207,7 @@ class Tiling:
     def _places(self, sizes: Sequence[int], team: Team = ()) -> Iterator[str]:
         """Share neighbouring ranges out among the team, in order and by cores."""
         team, total = team or self._band.team, sum(sizes) + 1
-        spared = CATALOG_CORES * bool(self._band.quick)
-        ends = list(accumulate(worker.cores - spared * worker.control for worker in team))
+        ends = list(accumulate(worker.cores for worker in team))
         for size, passed in zip(sizes, accumulate(sizes), strict=True):
             yield team[bisect_right(ends, (passed - size // 2) * ends[-1] / total)].id
 

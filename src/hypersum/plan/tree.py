@@ -53,7 +53,6 @@ class Task:
             self.old,
             self.kept,
             1 if final else len(band.team),
-            self.period in band.quick,
         )
 
 
@@ -71,7 +70,7 @@ def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], N
     """Yield each level's tasks. The caller fills in their `results` before asking for the next."""
     tree = _Tree(band, results)
     hours: dict[int, list[_Run]] = {}
-    for hour, numbered in groupby(enumerate(band.leaves, 1), lambda pair: pair[1].epoch_hour % 24):
+    for hour, numbered in groupby(enumerate(band.leaves, 1), lambda pair: pair[1].period):
         hours[hour] = [
             _Run(
                 covers := (number, number + 1),
@@ -94,7 +93,7 @@ def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], N
 
     for hour in sorted(band.old.keys() - hours.keys() - {WHOLE_DAY}):  # It only lacks its summary.
         tree.add([], period=hour)
-    day: list[_Run] = []
+    day = hours.pop(WHOLE_DAY, [])
     day_waits = False
     for hour, runs in hours.items():
         tiles = tree.add(runs, period=hour)
@@ -117,7 +116,7 @@ class _Tree:
         self.ids, self.level = count(), 1
         self.planned: list[Task] = []
         self.team = [worker.id for worker in band.team]
-        self.last_hour = max((leaf.epoch_hour for leaf in band.leaves), default=0) % 24
+        self.last_hour = max({leaf.period for leaf in band.leaves} - {WHOLE_DAY}, default=0)
 
     def flush(self) -> Generator[list[Task], None, None]:
         if self.planned:

@@ -7,6 +7,7 @@ from msgspec import Struct
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.capture.sample import Query
 from hypersum.plan.admission import Offer, Verdict
+from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Parent, Segment
 from hypersum.plan.stored import Piece, Ref, Stored, Stripe
 from hypersum.plan.task import Order, Result
@@ -49,7 +50,9 @@ class Heartbeat(Call[Echo], frozen=True):
     halted: bool
     closing: bool = False  # Someone is waiting for a publication, so background work holds back.
     journalled: int = 0  # Every change up to this commit is in the journal.
-    bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # The last days added to, and their `Page.bands`.
+    bands: tuple[
+        tuple[str, tuple[bytes, ...]], ...
+    ] = ()  # The last days added to, and where their bands begin.
     pause_s: float = 0  # Between a relay's batches of calls. It is 0 unless there is a backlog.
     strained: bool = False  # By that or a large rebuild. A standby would fare no better, so it waits longer.
     rebuilding: bool = False
@@ -191,6 +194,15 @@ class Lead(Call[bytes], frozen=True):
     """A `Band` for its `BandResult`, both by `records.pack`."""
 
     band: bytes
+
+
+class ShowCopies(Call[None], frozen=True):
+    """Raise unless nodes that answer have so many copies of the listed tiles, and of the `refs`."""
+
+    day: str
+    tile_lists: tuple[Part, ...]
+    refs: tuple[Ref, ...]
+    copies: int
 
 
 class Add(Call[list[Result]], frozen=True):

@@ -41,11 +41,12 @@ from hypersum.node.pushing import Pushing
 from hypersum.node.readiness import Readiness
 from hypersum.node.recounting import NodePieces
 from hypersum.node.repair import Repairer
+from hypersum.node.showing import on_show_copies
 from hypersum.node.storage import Storage
 from hypersum.node.transport import BUFFER_BYTES, IS_STUCK, Peers
 from hypersum.node.usage import Usage
 from hypersum.plan import records
-from hypersum.plan.bands import Band
+from hypersum.plan.bands import Band, Worker
 from hypersum.plan.task import Order, Result
 from hypersum.protocol import api, messages, repairs, uploads
 from hypersum.protocol.config import ClusterConfig, host_of
@@ -58,7 +59,7 @@ from hypersum.store.blob_names import JOURNAL, SCRATCH
 from hypersum.store.blobs import Blobs
 from hypersum.store.payload import PROCESS_ERRORS
 from hypersum.work.adding import perform_together
-from hypersum.work.band import Finished, drive
+from hypersum.work.band import Finished, lead
 from hypersum.work.batching import Batching
 from hypersum.work.summaries import HELD_BYTES, Summaries
 
@@ -157,6 +158,7 @@ class Node:
                 messages.Relay: partial(relay.pass_on, self.peers),
                 messages.Forward: self.ingest.funnel.on_forward,
                 messages.Lead: self._on_lead,
+                messages.ShowCopies: partial(on_show_copies, self.storage),
                 messages.Add: self._on_add,
                 messages.AddOwn: partial(on_add_own, self.follower),
                 messages.PushSlice: self.pushing.on_push_slice,
@@ -267,8 +269,17 @@ class Node:
                 member.endpoint, messages.Add(tuple(orders), not band.merge, band.is_backlog)
             )
 
+        def worker_of(holder: str) -> Worker | None:
+            member = self.follower.layout.member(holder)
+            return Worker(member.id, member.cores) if member and member.id in working else None
+
+        working = {member.id for member in self.follower.layout.ring}
         remembering = self._finished.remembering(band, Batching(send))
-        return records.pack(await drive(band, remembering, lambda: self.follower.down | self.follower.quiet))
+        follower = self.follower
+        result = await lead(
+            self.storage, band, remembering, lambda: follower.down | follower.quiet, worker_of
+        )
+        return records.pack(result)
 
     async def _routine(self) -> None:
         while True:

@@ -46,9 +46,9 @@ class Folder:
         return {name: day.first_received_s for name, day in self._days().items()}
 
     def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
-        data = self.part(self._day(day).find(version=version, so_far=so_far).manifest)
-        if records.decode(data, records.Versioned).format > 1:
-            return records.decode_manifest(data)
+        data = self.part(root := self._day(day).find(version=version, so_far=so_far).manifest)
+        if records.unpack(data, records.Versioned).format > 1:
+            return records.decode_manifest(data, root.ref)
         old = records.decode(data, format1.OldManifest)
         return old.converted([ReceiptList(Part(Ref(day, (), 0, old.cutoff), UNLISTED), old.cutoff)])
 

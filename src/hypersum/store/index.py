@@ -43,7 +43,7 @@ async def read_lists(day: Day, read_part: PartReader, needless: int = 0) -> list
 
     async def read(snapshot: Snapshot) -> list[bytes]:
         with suppress(*[NotFound] * (day.archived <= needless)):
-            runs = records.decode_manifest(await read_part(snapshot.manifest)).lists
+            runs = records.decode_manifest(await read_part(snapshot.manifest), snapshot.manifest.ref).lists
             return list(await asyncio.gather(*map(read_run, runs, accumulate(run.count for run in runs))))
         return []
 

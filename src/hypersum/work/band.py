@@ -1,17 +1,24 @@
 """A lead's driving of one band. It keeps no state that matters: any node can start it again."""
 
 import asyncio
+import os
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Hashable
 
-from hypersum.errors import Unavailable
-from hypersum.plan.bands import Band
-from hypersum.plan.manifest import Page
+from msgspec.structs import replace
+
+from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.plan.bands import Band, Worker
+from hypersum.plan.manifest import SHORT_TOP, Page
+from hypersum.plan.pages import shortened
 from hypersum.plan.schedule import Attempt, InputLost, Schedule
 from hypersum.plan.snapshot import BandResult, Level, join_pages
 from hypersum.plan.task import Order, Result
 from hypersum.plan.tree import levels
+from hypersum.store.blob_names import owner_of
 from hypersum.store.waiting import wait_at_most
+from hypersum.work.pages import read_tiles, save_pages
+from hypersum.work.site import Site
 
 TICK_S = 0.1  # How often to look for slow attempts when nothing ends.
 Dispatch = Callable[[str, Order], Awaitable[Result]]
@@ -36,7 +43,7 @@ class Finished:
 
         async def remembered(worker: str, order: Order) -> Result:
             inputs = (one.ref for one in order.inputs)
-            key = order.lo, order.hi, order.final, order.quick, order.old, order.kept, *inputs
+            key = order.lo, order.hi, order.final, order.old, order.kept, *inputs
             # Each is used once, so a partial that has since been lost is made again.
             result = earlier.pop(key, None) or await dispatch(worker, order)
             if not result.lost:
@@ -44,6 +51,32 @@ class Finished:
             return result
 
         return remembered
+
+
+async def lead(
+    site: Site,
+    band: Band,
+    dispatch: Dispatch,
+    down: Callable[[], Collection[str]] = tuple,
+    worker_of: Callable[[str], Worker | None] = lambda _: None,
+) -> BandResult:
+    """Read the band's pages, have its team add the new cells, and store the next pages."""
+    tiles = {}
+    for period, pages in band.pages.items():
+        try:
+            tiles[period] = await read_tiles(site, (page.tiles for page in pages))
+        except (Corrupt, NotFound, Unavailable):
+            return BandResult(lost=pages[0].tiles.ref)
+    result = await drive(band.with_tiles(tiles, worker_of), dispatch, down)
+    # Each attempt has its own name, so a late one can't overwrite what was taken.
+    stored = await save_pages(site, f"{band.day}/{band.round_id}.pages-{os.urandom(6).hex()}", result.pages)
+    short = {period: Page(shortened(page.summary, SHORT_TOP), ()) for period, page in result.pages.items()}
+    own, layers = (
+        {band.round_id, *band.resumes},
+        (r for p in result.pages.values() for t in p.tiles for r in t.refs),
+    )
+    copies = frozenset(len(ref.holders) for ref in layers if owner_of(ref.blob) in own)
+    return replace(result, pages=short, stored=stored, copies=copies)
 
 
 async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[str]]) -> BandResult:

@@ -6,22 +6,37 @@ all of it count, or none, by swapping one pointer.
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import chain, count, pairwise
 
+from msgspec import structs
+
+from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.matrix.summary import merge
 from hypersum.plan import records, snapshot
-from hypersum.plan.bands import NO_HOMES, Band, Shape, Worker, plan_bands
+from hypersum.plan.bands import Band, Plan, Shape, Worker
 from hypersum.plan.compaction import Compaction
 from hypersum.plan.coverage import Coverage
 from hypersum.plan.credit import credited, repeating_heads
 from hypersum.plan.day import Snapshot
-from hypersum.plan.manifest import Manifest, Overlap, Page, Part, Period, ReceiptList, TapHours
+from hypersum.plan.manifest import (
+    SHORT_TOP,
+    Manifest,
+    Overlap,
+    Page,
+    Part,
+    Period,
+    ReceiptList,
+    TapHours,
+)
+from hypersum.plan.pages import BandSummary, band_page, shortened
 from hypersum.plan.receipt import VOID, Receipt
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
-from hypersum.plan.stored import Ref
+from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.work.gathering import Gathered
+from hypersum.work.pages import read_manifest, read_tiles, save_parts
 from hypersum.work.site import Site, all_of
 
 LIST_RECEIPTS = 256  # Shorter lists are joined, and a round writes no more old receipts than this again.
@@ -31,11 +46,10 @@ MAX_OVERLAPS = 100
 
 @dataclass(frozen=True)
 class Contents:
-    """A snapshot, read into memory. The default is the empty one that a day starts from."""
+    """What a round needs of a snapshot. The default is the empty one that a day starts from."""
 
     cutoff: int = 0
-    pages: Mapping[int, Page] = field(default_factory=dict)
-    parts: Mapping[int, Part] = field(default_factory=dict)  # Of the pages that are already stored.
+    periods: Mapping[int, Period] = field(default_factory=dict)  # Each has `bands`.
     lists: tuple[ReceiptList, ...] = ()
     taps: Mapping[str, TapHours] = field(default_factory=dict)
     rules: tuple[int, ...] = ()
@@ -43,36 +57,27 @@ class Contents:
     left_out: tuple[int, ...] = ()
     coverage: Coverage | None = None  # Only a round has it: one that starts from the store works it out.
 
-    @property
-    def is_bare(self) -> bool:
-        return any(page.is_bare for page in self.pages.values())
-
-    def refs(self, periods: Collection[int] | None = None) -> list[Ref]:
-        """Given `periods`, it leaves out the tiles of the others."""
-        pages = self.pages.values() if periods is None else [self.pages[period] for period in periods]
-        parts = [*self.parts.values(), *(run.part for run in self.lists)]
-        tiles = (tile for page in pages for tile in page.tiles)
-        return [part.ref for part in parts] + [ref for tile in tiles for ref in tile.refs]
+    def parts(self) -> list[Part]:
+        """Return every record that its manifest names."""
+        return [
+            *(part for one in self.periods.values() for part in one.parts()),
+            *(r.part for r in self.lists),
+        ]
 
 
 async def read_contents(site: Site, root: Part) -> Contents:
-    found = records.decode_manifest(await site.part(root))
-    parts = {number: period.page for number, period in found.periods.items()}
-    encoded = await all_of(map(site.part, parts.values()))
-    pages = {number: records.unpack(data, Page) for number, data in zip(parts, encoded, strict=True)}
+    async def with_bands(period: Period) -> Period:
+        """A page from before format 3 is taken for one band's."""
+        if period.bands:
+            return period
+        page = records.unpack(await site.part(period.summary_part), Page)
+        return structs.replace(period, bands=(band_page(page, period.summary_part),))
+
+    found = await read_manifest(site, root)
+    periods = dict(zip(found.periods, await all_of(map(with_bands, found.periods.values())), strict=True))
     return Contents(
-        found.cutoff, pages, parts, found.lists, found.taps, found.rules, found.overlaps, found.left_out
+        found.cutoff, periods, found.lists, found.taps, found.rules, found.overlaps, found.left_out
     )
-
-
-async def save_parts(site: Site, blob: str, encoded: Sequence[bytes]) -> list[Part]:
-    if not encoded:
-        return []
-    holders, offset, parts = (await site.save(blob, b"".join(encoded), durable=True)).holders, 0, []
-    for data in encoded:
-        parts.append(Part(Ref(blob, holders, offset, len(data)), records.digest(data)))
-        offset += len(data)
-    return parts
 
 
 async def write_lists(
@@ -121,6 +126,7 @@ class Round:
         self.prefix = f"{day}/{round_id}"  # Of the names of its blobs.
         self.bands: list[BandResult] = []
         self.listed: Sequence[Receipt] = ()  # The last receipts of its snapshot, as far as it wrote them.
+        self._summaries: list[bytes] = []  # They go in front of the manifest, which saves a wait for copies.
         self._timeline: dict[str, float] = {}
         self._clock = asyncio.get_running_loop().time
         self.started_s = self._clock()
@@ -137,16 +143,13 @@ class Round:
         workers: Sequence[Worker],
         lead: Callable[[Band], Awaitable[BandResult]],
         *,
-        homes: Mapping[str, str] = NO_HOMES,
         merge: bool = False,
-        quick: bool = False,
         compactions: Sequence[Compaction] = (),
         relists: bool = False,
     ) -> Contents:
         """Return `base`, whose receipts are the `earlier`, plus the `new` ones.
 
         With `merge` it also merges some old additions, which only a round that nobody awaits should do.
-        A `quick` one leaves the pages that gain cells bare. Any other bare page gets its summary.
         One that `relists` takes the taps from `earlier`, since `base` may be older than a change of credit.
         """
         numbered = dict(zip(chain(base.left_out, count(base.cutoff + 1)), new.receipts, strict=False))
@@ -166,17 +169,14 @@ class Round:
             write_lists(self.site, self.prefix, kept, earlier if kept else (), self.listed, compactions)
         )
         try:
-            changed = await self._add_leaves(base, new, workers, lead, homes, merge, quick)
+            periods = await self.add_leaves(base.periods, new.leaves, workers, lead, merge=merge)
             lists = await listing
         finally:
             listing.cancel()
-        added, pages = (
-            [r for number, r in numbered.items() if number not in new.left_out],
-            {**base.pages, **changed},
-        )
+        added = [receipt for number, receipt in numbered.items() if number not in new.left_out]
 
         def check_and_cover() -> Coverage:
-            snapshot.check(self.day, pages, added, base.pages)
+            snapshot.check(self.day, periods, added, base.periods)
             if base.coverage and not recredited:
                 return base.coverage.adding(self.day, added)
             included = (r for number, r in enumerate(earlier, 1) if number not in base.left_out)
@@ -187,8 +187,7 @@ class Round:
         overlaps = (Overlap(r.tap, r.name, other) for r in added for other in r.overlaps)
         return Contents(
             cutoff=base.cutoff + len(new.receipts) - len(base.left_out),
-            pages=pages,
-            parts={period: part for period, part in base.parts.items() if period not in changed},
+            periods=periods,
             lists=lists,
             taps=snapshot.tap_hours(recredited) or snapshot.tap_hours(added, base.taps),
             rules=tuple(sorted({*base.rules, *(rule for receipt in added for rule in receipt.rules)})),
@@ -197,50 +196,51 @@ class Round:
             coverage=coverage,
         )
 
-    async def _add_leaves(
+    async def add_leaves(
         self,
-        base: Contents,
-        new: Gathered,
+        old: Mapping[int, Period],
+        leaves: Sequence[LeafEntry],
         workers: Sequence[Worker],
         lead: Callable[[Band], Awaitable[BandResult]],
-        homes: Mapping[str, str],
-        merge: bool,
-        quick: bool,
-    ) -> dict[int, Page]:
-        """Return the pages that change."""
+        *,
+        merge: bool = False,
+    ) -> dict[int, Period]:
+        """Return the periods with the leaves added. They are unchecked, and need this round's `write`."""
 
         async def run(band: Band) -> BandResult:
             if (result := await lead(band)).lost:
                 raise InputLost(result.lost)
             return result
 
-        bands = await self.site.compute(
-            lambda: plan_bands(
-                day=self.day,
-                round_id=self.id,
-                old=base.pages,
-                leaves=new.leaves,
-                workers=workers,
-                shape=self.shape,
-                homes=homes,
-                merge=merge,
-                quick=quick,
-                resumes=self.resumes,
-                starts=self.starts,
-            )
-        )
-        planned_s = self.note("planned")
-        runs, self.starts = list(map(run, bands)), tuple(band.lo for band in bands)
+        plan = await self.site.compute(lambda: Plan(old, leaves, workers, self.shape, merge=merge))
+        if plan.is_empty:
+            return dict(old)
+        self.starts = self.starts or plan.kept_starts() or await self._recut(plan)
+        bands = await self.site.compute(lambda: plan.bands(self.starts, self.day, self.id, self.resumes))
+        planned_s, runs = self.note("planned"), list(map(run, bands))
         del bands  # Each then goes as it ends. Freeing a full day's at once takes most of a second.
-        self.bands = await all_of(runs)
-        for band in self.bands:
+        self.bands = results = await all_of(runs)
+        for band in results:
             for number, level in enumerate(band.levels, 1):
                 ended_s = round(planned_s + level.ended_s, 3)
                 self._timeline[f"level {number}"] = max(self._timeline.get(f"level {number}", 0), ended_s)
         self.note("added")
-        pages = snapshot.join_pages(part for band in self.bands for part in band.pages.items())
-        pages |= {n: snapshot.with_sums(page) for n, page in pages.items() if page.is_bare}
-        return snapshot.with_bands(pages, self.starts)
+        return dict(sorted({**old, **{n: self._joined(results, n) for n in results[0].stored}}.items()))
+
+    async def _recut(self, plan: Plan) -> tuple[bytes, ...]:
+        try:
+            tiles = await read_tiles(self.site, (page.tiles for page in plan.day_pages))
+        except (Corrupt, NotFound, Unavailable) as error:
+            raise InputLost(plan.day_pages[0].tiles.ref) from error
+        return await self.site.compute(lambda: plan.new_starts(tiles))
+
+    def _joined(self, bands: Sequence[BandResult], period: int) -> Period:
+        summary = shortened(merge(band.pages[period].summary for band in bands), SHORT_TOP)
+        data = records.pack(BandSummary(summary))
+        ref = Ref(f"{self.prefix}.manifest", (), sum(map(len, self._summaries)), len(data))
+        self._summaries.append(data)
+        pages, part = tuple(band.stored[period] for band in bands), Part(ref, records.digest(data))
+        return Period(summary.packets, summary.cells, summary.unaddressed, bands=pages, summary=part)
 
     async def write(
         self,
@@ -251,26 +251,14 @@ class Round:
         signed_off: Sequence[str] = (),
         now_s: float | None = None,
     ) -> tuple[Snapshot, Contents]:
-        """Store the pages and the manifest, and return what the day's pointer should become."""
-        new = [period for period in contents.pages if period not in contents.parts]
-        encoded = [records.pack(contents.pages[period]) for period in new]
-        saved = await save_parts(self.site, f"{self.prefix}.pages", encoded)
-        parts = {**contents.parts, **dict(zip(new, saved, strict=True))}
+        """Store the manifest, and return what the day's pointer should become."""
         self.note("written")
         manifest = Manifest(
             day=self.day,
             version=version,
             cutoff=contents.cutoff,
             created_s=now_s or time.time(),
-            periods={
-                period: Period(
-                    page.summary.packets,
-                    None if page.is_bare else page.summary.cells,
-                    page.summary.unaddressed,
-                    parts[period],
-                )
-                for period, page in sorted(contents.pages.items())
-            },
+            periods=dict(contents.periods),
             lists=contents.lists,
             taps=dict(contents.taps),
             unsigned_taps=tuple(unsigned_taps),
@@ -281,9 +269,12 @@ class Round:
             left_out=contents.left_out,
             gaps=dict(contents.coverage.gaps) if contents.coverage else None,
         )
-        [root] = await save_parts(self.site, f"{self.prefix}.manifest", [records.encode(manifest)])
+        *_, root = await save_parts(
+            self.site, f"{self.prefix}.manifest", [*self._summaries, records.pack(manifest)]
+        )
+        manifest = records.placed(manifest, root.ref)
         packets = sum(sum(tap.packets) for tap in contents.taps.values())
         pointer = Snapshot(
             root, version, contents.cutoff, packets, manifest.created_s, contents.rules, contents.left_out
         )
-        return pointer, replace(contents, parts=parts)
+        return pointer, replace(contents, periods=manifest.periods)

@@ -12,7 +12,7 @@ from hypersum.analysis.rows import joined, largest
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import addressed_sections
-from hypersum.matrix.summary import TOP
+from hypersum.plan.manifest import SHORT_TOP
 
 T = TypeVar("T")
 Measure = Literal["fan-out", "fan-in", "src-packets", "dst-packets", "links"]
@@ -38,8 +38,8 @@ def top(view: View, by: str, n: int = 20) -> list[Ranked] | list[Link]:
     measure: Literal["packets", "degree"] = "degree" if by.startswith("fan") else "packets"
     sections = addressed_sections(by_destination)
     ranking: list[tuple[bytes, int]] = []
-    if n <= TOP:
-        ranking += getattr(view.summary(sections).rows(by_destination), f"by_{measure}")[:n]
+    if summary := view.summary(sections) if n <= SHORT_TOP else view.stored_summary(sections, n):
+        ranking += getattr(summary.rows(by_destination), f"by_{measure}")[:n]
     else:
         for section in sections:
             for rows in joined(view.reduce(section, Tally(n, measure))):
@@ -53,8 +53,8 @@ def top(view: View, by: str, n: int = 20) -> list[Ranked] | list[Link]:
 
 def top_links(view: View, n: int) -> list[Link]:
     sections = addressed_sections(False)
-    if n <= TOP and view.is_stored:
-        ranking = [(src + dst, value) for src, dst, value in view.summary(sections).top_cells()[:n]]
+    if summary := view.stored_summary(sections, n):
+        ranking = [(src + dst, value) for src, dst, value in summary.top_cells()[:n]]
     else:
         ranking = top_cells((piece for section in sections for piece in view.reduce(section, Take(n))), n)
     return [Link(*view.selection.rollup.ends(key), value) for key, value in ranking]

@@ -15,6 +15,7 @@ from hypersum.matrix.summary import Summary, merge
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records, snapshot
 from hypersum.plan.manifest import Manifest, Page, TileEntry
+from hypersum.plan.pages import read_page
 from hypersum.plan.receipt import Receipt
 from hypersum.store.source import Source
 
@@ -42,7 +43,7 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
     try:
         listed = Receipts(source, manifest)
         receipts = [receipt for receipt in listed.included if not taps or receipt.tap in taps]
-        pages = {n: records.unpack(source.part(period.page), Page) for n, period in manifest.periods.items()}
+        pages = {n: read_page(source.part, period) for n, period in manifest.periods.items()}
         report.receipts, report.tiles = len(receipts), sum(len(page.tiles) for page in pages.values())
         report.problems += _check_tiles(source, manifest, pages)
         # The hours' receipts add up to the day's, so this also proves that the hours add up to the day.
@@ -96,9 +97,9 @@ def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> 
     for n, summary in found.items():
         stated = manifest.periods[n]
         totals = all(summary.total(way) == pages[n].summary.total(way) for way in (False, True))
-        if not (totals if pages[n].is_bare else summary == pages[n].summary):
+        if not (totals if stated.cells is None else summary == pages[n].summary):
             problems.append(f"{names[n]}: its tiles don't add up to its page's summary")
-        if (summary.packets, None if pages[n].is_bare else summary.cells, summary.unaddressed) != (
+        if (summary.packets, None if stated.cells is None else summary.cells, summary.unaddressed) != (
             stated.packets,
             stated.cells,
             stated.unaddressed,

@@ -1,62 +1,60 @@
 """Asks the nodes whether they have the blobs of a snapshot now. What an audit or a round saw may be old."""
 
-import asyncio
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable
+from functools import partial
 
 from hypersum.control.audit.compare import homes_of
 from hypersum.control.state.term import Term
-from hypersum.errors import Unavailable
+from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.node.relay import ask_each
+from hypersum.node.showing import on_show_copies, require_copies
+from hypersum.node.transport import first_answer
+from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.stored import Ref, Stripe
-from hypersum.protocol.messages import HasBlobs, Inventory
-from hypersum.store.pacing import paced
-from hypersum.store.payload import TRAILER_BYTES
+from hypersum.protocol.messages import HasBlobs, ShowCopies
+from hypersum.work.round import Contents
+from hypersum.work.site import all_of
+
+Holders = tuple[str, ...]
+SLOW_LEAD_S = 0.3  # Then another holder of its pages is asked too.
 
 
-class Unreadable(Unavailable):
-    """Too few copies of a part of a snapshot are on nodes that answer."""
+async def require_whole(
+    term: Term, day: str, contents: Contents, copies: int = 1, root: Part | None = None
+) -> None:
+    """Raise unless each blob of a snapshot has so many copies. Each band's lead asks for those of its tiles.
 
+    A manifest that is still being written is left out, since its writer hears of each copy.
+    """
+    layout, lists, refs = (
+        term.state.layout,
+        defaultdict[Holders, list[Part]](list),
+        dict[Holders, list[Ref]](),
+    )
+    for part in (part for period in contents.periods.values() for part in period.tile_lists()):
+        lists[part.ref.holders].append(part)
+    for ref in (part.ref for part in (*contents.parts(), root) if part and part.ref.holders):
+        refs.setdefault(ref.holders, []).append(ref)
 
-async def require_copies(term: Term, day: str, refs: Iterable[Ref], copies: int = 1) -> None:
-    """Return as soon as enough of each have been seen, so that no slow node is waited for in vain."""
-    layout, wanted = term.state.layout, dict[str, Ref]()
-    async for ref in paced(refs, stride=2000):
-        if (known := wanted.get(ref.blob)) is None or known.offset + known.size < ref.offset + ref.size:
-            wanted[ref.blob] = ref
-    seen, asked = Counter[str](), set[str]()
-
-    async def ask(nodes: set[str]) -> None:
-        teams = layout.teams(nodes - asked)
-        asked.update(nodes)
-        batches = teams if layout.has_relays else [[n] for team in teams for n in team]
-        calls = (dict.fromkeys(batch, Inventory(day)) for batch in batches)
-        tasks = [asyncio.ensure_future(ask_each(term.follower, some)) for some in calls]
+    async def show(holders: Holders) -> None:
+        call = ShowCopies(day, tuple(lists[holders]), tuple(refs[holders]), copies)
+        leads = layout.candidates(call.refs[0], term.state.down | term.state.quiet)[: len(holders)]
         try:
-            for task in asyncio.as_completed(tasks):
-                for sizes in (await task).values():
-                    for blob in wanted.keys() & sizes.keys():
-                        seen[blob] += sizes[blob] >= wanted[blob].offset + wanted[blob].size + TRAILER_BYTES
-                        if seen[blob] >= copies:
-                            del wanted[blob]
-                if not wanted:
-                    return
-        finally:
-            for task in tasks:
-                task.cancel()
+            await first_answer(
+                (partial(term.follower.peers.call, m.endpoint, call) for m in leads), SLOW_LEAD_S
+            )
+        except (
+            Corrupt,
+            NotFound,
+            Unavailable,
+        ):  # Their views or links may be at fault, so this node decides.
+            await require_copies(term.follower, day, call.refs, copies)
+            await on_show_copies(term.storage, call)
 
-    slots = {slot for holders in {ref.holders for ref in wanted.values()} for slot in holders}
-    await ask({member.id for member in map(layout.member, slots) if member})
-    elsewhere = {ref.holders: ref for ref in wanted.values()}.values()
-    await ask({member.id for ref in elsewhere for member in layout.candidates(ref, ())})
-    if wanted:
-        more = f" and {len(wanted) - 1} more" if len(wanted) > 1 else ""
-        amount = "no copy" if copies == 1 else f"fewer than {copies} copies"
-        raise Unreadable(
-            f"the matrix of {day} has {amount} of {min(wanted)}{more} on the nodes that answer: "
-            "see `hypersum health`"
-        )
+    others = [ref for holders, own in refs.items() if holders not in lists for ref in own]
+    await all_of([require_copies(term.follower, day, others, copies), *map(show, lists)])
 
 
 async def are_in_place(term: Term, stripes: Iterable[Stripe]) -> bool:

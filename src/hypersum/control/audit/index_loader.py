@@ -5,18 +5,20 @@ so of a day that is filling, only the pages that changed are read. A rebuild's d
 However a read fails or ends, a day stays marked as unread until all that it names is in the holdings.
 """
 
+import asyncio
 import logging
 from collections.abc import Callable
 from typing import TypeVar
 
 from hypersum.control.audit.blob_index import CaptureKey, Holdings, Packed
 from hypersum.node.transport import as_error
-from hypersum.plan import records
 from hypersum.plan.day import Day
-from hypersum.plan.manifest import Manifest, Page, Part
+from hypersum.plan.manifest import Manifest, Part
+from hypersum.plan.pages import tiles_of
 from hypersum.plan.stored import Ref
 from hypersum.store.index import DayIndex
 from hypersum.store.pacing import paced
+from hypersum.work.pages import READS_AT_ONCE, read_manifest
 from hypersum.work.site import Site, all_of
 
 T = TypeVar("T")
@@ -36,22 +38,22 @@ class _Pages:
 
     def __init__(self, site: Site) -> None:
         self._site, self._refs = site, dict[Part, list[Ref]]()
+        self._turns = asyncio.Semaphore(READS_AT_ONCE)
 
     async def manifest(self, root: Part) -> Manifest:
-        return records.decode_manifest(await self._site.part(root))
+        return await read_manifest(self._site, root)
 
     async def _read(self, page: Part) -> list[Ref]:
         if page not in self._refs:
-            tiles = records.unpack(await self._site.part(page), Page).tiles
+            async with self._turns:
+                tiles = tiles_of(await self._site.part(page))
             self._refs[page] = [ref for tile in tiles for ref in tile.refs]
         return self._refs[page]
 
     async def tiles(self, manifest: Manifest, successor: Part | None) -> list[Ref]:
         """Return at least the layers of a snapshot's tiles whose blobs its successor lacks."""
-        own = {period.page for period in manifest.periods.values()}
-        later = (
-            {one.page for one in (await self.manifest(successor)).periods.values()} if successor else set()
-        )
+        own = set(manifest.tile_lists())
+        later = set((await self.manifest(successor)).tile_lists() if successor else ())
         # Sorted, so that a simulation repeats itself.
         dropped, added = (sorted(pages, key=lambda page: page.digest) for pages in (own - later, later - own))
         kept = {ref.blob for refs in await all_of(map(self._read, added)) for ref in refs}
@@ -115,8 +117,7 @@ class CatalogReader:
             manifest, refs = None, [root.ref]
             try:
                 manifest = await pages.manifest(root)
-                refs += (period.page.ref for period in manifest.periods.values())
-                refs += (run.part.ref for run in manifest.lists)
+                refs += (part.ref for part in manifest.parts())
                 refs += await pages.tiles(manifest, later)
                 tables[root], successors[root], later = Packed(refs), later, root
             except Exception as error:

@@ -3,15 +3,16 @@
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from math import inf
+from typing import Any
 
 from msgspec.structs import replace
 
-from hypersum.control.audit.copy_check import Unreadable, are_in_place, require_copies
+from hypersum.control.audit.copy_check import are_in_place, require_whole
 from hypersum.control.rounds.compactor import Compactor
 from hypersum.control.rounds.leaf_trust import LeafTrust
 from hypersum.control.rounds.priority import Need, step_of
@@ -22,6 +23,7 @@ from hypersum.control.state.speeds import STALLING, slower_than
 from hypersum.control.state.term import Term
 from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
 from hypersum.node.own_sums import OwnSums
+from hypersum.node.showing import Unreadable
 from hypersum.node.transport import first_answer
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
@@ -39,11 +41,11 @@ from hypersum.store.index import DayIndex
 from hypersum.work.gathering import Gathered, gather
 from hypersum.work.pieces import Pieces
 from hypersum.work.round import Contents, Round, read_contents
+from hypersum.work.site import all_of
 
 log = logging.getLogger(__name__)
 
 AWAITED_STEPS = 4  # In one round, when someone waits, since each writes much of the day again.
-QUICK_TILES = 3  # With more tiles' worth of cells for each core to read, appends get quick rounds.
 TRIES_AT_ONCE = 4  # After a leaf is lost or a lead fails. Each keeps what the ones before it finished.
 LEAD_TRIES = 4
 CACHED_DAYS = 4
@@ -77,7 +79,6 @@ class Running:
     started_s: float
     is_closing: bool  # A tap has lately signed the day off.
     compactions: list[Compaction] = field(default_factory=list)
-    is_quick: bool = False  # It can't be published, and has little to lose.
     is_step: bool = False  # It stops short of the day's receipts.
 
     @property
@@ -99,15 +100,6 @@ def _may_merge(running: Running, new: Gathered, tile_cells: int) -> bool:
     return not running.awaited and not running.day.signed_off
 
 
-def _is_quick(running: Running, base: Contents, new: Gathered, most_cells: int) -> bool:
-    """Reading every tile for its summary would make open files' packets wait longer as the day grows."""
-    waited_for = running.awaited or running.day.awaited or running.day.publication or running.salvage
-    if waited_for or running.is_step or not any(receipt.segment.parent for receipt in new.receipts):
-        return False
-    periods = {WHOLE_DAY, *(leaf.epoch_hour % 24 for leaf in new.leaves)} & base.pages.keys()
-    return sum(tile.cells for period in periods for tile in base.pages[period].tiles) > most_cells
-
-
 class Runner:
     def __init__(
         self, term: Term, index: DayIndex, pieces: Pieces, failures: defaultdict[str, Failure]
@@ -120,18 +112,13 @@ class Runner:
         self._turn = asyncio.Lock()
         self._contents: dict[str, tuple[Part, Contents]] = {}
 
-    def is_bare(self, day: str) -> bool:
-        """Whether its last round left a summary out."""
-        return day in self._contents and self._contents[day][1].is_bare
-
     def forget(self, day: str) -> None:
         self._contents.pop(day, None)
 
     async def require_copies(self, day: Day, copies: int = 1) -> None:
         """Raise unless the nodes have so many of each blob of the day's newest snapshot."""
         if day.newest:
-            refs = [day.newest.manifest.ref, *(await self._base(day)).refs()]
-            await require_copies(self._term, day.day, refs, copies)
+            await require_whole(self._term, day.day, await self._base(day), copies, day.newest.manifest)
 
     @contextmanager
     def _or_afresh(self, day: str, *, afresh: bool) -> Iterator[None]:
@@ -162,30 +149,32 @@ class Runner:
         day = index.day(name)
         # Once a day is published, every later snapshot is a new version.
         satisfies = 0 < day.requested <= contents.cutoff and not contents.left_out
-        publishes = (running.awaited or day.publication or satisfies) and not contents.is_bare
+        publishes = running.awaited or day.publication or satisfies
         taps = {*state.listed_taps, *day.signed_off}
         at_cutoff = replace(running.day, signed_off=()) if running.is_step else running.day
         unsigned = day.unsigned(sorted(taps), at_cutoff=at_cutoff, sent_since=sent_since)
-        changed = contents.pages.keys() - contents.parts.keys()
-        pointer, contents = await round_.write(
+
+        async def show() -> None:
+            if publishes or failure.damaged or running.salvage:  # No task has read the old tiles.
+                with self._or_afresh(name, afresh=afresh):
+                    await require_whole(self._term, name, contents)
+
+        writing = round_.write(
             contents,
             version=day.last_version + 1 if publishes else 0,
             unsigned_taps=[tap for tap in unsigned if tap in state.listed_taps],
             signed_off=sorted(taps.difference(unsigned)),
             now_s=self._term.now_s(),
         )
-        if publishes or failure.damaged or running.salvage:  # No task has read the tiles that gain no cells.
-            with self._or_afresh(name, afresh=afresh):
-                await require_copies(self._term, name, [pointer.manifest.ref, *contents.refs()])
-        own = {round_.id, *round_.resumes}
-        few = (
-            r for r in (pointer.manifest.ref, *contents.refs(changed)) if len(r.holders) < state.layout.copies
-        )
-        weak = any(owner_of(ref.blob) in own for ref in few)
+        both: list[Awaitable[Any]] = [writing, show()]
+        (pointer, written), _ = await all_of(both)
+        own, refs = {round_.id, *round_.resumes}, (part.ref for part in (pointer.manifest, *written.parts()))
+        copies = {len(ref.holders) for ref in refs if owner_of(ref.blob) in own}
+        weak = min(copies.union(*(band.copies for band in round_.bands))) < state.layout.copies
         # It takes over the blobs of what it has added to.
         if not weak and (running.draft or (not afresh and day.newest and day.newest.weak)):
             try:
-                await require_copies(self._term, name, contents.refs(), state.layout.copies)
+                await require_whole(self._term, name, written, state.layout.copies)
             except Unreadable:
                 weak = True
         pointer = replace(pointer, weak=weak)
@@ -212,15 +201,15 @@ class Runner:
             pointer = replace(pointer, committed_s=inf)
         index.point(name, pointer, round_.listed, running.compactions, self._term.now_s())
         self._contents.pop(name, None)
-        self._contents[name] = pointer.manifest, contents
+        self._contents[name] = pointer.manifest, written
         if len(self._contents) > CACHED_DAYS:
             del self._contents[min(self._contents, key=lambda other: index.day(other).packets)]
-        if WHOLE_DAY in contents.pages and len(starts := contents.pages[WHOLE_DAY].bands) > 1:
-            self._term.handle(events.BandsCut(name, starts))
+        if WHOLE_DAY in contents.periods and len(pages := contents.periods[WHOLE_DAY].bands) > 1:
+            self._term.handle(events.BandsCut(name, tuple(page.lo for page in pages)))
         tasks = [sum(level.tasks for level in band.levels) for band in round_.bands]
         fields = {"day": name, "version": pointer.version, "cutoff": pointer.cutoff, "bands": len(tasks)}
         fields |= {"tasks": sum(tasks), "attempts": sum(band.attempts for band in round_.bands)}
-        fields |= {"step": running.is_step, "quick": running.is_quick}
+        fields |= {"step": running.is_step}
         log.info(
             "snapshot",
             extra={"fields": fields | {"leaves": len(new.leaves), "seconds": round_.note("ended")}},
@@ -292,9 +281,8 @@ class Runner:
             if len(fewer := await sums.fewer(new.leaves, round_.id)) < len(new.leaves):
                 new = Gathered(new.receipts, fewer, new.left_out)
                 round_.note("summed")
-            earlier, homes = drafted or ledger.receipts[: base.cutoff], state.layout.homes
+            earlier = drafted or ledger.receipts[: base.cutoff]
             merge = _may_merge(running, new, shape.tile_cells)
-            running.is_quick = _is_quick(running, base, new, QUICK_TILES * shape.tile_cells * cores)
             if not (running.awaited or day.awaited or running.salvage or base.left_out):
                 running.compactions = self.compactor.ready(day.day, ledger, base.cutoff)
             try:
@@ -304,9 +292,7 @@ class Runner:
                     new,
                     self._workers(),
                     self._lead,
-                    homes=homes,
                     merge=merge,
-                    quick=running.is_quick,
                     compactions=running.compactions,
                     relists=afresh and bool(day.credits),
                 )
@@ -334,10 +320,7 @@ class Runner:
         if not (up := {member.id for member in state.layout.ring} - state.down):
             raise Unavailable("no node is up to do the work")
         able = up - slower_than(STALLING, state.reports) or up
-        return [
-            Worker(member.id, member.cores * (member.id in able), member.control)
-            for member in state.layout.ring
-        ]
+        return [Worker(member.id, member.cores * (member.id in able)) for member in state.layout.ring]
 
     async def _base(self, day: Day) -> Contents:
         if not day.newest:

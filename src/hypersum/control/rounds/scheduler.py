@@ -39,7 +39,7 @@ MAX_REST_S = 120.0
 RETRY_S = 1.0
 # After so many failures in a row, a day rests for twice as long as its last try took, and is no close.
 QUICK_TRIES, MAX_RETRY_S = 3, 30.0
-SETTLE_S = 10.0  # Once a day has had no receipt for this long, its bare pages get their summaries.
+SETTLE_S = 10.0  # Once a day has had no receipt for this long, its next version is prompt.
 # Each kept version has its own copy of the tiles that it changed, and is in every audit of its day.
 # So while files keep coming, only the first versions are prompt. The rest are spread over `keep_versions_s`.
 PROMPT_VERSIONS, PACED_VERSIONS = 32, 120
@@ -195,8 +195,8 @@ class Rounds:
         if running := self._running.get(name):
             if running.salvage or running.awaited or running.is_step or not day.awaited:
                 return False
-            running.awaited = running.day.receipts >= day.requested and not running.is_quick
-            if running.awaited or (now_s - running.started_s > KEEP_AFTER_S and not running.is_quick):
+            running.awaited = running.day.receipts >= day.requested
+            if running.awaited or now_s - running.started_s > KEEP_AFTER_S:
                 return False
             self._running.pop(name).task.cancel()
         if failure.tries and not failure.alarm and not failure.absent <= state.down:
@@ -211,8 +211,7 @@ class Rounds:
             return False
         behind = _behind(day)
         if not day.awaited and failure.salvage is None:
-            unsettled = self.runner.is_bare(name) and self._term.now_s() - day.last_received_s > SETTLE_S
-            if not (day.is_behind or failure.damaged or unsettled or self.compactor.has_ready(name)):
+            if not (day.is_behind or failure.damaged or self.compactor.has_ready(name)):
                 return False
             # Progress reports aren't worth the room that a full cluster keeps for publishing.
             # While room is made for one file the uploads go on, so late files' versions must wait too.

@@ -1,0 +1,68 @@
+"""Ask the nodes whether they have some blobs now. What an audit or a round saw may be old."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Iterable
+from contextlib import suppress
+
+from hypersum.errors import HypersumError, Unavailable
+from hypersum.node.follower import Follower
+from hypersum.node.storage import Storage
+from hypersum.plan.stored import Ref
+from hypersum.protocol.api import Member
+from hypersum.protocol.messages import Inventory, ShowCopies
+from hypersum.store.payload import TRAILER_BYTES
+from hypersum.work.pages import read_tiles
+
+PATIENCE_S = 0.1  # Then the other holders are asked too.
+
+
+class Unreadable(Unavailable):
+    """Too few copies of a part of a snapshot are on nodes that answer."""
+
+
+async def require_copies(follower: Follower, day: str, refs: Iterable[Ref], copies: int = 1) -> None:
+    """Ask as few nodes as may do, and return as soon as enough of each blob have been seen."""
+    layout, wanted = follower.layout, dict[str, Ref]()
+    for ref in refs:
+        if (known := wanted.get(ref.blob)) is None or known.offset + known.size < ref.offset + ref.size:
+            wanted[ref.blob] = ref
+    seen, asked, running = Counter[str](), set(follower.down), set[asyncio.Future[None]]()
+
+    async def ask(member: Member) -> None:
+        with suppress(HypersumError):
+            sizes = await follower.peers.call(member.endpoint, Inventory(day))
+            for blob in wanted.keys() & sizes.keys():
+                seen[blob] += sizes[blob] >= wanted[blob].offset + wanted[blob].size + TRAILER_BYTES
+                if seen[blob] >= copies:
+                    del wanted[blob]
+
+    def first_holders(ref: Ref) -> list[Member]:
+        return layout.candidates(ref, follower.down | follower.quiet)[:copies]
+
+    try:
+        for holders, patience_s in (first_holders, PATIENCE_S), (lambda r: layout.candidates(r, ()), None):
+            for ref in list({ref.holders: ref for ref in wanted.values()}.values()):
+                new = [member for member in holders(ref) if member.id not in asked]
+                asked.update(member.id for member in new)
+                running.update(asyncio.ensure_future(ask(member)) for member in new)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(patience_s):
+                    while wanted and running:
+                        _, running = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in running:
+            task.cancel()
+    if wanted:
+        more = f" and {len(wanted) - 1} more" if len(wanted) > 1 else ""
+        amount = "no copy" if copies == 1 else f"fewer than {copies} copies"
+        raise Unreadable(
+            f"the matrix of {day} has {amount} of {min(wanted)}{more} on the nodes that answer: "
+            "see `hypersum health`"
+        )
+
+
+async def on_show_copies(storage: Storage, call: ShowCopies) -> None:
+    tiles = await read_tiles(storage, call.tile_lists)
+    refs = [*call.refs, *(ref for tile in tiles for ref in tile.refs)]
+    await require_copies(storage.follower, call.day, refs, call.copies)

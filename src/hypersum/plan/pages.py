@@ -1,0 +1,67 @@
+"""Read a period's tiles and summary, whether it has a page for each band or, as before format 3, only one."""
+
+from collections.abc import Callable
+from itertools import pairwise
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hypersum.errors import InvariantError
+from hypersum.matrix.summary import SectionSummary, Summary
+from hypersum.plan import records
+from hypersum.plan.cuts import stored_weight, tile_weight
+from hypersum.plan.manifest import BandPage, Page, Part, Period, TileEntry
+
+ReadPart = Callable[[Part], bytes]
+
+
+class TileList(Struct, frozen=True):
+    """What `BandPage.tiles` names. A whole `Page` decodes as one too."""
+
+    tiles: tuple[TileEntry, ...]
+
+
+class BandSummary(Struct, frozen=True):
+    """What `BandPage.summary` names."""
+
+    summary: Summary
+
+
+def tiles_of(data: bytes) -> tuple[TileEntry, ...]:
+    """Decode one of `Period.tile_lists`."""
+    return records.unpack(data, TileList).tiles
+
+
+def summary_of(data: bytes) -> Summary:
+    """Decode the summary of a band, of a period, or of a whole page."""
+    return records.unpack(data, BandSummary).summary
+
+
+def read_tiles(read: ReadPart, period: Period) -> tuple[TileEntry, ...]:
+    return tuple(tile for part in period.tile_lists() for tile in tiles_of(read(part)))
+
+
+def read_page(read: ReadPart, period: Period) -> Page:
+    """Return the whole period. Its top lists have at most `period.top` entries."""
+    return Page(summary_of(read(period.summary_part)), read_tiles(read, period))
+
+
+def shortened(summary: Summary, top: int) -> Summary:
+    """Return it with only the first entries of each top list."""
+
+    def cut(part: SectionSummary) -> SectionSummary:
+        rows = part.inner
+        rows = replace(rows, by_packets=rows.by_packets[:top], by_degree=rows.by_degree[:top])
+        return replace(part, top_cells=part.top_cells[:top], inner=rows)
+
+    return Summary({section: cut(part) for section, part in summary.sections.items()})
+
+
+def band_page(page: Page, tiles: Part, summary: Part | None = None, top: int = 0) -> BandPage:
+    """Return what a manifest says of a page that is stored in these parts."""
+    run = page.tiles
+    if any(one.hi != other.lo for one, other in pairwise(run)):
+        raise InvariantError(f"the tiles of {tiles.ref.blob} leave a gap or overlap")
+    sums = tuple((at, one.cells, one.packets, one.fingerprint) for at, one in page.summary.sections.items())
+    weights = sum(map(tile_weight, run)), sum(map(stored_weight, run))
+    return BandPage(run[0].lo, run[-1].hi, tiles, summary, top, sums, *weights)
