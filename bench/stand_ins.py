@@ -31,7 +31,7 @@ from hypersum.node.transport import peer_route
 from hypersum.periods import WHOLE_DAY, start_s
 from hypersum.plan import records, snapshot
 from hypersum.plan.admission import Offer
-from hypersum.plan.bands import Band, pack_leaves
+from hypersum.plan.bands import Band, Worker, pack_leaves
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.plan.task import Result
@@ -42,7 +42,8 @@ from hypersum.protocol.uploads import OpenUpload
 from hypersum.store.blob_names import folder_of, section_of
 from hypersum.store.blobs import Blobs
 from hypersum.store.payload import TRAILER_BYTES
-from hypersum.work.band import drive
+from hypersum.work.band import drive, store
+from hypersum.work.pages import read_tiles
 from tests.simulation.loop import DAY, Process
 from tests.simulation.network import Host, MemoryCatalog, MemoryPeers, Records
 
@@ -108,6 +109,18 @@ class _ControlNode(Storage):
         return records.checked(part, self.fleet.blobs[part.ref.blob][part.ref.offset :][: part.ref.size])
 
 
+class _LeadSite:
+    def __init__(self, fleet: "Fleet", me: api.Member) -> None:
+        self.fleet, self.me = fleet, me
+
+    async def save(self, blob, data, *, durable):
+        self.fleet.blobs[blob] = data
+        return self.fleet.keep(blob, len(data), self.fleet._slots(self.me))
+
+    async def part(self, part):
+        return self.fleet.blobs[part.ref.blob][part.ref.offset :][: part.ref.size]
+
+
 class Fleet:
     def __init__(self, network, nodes: int) -> None:
         self.network, self.records = network, Records(Process("catalog"))
@@ -134,6 +147,10 @@ class Fleet:
         handlers = {messages.HeartbeatTeam: self._beat, messages.Relay: self.relay, messages.Lead: self._lead}
         handlers |= {messages.Heartbeat: self._echo, messages.Ping: lambda *_: asyncio.sleep(0, b"")}
         handlers[messages.Canvass] = lambda *_: asyncio.sleep(0, False)  # Its links work both ways.
+        handlers |= {
+            messages.Inventory: self._inventory,
+            messages.ShowCopies: lambda *_: asyncio.sleep(0.002),
+        }
         self.network.hosts[me.address] = Host(
             Process(me.address), {kind: partial(handler, me) for kind, handler in handlers.items()}
         )
@@ -295,14 +312,20 @@ class Fleet:
 
         if band.lo != FIRST and len(band.origins) > MANY_LEAVES:
             band = await self._free.spawn(_with_joined_leaves(band))
+        site, layout = _LeadSite(self, me), self.leader.follower.layout
+        tiles = {n: await read_tiles(site, (page.tiles for page in own)) for n, own in band.pages.items()}
+        band = band.with_tiles(tiles, lambda holder: Worker(layout.member(holder).id, 1))
         result = await drive(band, dispatch, frozenset)
         if band.lo != FIRST:
-            return result
+            return await store(site, band, result)
         totals, pages = await self._free.spawn(self._totals(band)), {}
         for period, page in result.pages.items():  # The first band holds the totals that are checked.
             total = replace(_SECTION, packets=totals[period])
             pages[period] = Page(Summary({Section.SRC4: total, Section.DST4: total}), page.tiles)
-        return replace(result, pages=pages)
+        return await store(site, band, replace(result, pages=pages))
+
+    async def _inventory(self, me: api.Member, call: messages.Inventory) -> object:
+        return self._answer(me.id, call)
 
     async def _totals(self, band) -> Counter[int]:
         index = self.coordinator.index

@@ -67,7 +67,11 @@ async def lead(
             tiles[period] = await read_tiles(site, (page.tiles for page in pages))
         except (Corrupt, NotFound, Unavailable):
             return BandResult(lost=pages[0].tiles.ref)
-    result = await drive(band.with_tiles(tiles, worker_of), dispatch, down)
+    return await store(site, band, await drive(band.with_tiles(tiles, worker_of), dispatch, down))
+
+
+async def store(site: Site, band: Band, result: BandResult) -> BandResult:
+    """Store the pages that `drive` returned, and return what the coordinator needs of them."""
     # Each attempt has its own name, so a late one can't overwrite what was taken.
     stored = await save_pages(site, f"{band.day}/{band.round_id}.pages-{os.urandom(6).hex()}", result.pages)
     short = {period: Page(shortened(page.summary, SHORT_TOP), ()) for period, page in result.pages.items()}
