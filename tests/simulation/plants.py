@@ -86,7 +86,8 @@ def _both_attempts_count():
         if won:
             self.results[attempt.task.id] = replace(won, tiles=won.tiles + result.tiles)
 
-    return [patch.object(Schedule, "on_result", careless), patch.object(snapshot, "check", lambda *_: None)]
+    checks = patch.object(snapshot, "check"), patch("hypersum.plan.pages.require_neighbours")
+    return [patch.object(Schedule, "on_result", careless), *checks]
 
 
 def _deletion_without_abort():

@@ -80,12 +80,12 @@ async def salvage_just_after_the_snapshot_was_out_of_reach():
     with failing_rounds():
         await cluster.send(files[2])
         await lose(cluster, cluster.judge.receipts(DAY)[1].segment.upload)
-    base, failed = Runner._base, []
+    base, failed = Runner._base, []  # For each failure, whether the salvage had begun.
 
     async def fail_until_the_salvage_has_begun(runner, day):
-        if failed:
+        if any(failed):
             return await base(runner, day)
-        failed.extend([day] if runner._failures[DAY].salvage else [])
+        failed.append(bool(runner._failures[DAY].salvage))
         raise Unavailable("no copy answers")
 
     with patch.object(Runner, "_base", fail_until_the_salvage_has_begun):

@@ -41,10 +41,13 @@ async def add_in_rounds(kind):
         return lead(Site(world, "x"), band, lambda worker, order: perform(sites[worker], order), frozenset)
 
     for new, merge in zip(batches, (False, False, True), strict=True):
-        round_ = Round(Site(world, "x"), day=DAY, round_id="1", shape=Shape(tile_cells=64, fan_in=3))
+        round_ = Round(
+            Site(world, "x"), day=DAY, round_id=str(len(tiles)), shape=Shape(tile_cells=64, fan_in=3)
+        )
         contents = await round_.add(
             contents, receipts, new, [Worker(name, 8) for name in sites], run, merge=merge
         )
+        _, contents = await round_.write(contents, version=0)
         receipts += new.receipts
         extra += sum(band.attempts - sum(level.tasks for level in band.levels) for band in round_.bands)
         tiles.append(stored_tiles(world, contents))

@@ -1,6 +1,6 @@
 """Read a period's tiles and summary, whether it has a page for each band or, as before format 3, only one."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import pairwise
 
 from msgspec import Struct
@@ -57,11 +57,15 @@ def shortened(summary: Summary, top: int) -> Summary:
     return Summary({section: cut(part) for section, part in summary.sections.items()})
 
 
+def require_neighbours(tiles: Sequence[TileEntry]) -> None:
+    for one, other in pairwise(tiles):
+        if one.hi != other.lo:
+            raise InvariantError(f"{one.ref.blob} and {other.ref.blob} leave a gap or overlap")
+
+
 def band_page(page: Page, tiles: Part, summary: Part | None = None, top: int = 0) -> BandPage:
     """Return what a manifest says of a page that is stored in these parts."""
-    run = page.tiles
-    if any(one.hi != other.lo for one, other in pairwise(run)):
-        raise InvariantError(f"the tiles of {tiles.ref.blob} leave a gap or overlap")
+    require_neighbours(run := page.tiles)
     sums = tuple((at, one.cells, one.packets, one.fingerprint) for at, one in page.summary.sections.items())
     weights = sum(map(tile_weight, run)), sum(map(stored_weight, run))
     return BandPage(run[0].lo, run[-1].hi, tiles, summary, top, sums, *weights)

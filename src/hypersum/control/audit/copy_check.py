@@ -53,8 +53,7 @@ async def require_whole(
             await require_copies(term.follower, day, call.refs, copies)
             await on_show_copies(term.storage, call)
 
-    others = [ref for holders, own in refs.items() if holders not in lists for ref in own]
-    await all_of([require_copies(term.follower, day, others, copies), *map(show, lists)])
+    await all_of(map(show, refs))
 
 
 async def are_in_place(term: Term, stripes: Iterable[Stripe]) -> bool:
