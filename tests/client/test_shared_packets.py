@@ -351,6 +351,7 @@ def test_a_folder_forgets_a_deleted_day_and_keeps_the_others(tmp_path):
     assert "would delete" in run("delete", days[0], "--dry-run", "--store", store).out
     assert "hypersum delete" in run("build", whole, "--out", store, code=1).err
     assert "only whole days" in run("delete", days[0], "--captures", "--store", store, code=1).err
+    assert "add --yes" in run("delete", "..".join(days), "--store", store, code=1).err
     run("delete", f"2027-01-01..{days[0]}", "--store", store)
     assert days[0] not in run("days", "--store", store).out
     assert not any(path.is_file() for path in (store / "blobs" / days[0]).rglob("*"))

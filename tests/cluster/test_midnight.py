@@ -64,7 +64,8 @@ def test_stray_days_are_deleted_by_range_and_the_real_day_keeps_its_capture(star
         assert (status.term, len(status.days)) == (1, 400)
         assert "not yet published" in run("delete", "1970-01-01..1999-12-31", *store, code=1).err
         run("publish", "1970-01-01..1999-12-31", *store)
-        assert "399 days" in run("delete", "1970-01-01..1999-12-31", *store).out
+        assert "add --yes" in run("delete", "1970-01-01..1999-12-31", *store, code=1).err
+        assert "399 days" in run("delete", "1970-01-01..1999-12-31", "--yes", *store).out
         assert [day.day for day in client.call(api.GetStatus()).days] == [FIRST]
         wait_for(lambda: not list(cluster.directory.glob("nodes/*/blobs/19*/*")), "the stray days' blobs go")
         assert client.rebuild(FIRST).packets == 800

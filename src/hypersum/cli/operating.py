@@ -91,6 +91,10 @@ def create_token(
     out: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Write a client file instead of printing it.")
     ] = None,
+    proxy: Annotated[
+        list[str] | None,
+        typer.Option(metavar="HOST:PORT", help="A CONNECT proxy to name in that file. May be repeated."),
+    ] = None,
     as_json: Json = False,
 ) -> None:
     """Create a token. The cluster can't show it again."""
@@ -100,7 +104,9 @@ def create_token(
         raise HypersumError("--tap binds only a token of --role tap")
     if out:
         require_folder_for(out)
-    secret = create(connect(store), name, role.value, tap, out)
+    elif proxy:
+        raise HypersumError("--proxy goes into a client file: give --out too")
+    secret = create(connect(store), name, role.value, tap, out, proxy or ())
     if as_json:
         print_json(
             {"name": name, "role": role, "tap": tap} | ({"file": str(out)} if out else {"token": secret})
@@ -146,6 +152,7 @@ def delete(
     give_up: Annotated[
         bool, typer.Option("--give-up", help="Delete a day that lost data keeps from being published.")
     ] = False,
+    yes: Annotated[bool, typer.Option("--yes", help="Go ahead, though the range has several days.")] = False,
     as_json: Json = False,
 ) -> None:
     """Delete a day from a folder or a cluster. A cluster refuses while any of it is unpublished."""
@@ -154,13 +161,15 @@ def delete(
             raise HypersumError(
                 f"{store} is a folder, which deletes only whole days: leave out --captures and --give-up"
             )
-        return _delete_from_folder(day, store, dry_run=dry_run, as_json=as_json)
+        return _delete_from_folder(day, store, dry_run=dry_run, yes=yes, as_json=as_json)
     from hypersum.analysis.threads import each
     from hypersum.protocol import api
 
     cluster = connect(store)
     if len(days := cluster.days_in(day, 120)) > 1:  # So that one unpublished day stops all of them.
         each(lambda one: cluster.call(api.Delete(one, captures, True, give_up), busy_s=120), days, 16)
+    if not (yes or dry_run):
+        _require_one(days, "the captures of " * captures)
     parts = each(lambda one: cluster.call(api.Delete(one, captures, dry_run, give_up), busy_s=120), days, 16)
     gone = api.Deletion(*map(sum, zip(*map(astuple, parts), strict=True)))
     day = days[0] if len(days) == 1 else f"{len(days):,} days from {days[0]} to {days[-1]}"
@@ -176,13 +185,22 @@ def delete(
     )
 
 
-def _delete_from_folder(text: str, folder: Path, *, dry_run: bool, as_json: bool) -> None:
+def _require_one(days: list[str], what: str = "") -> None:
+    if len(days) > 1:
+        raise HypersumError(
+            f"this would delete {what}{len(days):,} days for good, from {min(days)} to {max(days)}, "
+            "so nothing was deleted: add --yes if you mean that, or --dry-run to see what would go"
+        )
+
+
+def _delete_from_folder(text: str, folder: Path, *, dry_run: bool, yes: bool, as_json: bool) -> None:
     from hypersum import build
 
     first, dots, last = text.partition("..")
-    if not (
-        days := build.delete(folder, parse_day(first), parse_day(last if dots else first), dry_run=dry_run)
-    ):
+    first, last = parse_day(first), parse_day(last if dots else first)
+    if not (yes or dry_run or first == last):
+        _require_one(list(build.delete(folder, first, last, dry_run=True)))
+    if not (days := build.delete(folder, first, last, dry_run=dry_run)):
         raise NotFound(f"{folder} has no captures of {text}: see `hypersum days`")
     if as_json:
         return print_json({"captures": sum(days.values())})

@@ -1,27 +1,38 @@
 """New tokens, and client files that hold them."""
 
 import secrets
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
 from hypersum.client.cluster import Cluster
+from hypersum.client.net.proxies import Proxies
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.protocol import api
 from hypersum.protocol.config import save_secret, to_toml
 
 
 def create(
-    cluster: Cluster, name: str, role: Literal["tap", "read", "admin"], tap: str | None, out: Path | None
+    cluster: Cluster,
+    name: str,
+    role: Literal["tap", "read", "admin"],
+    tap: str | None,
+    out: Path | None,
+    proxies: Sequence[str] = (),
 ) -> str:
     """Return a new token's secret, and write a client file with it to `out` if that is given."""
     secret = secrets.token_hex(32)
     if out:
         if out.exists():  # It may hold the only copy of another token.
             raise HypersumError(f"{out} exists: name a new file")
+        Proxies(proxies)  # It refuses a malformed address.
+        config = msgspec.structs.replace(
+            cluster.config, token=secret, proxy=tuple(proxies) or cluster.config.proxy
+        )
         # First, so that a path that can't be written leaves no token that nobody holds.
-        save_secret(out, to_toml(msgspec.structs.replace(cluster.config, token=secret)))
+        save_secret(out, to_toml(config))
     try:
         cluster.call(api.CreateToken(name, secret, role, tap))
     except HypersumError as error:

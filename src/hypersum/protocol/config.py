@@ -108,10 +108,11 @@ class ClusterConfig(Struct, frozen=True, forbid_unknown_fields=True):
         return len(self.etcd_members) // 2 + 1
 
 
-class ClientConfig(Struct, frozen=True, forbid_unknown_fields=True):
+class ClientConfig(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     addresses: tuple[str, ...]  # host:port of some nodes; usually the control nodes.
     token: str
     ca_certificate: str  # The PEM text, so that the file stands alone.
+    proxy: str | tuple[str, ...] = ()  # host:port of CONNECT proxies, any of which reaches every node.
 
 
 def load(path: Path, kind: type[T]) -> T:

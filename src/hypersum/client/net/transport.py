@@ -15,6 +15,7 @@ from http.client import HTTPException, HTTPResponse, HTTPSConnection, Incomplete
 import msgspec
 
 from hypersum.client.net.link import Link
+from hypersum.client.net.proxies import Proxies
 from hypersum.errors import Denied, HypersumError, Unavailable, from_status
 from hypersum.forks import await_this_thread, per_process
 from hypersum.protocol.config import ClientConfig, host_of
@@ -84,6 +85,7 @@ class Transport:
             raise Denied("the token is malformed: give it as `hypersum token create` printed it")
         self.cluster = config.ca_certificate  # No two clusters have the same.
         self.headers = {"Authorization": f"Bearer {config.token}"}
+        self._proxies = Proxies(config.proxy) if config.proxy else None
         await_this_thread()
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         # Some systems prefer P-384, which makes a handshake five times dearer at both ends.
@@ -103,9 +105,12 @@ class Transport:
     def connect(self, address: str, timeout_s: float) -> HTTPSConnection:
         """Return a new connection. A paused node accepts one, but never ends the handshake."""
         await_this_thread()
-        connection = HTTPSConnection(address, timeout=timeout_s, context=self._context)
         with network_errors(address):
-            connection.connect()
+            if self._proxies:
+                connection = self._proxies.connect(address, timeout_s, self._context)
+            else:
+                connection = HTTPSConnection(address, timeout=timeout_s, context=self._context)
+                connection.connect()
             round_trip_s = least_round_trip_s(connection.sock)
         self.link.round_trip_s = min(self.link.round_trip_s or round_trip_s, round_trip_s)
         return connection
