@@ -26,6 +26,7 @@ OPTIONS: dict[str, dict[str, Any]] = {
     "taps": {"type": int, "default": 2},
     "analysts": {"type": int, "default": 0, "help": "machines for readers, who otherwise share the nodes'"},
     "controls": {"type": int, "default": 3, "help": "the first nodes are control nodes"},
+    "worker-hosts": {"type": int, "default": 0, "help": "let the other nodes share so many hosts"},
     "day": {"default": "2026-01-05"},
     "packets-each": {"type": parse_count, "default": 60_000_000, "help": "in the backlog, for each node"},
     "backlog-from": {"choices": ("taps", "nodes"), "default": "taps"},
@@ -52,7 +53,7 @@ def _job(args: argparse.Namespace) -> Job:
     traffic = Traffic(args.day, packets, args.taps, args.seed, scanner, flood, file_packets)
     sizes = args.largest, args.largest_mixed, args.largest_huge, args.file_packets
     machines = args.nodes, args.controls, args.analysts
-    return Job(traffic, *machines, args.backlog_from, *sizes, args.senders)
+    return Job(traffic, *machines, args.backlog_from, *sizes, args.senders, args.worker_hosts)
 
 
 def _run(args: argparse.Namespace) -> None:
@@ -64,6 +65,11 @@ def _run(args: argparse.Namespace) -> None:
     if args.index > machine.job.client:
         return node.kill()  # This run needs fewer machines than there are.
     steps.Run(machine, node, args.out / REPORTS, args.timeout).run(args.steps.split(), args.later.split())
+
+
+def _indexes(args: argparse.Namespace) -> None:
+    job = _job(args)
+    print(*(index for index in range(job.client + 1) if job.place(index)[0] == args.host))
 
 
 def _judge(args: argparse.Namespace) -> None:
@@ -134,6 +140,13 @@ def _parser() -> argparse.ArgumentParser:
     }
     add("local", _local, "Run everything on this machine.", OPTIONS, here, shown)
     add("run", _run, "Take this machine's part in a run.", OPTIONS, own)
+    add(
+        "indexes",
+        _indexes,
+        "Print the machines on a host.",
+        OPTIONS,
+        {"host": {"type": int, "required": True}},
+    )
     add("judge", _judge, "Check and print the client's reports.", {"file": {"type": Path}}, shown)
     return parser
 

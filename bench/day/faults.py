@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 
 from bench.day import reports
-from bench.day.job import ZONES, Job, Machine
+from bench.day.job import Job, Machine
 from bench.day.meeting import PORT_OFFSET, sleep_until
 from hypersum.client.cluster import Cluster, api  # Release 0.4.0 has `api` elsewhere, and is driven too.
 from hypersum.errors import HypersumError
@@ -24,7 +24,7 @@ def failing(job: Job, condition: str, coordinator: int, close: int, lost: int = 
     """Return the machines that fail in a close. Any node holds pieces, so the holder is drawn too."""
     nodes = job.nodes[: len(job.nodes) - lost]
     if condition in ("zone", "cut"):
-        return nodes[coordinator % ZONES :: ZONES]
+        return [index for index in nodes if job.zone(index) == job.zone(coordinator)]
     if condition == "repair":
         return nodes[-LOST_MACHINES:]
     workers, share = nodes[job.controls :], round(len(job.nodes) / 100)

@@ -18,6 +18,7 @@ ATTACK_SHARE = 500_000 / FILE_PACKETS  # A full day's scanner reaches 500,000 de
 CELLS_FACTOR = 10
 LATE_PACKETS = 2000
 TINY_PACKETS = 20
+PORTS_EACH = 10  # For each of the machines that share a host.
 
 
 class Capture(NamedTuple):
@@ -39,10 +40,15 @@ class Job(Struct, frozen=True):
     largest_huge: int
     file_packets: int  # In an equal last file. The backlog's files may have fewer.
     senders: int  # How many `send` commands share a machine's backlog.
+    worker_hosts: int = 0  # If not 0, the workers share so many hosts.
 
     @property
     def nodes(self) -> range:
         return range(self.node_count)
+
+    @property
+    def workers(self) -> range:
+        return self.nodes[self.controls :]
 
     @property
     def taps(self) -> range:
@@ -58,7 +64,18 @@ class Job(Struct, frozen=True):
 
     @property
     def backlog_senders(self) -> range:
-        return self.taps if self.backlog_from == "taps" else self.nodes[self.controls :] or self.nodes
+        return self.taps if self.backlog_from == "taps" else self.workers or self.nodes
+
+    def place(self, machine: int) -> tuple[int, int]:
+        """Return the number of a machine's host, and how many machines come before it there."""
+        hosts = self.worker_hosts or len(self.workers)
+        if machine in self.workers:
+            slot, host = divmod(machine - self.controls, hosts)
+            return self.controls + host, slot
+        return machine - (len(self.workers) - hosts) * (machine >= self.controls), 0
+
+    def zone(self, machine: int) -> int:
+        return self.place(machine)[0] % ZONES
 
     def backlog(self, machine: int, kind: str = "") -> list[Capture]:
         if machine not in (senders := self.backlog_senders):
@@ -118,10 +135,13 @@ class Machine(Struct, frozen=True):
     first_host: int = 0  # The number in the first machine's host.
 
     def host(self, index: int) -> str:
-        return self.hosts.format(self.first_host + index)
+        return self.hosts.format(self.first_host + self.job.place(index)[0])
+
+    def port_of(self, index: int) -> int:
+        return self.port + PORTS_EACH * self.job.place(index)[1]
 
     def address(self, index: int) -> str:
-        return f"{self.host(index)}:{self.port}"
+        return f"{self.host(index)}:{self.port_of(index)}"
 
     @property
     def client_file(self) -> Path:

@@ -19,16 +19,20 @@ T = TypeVar("T")
 Row = dict[str, Any]
 FLOOR_FACTOR, ALLOWANCE_S = 1.3, 1.5  # The target for a close.
 FAULT_ALLOWANCE_S, BACKLOG_FACTOR, READERS_FACTOR = 5, 2, 1.2
-LIVE_TARGET_S = 3
+LIVE_TARGET_S = 2
 CALLED_DOWN = "node N is down"
 
 
 class Step:
     def __init__(self, began: Began) -> None:
         self.job, self.text, self.at_s = began.job, began.step, began.at_s
-        self.coordinator = began.coordinator
+        self.coordinator, self._lost_before = began.coordinator, began.lost
         self.name, self.mix, self.condition = steps.parse(began.step)
         self.reports: list[reports.Report] = []
+
+    @property
+    def lost(self) -> set[int]:
+        return {*self._lost_before, *(found.machine for found in self.all(reports.Lost))}
 
     def all(self, kind: type[T]) -> list[T]:
         return [found for found in self.reports if isinstance(found, kind)]
@@ -43,7 +47,7 @@ def read_steps(path: Path) -> list[Step]:
     for report in reports.read(path):
         if isinstance(report, Began):
             found.append(Step(report))
-        else:
+        elif found:  # A machine that is lost before the first step is in its `Began`.
             found[-1].reports.append(report)
     return [step for step in found if step.all(reports.Ended)]
 
@@ -113,6 +117,7 @@ class Judge:
         seconds = max(row["seconds"] + steps.AHEAD_S.get(step.condition or step.name, 0), 0.1)
         row["busy"] = sum(used.cpu_s for used in nodes) / len(nodes) / seconds
         row["stolen"] = sum(used.stolen_s for used in nodes) / len(nodes) / seconds
+        row["lost"] = sorted(step.lost)
         row["nodes"] = _machines(step, seconds)
         row["called_down"] = sum(used.warnings.get(CALLED_DOWN, 0) for used in nodes)
         row["new_terms"] = sum(used.terms for used in nodes)
@@ -151,6 +156,7 @@ class Judge:
             count, nodes = sum(found.files for found in sent), step.used(step.job.nodes)
             node_ms = sum(used.node_cpu_s for used in nodes) * 1000 / count
             row["files"] = {"count": count, "a_second": count / times[-1], "node_ms_each": node_ms}
+            row["files"]["sender_threads"] = max(found.threads for found in sent)
         slowest = f"machine {sent[-1].machine}, {sent[-1].file}, {sent[-1].size / 1e6:.0f} MB"
         costs = {} if step.name == "live" else _costs(step, packets)  # Most of those came before the step.
         return row | {"slowest": slowest, "slowest_file": sent[-1].file, "costs": costs}
@@ -175,7 +181,7 @@ class Judge:
         failed = sorted(found.machine for found in step.all(reports.Faulted))
         close, lost = self._counts.total() + 1, self._counts["lost"]
         wanted = faults.failing(step.job, step.condition, step.coordinator, close, lost)
-        self._expect(step, "failed machines", failed, sorted(wanted))
+        self._expect(step, "failed machines", set(failed) - step.lost, set(wanted) - step.lost)
         row: Row = {"failed": failed[:12]} if failed else {}
         if step.name == "live":
             row["target_s"] = LIVE_TARGET_S
@@ -219,7 +225,10 @@ class Judge:
             if asked.command == "hunt":  # Only of the planted scanners is it known that they must be found.
                 got = [address for address in got if address in right["hunt"]]
             self._expect(step, asked.command, got, right[asked.command])
-        return {asked.command: asked.seconds for asked in step.all(reports.Asked)}
+        times = {
+            name: [one.seconds for one in step.all(reports.Asked) if one.command == name] for name in right
+        }
+        return {name: max(seconds) for name, seconds in times.items() if seconds}
 
     def _readers(self, step: Step) -> Row:
         """Every reader of a version must get the same answers, and a later version never fewer packets."""
@@ -240,7 +249,7 @@ class Judge:
 
     def _verified(self, step: Step) -> Row:
         shares, truth = step.all(reports.Verified), self._truth
-        self._expect(step, "machines", len(shares), step.job.client + 1)
+        self._expect(step, "machines", len(shares), step.job.client + 1 - len(step.lost))
         self._expect(
             step, "rows and columns", [s.answers for s in shares if s.answers], [check.expected(truth)]
         )

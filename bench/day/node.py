@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from bench.day.job import ZONES, Machine
+from bench.day.job import Machine
 from bench.day.reports import Used
 
 SLOW_FACTOR = 10
@@ -39,7 +39,7 @@ class OwnNode:
         machine = self._machine
         command = [sys.executable, "-m", self._module, "node", "--config", machine.config / "cluster.toml"]
         command += ["--dir", machine.data, "--address", machine.address(machine.index), "--cores", "1"]
-        command += ["--zone", f"zone{machine.index % ZONES}"]
+        command += ["--zone", f"zone{machine.job.zone(machine.index)}"]
         with self.log.open("ab") as log:
             process = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True

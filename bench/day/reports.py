@@ -19,6 +19,7 @@ class Began(Struct, tag=True):
     step: str
     at_s: float
     coordinator: int  # Its machine, if the step needs to know.
+    lost: tuple[int, ...] = ()  # The machines that have left the run so far.
 
 
 class Sent(Struct, tag=True):
@@ -29,6 +30,7 @@ class Sent(Struct, tag=True):
     cpu_s: float = 0
     memory_bytes: int = 0
     files: int = 1
+    threads: int = 0  # How many different ones the sender had at its acknowledgements.
 
 
 class Offered(Struct, tag=True):
@@ -111,12 +113,18 @@ class Failed(Struct, tag=True):
     error: str
 
 
+class Lost(Struct, tag=True):
+    """A worker's machine has left the run, by no step's doing."""
+
+    machine: int
+
+
 class Ended(Struct, tag=True):
     at_s: float
 
 
 Result = Sent | Offered | Probed | Published | Faulted | Recovered | Repaired | Asked | Queried | Verified
-Report = Began | Result | Used | Failed | Ended
+Report = Began | Result | Used | Failed | Lost | Ended
 
 
 def in_brief(answers: Answers) -> tuple[int, int]:

@@ -41,14 +41,17 @@ def _send(machine: Machine, captures: Sequence[Capture], at_s: float, *options: 
     paths = [files.path(machine, capture) for capture in captures]
     sleep_until(at_s)
     with _start(machine, *options, *paths, scale=scale) as process:
-        acks = [(time.time(), json.loads(line)) for line in process.stdout or ()]
+        acks, threads = [], set[Path]()
+        for line in process.stdout or ():
+            acks.append((time.time(), json.loads(line)))
+            threads.update(Path(f"/proc/{process.pid}/task").iterdir())
         _, status, usage = os.wait4(process.pid, 0)
     got = status, sum(ack["packets"] for _, ack in acks)
     if got != (0, sum(capture.file.packets for capture in captures)):
         raise HypersumError(f"`send` ended with status {got[0]}, and {got[1]} packets acknowledged")
     (acknowledged_s, last), size = acks[-1], sum(path.stat().st_size for path in paths)
     used = usage.ru_utime + usage.ru_stime, usage.ru_maxrss * 1024
-    return Sent(machine.index, Path(last["file"]).name, size, acknowledged_s, *used, len(paths))
+    return Sent(machine.index, Path(last["file"]).name, size, acknowledged_s, *used, len(paths), len(threads))
 
 
 def send(

@@ -22,6 +22,7 @@ TIMES = (
     "node_MiB",
 )
 DETAILS = (
+    "lost",
     "Mpps_a_node",
     "files",
     "written",

@@ -19,7 +19,7 @@ from hypersum.client.cluster import Cluster, api  # Release 0.4.0 has `api` else
 from hypersum.errors import HypersumError
 from hypersum.generate import check
 
-PLAIN_STEPS = ("start", "restart", "stop", "steady", "live", "tiny", "publish", "rebuild", "ask", "verify")
+PLAIN_STEPS = ("start", "restart", "stop", "steady", "live", "tiny", "publish", "rebuild", "verify")
 CONDITIONS = ("", *faults.FAULTS, "restart", "readers", "heavy")
 FLOOR_TRIES = 3
 AHEAD_S = {"slow": 10.0, "repair": 10.0, "readers": 3.0, "heavy": 3.0, "live": 10.0}  # Before the close.
@@ -34,6 +34,7 @@ def parse(step: str) -> tuple[str, str, str]:
         name in (*PLAIN_STEPS, "wait", "until")
         or (name in ("floor", "close") and first in MIXES and second in CONDITIONS)
         or (name == "backlog" and first in ("", "sparse"))
+        or (name == "ask" and first in ("", "crowd"))
     ):
         raise HypersumError(f"{step!r} is not a step: bench/README.md lists them")
     return name, first, second
@@ -73,8 +74,10 @@ class Run:
         maker = files.Maker(self._machine, [*chain(*wanted)], [*chain(*self._wanted(later_steps * is_tap))])
         # A tap that sends no backlog has time during it, for the files of all closes but the first.
         has_time = "backlog" in steps and self._job.backlog_from == "nodes" and is_tap
-        maker.wait([*chain(*wanted[: steps.index("backlog") + 2 if has_time else None])])
         self._meeting = Meeting(self._machine, self._report_file)
+        maker.wait([*chain(*wanted[: steps.index("backlog") + 2 if has_time else None])])
+        self._meeting.gather()
+        self._meeting.release()
         for self._step, self._captures in zip(steps, wanted, strict=True):
             name, *arguments = parse(self._step)
             with maker.paused(self._captures):
@@ -117,7 +120,7 @@ class Run:
             coordinator = [machine.address(index) for index in self._job.nodes].index(address)
         go = self._meeting.release(ahead_s + 0.1 + len(self._job.nodes) / 2000, coordinator)
         if machine.is_client:
-            self._meeting.note(reports.Began(self._job, self._step, go.at_s, coordinator))
+            self._meeting.note(reports.Began(self._job, self._step, go.at_s, coordinator, go.lost))
         meter = Meter(machine, self._node)
         yield go
         self._meeting.gather(self._reports)
@@ -163,7 +166,8 @@ class Run:
         with self._cluster() as cluster:
             while time.time() < give_up_s:
                 roster = cluster.call(api.GetStatus(), patience_s=self._timeout_s).roster
-                if sum(member.id not in roster.down for member in roster.members) == len(self._nodes):
+                up = sum(member.id not in roster.down for member in roster.members)
+                if up >= len(set(self._nodes) - self._meeting.check_lost()):
                     return
                 time.sleep(0.5)
         raise HypersumError(f"the nodes are not all up after {self._timeout_s:g} s")
@@ -178,19 +182,24 @@ class Run:
 
     def _floor(self, _: str) -> None:
         machine, job = self._machine, self._job
-        port = machine.port + floor.PORT_OFFSET
+
+        def address(index: int) -> floor.Address:
+            return machine.host(index), machine.port_of(index) + floor.PORT_OFFSET
+
         with ExitStack() as stack:
             if machine.is_node:
-                stack.enter_context(floor.receiving((machine.host(machine.index), port), machine.folder))
+                stack.enter_context(floor.receiving(address(machine.index), machine.folder))
             if machine.is_tap:
                 files.cache(path := files.path(machine, *self._captures))
             for attempt in range(FLOOR_TRIES):
                 with self._together() as go, self._recording_failure():
                     if machine.is_tap:
                         first = (job.taps.index(machine.index) + attempt) * floor.SPREAD
-                        hosts = (machine.host((first + n) % len(job.nodes)) for n in range(floor.SPREAD))
+                        nodes = [index for index in job.nodes if index not in go.lost]
                         sleep_until(go.at_s)
-                        floor.send(path, [(host, port) for host in hosts])
+                        floor.send(
+                            path, [address(nodes[(first + n) % len(nodes)]) for n in range(floor.SPREAD)]
+                        )
                         self._reports.append(reports.Probed(machine.index, time.time() - go.at_s))
 
     def _send(self, captures: Sequence[Capture], at_s: float, *options: str) -> None:
@@ -229,11 +238,25 @@ class Run:
                 self._publish_after(job.taps, go.at_s)
                 self._reports += offered
 
-    def _backlog(self, _: str = "") -> None:
+    def _backlog(self, kind: str = "") -> None:
         offered = self._offered()
         with self._together() as go:
             self._send(self._captures, go.at_s)
             self._reports += offered
+            if self._step.startswith("backlog"):
+                self._stand_in(kind)
+
+    def _stand_in(self, kind: str) -> None:
+        """Share out the backlog of lost machines. Whatever they had sent of it counts once."""
+        machine, job = self._machine, self._job
+        self._meeting.gather(self._reports)
+        self._reports, lost = [], self._meeting.release().lost
+        if machine.index in (left := [index for index in job.backlog_senders if index not in lost]):
+            orphans = [capture for index in lost for capture in job.backlog(index, kind)]
+            if own := orphans[left.index(machine.index) :: len(left)]:
+                files.Maker(machine, own, ()).wait(own)
+                self._send(own, 0)
+                self._reports.append(files.offered(machine, own))
 
     _tiny = _backlog
 
@@ -335,18 +358,20 @@ class Run:
         with self._together() as go:
             self._publish_after(range(0), go.at_s, rebuild=True)
 
-    def _ask(self) -> None:
+    def _ask(self, who: str = "") -> None:
+        crowd = (self._job.analysts or self._job.taps)[:READERS]
         with self._together() as go:
-            if self._machine.is_client:
+            if self._machine.index in (crowd if who else [self._job.client]):
                 sleep_until(go.at_s)
                 self._reports += analysts.run_commands(self._machine, self._timeout_s)
 
     def _verify(self) -> None:
         """Read this machine's share of the newest version's tiles."""
         machine = self._machine
-        with self._together(), self._recording_failure(), self._cluster() as cluster:
+        with self._together() as go, self._recording_failure(), self._cluster() as cluster:
             view = View.open(cluster, Selection((self._day,)))
-            sums = check.sum_tiles(cluster, view.manifests[self._day], machine.index, self._job.client + 1)
+            left = [index for index in range(self._job.client + 1) if index not in go.lost]
+            sums = check.sum_tiles(cluster, view.manifests[self._day], left.index(machine.index), len(left))
             answers = check.ask(view, self._job.traffic) if machine.is_client else None
             stored = self._node.stored_bytes() if machine.is_node else {}
             if machine.is_client:
