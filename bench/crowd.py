@@ -124,7 +124,7 @@ async def run_workers(args: argparse.Namespace, config: ClusterConfig) -> None:
         node.handlers[messages.Lead] = node.handlers[messages.AddOwn] = lambda _: asyncio.Future()
     async with asyncio.TaskGroup() as group:
         for node in nodes:
-            group.create_task(node.run(Routes(node, None).application(), args.host))
+            group.create_task(node.run(Routes(node).application(), args.host))
         await asyncio.sleep(args.at - time.time())
         await asyncio.gather(*(send(args, number, nodes) for number in numbers))
 

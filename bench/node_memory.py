@@ -24,7 +24,7 @@ import numpy as np
 import uvloop
 
 from hypersum.analysis.reductions import Take
-from hypersum.analysis.scan import Scan, pack, section_end
+from hypersum.analysis.scan import Recipe, Scan, Scans, section_end
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import HOST, spawn
@@ -63,12 +63,16 @@ def request(path: str, token: str, body: bytes | None = None) -> bytes:
     return head.encode() + (body or b"")
 
 
+def scan_of(tile: Ref) -> Scans:
+    return Scans(Recipe(Section.SRC4, Take()), (Scan((WHOLE,), ((tile,),)),))
+
+
 def requests(tile: Ref, token: str) -> dict[str, bytes]:
     path = f"/v1/blobs/{tile.blob}?offset={tile.offset}&size="
     return {
         "page": request(f"{path}{PAGE_BYTES}", token),
         "tile": request(f"{path}{tile.size}&lo={FIRST.hex()}&hi={LAST.hex()}", token),
-        "scan": request("/v1/scan", token, pack(Scan(Section.SRC4, (WHOLE,), ((tile,),), Take()))),
+        "scan": request(f"/v1/jobs/{0:016}", token, scan_of(tile).encoded()),
     }
 
 

@@ -8,30 +8,34 @@ See journal/reading.md. `python -m bench.queries DIR --nodes 0` makes a suitable
 import sys
 import threading
 import time
+from contextlib import nullcontext
 from pathlib import Path
+from typing import Any
 
 from hypersum.analysis.folder_workers import ParallelFolder
+from hypersum.analysis.job import Job
 from hypersum.analysis.query.stats import stats
-from hypersum.analysis.scan import answer
+from hypersum.analysis.scan import Scans
 from hypersum.analysis.selection import Selection
+from hypersum.analysis.sites import perform_here
 from hypersum.analysis.view import View
 from hypersum.matrix.cells import reuse_memory
 from hypersum.store.folder import Folder
-from hypersum.store.source import Slicer
 
 _turn = threading.Lock()
 
 
-def in_turn(request: bytes, slicer: Slicer) -> bytes:
-    with _turn:
-        return answer(request, slicer)
+class InTurn(Folder):
+    def perform(self, job: Job[Any]) -> Any:
+        with _turn if isinstance(job, Scans) else nullcontext():
+            return perform_here(self, job)
 
 
 def main(folder: Path, day: str) -> None:
     reuse_memory()
     answers = set()
     for _ in range(3):
-        ways = {"one thread": Folder(folder, in_turn), "threads": Folder(folder, answer)}
+        ways = {"one thread": InTurn(folder), "threads": Folder(folder)}
         for name, source in (ways | {"processes": ParallelFolder(folder)}).items():
             began = time.perf_counter()
             answers.add(stats(View.open(source, Selection.parse(day, hour="9-14"))))

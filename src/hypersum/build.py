@@ -352,7 +352,7 @@ class _Builder:
 
         Rounds leave garbage only in days that were just `published`, and in those that are still to be.
         """
-        blobs, live, folder = self.crew.blobs, set[str](), Folder(self.out, lambda *_: b"")
+        blobs, live, folder = self.crew.blobs, set[str](), Folder(self.out)
         days = layout.days(read_file(self.out / CATALOG_FILE, layout.DAYS))
         swept = {*published, *(name for name, day in days.items() if day.published < day.receipts)}
         folders = {CAPTURES, *swept}

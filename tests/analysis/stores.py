@@ -5,7 +5,7 @@ from ipaddress import ip_address
 
 import numpy as np
 
-from hypersum.analysis.scan import answer
+from hypersum.analysis.sites import perform_here
 from hypersum.build import build
 from hypersum.matrix.add import add_tiles
 from hypersum.matrix.cells import count_keys, transpose
@@ -114,6 +114,6 @@ class Memory:
         tile = self.blobs[int(ref.blob)]
         return slice_tile(lambda at, size: tile[at : at + size], len(tile), lo, hi)
 
-    def scan(self, near, request):
-        self.scans += 1
-        return answer(request, self.slice)
+    def perform(self, job):
+        self.scans += len(getattr(job, "scans", ()))
+        return perform_here(self, job)

@@ -9,7 +9,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import asdict, astuple, replace
 
-from hypersum.analysis import scan, unordered
+from hypersum.analysis import asking, scan, sweep
 from hypersum.analysis.addresses import ends_of, packed
 from hypersum.analysis.kept.packets import write_packets
 from hypersum.analysis.lists.reader import entries
@@ -20,7 +20,7 @@ from hypersum.analysis.query.seen import seen
 from hypersum.analysis.query.top import top
 from hypersum.analysis.query.verify import verify
 from hypersum.analysis.selection import Selection
-from hypersum.analysis.sites import Clustered
+from hypersum.analysis.sites import is_cluster
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.errors import Corrupt
@@ -69,7 +69,7 @@ def test_the_scanner_and_the_server_span_tiles(source):
 
 
 def test_a_cluster_reads_a_blob_s_pages_together_and_checks_each(source):
-    if not isinstance(source, Clustered):
+    if not is_cluster(source):
         pytest.skip("a folder reads each page by itself")
     pages = source.manifest(DAYS[0]).tile_lists()
     ((blob, _),) = Counter(page.ref.blob for page in pages).most_common(1)
@@ -112,11 +112,13 @@ def test_five_distributions(source):
 
 
 @pytest.mark.parametrize("ends", [("src", "dst"), ("src",), ("dst",)])
-def test_seen(source, ends, monkeypatch):
+@pytest.mark.parametrize("long_row", [512, 8])
+def test_seen(source, ends, long_row, monkeypatch):
+    monkeypatch.setattr("hypersum.analysis.query.seen.LONG_ROW", long_row)
     if ends == ("dst",):  # Answers that overfill a reply, scans that must be cut, and a plan in parts.
-        monkeypatch.setattr(scan, "TOGETHER_ANSWER_BYTES", 0)
+        monkeypatch.setattr(sweep, "REPLY_BYTES", 300)
         monkeypatch.setattr(scan, "SCAN_CELLS", 30)
-        monkeypatch.setattr(unordered, "PLANNED_RANGES", 20)
+        monkeypatch.setattr(asking, "MAX_LISTS", 2)
     places = [*oracle.PLACES, "10.0.0.5-10.0.1.7", "10.0.1.0-10.1.0.7", "172.16.1.0/30", SCANNER]
     for options in {"days": "..".join(DAYS)}, {"days": DAYS[1], "hour": "1-10", "exclude": ["10.0.0.0/24"]}:
         batches = seen(

@@ -3,13 +3,13 @@
 import os
 import random
 import signal
-import threading
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
 import pytest
 
-from hypersum.analysis import scan, sweep
+from hypersum.analysis import asking, scan
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.events import Day, Frame
 from hypersum.analysis.hunt.survey import Survey
@@ -17,10 +17,13 @@ from hypersum.analysis.query.distributions import fitted
 from hypersum.analysis.query.host import host
 from hypersum.analysis.query.stats import stats
 from hypersum.analysis.query.top import top
+from hypersum.analysis.recent import Recent
 from hypersum.analysis.reductions import Compare, Histogram, Summarize, Tabulate, Take, Tally
+from hypersum.analysis.requests import run_job
 from hypersum.analysis.rows import look_up
-from hypersum.analysis.scan import MAX_TOGETHER, Scan, Together, answer, pack
+from hypersum.analysis.scan import Recipe, Scan, Scans
 from hypersum.analysis.selection import Selection
+from hypersum.analysis.sites import Here
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError, NotFound
@@ -67,25 +70,6 @@ def test_a_scan_that_is_too_large_is_split_and_stays_exact(hours, monkeypatch, b
     assert max(sizes) <= 20_000 + 3 * 8192
 
 
-def test_scans_start_by_turn_and_every_refused_one_is_split_before_it_is_next():
-    started, last_piece = [], threading.Event()
-
-    def ask(asked):
-        ((lo, hi),) = asked.spans
-        started.append(lo)
-        if lo == b"c5":
-            last_piece.set()
-        return scan.Answer(cuts=(lo + b"5",)) if len(lo + hi) == 2 and lo > b"a" else scan.Answer(result=lo)
-
-    spans = [(b"a", b"b"), (b"b", b"c"), (b"c", b"d")]
-    scans = [Scan(Section.SRC4, (span,), REFS, Take()) for span in spans]
-    answers = sweep._in_order(ask, scans, workers=1, ahead=9, turn=lambda asked: -asked.spans[0][0][0])
-    assert [next(answers).result, next(answers).result] == [b"a", b"b"]
-    assert started[:3] == [b"c", b"b", b"a"]
-    assert last_piece.wait(30)
-    assert [each.result for each in answers] == [b"b5", b"c", b"c5"]
-
-
 def test_counts_above_32_bits(hours):
     found = stats(view_of(Memory().publish(DAY, hours), hour="1-3"))
     assert found.n_packets == 60_000 * (3 * 2**32 + 6)
@@ -105,23 +89,18 @@ def test_whole_periods_read_no_tile_and_a_row_or_column_reads_one(hours):
 
 def test_a_column_too_large_to_turn_round_is_read_by_rows(hours, monkeypatch):
     store, total = Memory(tile_cells=20_000).publish(DAY, hours), add([cells for (cells,) in hours.values()])
-    monkeypatch.setattr(sweep, "GATHER_CELLS", 12_000)  # Above the estimate, and below the truth.
+    monkeypatch.setattr(asking, "GATHER_CELLS", 12_000)
     assert_same(view_of(store, dst=["0.0.0.0/24"]), total[total.keys[:, 0] & np.uint64(2**32 - 1) < 256])
 
 
-@pytest.mark.parametrize("obstacle", ["an older node", "too many cells"])
-def test_host_shares_a_request_or_else_asks_scan_by_scan(hours, monkeypatch, obstacle):
+def test_host_is_the_same_when_its_scans_must_be_cut(hours, monkeypatch):
     store = Memory().publish(DAY, hours)
     view, address = view_of(store, rollup="24"), "0.0.1.9"
-    expected = host(view, address)
-    assert store.scans == 1
+    expected, scans = host(view, address), store.scans
     assert expected.total.sent == sum(int(c.counts[c.keys[:, 0] >> 40 == 1].sum()) for (c,) in hours.values())
-    if obstacle == "an older node":
-        monkeypatch.setattr(scan, "_REQUESTS", msgspec.msgpack.Decoder(Scan | scan.Check))
-    else:
-        monkeypatch.setattr(scan, "SCAN_CELLS", 40_000)
+    monkeypatch.setattr(scan, "SCAN_CELLS", 40_000)
     assert host(view, address) == expected
-    assert store.scans > 5
+    assert store.scans > 2 * scans
 
 
 @pytest.mark.parametrize(("section", "bits"), [(1, 32), (1, 31), (1, 0), (2, 128), (2, 127), (2, 48), (2, 0)])
@@ -164,21 +143,29 @@ def test_a_long_list_of_sources(hours):
     assert_same(view, total[total.keys[:, 0] >> np.uint64(32) & np.uint64(1) == 0])
 
 
+def pack(spans, layers, reduction, *rest, times=1):
+    return Scans(Recipe(Section.SRC4, reduction, *rest), (Scan(spans, layers),) * times).encoded()
+
+
+def answer(request, slicer, node=""):
+    (site := Here(SimpleNamespace(slice=slicer))).me = node
+    return run_job(request, site)
+
+
 @pytest.mark.parametrize(
     "request_",
     [
         b"",
         msgspec.msgpack.encode({"type": "Run", "code": "print(1)"}),
-        pack(Scan(Section.SRC4, (), REFS, Take())),
-        pack(Scan(Section.SRC4, ((b"", b"\xff"),), REFS, Take())),
-        pack(Scan(Section.SRC4, WHOLE * 2, REFS, Take())),
-        pack(Scan(Section.SRC4, WHOLE, (REFS[0] * (scan.MAX_SLICES * scan.MAX_LAYERS + 1),), Take())),
-        pack(Scan(Section.SRC4, WHOLE, REFS, Take(10**9))),
-        pack(Together((Scan(Section.SRC4, WHOLE, REFS, Take()),) * (MAX_TOGETHER + 1))),
-        pack(Together((Scan(Section.SRC4, WHOLE * 2, REFS, Take()),))),
-        pack(Scan(Section.SRC4, WHOLE, REFS, survey((99,)))),
+        pack((), REFS, Take()),
+        pack(((b"", b"\xff"),), REFS, Take()),
+        pack(WHOLE * 2, REFS, Take()),
+        pack(WHOLE, (REFS[0] * (scan.MAX_SLICES * scan.MAX_LAYERS + 1),), Take()),
+        pack(WHOLE, REFS, Take(10**9)),
+        pack(WHOLE, REFS, Take(), times=scan.MAX_SCANS + 1),
+        pack(WHOLE, REFS, survey((99,))),
     ],
-    ids=range(10),
+    ids=range(9),
 )
 def test_a_bad_request_is_refused_before_anything_is_read(request_):
     with pytest.raises(HypersumError):
@@ -199,7 +186,7 @@ def test_a_damaged_request_gets_an_answer_or_a_refusal():
     for _ in range(3000):
         reduction = rng.choice(reductions)
         layers = REFS * (25 if isinstance(reduction, Survey) and rng.random() < 0.2 else 2)
-        request = bytearray(pack(Scan(Section.SRC4, WHOLE, layers, reduction, chosen.filter, chosen.rollup)))
+        request = bytearray(pack(WHOLE, layers, reduction, chosen.filter, chosen.rollup))
         request[rng.randrange(len(request))] = rng.choice([0, 1, 2, 0x7F, 0xFF, rng.randrange(256)])
         try:
             answered += bool(answer(bytes(request), lambda _, lo, hi: tile.slice(REFS[0][0], lo, hi)))
@@ -226,23 +213,20 @@ def test_the_fit_recovers_a_known_law(alpha, delta):
 
 
 def test_a_node_remembers_costly_scans_within_its_bound_and_never_a_check(hours, monkeypatch):
-    store, scanner, reads = Memory().publish(DAY, hours), scan.RememberingScanner(), []
+    store, reads = Memory().publish(DAY, hours), []
     monkeypatch.setattr(scan, "REMEMBER_CPU_S", 0)
-    monkeypatch.setattr(scan, "REMEMBER_BYTES", 20_000)
+    monkeypatch.setattr(scan, "_answers", Recent(20_000))
 
     def reads_for(request):
         reads.clear()
-        assert scanner(request, lambda *asked: reads.append(asked) or store.slice(*asked)) == store.scan(
-            None, request
-        )
+        on_a_node = answer(request, lambda *asked: reads.append(asked) or store.slice(*asked), node="0")
+        assert on_a_node == answer(request, store.slice)
         return len(reads)
 
-    requests = [
-        pack(Scan(Section.SRC4, ((b"\x01", b"\x01\0\0\0" + bytes([n])),), REFS, Take(1))) for n in range(99)
-    ]
+    requests = [pack(((b"\x01", b"\x01\0\0\0" + bytes([n])),), REFS, Take(1)) for n in range(99)]
     assert [reads_for(request) for request in (*requests, requests[-1], requests[0])] == [1] * 99 + [0, 1]
-    monkeypatch.setattr(scan, "REMEMBER_BYTES", 2**30)
-    check = pack(scan.Check(view_of(store).pages()[0].tiles[0]))
+    monkeypatch.setattr(scan, "_answers", Recent(2**30))
+    check = scan.Check(view_of(store).pages()[0].tiles[0]).encoded()
     assert [reads_for(check), reads_for(check)] == [1, 1]
 
 

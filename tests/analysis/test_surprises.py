@@ -55,6 +55,5 @@ def test_a_set_that_is_too_long_to_send_is_refused_with_its_limit(tmp_path, monk
 
 def test_lists_that_are_too_long_for_a_node_are_refused_with_the_cause(start_cluster):
     wire = Wire(start_cluster(1).client_file)
-    for path in "/v1/scan", "/v1/jobs/drill":
-        with pytest.raises(Failed, match="lists of addresses are too long"):
-            wire.request("POST", path, b"", size=65 << 20)
+    with pytest.raises(Failed, match="lists of addresses are too long"):
+        wire.request("POST", "/v1/jobs/drill", b"", size=65 << 20)

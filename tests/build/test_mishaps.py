@@ -234,7 +234,7 @@ def spoil(store, what):
     manifest = source.manifest(DAY)
     page = manifest.periods[WHOLE_DAY].bands[0].tiles
     ref = {
-        "manifest": Folder(store, None)._day(DAY).newest.manifest.ref,
+        "manifest": Folder(store)._day(DAY).newest.manifest.ref,
         "page": page.ref,
         "list": manifest.lists[0].part.ref,
         "tile": tiles_of(source.part(page))[0].ref,

@@ -48,7 +48,7 @@ def test_a_refused_build_publishes_nothing_and_status_shows_what_is_left_out(day
     write(tmp_path / "east/b.pcap", Traffic(day, 70, seed=1).pcap())
     write(tmp_path / "east/c.pcap", Traffic(day, seed=2).corrupt())
     assert "nothing published" in run("build", tmp_path / "east", "--out", store, "--jobs", 1, code=1).err
-    report = progress(Folder(store, None), day)
+    report = progress(Folder(store), day)
     assert [(r.file, r.included, r.packets) for r in report.receipts] == [
         ("a.pcap", True, 300),
         ("b.pcap", False, 70),

@@ -14,11 +14,23 @@ import pytest
 from msgspec.structs import replace
 
 from bench.node_memory import with_cores
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.reductions import Take
+from hypersum.analysis.scan import Recipe
+from hypersum.analysis.scan_plans import TileList
+from hypersum.analysis.selection import Filter
+from hypersum.analysis.sites import ask
+from hypersum.analysis.sweep import Sweep
 from hypersum.client import health
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import find_nodes, has_ended, spawn
-from hypersum.errors import Denied
+from hypersum.errors import Denied, NotFound
+from hypersum.matrix.keys import FIRST, LAST, Section
+from hypersum.matrix.summary import Summary
+from hypersum.plan import records
+from hypersum.plan.manifest import Page, TileEntry
+from hypersum.plan.stored import Ref
 from hypersum.protocol import api, cutting
 from hypersum.store.blobs import Blobs
 from tests.client.commands import Traffic, wait_for
@@ -182,9 +194,20 @@ def test_a_stalled_child_is_reported_and_gets_no_scan(alone):
                 }
 
         wait_for(is_reported, "health names the node")
-        for number in range(4 * CORES):  # Each body has its own child.
-            with request(cluster, "POST", "/v1/scan", b"%d" % number) as link:
-                assert link.getresponse().status == 400
+        with connect(cluster) as client:
+            for number in range(
+                4 * CORES
+            ):  # Each row has its own child, which finds that there is no such tile.
+                tiles = records.encode(
+                    Page(
+                        Summary({}),
+                        (TileEntry(FIRST, LAST, Ref("scratch/0-0123456789abcdef.none", ("0",), 0, 9), 1),),
+                    )
+                )
+                rows = Filter(src=Addresses.parse([f"10.0.0.{number}"]))
+                job = Sweep(Recipe(Section.SRC4, Take(), rows), (((TileList(FIRST, LAST, tiles),),),))
+                with pytest.raises(NotFound):
+                    ask(client, job, patient=False)
     finally:
         os.kill(child, signal.SIGCONT)
 

@@ -155,7 +155,7 @@ def test_a_node_outlasts_a_time_without_descriptors(node):
 
 @pytest.mark.slow
 def test_a_head_or_a_body_that_stands_still_is_given_up(node):
-    silent, head, body = node.plain(), node.link(), node.begin("POST /v1/scan", node.token("read"), 9, b"x")
+    silent, head, body = node.plain(), node.link(), node.begin("POST /v1/jobs/q", node.token("read"), 9, b"x")
     head.sendall(b"POST /v1/get-status HTTP/1.1\r\n")
     status, reply = reply_on(body)
     assert status == 503 and "stood still" in reply["error"]
@@ -177,11 +177,11 @@ def test_a_call_of_countless_values_is_refused_unbuilt(node, route, mib):
 
 def test_one_token_s_stalled_bodies_leave_room_for_others(node):
     token, body = node.token("read"), bytes(64 * MIB - 1)
-    links = [node.begin("POST /v1/scan", token, 64 * MIB, body) for _ in range(8)]
+    links = [node.begin("POST /v1/jobs/q", token, 64 * MIB, body) for _ in range(8)]
     assert node.takes_a_file() and node.grown_mib() < 300
     status, reply = reply_on(links[-1])
     assert status == 503 and token[:8] in reply["error"]
-    assert node.ask("POST /v1/scan", bytes(MIB))[0] == 400  # It is read, and is no scan.
+    assert node.ask("POST /v1/captures", bytes(MIB))[0] == 400  # It is read, and names no capture.
 
 
 @pytest.mark.parametrize(

@@ -9,13 +9,14 @@ import pytest
 from aiohttp import ClientPayloadError, web
 from aiohttp.test_utils import TestClient, TestServer
 
-from bench.node_memory import BLOB, WHOLE, Reader, fresh_node, peak_mib, random_tile, requests
-from hypersum.analysis.reductions import Take
-from hypersum.analysis.scan import Scan, pack, unpack
+from bench.node_memory import BLOB, Reader, fresh_node, peak_mib, random_tile, requests, scan_of
+from hypersum.analysis.job import unpack
+from hypersum.analysis.reductions import Piece
+from hypersum.analysis.sites import ask
 from hypersum.client.cluster import Cluster, _blob_path
 from hypersum.deploy import local
 from hypersum.errors import Corrupt, Unavailable
-from hypersum.matrix.keys import FIRST, LAST, Section
+from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.tile import block_index
 from hypersum.node.precedence import Precedence
 from hypersum.plan.stored import Ref
@@ -43,8 +44,7 @@ def node(start_cluster, tile):
 
 
 def scanned(node):
-    request = pack(Scan(Section.SRC4, (WHOLE,), ((node.ref,),), Take()))
-    return unpack(node.client.scan(node.ref, request), Take()).result.tiles[0]
+    return unpack(ask(node.client, scan_of(node.ref))[0].found[0], Piece).tiles[0]
 
 
 @pytest.mark.parametrize("kind", ["tile", "scan"])
@@ -105,11 +105,11 @@ def test_without_room_only_a_stalled_reader_gives_up_its_place(monkeypatch, tmp_
     )
 
     async def scenario():
-        app, sender = web.Application(), replies.Replies(storage, 1)
+        app, sender = web.Application(), replies.Replies(storage)
 
         async def scan(request):
             try:
-                return await sender.scan(request, lambda _: answer, None)
+                return await sender.answer(request, asyncio.sleep(0, answer))
             except Unavailable:
                 return web.Response(status=503)
 

@@ -213,7 +213,7 @@ import os, signal, sys, threading
 import hypersum
 from hypersum.analysis import scan
 
-parent, inside, reduce = os.getpid(), threading.Event(), scan._reduce
+parent, inside, reduce = os.getpid(), threading.Event(), scan.summarize_sum
 
 def slow(*arguments):
     if os.getpid() == parent:
@@ -225,7 +225,7 @@ def ask():
     return hypersum.open(sys.argv[1]).day("{DAY}")["10.0.0.7", :].sum()
 
 assert ask() == 107
-scan._reduce = slow
+scan.summarize_sum = slow
 threading.Thread(target=ask, daemon=True).start()
 assert inside.wait(120)
 if not (pid := os.fork()):

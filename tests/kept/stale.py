@@ -2,12 +2,15 @@
 
 from hypersum.analysis.kept import jobs
 from hypersum.analysis.kept.planning import Plan
-from hypersum.analysis.kept.sites import Nodes
+from hypersum.analysis.sites import _ThroughRoot
 
 
 def plan_in_this_process(monkeypatch):
-    ask = Nodes.ask
+    def try_all(team, some, **options):
+        if some and isinstance(some[0][0], Plan):
+            return [job.run(team._ask.__self__) for job, _ in some]
+        return on_nodes(team, some, **options)
+
+    on_nodes = _ThroughRoot.try_all
     monkeypatch.setattr(jobs, "INLINE_BYTES", 2**24)
-    monkeypatch.setattr(
-        Nodes, "ask", lambda site, node, job: job.run(site) if isinstance(job, Plan) else ask(site, node, job)
-    )
+    monkeypatch.setattr(_ThroughRoot, "try_all", try_all)

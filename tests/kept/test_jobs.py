@@ -9,11 +9,12 @@ from types import SimpleNamespace
 
 import pytest
 
+from hypersum.analysis import requests
 from hypersum.analysis.kept import jobs as kept_jobs
-from hypersum.analysis.kept import packets, requests
+from hypersum.analysis.kept import packets
 from hypersum.analysis.kept.conditions import Conditions
-from hypersum.analysis.kept.teams import Forget, Team
 from hypersum.analysis.selection import Filter
+from hypersum.analysis.teams import Forget, Team
 from hypersum.errors import DiskFull, HypersumError
 from hypersum.node import precedence
 from hypersum.plan import records

@@ -14,15 +14,15 @@ from msgspec.structs import replace
 from pyarrow import parquet
 
 import hypersum
+from hypersum.analysis import sites
 from hypersum.analysis.kept import (
+    captures,
     drill,
     groups,
     jobs,
     packets,
     planning,
-    reading,
     shapes,
-    sites,
     spans,
     tap,
     windows,
@@ -30,10 +30,10 @@ from hypersum.analysis.kept import (
 from hypersum.analysis.store import open_source
 from hypersum.build import build
 from hypersum.capture.writers import Past
+from hypersum.client.cluster import Cluster
 from hypersum.client.spool.appends import Chain
 from hypersum.errors import HypersumError, InvariantError, NotFound
 from hypersum.plan import records
-from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.uploads import unwrap
 from tests.analysis import oracle
@@ -95,6 +95,14 @@ def test_drill_over_days_by_bytes_and_by_prefix(store):
     assert "65535" in run(store, f"drill {DAY} --by dport").stdout.split()
 
 
+def in_teams_of_two(monkeypatch):
+    def small_teams(cluster, live_teams=Cluster.live_teams, **options):
+        nodes = [node for team in live_teams(cluster, **options) for node in team.items()]
+        return [dict(nodes[at : at + 2]) for at in range(0, len(nodes), 2)]
+
+    monkeypatch.setattr(Cluster, "live_teams", small_teams)
+
+
 def test_several_teams_and_plans_give_the_same_answers(nodes, monkeypatch, tmp_path):
     lines = [
         f"drill {DAY}..{NEXT_DAY} --by {ALL_FIELDS}",
@@ -103,8 +111,8 @@ def test_several_teams_and_plans_give_the_same_answers(nodes, monkeypatch, tmp_p
         f"query {DAY} --tap west",
     ]
     expected = [read(nodes, line) for line in lines]
-    monkeypatch.setattr(sites, "TEAM_NODES", 2)
-    monkeypatch.setattr(reading, "PLAN_BYTES", 1)
+    in_teams_of_two(monkeypatch)
+    monkeypatch.setattr(captures, "PLAN_BYTES", 1)
     monkeypatch.setattr(shapes, "BLOCK_PACKETS", 300)
     monkeypatch.setattr(windows, "SPAN_BLOCKS", 1)
     assert len(sites.open_site(open_source(nodes)).teams) == 3
@@ -120,9 +128,9 @@ def test_leaves_are_asked_where_they_lie_when_their_pieces_have_moved(nodes, mon
             yield replace(piece, node=names[names.index(piece.node) - 1])
 
     plan_in_this_process(monkeypatch)
-    monkeypatch.setattr(sites, "TEAM_NODES", 2)
+    in_teams_of_two(monkeypatch)
     monkeypatch.setattr(planning.Scope, "pieces", moved)
-    monkeypatch.setattr(reading.Kept, "_read_alone", lambda *_: pytest.fail("a team failed"))
+    monkeypatch.setattr(captures.Kept, "_read_alone", lambda *_: pytest.fail("a team failed"))
     assert read(nodes, line) == expected != []
 
 
@@ -344,11 +352,10 @@ def test_a_packet_that_is_dropped_is_noticed(folder, monkeypatch):
 
 def test_a_malformed_job_is_refused(nodes):
     with open_source(nodes) as cluster:
-        near = Ref("job", (next(iter(cluster.live_cores())),), 0, 0)
         odd = groups.Rank(groups.Group(("src",)), (jobs.Run(b"\xff" * 99),), "packets", None, 1)
         for job in b"?", records.encode(odd):
             with pytest.raises(HypersumError, match="malformed"):
-                cluster.run_job(near, "0" * 16, job, unwrap)
+                cluster.run_job("0" * 16, job, unwrap)
 
 
 def test_answers_outlast_a_node(start_cluster, tmp_path):

@@ -27,7 +27,7 @@ def test_a_reader_does_not_wait_for_scratch_on_a_node_that_is_down(start_cluster
         (node,) = (node for node in cluster.nodes if node.id == holder)
         os.killpg(node.pid, fault)
         try:
-            wait_for(lambda: holder not in admin.live_cores(), "the node being called down")
+            wait_for(lambda: holder not in admin.live_teams()[0], "the node being called down")
             began_s = monotonic()
             assert west["10.0.0.0/24", :].sum() == 5
             assert monotonic() - began_s < 30  # One wait for the node would take as long.

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from hypersum.analysis.kept import drill, jobs, packets, resuming, windows
-from hypersum.analysis.kept.sites import Here
+from hypersum.analysis.sites import Here
 from hypersum.errors import NotFound, Unavailable
 from tests.analysis.test_commands import run
 from tests.kept.conftest import fill

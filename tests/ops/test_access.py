@@ -28,7 +28,7 @@ READ = {
     *("GET /v1/blobs/x/x", "GET /v1/metrics"),
     *(f"POST /v1/{name}" for name in ("get-roster", "get-status", "list-days", "get-day", "find-manifest")),
     "POST /v1/get-stamp",
-    *(f"POST /v1/{name}" for name in ("list-receipts", "list-taps", "recount", "captures", "scan", "jobs/x")),
+    *(f"POST /v1/{name}" for name in ("list-receipts", "list-taps", "recount", "captures", "jobs/x")),
 }
 
 
@@ -58,7 +58,7 @@ def routes(cluster, tmp_path):
         closing = asyncio.create_task(node.peers.watch())
         await asyncio.sleep(0)
         closing.cancel()
-        table = Routes(node, None).application().router.routes()
+        table = Routes(node).application().router.routes()
         return [f"{r.method} {re.sub('{.*?}', 'x', r.resource.canonical)}" for r in table if r.method != "*"]
 
     return asyncio.run(listed())

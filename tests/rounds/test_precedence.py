@@ -2,15 +2,19 @@
 
 import asyncio
 import threading
-from types import SimpleNamespace
 
 import pytest
 
-from hypersum.analysis.scan import after
-from hypersum.matrix.keys import FIRST, LAST, is_narrow
+from hypersum.analysis.reductions import Tally
+from hypersum.analysis.requests import run_job
+from hypersum.analysis.scan import Answer, Recipe, Scan, Scans, after
+from hypersum.matrix.keys import FIRST, LAST, Section, is_narrow
+from hypersum.matrix.tile import encode
 from hypersum.node import precedence
 from hypersum.node.readiness import MOST_LOAD
-from hypersum.server.replies import Replies
+from hypersum.plan.stored import Ref
+from hypersum.server.jobs import Jobs
+from tests.kept.test_jobs import QUERY, node_with
 
 ROW = b"\x01\x0a\x00\x00\xff"
 
@@ -36,22 +40,23 @@ def test_what_is_narrow(lo, hi, narrow):
 def test_a_row_is_answered_while_wide_scans_wait_for_a_round(monkeypatch):
     monkeypatch.setattr(precedence, "REST_FACTOR", 1e9)
     monkeypatch.setattr(precedence, "MAX_REST_S", 1e9)
-    storage, read = SimpleNamespace(precedence=precedence.Precedence()), threading.Event()
+    read, tile = threading.Event(), encode([])
+    node = node_with(run_job, read_local=lambda _: read.set() or tile)
 
-    async def scan(replies, lo, hi):
-        reply = await replies.scan(None, lambda slicer: slicer(None, lo, hi), lambda *_: read.set() or lo)
-        return reply.body
+    async def scan(jobs, lo, hi):
+        job = Scans(Recipe(Section.SRC4, Tally()), (Scan(((lo, hi),), ((Ref("a", (), 0, 0),),)),))
+        return job.decoded(await jobs.run(QUERY, job.encoded())) == [Answer()]
 
     async def scenario():
-        replies = Replies(storage, 1)
-        assert await scan(replies, b"\x01", b"\x02") == b"\x01"
+        jobs = Jobs(node)
+        assert await scan(jobs, b"\x01", b"\x02")
         read.clear()
-        with storage.precedence.working():
-            wide = asyncio.gather(*(scan(replies, b"\x03", b"\x04") for _ in range(10)))
+        with node.storage.precedence.working():
+            wide = asyncio.gather(*(scan(jobs, bytes([1, n]), b"\x02") for n in range(10)))
             await asyncio.sleep(0.2)
             assert not read.is_set()
-            assert await scan(replies, ROW, after(ROW)) == ROW
-        assert await wide == [b"\x03"] * 10
+            assert await scan(jobs, ROW, after(ROW))
+        assert all(await wide)
 
     asyncio.run(scenario())
 

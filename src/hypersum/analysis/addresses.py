@@ -86,6 +86,13 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
         """How many ranges there are."""
         return sum(len(joined) // (2 * size) for size, joined in self._families(width))
 
+    def share(self, width: int) -> float:
+        """Return about what part of a family's addresses it has."""
+        firsts, lasts = self.ends(width)
+        sizes = np.where(lasts >= firsts, lasts - firsts, 0).astype(float)
+        count = sizes[:, -1].sum() + len(sizes) + (sizes[:, 0].sum() * 2.0**64 if width == V6 else 0)
+        return float(count / 2.0 ** (8 * width))
+
     def require_sendable(self) -> None:
         for width, joined in self._families(None):
             if len(joined) > MAX_SENT_BYTES:

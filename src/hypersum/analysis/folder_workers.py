@@ -14,18 +14,20 @@ import weakref
 from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
-from hypersum.analysis.scan import answer
-from hypersum.analysis.sites import LOCAL_WORKERS
+from hypersum.analysis.job import Job, pack
+from hypersum.analysis.scan import Check, Scans
+from hypersum.analysis.sites import LOCAL_WORKERS, Here, perform_here
 from hypersum.errors import HypersumError, from_status
 from hypersum.forks import per_process
 from hypersum.matrix.cells import reuse_memory
 from hypersum.paths import absolute
-from hypersum.plan.stored import Ref
-from hypersum.store.blobs import Blobs
 from hypersum.store.folder import Folder
+
+R = TypeVar("R")
 
 START_S = 0.2  # What starting a worker costs. A scan that would wait longer for this process goes to one.
 HANDOVER_S = 0.02  # The same, once workers run.
@@ -60,7 +62,7 @@ class ParallelFolder(Folder):
     """Scans run one at a time in this process, until they begin to queue."""
 
     def __init__(self, path: Path) -> None:
-        super().__init__(absolute(path), answer)
+        super().__init__(absolute(path))
         self._root = absolute(path)
         per_process(self, ParallelFolder._start_pool)
 
@@ -69,10 +71,12 @@ class ParallelFolder(Folder):
         self._room = threading.Semaphore(LOCAL_WORKERS)
         self._idle: list[_Worker] = []
 
-    def scan(self, near: Ref, request: bytes) -> bytes:
+    def perform(self, job: Job[R]) -> R:
+        if type(job) not in (Scans, Check):
+            return perform_here(self, job)
         if self._here.acquire(timeout=self._patience_s):
             try:
-                return super().scan(near, request)
+                return job.perform(Here(self))
             finally:
                 self._here.release()
         self._patience_s = HANDOVER_S
@@ -82,7 +86,7 @@ class ParallelFolder(Folder):
             except IndexError:
                 worker = _Worker(self._root)
             try:
-                status, reply = worker.scan(request)
+                status, reply = worker.scan(job.encoded())
             except (EOFError, OSError):
                 raise HypersumError(
                     f"{self._root}: a worker process ended, perhaps for lack of memory"
@@ -90,7 +94,7 @@ class ParallelFolder(Folder):
             self._idle.append(worker)
         if status:
             raise from_status(status, reply.decode())
-        return reply
+        return job.decoded(reply)
 
 
 def _stop(worker: int, parent: int) -> None:
@@ -103,12 +107,13 @@ def _stop(worker: int, parent: int) -> None:
 
 def _serve(root: Path) -> None:
     reuse_memory()
-    connection, blobs = Connection(sys.stdin.fileno()), Blobs(root)
+    connection, site = Connection(sys.stdin.fileno()), Here(Folder(root))
+    jobs = msgspec.msgpack.Decoder(Scans | Check)
     with suppress(EOFError, ConnectionError):
         while True:
             request = connection.recv_bytes()
             try:
-                reply = 0, answer(request, blobs.slice)
+                reply = 0, pack(jobs.decode(request).perform(site))
             except (HypersumError, OSError) as error:
                 reply = getattr(error, "status", HypersumError.status), str(error).encode(errors="replace")
             connection.send_bytes(msgspec.msgpack.encode(reply))

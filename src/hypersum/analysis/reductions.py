@@ -4,23 +4,27 @@ A reduction is a pure function of one `Cells` for each layer of the scan. A rang
 inside a row, so a reduction that judges rows always reports the first and the last.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import zip_longest
 from typing import Annotated, Generic, Literal, TypeVar
 
 import numpy as np
 from msgspec import Meta, Struct
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
+from hypersum.analysis import rows as row_ops
 from hypersum.analysis.addresses import Words
 from hypersum.analysis.rows import Rows, largest, prefixes_of, rows_of, table
 from hypersum.analysis.selection import Count, Lengths
 from hypersum.matrix.add import sum_tiles
-from hypersum.matrix.cells import Cells, add
-from hypersum.matrix.keys import FIRST, LAST
+from hypersum.matrix.cells import Cells, add, concatenate
+from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summarize import summarize
-from hypersum.matrix.summary import Summary
+from hypersum.matrix.summary import Summary, merge
 from hypersum.matrix.tile import decode, encode
+from hypersum.plan.manifest import SHORT_TOP
+from hypersum.plan.pages import shortened
 
 R = TypeVar("R")
 
@@ -36,8 +40,17 @@ class Reduction(Struct, Generic[R], frozen=True, tag=True):
         raise NotImplementedError
 
     @property
+    def is_bounded(self) -> bool:
+        """Whether the result for many ranges is no larger than that for one."""
+        return False
+
+    def merge(self, results: Iterable[R], section: Section) -> R:
+        """Return the result for neighbouring ranges together, from theirs in key order."""
+        raise NotImplementedError
+
+    @property
     def answer_bytes(self) -> int:
-        """About the most that a result takes, which decides how many are fetched ahead."""
+        """About the most that a result takes, which decides how many are first asked for."""
         return 1 << 16
 
     @classmethod
@@ -75,10 +88,27 @@ class Take(Reduction[Piece], frozen=True):
             cells = Cells(cells.section, cells.keys[kept], cells.counts[kept])
         return Piece((encode([cells]),))
 
+    @property
+    def is_bounded(self) -> bool:
+        return self.top is not None
+
+    def merge(self, results: Iterable[Piece], section: Section) -> Piece:
+        chunks = [cells for piece in results for cells in piece.cells()]
+        return self.apply([concatenate(chunks)]) if chunks else Piece(())
+
 
 class Summarize(Reduction[Summary], frozen=True):
+    top: Top = SHORT_TOP  # Longer top lists take longer to merge than a tile does to scan.
+
     def apply(self, layers: Sequence[Cells]) -> Summary:
-        return summarize(layers[:1])
+        return shortened(summarize(layers[:1]), self.top)
+
+    @property
+    def is_bounded(self) -> bool:
+        return True
+
+    def merge(self, results: Iterable[Summary], section: Section) -> Summary:
+        return shortened(merge(results), self.top)
 
 
 class Tally(Reduction[Rows], frozen=True):
@@ -92,11 +122,40 @@ class Tally(Reduction[Rows], frozen=True):
         return self.top * _ENTRY_BYTES if self.top else _ARRAY_BYTES
 
     def apply(self, layers: Sequence[Cells]) -> Rows:
-        rows = rows_of(layers[0])
+        return self._kept(rows_of(layers[0]))
+
+    @property
+    def is_bounded(self) -> bool:
+        return self.top is not None
+
+    def merge(self, results: Iterable[Rows], section: Section) -> Rows:
+        return self._kept(row_ops.concatenate(list(row_ops.joined(results))))
+
+    def _kept(self, rows: Rows) -> Rows:
         if self.top is None or len(rows) <= 2:
             return rows
         inner = largest(getattr(rows, self.by)[1:-1], self.top) + 1
         return rows[np.concatenate([[0], inner, [len(rows) - 1]])]
+
+
+class Peers(Reduction[tuple[Piece, Rows]], frozen=True):
+    """The cells of the short rows, and only the packets and degrees of the others, such as a scanner's."""
+
+    longest: Count
+
+    @property
+    def answer_bytes(self) -> int:
+        return TILE_BYTES // 8
+
+    def apply(self, layers: Sequence[Cells]) -> tuple[Piece, Rows]:
+        rows = rows_of(layers[0])
+        is_long = rows.degree > self.longest
+        short = layers[0][np.repeat(~is_long, rows.degree.astype(np.intp))]
+        return Piece((encode(filter(len, [short])),)), rows[is_long]
+
+    def merge(self, results: Iterable[tuple[Piece, Rows]], section: Section) -> tuple[Piece, Rows]:
+        pieces, rows = zip(*results, strict=True)
+        return Take().merge(pieces, section), row_ops.concatenate(rows)
 
 
 class Tabulate(Reduction[Rows], frozen=True):
@@ -107,6 +166,9 @@ class Tabulate(Reduction[Rows], frozen=True):
     def apply(self, layers: Sequence[Cells]) -> Rows:
         bits = self.prefixes.bits(layers[0].section.address_size)
         return table([prefixes_of(np.concatenate([layer.keys for layer in layers]), bits)], bits, layers)
+
+    def merge(self, results: Iterable[Rows], section: Section) -> Rows:
+        return Tally().merge(results, section)
 
 
 class Histogram(Struct, frozen=True, array_like=True):
@@ -143,6 +205,20 @@ class Bin(Reduction[Binned], frozen=True):
         counted = layers[0].counts, rows.packets[1:-1], rows.degree[1:-1]
         cells, packets, degrees = map(Histogram.of, counted)
         return Binned(cells, packets, degrees, rows[np.unique([0, len(rows) - 1])])
+
+    @property
+    def is_bounded(self) -> bool:
+        return True
+
+    def merge(self, results: Iterable[Binned], section: Section) -> Binned:
+        parts = list(results)
+        ends = row_ops.concatenate(list(row_ops.joined(part.ends for part in parts)))
+        return Binned(
+            sum((part.cells for part in parts), Histogram()),
+            sum((part.packets for part in parts), Histogram.of(ends.packets[1:-1])),
+            sum((part.degrees for part in parts), Histogram.of(ends.degree[1:-1])),
+            ends[np.unique([0, len(ends) - 1])],
+        )
 
 
 class Changes(Struct, frozen=True, array_like=True):
@@ -186,7 +262,18 @@ class Compare(Reduction[Changes], frozen=True):
         if self.new or self.gone:
             keep &= (self.new & (before == 0)) | (self.gone & (now == 0))
         kept = np.flatnonzero(keep)
-        matched = len(kept)
-        if self.top is not None:
-            kept = kept[largest((np.maximum(now, before) - np.minimum(now, before))[kept], self.top)]
-        return Changes(both.keys[kept], now[kept], before[kept], matched)
+        return self._largest(both.keys[kept], now[kept], before[kept], len(kept))
+
+    @property
+    def is_bounded(self) -> bool:
+        return self.top is not None
+
+    def merge(self, results: Iterable[Changes], section: Section) -> Changes:
+        keys, now, before, matched = zip(*map(astuple, results), strict=True)
+        return self._largest(np.concatenate(keys), np.concatenate(now), np.concatenate(before), sum(matched))
+
+    def _largest(self, keys: Words, now: Words, before: Words, matched: int) -> Changes:
+        if self.top is None:
+            return Changes(keys, now, before, matched)
+        kept = largest(np.maximum(now, before) - np.minimum(now, before), self.top)
+        return Changes(keys[kept], now[kept], before[kept], matched)

@@ -10,7 +10,7 @@ from hypersum.analysis.addresses import Ends, Words, comparable
 from hypersum.analysis.notation import V4, V6
 from hypersum.analysis.selection import Filter, Lengths
 from hypersum.errors import HypersumError
-from hypersum.matrix.cells import Cells, count_keys
+from hypersum.matrix.cells import Cells, add, count_keys
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summarize import fold_rows
 
@@ -168,6 +168,18 @@ def passing(section: Section, keys: Words, by: Filter) -> NDArray[np.bool_]:
     if by.exclude is not None:
         keep &= ~(by.exclude.holds(src) | by.exclude.holds(dst))
     return keep
+
+
+def lacked_by(cells: Cells, others: Cells) -> Cells:
+    """Keep the cells whose keys the others don't have."""
+    keep = np.ones(len(cells), bool)
+    keep[find(cells.keys, others.keys)[0]] = False
+    return cells[keep]
+
+
+def both_ways(sent: Cells, received: Cells) -> Cells:
+    """Add a matrix's rows to those of its transpose. A packet from an address to itself counts once."""
+    return add([sent, received[(row_of(received.keys) != column_of(received.keys)).any(axis=1)]])
 
 
 def prefix_keys(cells: Cells, row_bits: int, column_bits: int) -> Words:

@@ -1,77 +1,67 @@
-"""The requests that run beside the tiles, and their answers.
+"""The jobs that run beside the tiles, and their answers.
 
-A request comes from any reader, so it is validated, and it may only read. A scan holds a few
+A job comes from any reader, so it is validated, and it may only read. A scan holds a few
 tiles' worth of cells: given more, it answers with the keys at which to split it instead.
 """
 
 import threading
 import time
-from collections import OrderedDict
 from collections.abc import Sequence
-from contextlib import nullcontext
 from hashlib import sha256
 from itertools import chain, product
-from typing import Annotated, Any, Generic, TypeVar
+from typing import Annotated, ClassVar
 from weakref import WeakValueDictionary
 
 import msgspec
-import numpy as np
 from msgspec import Meta, Struct
 
+from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.survey import Survey
-from hypersum.analysis.reductions import (
-    Bin,
-    Compare,
-    Piece,
-    Reduction,
-    Summarize,
-    Tabulate,
-    Take,
-    Tally,
-)
-from hypersum.analysis.rows import filtered, rolled_up
+from hypersum.analysis.job import Job, pack, unpack
+from hypersum.analysis.recent import Recent
+from hypersum.analysis.reductions import Bin, Compare, Peers, Piece, Summarize, Tabulate, Take, Tally
+from hypersum.analysis.rows import both_ways, filtered, lacked_by, rolled_up
 from hypersum.analysis.selection import Count, Filter, Rollup
+from hypersum.analysis.threads import each
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.forks import Lock
 from hypersum.matrix.add import sum_tiles, summarize_sum
 from hypersum.matrix.block import Block
 from hypersum.matrix.cells import Cells, concatenate
-from hypersum.matrix.keys import FIRST, LAST, Section
-from hypersum.matrix.summary import Summary
+from hypersum.matrix.keys import FIRST, LAST, Section, is_narrow
+from hypersum.matrix.summary import Summary, merge
 from hypersum.matrix.tile import block_index, encode
-from hypersum.plan.manifest import TileEntry
+from hypersum.plan.manifest import Part, TileEntry
 from hypersum.plan.merging import HARD
+from hypersum.plan.pages import shortened, summary_of
 from hypersum.plan.stored import Ref
-from hypersum.store.source import Slicer
+from hypersum.protocol.jobs import JobSite, Queue, Slices
 
-R = TypeVar("R")
 Span = tuple[bytes, bytes]
 
 SCAN_CELLS = 4_000_000  # Two tiles: 64 MB of IPv4, or 160 MB of IPv6.
 MAX_SLICES = 1024  # Each may add a block to SCAN_CELLS.
 MAX_LAYERS = 1 + HARD.additions  # Of one tile, whose additions don't count towards MAX_SLICES.
-MAX_TOGETHER = 32
-FEW_TOGETHER = 4
-TOGETHER_ANSWER_BYTES = 1 << 20  # With more, the scans that are left get no answer.
+MAX_SCANS = 4096  # In one job.
+FETCHED_TOGETHER = 8  # Slices.
 REMEMBER_BYTES = 16 << 20
 REMEMBER_CPU_S = 0.01
-_ENTRY_BYTES = 250
 
 # Threads overlap their waits for slices, but compute in turn: passing the interpreter's lock around
 # made four of them a quarter slower than one. So a process also holds one scan's cells at a time.
 _computing = Lock()
 
 
-class Scan(Struct, frozen=True, tag=True):
-    """Add each layer's tiles over the spans, select as `Selection` describes, and reduce."""
+class Recipe(Struct, frozen=True):
+    """What all scans of a sweep do: add each layer's tiles, select as `Selection` describes, and reduce."""
 
     section: Section
-    spans: Annotated[tuple[Span, ...], Meta(min_length=1, max_length=MAX_SLICES)]
-    layers: Annotated[tuple[tuple[Ref, ...], ...], Meta(min_length=1, max_length=MAX_SLICES)]
-    reduction: Take | Summarize | Tally | Tabulate | Bin | Compare | Survey
+    reduction: Take | Summarize | Tally | Tabulate | Bin | Compare | Peers | Survey
     filter: Filter = Filter()
     rollup: Rollup = Rollup()
     min_packets: Count = 1
+    only_new: bool = False  # The last layer is not reduced: its links are dropped from the others.
+    mirrored: bool = False  # The last layer is read in the other orientation, and added to the others.
 
     def __post_init__(self) -> None:
         for addresses in filter(None, msgspec.structs.astuple(self.filter)):
@@ -84,153 +74,169 @@ class Scan(Struct, frozen=True, tag=True):
             return SCAN_CELLS * 5 // 2
         return SCAN_CELLS
 
-
-class Together(Struct, frozen=True, tag=True):
-    """Scans that share a request, since it costs as much as ten narrow slices. The answers are a list."""
-
-    scans: Annotated[tuple[Scan, ...], Meta(max_length=MAX_TOGETHER)]
+    def sections(self, layers: int) -> list[Section]:
+        """Return the section that each layer is read from."""
+        return [self.section] * (layers - 1) + [self.section.transposed if self.mirrored else self.section]
 
 
-class Check(Struct, frozen=True, tag=True):
-    """Read a whole tile, and answer with the `Summary` of what it really holds."""
+class Scan(Struct, frozen=True, array_like=True):
+    """Some neighbouring ranges of keys, and each layer's tiles in them."""
 
-    tile: TileEntry
+    spans: Annotated[tuple[Span, ...], Meta(min_length=1, max_length=MAX_SLICES)]
+    layers: Annotated[tuple[tuple[Ref, ...], ...], Meta(min_length=1, max_length=MAX_SLICES)]
+    rows: Addresses | None = None  # Those that are wanted, if the spans also cover others.
+
+    @property
+    def is_narrow(self) -> bool:
+        return all(is_narrow(*span) for span in self.spans)
 
 
-Request = Scan | Together | Check
-
-
-class Edge(Struct, frozen=True, array_like=True):
+class Edge(Struct, frozen=True, array_like=True, tag=True):
     """What a scan holds of a rolled-up row that may go on in its neighbour. A tile for each layer."""
 
     row: bytes
     layers: tuple[bytes, ...]
 
 
-class Answer(Struct, Generic[R], frozen=True, array_like=True):
-    cuts: tuple[bytes, ...] = ()  # If there are any, there is nothing else.
-    head: Edge | None = None
-    result: R | None = None
-    tail: Edge | None = None
+Found = Edge | bytes  # The bytes are a reduction's encoded result.
 
 
-class RememberingScanner:
-    """`answer`, for a node. Tiles never change, and analysts ask much the same in the same morning."""
-
-    def __init__(self) -> None:
-        self._answers: OrderedDict[bytes, bytes] = OrderedDict()
-        self._turns: WeakValueDictionary[bytes, threading.Lock] = WeakValueDictionary()
-        self._size = 0
-        self._lock = threading.Lock()
-
-    def __call__(self, request: bytes, slicer: Slicer) -> bytes:
-        key = sha256(request).digest()  # One reader must not be able to plant another's answer.
-        with self._lock:
-            turn = self._turns.setdefault(key, threading.Lock())
-        with turn:  # Whoever asks the same meanwhile waits for this answer.
-            return self._answers.get(key) or self._work_out(key, request, slicer)
-
-    def _work_out(self, key: bytes, request: bytes, slicer: Slicer) -> bytes:
-        asked, began_s = _parse(request), time.thread_time()
-        reply = _respond(asked, slicer)
-        costly = time.thread_time() - began_s >= REMEMBER_CPU_S
-        # A check is there to read the disk again.
-        if costly and not isinstance(asked, Check) and len(reply) <= REMEMBER_BYTES // 64:
-            with self._lock:
-                self._size += len(reply) + _ENTRY_BYTES
-                self._answers[key] = reply
-                while self._size > REMEMBER_BYTES:
-                    self._size -= len(self._answers.popitem(last=False)[1]) + _ENTRY_BYTES
-        return reply
+def size_of(found: Found) -> int:
+    return sum(map(len, found.layers)) if isinstance(found, Edge) else len(found)
 
 
-def answer(request: bytes, slicer: Slicer) -> bytes:
-    """The `Scanner` that every store runs."""
-    return _respond(_parse(request), slicer)
+class Answer(Struct, frozen=True, array_like=True):
+    """It has at most one of these."""
+
+    found: tuple[Found, ...] = ()  # In key order.
+    cuts: tuple[bytes, ...] = ()  # Where to split a scan that has too many cells.
+    withheld_bytes: int = 0  # The size of what was found, if the job had no room for it.
 
 
-def _parse(request: bytes) -> Request:
-    try:
-        return _REQUESTS.decode(request)
-    except msgspec.DecodeError as error:
-        raise HypersumError(f"a scan request is malformed ({error}): use the nodes' version") from None
+class Scans(Job[list[Answer]], frozen=True):
+    """One core's share of a sweep. They share a request, since that costs as much as ten narrow slices."""
 
+    queue: ClassVar[None] = None  # Each scan takes a turn of its own, so that other readers get in between.
+    recipe: Recipe
+    scans: Annotated[tuple[Scan, ...], Meta(max_length=MAX_SCANS)]
+    room: Annotated[int, Meta(ge=0, le=1 << 26)] | None = None  # For the answers. None takes one of any size.
 
-def _respond(asked: Request, slicer: Slicer) -> bytes:
-    if isinstance(asked, Check):
-        return pack(_check(asked.tile, slicer))
-    if isinstance(asked, Together):
-        return pack(_in_turn(asked.scans, slicer))
-    if len(asked.spans) * sum(map(len, asked.layers)) > MAX_SLICES * MAX_LAYERS:
-        raise HypersumError(f"a scan may read {MAX_SLICES} slices at most: select fewer periods")
-    bounds = [
-        asked.section.prefix,
-        *(key for span in asked.spans for key in span),
-        section_end(asked.section),
-    ]
-    if bounds != sorted(bounds):
-        raise HypersumError("a scan's spans must be in order, and inside its section")
-    return pack(evaluate(asked, slicer))
-
-
-def _in_turn(scans: Sequence[Scan], slicer: Slicer) -> list[bytes]:
-    # Readers send them to the node that holds their tiles, so there is no wait to overlap.
-    # But many would keep other readers' narrow scans waiting.
-    with _computing if len(scans) <= FEW_TOGETHER else nullcontext():
-        answers = list[bytes]()
-        while len(answers) < len(scans) and sum(map(len, answers)) <= TOGETHER_ANSWER_BYTES:
-            answers.append(_respond(scans[len(answers)], slicer))
+    def run(self, site: JobSite) -> list[Answer]:
+        answers, held = list[Answer](), 0
+        recipe = sha256(pack(self.recipe)).digest()
+        for scan in self.scans:
+            _validate(self.recipe, scan)
+        for scan in self.scans:
+            answer = self._remembered(recipe, scan, site) if site.me else self._work_out(scan, site)
+            size = sum(map(size_of, answer.found))
+            fits = not held or not size if self.room is None else held + size <= self.room
+            answers.append(answer if fits else Answer(withheld_bytes=size))
+            held += size * fits
         return answers
 
+    def _work_out(self, scan: Scan, site: JobSite) -> Answer:
+        """Narrow scans don't queue behind wide ones, and only those give way to uploads and rounds."""
+        with site.turn("rows" if (is_narrow := scan.is_narrow) else "core"):
+            if not is_narrow:
+                site.pause()
+            return evaluate(self.recipe, scan, site.slices)
 
-def evaluate(scan: Scan, slicer: Slicer) -> Answer[Any]:
-    section, reduction = scan.section, scan.reduction
-    rolls = scan.rollup.changes(section)
-    count = len(scan.spans) * sum(map(len, scan.layers))
-    unchanged = scan.filter == Filter() and not rolls and scan.min_packets <= 1
-    if unchanged and reduction == Take() and len(scan.spans) == len(scan.layers) == 1:
+    def _remembered(self, recipe: bytes, scan: Scan, site: JobSite) -> Answer:
+        """Tiles never change, and a cluster's analysts ask much the same in the same morning."""
+        key = sha256(recipe + pack(scan)).digest()  # One reader must not be able to plant another's answer.
+        with _asking:
+            same = _under_way.setdefault(key, threading.Lock())
+        with same:  # Whoever asks the same meanwhile waits for this answer.
+            if known := _answers.get(key):
+                return unpack(known, Answer)
+            began_s = time.thread_time()
+            answer = self._work_out(scan, site)
+            is_costly = time.thread_time() - began_s >= REMEMBER_CPU_S
+            if is_costly and sum(map(size_of, answer.found)) <= REMEMBER_BYTES // 64:
+                _answers.put(key, data := pack(answer), len(data))
+            return answer
+
+
+_answers = Recent[bytes, bytes](REMEMBER_BYTES)
+_under_way: WeakValueDictionary[bytes, threading.Lock] = WeakValueDictionary()
+_asking = Lock()
+
+
+def _validate(recipe: Recipe, scan: Scan) -> None:
+    if len(scan.spans) * sum(map(len, scan.layers)) > MAX_SLICES * MAX_LAYERS:
+        raise HypersumError(f"a scan may read {MAX_SLICES} slices at most: select fewer periods")
+    bounds = [recipe.section.prefix, *chain(*scan.spans), section_end(recipe.section)]
+    if bounds != sorted(bounds):
+        raise HypersumError("a scan's spans must be in order, and inside its section")
+
+
+def evaluate(recipe: Recipe, scan: Scan, fetch: Slices) -> Answer:
+    section, reduction = recipe.section, recipe.reduction
+    is_plain_sum = recipe == Recipe(section, reduction) and scan.rows is None
+    is_plain_sum &= len(scan.spans) == len(scan.layers) == 1
+    if is_plain_sum and reduction == Take():
         sizes, span = [ref.size for ref in scan.layers[0]], scan.spans[0]
         # A tile and its additions are less work for the reader to add than for this node to encode.
         if 0 < len(sizes) <= MAX_LAYERS and sum(sizes) <= 2 * sizes[0]:
-            return Answer(result=Piece(tuple(slicer(ref, *span) for ref in scan.layers[0]), *span))
+            return Answer((pack(Piece(tuple(fetch([(ref, *span) for ref in scan.layers[0]])), *span)),))
 
-    slices: dict[tuple[Ref, Span], bytes] = {}
-    blocks: list[Block] = []
-    held = 0
-    for read, (ref, span) in enumerate(product(chain(*scan.layers), scan.spans), 1):
-        slices[ref, span] = tile = slicer(ref, *span)
-        inside = [block for block in block_index(tile) if block.first > span[0]]
+    sections = recipe.sections(len(scan.layers))
+    spans = {own: [moved_span(span, section, own) for span in scan.spans] for own in set(sections)}
+    wanted = [
+        (ref, *span)
+        for refs, own in zip(scan.layers, sections, strict=True)
+        for ref, span in product(refs, spans[own])
+    ]
+    slices: dict[tuple[Ref, bytes, bytes], bytes] = {}
+    blocks, held = list[Block](), 0
+    for at in range(0, len(wanted), FETCHED_TOGETHER):
+        some = wanted[at : at + FETCHED_TOGETHER]
+        slices.update(zip(some, fetch(some), strict=True))
+        inside = [block for one in some for block in block_index(slices[one]) if block.first > one[1]]
         blocks += inside
-        held += sum(block.cells for block in inside)
-        if held > scan.most_cells:
-            return Answer(cuts=_cuts(blocks, pieces=2 * (held * count // read) // scan.most_cells))
+        if (held := held + sum(block.cells for block in inside)) > recipe.most_cells:
+            pieces = 2 * (held * len(wanted) // (at + len(some))) // recipe.most_cells
+            return Answer(cuts=_cuts(section, blocks, pieces))
+
+    by = recipe.filter.within(**{"dst" if section.by_destination else "src": scan.rows})
+
+    def total(refs: Sequence[Ref], own: Section) -> Cells:
+        sums = (sum_tiles([slices[ref, lo, hi] for ref in refs], lo, hi) for lo, hi in spans[own])
+        chunks = [filtered(Cells(section, chunk.keys, chunk.counts), by) for chunk in chain(*sums)]
+        return concatenate(chunks or [Cells.allocate(section, 0)])
 
     with _computing:
-        return _reduce(scan, slices, scan.rollup.bits(section) if rolls else None)
-
-
-def _reduce(scan: Scan, slices: dict[tuple[Ref, Span], bytes], bits: tuple[int, int] | None) -> Answer[Any]:
-    section, reduction = scan.section, scan.reduction
-
-    def total(refs: Sequence[Ref]) -> Cells:
-        sums = (sum_tiles([slices[ref, span] for ref in refs], *span) for span in scan.spans)
-        cells = concatenate(
-            [filtered(chunk, scan.filter) for chunk in chain(*sums)] or [Cells.allocate(section, 0)]
-        )
-        return cells if bits is None else rolled_up(cells, *bits)
-
-    layers = [total(refs) for refs in scan.layers]
-    head = tail = None
-    if bits is not None:
-        head, layers = _take_edge(layers, first=True)
-        tail, layers = _take_edge(layers, first=False)
-    if scan.min_packets > 1:
-        layers = [layer[layer.counts >= scan.min_packets] for layer in layers]
-    return Answer((), head, reduction.apply(layers) if any(layers) else None, tail)
+        if is_plain_sum and isinstance(reduction, Summarize):  # Its cells need never be held.
+            summary = summarize_sum([slices[one] for one in wanted], *scan.spans[0])
+            return Answer((pack(shortened(summary, reduction.top)),) if summary.sections else ())
+        layers = list(map(total, scan.layers, sections))
+        if recipe.only_new or recipe.mirrored:
+            *layers, last = layers
+            layers = [(both_ways if recipe.mirrored else lacked_by)(layer, last) for layer in layers]
+        head = tail = None
+        if recipe.rollup.changes(section):
+            layers = [rolled_up(layer, *recipe.rollup.bits(section)) for layer in layers]
+            head, layers = _take_edge(layers, first=True)
+            tail, layers = _take_edge(layers, first=False)
+        if recipe.min_packets > 1:
+            layers = [layer[layer.counts >= recipe.min_packets] for layer in layers]
+        result = pack(reduction.apply(layers)) if any(layers) else None
+        return Answer(tuple(found for found in (head, result, tail) if found is not None))
 
 
 def section_end(section: Section) -> bytes:
     return bytes([section + 1])
+
+
+def moved_span(span: Span, old: Section, new: Section) -> Span:
+    """Return the same rows and columns in another section. What lies outside the old one is cut off."""
+    if old is new:
+        return span
+    lo, hi = (
+        new.prefix + key[1:] * (key > old.prefix) if key < section_end(old) else section_end(new)
+        for key in span
+    )
+    return lo, hi
 
 
 def after(prefix: bytes) -> bytes:
@@ -239,21 +245,9 @@ def after(prefix: bytes) -> bytes:
     return kept[:-1] + bytes([kept[-1] + 1])
 
 
-def pack(message: object) -> bytes:
-    return msgspec.msgpack.encode(message, enc_hook=lambda words: (words.shape, words.tobytes()))
-
-
-def unpack(data: bytes, reduction: Reduction[R]) -> Answer[R]:
-    kind = Answer[reduction.result()]  # type: ignore[misc,valid-type]
-    found: Answer[R] = msgspec.msgpack.decode(
-        data, type=kind, dec_hook=lambda _, array: np.frombuffer(array[1], np.uint64).reshape(array[0])
-    )
-    return found
-
-
-def _cuts(blocks: list[Block], pieces: int) -> tuple[bytes, ...]:
+def _cuts(section: Section, blocks: list[Block], pieces: int) -> tuple[bytes, ...]:
     """Cut as if the slices not yet read were like those that were. If not, a piece is cut again."""
-    keys = sorted(block.first for block in blocks)
+    keys = sorted(section.prefix + block.first[1:] for block in blocks)
     return tuple(sorted({keys[len(keys) * n // pieces] for n in range(1, pieces)}))
 
 
@@ -266,21 +260,39 @@ def _take_edge(layers: list[Cells], *, first: bool) -> tuple[Edge | None, list[C
     return edge, [layer.between(after(row), LAST) if first else layer.between(FIRST, row) for layer in layers]
 
 
-def _check(entry: TileEntry, slicer: Slicer) -> Summary:
-    def name(ref: Ref) -> str:
-        return f"{ref.blob}: the tile at offset {ref.offset}"
+class Check(Job[Summary], frozen=True):
+    """Read a whole tile, and answer with the summary of what it really holds."""
 
-    layers = [slicer(ref, FIRST, LAST) for ref in entry.refs]
-    for ref, blocks in zip(entry.refs, map(block_index, layers), strict=True):
-        if blocks and not entry.lo <= blocks[0].first <= blocks[-1].last < entry.hi:
-            raise Corrupt(f"{name(ref)} holds keys outside its range")
-    with _computing:
-        summary = summarize_sum(layers, FIRST, LAST)  # Decoding checks each block's keys against the index.
-    if summary.stored_cells > entry.cells or (summary.stored_cells < entry.cells and entry.sums is None):
-        raise Corrupt(
-            f"{name(entry.ref)} holds {summary.stored_cells} cells, and its page says {entry.cells}"
-        )
-    return summary
+    tile: TileEntry
+
+    def run(self, site: JobSite) -> Summary:
+        def name(ref: Ref) -> str:
+            return f"{ref.blob}: the tile at offset {ref.offset}"
+
+        site.pause()
+        entry = self.tile
+        layers = site.slices([(ref, FIRST, LAST) for ref in entry.refs])
+        for ref, blocks in zip(entry.refs, map(block_index, layers), strict=True):
+            if blocks and not entry.lo <= blocks[0].first <= blocks[-1].last < entry.hi:
+                raise Corrupt(f"{name(ref)} holds keys outside its range")
+        with _computing:
+            summary = summarize_sum(layers, FIRST, LAST)  # Decoding checks each block's keys.
+        if (held := summary.stored_cells) > entry.cells or (held < entry.cells and entry.sums is None):
+            raise Corrupt(f"{name(entry.ref)} holds {held} cells, and its page says {entry.cells}")
+        return summary
 
 
-_REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
+class JoinSummaries(Job[Summary], frozen=True):
+    """Merge the long top lists that a period's bands have stored, each on other nodes."""
+
+    queue: ClassVar[Queue] = "root of rows"
+    parts: Annotated[tuple[Part, ...], Meta(max_length=MAX_SLICES)]
+    section: Section
+
+    def run(self, site: JobSite) -> Summary:
+        stored = each(site.part, self.parts) if site.me else map(site.part, self.parts)
+        return merge(of_section(summary_of(data), self.section) for data in stored)
+
+
+def of_section(summary: Summary, section: Section) -> Summary:
+    return Summary({at: part for at, part in summary.sections.items() if at is section})

@@ -1,66 +1,222 @@
-"""Which node runs each scan, and how many run at once."""
+"""Where one question's jobs run: on a cluster's nodes, or on this machine's threads for a folder."""
 
 import os
-from collections import Counter
-from collections.abc import Callable, Sequence
-from functools import cache
-from typing import Protocol, runtime_checkable
-from zlib import crc32
+import threading
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Executor, Future
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from itertools import chain
+from typing import TYPE_CHECKING, Any, BinaryIO, Protocol, TypeGuard, TypeVar, runtime_checkable
 
 from msgspec.structs import replace
 
-from hypersum.analysis.scan import Scan
+from hypersum.analysis.job import Job
+from hypersum.analysis.scan import Check, Scans
+from hypersum.analysis.spill import Spill
+from hypersum.analysis.teams import Fetch, Forget, ShareOut, Team, unless_failed
+from hypersum.analysis.threads import cancel_check, each, helpers
+from hypersum.errors import HypersumError, Unavailable, from_status
+from hypersum.forks import per_process
+from hypersum.plan import records
 from hypersum.plan.manifest import Part
+from hypersum.plan.receipt import Segment
 from hypersum.plan.stored import Ref
+from hypersum.protocol.jobs import Queue, Runnable, result_of
 from hypersum.store.source import Source
 
-NodeOf = Callable[[str], str]
+if TYPE_CHECKING:
+    from hypersum.client.cluster import Cluster
+    from hypersum.protocol.messages import PieceSource
 
+R = TypeVar("R")
+
+FORGET_S = 2.0
+SHARED_BYTES = 16 << 20  # Of the jobs in one request.
+SHARED_JOBS = 512  # Each may answer with 64 KiB.
 LOCAL_WORKERS = min(len(os.sched_getaffinity(0)), 16)  # On a folder, each takes up to 330 MB.
+_MACHINE = os.urandom(8)  # Nodes take turns among queries, and each reader's sweeps are one.
 
 
 @runtime_checkable
-class Clustered(Protocol):
-    """What a cluster offers beyond a `Source`, since its requests are costly."""
+class Performs(Protocol):
+    """A source that has a way of its own to run jobs that only read tiles."""
+
+    def perform(self, job: Job[R]) -> R: ...
+
+
+def ask(source: Source, job: Job[R], *, patient: bool = True) -> R:
+    """Run a job that keeps no scratch. If it is `patient`, it waits for nodes that have gone to come back."""
+
+    def take(reply: bytes) -> R | HypersumError:
+        return unless_failed(result_of(job, reply)) if patient else result_of(job, reply)
+
+    if is_cluster(source):
+        query = f"{hash((_MACHINE, os.getpid(), id(source))) % 2**64:016x}"
+        return unless_failed(source.run_job(query, job.encoded(), take, cancel_check()))
+    return source.perform(job) if isinstance(source, Performs) else perform_here(source, job)
+
+
+def perform_here(source: Source, job: Job[R]) -> R:
+    with helpers(LOCAL_WORKERS) as pool:
+        return job.perform(Here(source, pool=pool))
+
+
+def is_cluster(source: Source) -> "TypeGuard[Cluster]":
+    return hasattr(source, "run_job")  # A folder's reader needn't import a cluster's client.
+
+
+def core_count(source: Source) -> int:
+    if is_cluster(source):
+        return sum(sum(team.values()) for team in source.live_teams(fresh=False)) or 1
+    return LOCAL_WORKERS
+
+
+class Here:
+    """A `JobSite` in the reader's process. All of a folder's jobs run here, on the node with no name."""
+
+    me = ""
+
+    def __init__(
+        self, source: Source, teams: list[dict[str, int]] | None = None, pool: Executor | None = None
+    ) -> None:
+        self._source, self._spill, self._closed, self._pool = source, Spill(), False, pool
+        per_process(self, Here._free_cores)
+        self.teams = teams or [{self.me: LOCAL_WORKERS}]
+        self.cores = {node: cores for team in self.teams for node, cores in team.items()}
+
+    def _free_cores(self) -> None:
+        self._cores = threading.Semaphore(LOCAL_WORKERS)
+
+    def close(self) -> None:
+        self._closed = True
+        self.forget()
+
+    @property
+    def everyone(self) -> Team:
+        return Team(self.cores, self.ask)
+
+    def lead_all(self, jobs: Sequence[Job[R]]) -> list[R]:
+        """Run jobs that have a `team`, one for each team at a time."""
+        results = []
+        for at in range(0, len(jobs), len(self.teams)):
+            some = list(zip(jobs[at:], self.teams, strict=False))
+            leads = [next(iter(team)) for _, team in some]
+            results += self.everyone.run_all([replace(job, team=team) for job, team in some], leads)
+        return results
+
+    def turn(self, queue: Queue) -> AbstractContextManager[object]:
+        return self._cores if queue == "core" else nullcontext()
+
+    @contextmanager
+    def open(self, source: "PieceSource | bytes") -> Iterator[tuple[BinaryIO, bytes | None]]:
+        from hypersum.store.originals import open_original  # A sweep needn't wait for the decompressors.
+        from hypersum.work.pieces import first_carry
+
+        assert isinstance(source, bytes)
+        with open_original(segment := records.decode(source, Segment)) as file:
+            yield file, first_carry(segment.parent, segment.census.rule)
+
+    def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
+        return (self._source if ref.blob else self._spill).slice(ref, lo, hi)
+
+    def slices(self, wanted: Sequence[tuple[Ref, bytes, bytes]]) -> list[bytes]:
+        return [self._source.slice(*one) for one in wanted]
+
+    def read(self, ref: Ref) -> bytes:
+        return self._spill.read(ref.offset, ref.size)
+
+    def part(self, part: Part) -> bytes:
+        return self._source.part(part)
+
+    def keep(self, data: bytes) -> Ref:
+        return self._spill.put(data)
+
+    def forget(self) -> None:
+        self._spill.__exit__()
+
+    def pause(self) -> None:
+        if self._closed:
+            raise HypersumError("the question was abandoned")
 
     def node_of(self, holder: str) -> str:
-        """Return the node that a slot is on. A node has slots in several groups."""
+        return ""
 
-    def control_nodes(self) -> set[str]: ...
+    def ask(self, node: str, job: Any) -> Any:
+        cancel_check()()
+        try:
+            return ask(self._source, job) if type(job) in (Scans, Check) else job.perform(self)
+        except HypersumError as error:
+            return error
 
-    def parts(self, parts: Sequence[Part]) -> list[bytes]: ...
-
-
-def parallelism(source: Source, refs: Sequence[Ref]) -> int:
-    """One request for each core of a folder, and two for each node of a cluster."""
-    nodes = len(set(map(nodes_of(source), {holder for ref in refs[:256] for holder in ref.holders})))
-    return min(max(2 * nodes, LOCAL_WORKERS), 64)
-
-
-def nodes_of(source: Source) -> NodeOf:
-    return cache(source.node_of) if isinstance(source, Clustered) else str
+    def start(self, node: str, job: Runnable[R], core: int) -> Future[R | HypersumError]:
+        assert self._pool
+        return self._pool.submit(self.ask, node, job)
 
 
-def shared_nodes(refs: Sequence[Ref], node_of: NodeOf) -> Sequence[str]:
-    """Return the nodes of the first that hold the others too, or else all of them."""
-    first, *others = ([node_of(holder) for holder in ref.holders] for ref in refs)
-    return [node for node in first if all(node in nodes for nodes in others)] or first
+class Nodes(Here):
+    """A reader's end of a question that keeps scratch on a cluster's nodes."""
+
+    def __init__(self, cluster: "Cluster") -> None:
+        if not (teams := cluster.live_teams()):
+            raise Unavailable("no node that keeps captures is up: see `hypersum health`")
+        super().__init__(cluster, teams)
+        self._cluster, self._query, self._pid = cluster, os.urandom(8).hex(), os.getpid()
+        self._asked = False
+
+    @property
+    def everyone(self) -> Team:
+        return _ThroughRoot(self.cores, self.ask)
+
+    def read(self, ref: Ref) -> bytes:
+        return unless_failed(self.ask("", Fetch(ref))) if ref.blob else super().read(ref)
+
+    def node_of(self, holder: str) -> str:
+        return self._cluster.node_of(holder)
+
+    def ask(self, node: str, job: Runnable[R]) -> R | HypersumError:
+        """It goes to the reader's one node, whichever is named."""
+
+        def take(reply: bytes) -> R | HypersumError:
+            if self._closed:  # It was overtaken, or the question was abandoned, and it may have left scratch.
+                self.forget()
+            return result_of(job, reply)
+
+        self.pause()
+        self._asked = True
+        try:
+            return self._cluster.run_job(self._query, job.encoded(), take, cancel_check())
+        except Unavailable as error:  # Others have been asked too, so this isn't one node's silence.
+            return error
+
+    def forget(self) -> None:
+        def tell() -> None:
+            with suppress(HypersumError):
+                self._cluster.run_job(self._query, Forget(tuple(map(tuple, self.teams))).encoded(), len)
+
+        super().forget()
+        if self._asked and os.getpid() == self._pid:  # A forked child leaves the scratch to its owner.
+            (thread := threading.Thread(target=tell, daemon=True)).start()
+            thread.join(FORGET_S)
 
 
-def tried_first(ref: Ref, node: str, node_of: NodeOf) -> Ref:
-    return replace(ref, holders=tuple(sorted(ref.holders, key=lambda holder: node_of(holder) != node)))
+class _ThroughRoot(Team):
+    def try_all(
+        self, jobs: Sequence[tuple[Runnable[R], str | None]], *, until_failure: bool = False
+    ) -> list[R | HypersumError]:
+        def send(some: Sequence[tuple[Runnable[R], str | None]]) -> list[Any]:
+            replies = self._ask("", ShareOut([(job.encoded(), node) for job, node in some], until_failure))
+            if isinstance(replies, HypersumError):
+                return [replies] * len(some)
+            return [
+                job.decoded(reply) if isinstance(reply, bytes) else reply and from_status(*reply)
+                for (job, _), reply in zip(some, replies, strict=True)
+            ]
+
+        largest = max((len(job.encoded()) for job, _ in jobs), default=1)
+        step = min(SHARED_BYTES // largest + 1, SHARED_JOBS)
+        return list(chain(*each(send, [jobs[at : at + step] for at in range(0, len(jobs), step)], workers=4)))
 
 
-def choose_sites(scans: Sequence[Scan], node_of: NodeOf) -> dict[tuple[tuple[Ref, ...], ...], Ref]:
-    """Run each scan where the least must be fetched, and evenly. The same plan gets the same nodes."""
-    uses = Counter(ref for scan in scans for layer in scan.layers for ref in layer)
-    load: Counter[str] = Counter()
-    sites = {}
-    for scan in scans:
-        refs = [ref for layer in scan.layers for ref in layer]
-        most = max(refs, key=lambda ref: ref.size / uses[ref])
-        nodes = shared_nodes([most, *refs], node_of)
-        best = sorted(nodes, key=lambda node: (load[node], crc32(scan.spans[0][0] + node.encode())))[:1]
-        load.update(best)
-        sites[scan.layers] = tried_first(most, "".join(best), node_of)
-    return sites
+def open_site(source: Source) -> Here:
+    """It must be closed."""
+    return Nodes(source) if is_cluster(source) else Here(source)

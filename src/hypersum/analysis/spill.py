@@ -2,11 +2,12 @@
 
 import os
 import tempfile
-from collections.abc import Iterable, Iterator
-from itertools import chain, groupby, pairwise
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import groupby, pairwise
 from typing import BinaryIO, Self
 
 from hypersum.analysis.export.workers import on_all_cores
+from hypersum.analysis.threads import each
 from hypersum.errors import HypersumError
 from hypersum.forks import Lock
 from hypersum.matrix.cells import Cells, add, sample_keys
@@ -65,8 +66,10 @@ class Spill:
             return bytes(self._held[offset : offset + size])
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
-        """A `Slicer`."""
         return slice_tile(lambda at, size: self.read(ref.offset + at, size), ref.size, lo, hi)
+
+    def slices(self, wanted: Sequence[tuple[Ref, bytes, bytes]]) -> list[bytes]:
+        return [self.slice(*one) for one in wanted]
 
     def clear(self) -> None:
         with self._lock:
@@ -91,10 +94,7 @@ def summed(*streams: Iterable[Cells]) -> Iterator[Cells]:
                 samples.extend(sample_keys([run], SAMPLE_STRIDE, offset=0))
                 runs.append(spill.put(encode([run])))
 
-        if threads == 1:  # On this thread, where Ctrl-C can stop it.
-            drain(chain(*streams))
-        else:
-            list(on_all_cores(drain, streams, most=threads))
+        each(drain, streams, threads)
 
         def merge(bounds: tuple[bytes, bytes]) -> list[Cells]:
             found = [cells for run in runs for cells in decode(spill.slice(run, *bounds), *bounds) if cells]

@@ -1,375 +1,286 @@
-"""Turns a selection into scans, runs them in parallel, and hands their results on in key order.
+"""The job that reduces a range of keys: it shares the scans out, and joins their results in key order.
 
-Memory is bounded by the scans under way, plus at most GATHER_CELLS cells that were read in the
-other orientation. Those, and the pieces of one rolled-up row, wait in a temporary file.
+The reader sends it to one node, the *root*. In a cluster of several teams, the root hands each band of keys
+to the lead of the team that holds it. A lead reads its band's lists of tiles, and sends the scans to the
+tiles' holders. A folder runs the same code, as one team of one node.
+
+A reply has a bounded size, and names what it had no room for, which the reader then asks for. So no node
+keeps anything between requests: any can answer the next, and a reader that stops asking costs nothing more.
 """
 
-from bisect import bisect_left, bisect_right
-from collections import Counter, defaultdict, deque
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from functools import lru_cache
-from itertools import accumulate, chain, count, pairwise
-from operator import itemgetter
-from random import Random
-from typing import Any, NamedTuple, TypeVar
+from functools import partial
+from itertools import chain, groupby, islice, pairwise
+from typing import Annotated, Any, ClassVar, NamedTuple
+from zlib import crc32
 
-import msgspec
+from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.outline import Outline, fetch
-from hypersum.analysis.reductions import TILE_BYTES, Reduction, Take
-from hypersum.analysis.scan import (
-    MAX_SLICES,
-    Answer,
-    Scan,
-    Span,
-    Together,
-    after,
-    evaluate,
-    pack,
-    section_end,
-    unpack,
+from hypersum.analysis.job import Job, pack, unpack
+from hypersum.analysis.reductions import TILE_BYTES, Reduction
+from hypersum.analysis.scan import MAX_SCANS, Edge, Found, Recipe, Scan, Scans, Span, after, evaluate, size_of
+from hypersum.analysis.scan_plans import (
+    MAX_SPANS,
+    Layer,
+    choose_nodes,
+    overlapping,
+    plan_scans,
+    read_lists,
+    row_end,
+    spans_within,
+    split,
+    touches,
 )
-from hypersum.analysis.selection import Filter, Rollup, Selection
-from hypersum.analysis.sites import Clustered, choose_sites, nodes_of, parallelism, shared_nodes, tried_first
-from hypersum.analysis.spill import Spill
-from hypersum.errors import HypersumError
-from hypersum.matrix.cells import concatenate, transpose
-from hypersum.matrix.keys import Section
-from hypersum.matrix.tile import encode
+from hypersum.analysis.selection import Rollup
+from hypersum.analysis.teams import Errand, run_errands
+from hypersum.matrix.add import sum_tiles
+from hypersum.matrix.keys import FIRST, LAST, is_narrow
+from hypersum.matrix.tile import encode, slice_tile
+from hypersum.plan.manifest import Part
 from hypersum.plan.stored import Ref
-from hypersum.store.source import Source
+from hypersum.protocol.jobs import JobSite, Slices
 
-R = TypeVar("R")
-Layers = Sequence[Sequence[Outline]]  # The periods of a layer are added.
-Group = tuple[str, list[tuple[int, int]]]  # A node, and the positions of the keys and layers that it holds.
-
-GATHER_CELLS = 16_000_000  # About 64 MB.
-WAITING_BYTES = 256 << 20  # Of answers that are fetched ahead.
-MAX_SPANS = 32  # With more in one tile, it is cheaper to read through the gaps.
-MAX_RANGES = 16_384  # A longer list is planned as if its narrowest gaps were closed.
-PLAN_SHARE = 0.7  # Of the cells that a scan may hold, since the plan is a guess.
-MAX_AHEAD = 512  # Scans. Each answer costs a pass over them.
-_GROUP_LAYERS = 32
-_CONTROL_COST = 8  # Every query also asks the control nodes for its version, so they are spared.
-_SLICE_CELLS = 10_000  # What a narrow slice costs, about a block.
+REPLY_BYTES = 8 << 20  # A reply is larger only if one scan's answer is.
+WAVE_BYTES = 32 << 20  # Of the answers that a sweep waits for at once,
+ASKING_BYTES = 128 << 20  # and of its requests, each of which has the filter's lists.
+SMALL_BYTES = 1 << 15  # Such results are merged, since each would cost the reader more than its cells do.
+WAVE_GROWTH = 32  # Answers that may be large are asked for a few at first, and then so many times more.
 
 
-class Job(NamedTuple):
-    layers: Layers
-    section: Section
-    selection: Selection
-    reduction: Reduction[Any]
+class Rest(Struct, frozen=True, array_like=True, tag=True):
+    """A range that a reply leaves to be asked for."""
 
-    @property
-    def model(self) -> Scan:
-        by, width = self.selection, self.section.address_size
-        # A long list goes with every scan, so the other family's part stays here.
-        sets = Filter(*(keys and keys.family(width) for keys in msgspec.structs.astuple(by.filter)))
-        if self.section is Section.UNADDRESSED:
-            sets = Filter() if by.filter.keeps_unaddressed else Filter(Addresses())
-        return Scan(self.section, (), (), self.reduction, sets, by.rollup, by.min_packets)  # type: ignore[arg-type]
+    lo: bytes
+    hi: bytes
+    size: int = 0  # About how many bytes its answer has.
+    layers: int = 1  # How many layers it stands for, if they are swept apart.
 
 
-def sweep(source: Source, job: Job) -> Iterator[Any]:
-    """Reduce the selected cells of one section, range by range. Empty ranges yield nothing."""
-    model = job.model
-    with Spill() as spill:
-        gathered = _gather(source, job.layers, job.section, model.filter, spill)
-        if gathered is None:
-            yield from _results(model, _ask(source, job.layers, model))
-        else:
-            yield from _reduce_here(spill, gathered, replace(model, filter=Filter()))
+class Item(Struct, frozen=True, array_like=True):
+    layer: int  # Its number, if they are swept apart. Each one's items come in key order.
+    part: Edge | bytes | Rest
 
 
-def sweep_together(source: Source, node: str, jobs: Sequence[Job]) -> list[list[Any]]:
-    """Sweep for up to MAX_TOGETHER jobs. Those that are one scan of `node`'s own tiles share a request."""
-    node_of = nodes_of(source)
+class _Step(NamedTuple):
+    """What a sweep has yet to ask for."""
 
-    def is_local(scan: Scan) -> bool:
-        return all(node in map(node_of, ref.holders) or not ref.holders for ref in chain(*scan.layers))
-
-    plans = (plan_scans(job.layers, job.model) for job in jobs)
-    scans = {n: plan[0] for n, plan in enumerate(plans) if len(plan) == 1 and is_local(plan[0])}
-    done = {}
-    replies = send_together(source, node, tuple(scans.values())) if scans else []
-    for (n, scan), reply in zip(scans.items(), replies, strict=False):
-        if not (answer := unpack(reply, jobs[n].reduction)).cuts:
-            done[n] = _results(scan, iter([answer]))
-    return [list(done[n] if n in done else sweep(source, job)) for n, job in enumerate(jobs)]
+    layer: int
+    rest: Rest
+    plan: Any  # A scan, or the nodes that may lead a band.
 
 
-def by_holder(source: Source, layers: Layers, keys: Sequence[bytes]) -> list[Group]:
-    """Share each layer's tile at each key among a few nodes. What no node holds comes last."""
-    node_of = nodes_of(source)
-    fetch((layer[0] for layer in layers if layer), [(key, after(key)) for key in sorted(keys)])
-    holders = {
-        (k, n): shared_nodes(layer[0].within(key, after(key))[0].refs, node_of) if layer else ()
-        for k, key in enumerate(keys)
-        for n, layer in enumerate(layers)
-    }
-    groups, random = list[Group](), Random(keys[0])
-    cost = Counter(chain(*holders.values()))  # A node that holds more gets more work when it is taken.
-    for node in source.control_nodes() if isinstance(source, Clustered) else ():
-        cost[node] *= _CONTROL_COST
-    while counts := Counter(chain(*holders.values())):
-        # Always taking the node with the most would send every reader to the same one.
-        good = [node for node, count in counts.items() if 3 * count >= max(counts.values())]
-        (best,) = random.choices(good, [1 / cost[node] for node in good])
-        groups.append((best, [n for n, nodes in holders.items() if best in nodes]))
-        holders = {n: nodes for n, nodes in holders.items() if best not in nodes}
-    groups.append(("", list(holders)))
-    step = _GROUP_LAYERS
-    return [(node, group[at : at + step]) for node, group in groups for at in range(0, len(group), step)]
+Entry = Item | _Step
+# Runs some steps with so much room for each, and returns what takes the place of each.
+Wave = Callable[[Sequence[_Step], int], list[list[Entry]]]
 
 
-def spans_of(section: Section, by: Filter) -> list[Span]:
-    """Return the key ranges outside which no cell passes the filter."""
-    whole = [(section.prefix, section_end(section))]
-    if section is Section.UNADDRESSED:
-        return whole if by.keeps_unaddressed else []
-    width = section.address_size
-    if any(each is not None and not each.count(width) for each in (by.src, by.dst, by.either)):
-        return []
-    rows, columns = (by.dst, by.src) if section.by_destination else (by.src, by.dst)
-    if rows is None:
-        return whole
-    ranges = list(rows.coarse(MAX_RANGES).ranges(width))
-    if columns is not None and len(ranges) == 1 and ranges[0][0] == ranges[0][1]:
-        columns = columns.coarse(MAX_RANGES)
-        ranges = [(ranges[0][0] + first, ranges[0][0] + last) for first, last in columns.ranges(width)]
-    return [(section.prefix + first, after(section.prefix + last)) for first, last in ranges]
+class Sweep(Job[list[Item]], frozen=True):
+    queue: ClassVar[None] = None
+    recipe: Recipe
+    layers: Annotated[tuple[Layer, ...], Meta(min_length=1)]
+    apart: bool = False  # Reduce each layer by itself, so that no tile crosses the network.
+    lo: bytes = FIRST
+    hi: bytes = LAST
+    room: Annotated[int, Meta(ge=0, le=REPLY_BYTES)] | None = None  # If less than a whole reply.
+    is_root: bool = True
 
+    def only(self, first: int, rest: Rest) -> "Sweep":
+        """Return the sweep of a part of this one, which begins with layer `first`."""
+        layers = self.layers[first : first + rest.layers] if self.apart else self.layers
+        lists = tuple(tuple(tuple(overlapping(own, rest.lo, rest.hi)) for own in layer) for layer in layers)
+        return replace(self, layers=lists, lo=rest.lo, hi=rest.hi, room=None)
 
-_recent_spans = lru_cache(maxsize=2)(spans_of)  # Each hour of a day is planned with the same list.
+    def run(self, site: JobSite) -> list[Item]:
+        if not (spans := spans_within(self.recipe, self.lo, self.hi)):
+            return []
+        # Roots wait for leads, so they can't share a queue. A few rows don't wait behind a whole day.
+        is_small = len(spans) <= MAX_SPANS and all(is_narrow(*span) for span in spans)
+        queues = (("lead", "lead of rows"), ("root", "root of rows"))[self.is_root]
+        with site.turn(queues[is_small]):  # type: ignore[arg-type]
+            if self.is_root and len(bands := self._bands(site, spans)) > 1:
+                return self._collect(bands, partial(self._hand_out, site))
+            layers = read_lists(site, self.recipe, self.layers)
+            sums = [[layer] for layer in layers] if self.apart else [layers]
+            plans = (plan_scans(own, self.recipe, spans) for own in sums)
+            steps = [_step(layer, scan) for layer, scans in enumerate(plans) for scan in scans]
+            return self._collect(steps, partial(self._scan, site))
 
+    def _bands(self, site: JobSite, spans: Sequence[Span]) -> list[_Step]:
+        """Cut at the bands of the period that has the most. Each goes to the team that wrote its tiles."""
+        lists = max(chain(*self.layers), key=len, default=())
+        if len(lists) < 2 or len(teams := site.teams) < 2:
+            return []
+        team_of, steps = {node: list(team) for team in teams for node in team}, list[_Step]()
+        bounds = pairwise([self.lo, *(one.lo for one in lists[1:]), self.hi])
+        for one, (lo, hi) in zip(lists, bounds, strict=True):
+            holders = map(site.node_of, one.record.ref.holders if isinstance(one.record, Part) else ())
+            leads = next(filter(None, map(team_of.get, holders)), list(teams[len(steps) % len(teams)]))
+            rest = Rest(lo, hi, layers=len(self.layers) if self.apart else 1)
+            steps += [_Step(0, rest, leads)] * touches(spans, lo, hi)
+        return steps
 
-def _clip(spans: Sequence[Span], lo: bytes, hi: bytes) -> tuple[Span, ...]:
-    inside = spans[bisect_right(spans, lo, key=itemgetter(1)) : bisect_left(spans, hi, key=itemgetter(0))]
-    return tuple((max(start, lo), min(end, hi)) for start, end in inside)
+    def _hand_out(self, site: JobSite, steps: Sequence[_Step], room: int) -> list[list[Entry]]:
+        own = self.room if room >= REPLY_BYTES else room
+        jobs = (replace(self.only(0, step.rest), room=own, is_root=False) for step in steps)
+        errands = [Errand(job, step.plan, n) for n, (job, step) in enumerate(zip(jobs, steps, strict=True))]
+        return [[*items] for items in run_errands(site, errands)]
 
-
-def _cost(layers: Layers, section: Section, by: Filter) -> int:
-    """Estimate the cells read. A tile that is read only in part counts as a narrow slice."""
-    spans, cost = spans_of(section, by), 0
-    is_whole = spans == [(section.prefix, section_end(section))]
-    fetch(chain(*layers), () if is_whole else spans)
-    for page in (page for layer in layers for page in layer if section in page.cells):
-        whole = page.cells[section]
-        if is_whole:
-            cost += whole
-        else:
-            tiles = ((tile, lo, hi) for lo, hi in spans for tile in page.within(lo, hi))
-            read = (
-                t.cells if lo <= t.lo and t.hi <= hi else min(t.cells, _SLICE_CELLS) for t, lo, hi in tiles
-            )
-            cost += whole if len(spans) > max(MAX_SPANS, whole // _SLICE_CELLS) else min(whole, sum(read))
-    return cost
-
-
-def _gather(
-    source: Source, layers: Layers, section: Section, by: Filter, spill: Spill
-) -> list[list[Ref]] | None:
-    """Read a few columns as the rows of the other orientation. None if that saves little."""
-    if section is Section.UNADDRESSED:
-        return None
-    end = "src" if section.by_destination else "dst"
-    columns: Addresses | None = getattr(by, end)
-    wanted = columns or by.either
-    if wanted is not None and wanted.count(section.address_size) > MAX_RANGES:
-        return None
-    if columns is not None:
-        passes = [(section.transposed, by)]
-    elif by.either is not None:
-        own = "dst" if section.by_destination else "src"
-        passes = [
-            (section, by.within(**{own: by.either})),
-            (section.transposed, by.within(**{own: ~by.either, end: by.either})),
-        ]
-    else:
-        return None
-    cost = sum(_cost(layers, *each) for each in passes)
-    if cost > GATHER_CELLS or 2 * cost >= _cost(layers, section, by):
-        return None
-    tiles: list[list[Ref]] = [[] for _ in layers]
-    room = GATHER_CELLS
-    for kept, layer in zip(tiles, layers, strict=True):
-        for read, narrowed in passes:
-            model = Scan(read, (), (), Take(), narrowed)
-            for piece in _results(model, _ask(source, [layer], model)):
-                if chunks := list(piece.cells()):
-                    cells = concatenate(chunks)
-                    if (room := room - len(cells)) < 0:
-                        return None
-                    kept.append(spill.put(encode([cells if read is section else transpose(cells)])))
-    return tiles
-
-
-def _cuts(pages: Sequence[Outline], lo: bytes, hi: bytes, most_cells: int) -> list[bytes]:
-    """Cut [lo, hi) at tiles' edges, into ranges that are likely to fit a scan.
-
-    A scan costs a request for each period, so it takes in as many edges as it can.
-    """
-    tiles = [tile for page in pages for tile in page.within(lo, hi)]
-    edges = sorted({lo, hi, *(tile.lo for tile in tiles if tile.lo > lo)})
-    if len(pages) == 1:
-        return edges
-    # Guess that a tile's cells are spread evenly over the other periods' edges.
-    steps = [0.0] * len(edges)
-    for tile in tiles:
-        first, last = bisect_left(edges, tile.lo), bisect_left(edges, min(tile.hi, hi))
-        share = tile.cells / (last - first) if lo <= tile.lo and tile.hi <= hi else 0
-        steps[first] += share
-        steps[last] -= share
-    starting = Counter(tile.lo for tile in tiles)
-    cuts, cells, slices = [lo], 0.0, len(pages)
-    for edge, more in zip(edges[:-1], accumulate(steps), strict=False):
-        cells, slices = cells + more, slices + starting[edge] * (edge > lo)
-        if edge > lo and (cells > PLAN_SHARE * most_cells or slices > min(2 * len(pages), MAX_SLICES)):
-            cuts.append(edge)
-            cells, slices = more, len(pages)
-    return [*cuts, hi]
-
-
-def plan_scans(layers: Layers, model: Scan) -> list[Scan]:
-    section = model.section
-    fetch(chain(*layers), spans := _recent_spans(section, model.filter))
-    layers = [[page for page in layer if section in page.cells] for layer in layers]
-    pages = [page for layer in layers for page in layer]
-    if not spans or not pages:
-        return []
-    end_name = "dst" if section.by_destination else "src"
-    rows: Addresses | None = getattr(model.filter, end_name)
-    width = section.address_size
-    scans = []
-    for start, end in pairwise(_cuts(pages, spans[0][0], spans[-1][1], model.most_cells)):
-        if inside := _clip(spans, start, end):
-            hull = inside[0][0], inside[-1][1]
-            refs = tuple(
-                tuple(ref for page in layer for t in page.within(*hull) for ref in t.refs) for layer in layers
-            )
-            few = len(inside) <= min(MAX_SPANS, MAX_SLICES // sum(map(len, refs)))
-            # Spans that are exact select the rows already. Otherwise a scan carries its own part of the list.
-            needed = None
-            if rows is not None and not (few and rows.count(width) <= MAX_RANGES):
-                last = hull[1][1:] if hull[1] < section_end(section) else b"\xff" * width
-                needed = rows.near(*(key[:width].ljust(width, b"\0") for key in (hull[0][1:], last)))
-            by = replace(model.filter, **{end_name: needed})
-            scans.append(replace(model, spans=inside if few else (hull,), layers=refs, filter=by))
-    return scans
-
-
-def _ask(source: Source, layers: Layers, model: Scan) -> Iterator[Answer[Any]]:
-    return send_scans(source, plan_scans(layers, model), model)
-
-
-def send_scans(source: Source, scans: list[Scan], model: Scan) -> Iterator[Answer[Any]]:
-    node_of = nodes_of(source)
-    sites = choose_sites(scans, node_of)
-    size = max(model.reduction.answer_bytes, TILE_BYTES if model.rollup != Rollup() else 1)
-    workers = max(min(parallelism(source, list(sites.values())), WAITING_BYTES // (2 * size)), 2)
-    # Neighbouring tiles lie on the same few nodes, so scans that started in key order would queue there.
-    queued = defaultdict[tuple[str, ...], Iterator[int]](count)
-    turns = {layers: next(queued[tuple(map(node_of, near.holders[:1]))]) for layers, near in sites.items()}
-    return _in_order(
-        lambda scan: _send(source, sites[scan.layers], scan),
-        scans,
-        workers,
-        ahead=min(WAITING_BYTES // size, MAX_AHEAD) if size < TILE_BYTES else 0,
-        turn=lambda scan: turns[scan.layers],
-    )
-
-
-def _send(source: Source, near: Ref, scan: Scan) -> Answer[Any]:
-    reduction: Reduction[Any] = scan.reduction
-    return unpack(source.scan(near, pack(scan)), reduction)
-
-
-def send_together(source: Source, node: str, scans: tuple[Scan, ...]) -> list[bytes]:
-    """Return the first replies, or all. The other scans must go one by one."""
-    near = tried_first(next(chain(*scans[0].layers)), node, nodes_of(source))
-    try:
-        return msgspec.msgpack.decode(source.scan(near, pack(Together(scans))), type=list[bytes])
-    except HypersumError as error:
-        if error.status != HypersumError.status:
-            raise
-        return []  # Such as a request that is too large. Any other refusal comes again.
-
-
-def _reduce_here(spill: Spill, layers: Sequence[Sequence[Ref]], model: Scan) -> Iterator[Any]:
-    """Run a scan over tiles that this process holds."""
-    whole = (model.section.prefix, section_end(model.section))
-    scan = replace(model, spans=(whole,), layers=tuple(map(tuple, layers)))
-    return _results(model, _in_order(lambda scan: evaluate(scan, spill.slice), [scan], workers=2))
-
-
-def _in_order(
-    ask: Callable[[Scan], Answer[Any]],
-    scans: list[Scan],
-    workers: int,
-    ahead: int = 0,
-    turn: Callable[[Scan], int] = lambda _: 0,
-) -> Iterator[Answer[Any]]:
-    """Yield the answers in order. A scan that was too large gives way to its pieces.
-
-    The next `ahead` scans, or two for each worker, start in the order of their `turn`.
-    """
-    queue: deque[Scan | Future[Answer[Any]]] = deque(scans)
-    asked: dict[Future[Answer[Any]], Scan] = {}
-    pool, window = ThreadPoolExecutor(workers), max(ahead, 2 * workers)
-
-    def split_if_refused(item: Scan | Future[Answer[Any]]) -> Sequence[Scan | Future[Answer[Any]]]:
-        if isinstance(item, Future) and item.done() and not item.exception() and item.result().cuts:
-            return _split(asked.pop(item), item.result().cuts)
-        return [item]
-
-    try:
-        while queue:
-            # Pieces that started only when they were next would run one scan's at a time.
-            front = [new for _ in range(min(window, len(queue))) for new in split_if_refused(queue.popleft())]
-            queue.extendleft(reversed(front))
-            # The first scan runs on this thread if it is alone, so a small query starts no thread.
-            front = front[:window] if len(queue) > 1 else []
-            for _, n, scan in sorted((turn(s), n, s) for n, s in enumerate(front) if isinstance(s, Scan)):
-                queue[n] = future = pool.submit(ask, scan)
-                asked[future] = scan
-            item = queue.popleft()
-            scan, answer = (item, ask(item)) if isinstance(item, Scan) else (asked.pop(item), item.result())
+    def _scan(self, site: JobSite, steps: Sequence[_Step], room: int) -> list[list[Entry]]:
+        """Send each core one job. A folder's jobs cost nothing to send, so there each scan is one."""
+        cores = {node: count for team in site.teams for node, count in team.items()}
+        team = next((team for team in site.teams if site.me in team), {})
+        scans: list[Scan] = [step.plan for step in steps]
+        nodes = [own or [site.me] for own in choose_nodes(scans, site.node_of, cores, team)]
+        by_node = defaultdict[str, list[int]](list)
+        for at, (node, *_) in enumerate(nodes):
+            by_node[node].append(at)
+        by = replace(self.recipe.filter, **{row_end(self.recipe.section): None})
+        recipe, shares, errands = replace(self.recipe, filter=by), [], []
+        for node, places in by_node.items():
+            ways = min(cores.get(node, 1), len(places)) if node else len(places)
+            for way in range(ways):
+                shares.append(share := places[way::ways])
+                is_free = room >= REPLY_BYTES and len(share) == 1
+                job = Scans(recipe, tuple(scans[at] for at in share), None if is_free else room * len(share))
+                errands.append(Errand(job, nodes[share[0]], crc32(scans[places[0]].spans[0][0]) + way))
+        entries: list[list[Entry]] = [[] for _ in steps]
+        for at, answer in zip(chain(*shares), chain(*run_errands(site, errands)), strict=True):
+            layer, rest, scan = steps[at]
             if answer.cuts:
-                queue.extendleft(reversed(_split(scan, answer.cuts)))
+                entries[at] = [_step(layer, piece) for piece in split(scan, answer.cuts)]
+            elif answer.withheld_bytes:
+                entries[at] = [Item(layer, replace(rest, size=answer.withheld_bytes))]
             else:
-                yield answer
-    finally:
-        pool.shutdown(cancel_futures=True)
+                entries[at] = [Item(layer, found) for found in answer.found]
+        return entries
+
+    def _collect(self, steps: Sequence[_Step], run: Wave) -> list[Item]:
+        """Run the steps in waves, each sized by the answers of the last, until the reply is full."""
+        reduction, rolls = self.recipe.reduction, self.recipe.rollup != Rollup()
+        entries, room = list[Entry](steps), REPLY_BYTES if self.room is None else self.room
+        held, expected = 0, max(reduction.answer_bytes, TILE_BYTES * (rolls and not self.apart))
+
+        def weight(some: Sequence[Entry]) -> int:
+            """Results that are merged into one take no more room than one does."""
+            return sum(
+                size_of(one) for one in _found(some) if isinstance(one, Edge) or not reduction.is_bounded
+            )
+
+        while True:
+            fitting = WAVE_BYTES if reduction.is_bounded or not held else room - held
+            count = min(fitting // expected, MAX_SCANS, 1 + ASKING_BYTES // len(pack(self.recipe)))
+            due = (at for at, entry in enumerate(entries) if isinstance(entry, _Step))
+            if held > room or not (places := list(islice(due, count or not held))):
+                break
+            wave: list[_Step] = [entries[at] for at in places]  # type: ignore[misc]
+            answers = dict(zip(places, run(wave, WAVE_BYTES // len(wave)), strict=True))
+            expected = max(sum(map(_size, answers.values())) // len(wave), expected // WAVE_GROWTH, 1)
+            for at, step in zip(places, wave, strict=True):
+                if (more := weight(answers[at])) and held + more > room and (held or self.room is not None):
+                    answers[at] = [Item(step.layer, replace(step.rest, size=_size(answers[at])))]
+                else:
+                    held += more
+            entries = [new for at, entry in enumerate(entries) for new in answers.get(at, [entry])]
+            held = weight(entries := list(_joined(self.recipe, entries)))
+        left = (e if isinstance(e, Item) else Item(e.layer, replace(e.rest, size=expected)) for e in entries)
+        return _with_fewer_rests(left)
 
 
-def _split(scan: Scan, cuts: Sequence[bytes]) -> list[Scan]:
-    bounds = pairwise([scan.spans[0][0], *cuts, scan.spans[-1][1]])
-    return [replace(scan, spans=_clip(scan.spans, lo, hi)) for lo, hi in bounds]
+def _step(layer: int, scan: Scan) -> _Step:
+    return _Step(layer, Rest(scan.spans[0][0], scan.spans[-1][1]), scan)
 
 
-def _results(model: Scan, answers: Iterator[Answer[Any]]) -> Iterator[Any]:
-    """Finish here each rolled-up row that lies at the edge of a scan."""
-    edges: list[list[Ref]] = []  # The pieces of `row`, each with a tile for each layer.
-    row = b""
+def _found(entries: Sequence[Entry]) -> list[Found]:
+    return [one.part for one in entries if isinstance(one, Item) and not isinstance(one.part, Rest)]
 
-    def finish() -> Iterator[Any]:
-        if edges:
-            layers = list(zip(*edges, strict=True))
-            edges.clear()
-            yield from _reduce_here(spill, layers, replace(model, filter=Filter(), rollup=Rollup()))
-            spill.clear()
 
-    with Spill() as spill:
-        for answer in answers:
-            for edge in answer.head, answer.tail:
-                if edge is not None:
-                    if edge.row != row:
-                        yield from finish()
-                    row = edge.row
-                    edges.append([spill.put(tile) for tile in edge.layers])
-            if answer.result is not None:  # It lies between the head, now finished, and the tail.
-                yield answer.result
-        yield from finish()
+def _size(entries: Sequence[Entry]) -> int:
+    rests = (one.part.size for one in entries if isinstance(one, Item) and isinstance(one.part, Rest))
+    return sum(rests) + sum(map(size_of, _found(entries)))
+
+
+def _joined(recipe: Recipe, entries: Sequence[Entry]) -> Iterator[Entry]:
+    """In each run of answers, finish the rolled-up rows that it has whole, and merge the results."""
+
+    def run_of(entry: Entry) -> int | None:
+        return None if isinstance(entry, _Step) or isinstance(entry.part, Rest) else entry.layer
+
+    def is_merged(part: Found) -> bool:
+        return isinstance(part, bytes) and (reduction.is_bounded or len(part) < SMALL_BYTES)
+
+    reduction: Reduction[Any] = recipe.reduction
+    for layer, run in groupby(entries, run_of):
+        if layer is None:
+            yield from run
+            continue
+        for are_merged, group in groupby(_with_rows_finished(recipe, _found(list(run))), is_merged):
+            parts: list[Any] = list(group)
+            if are_merged and len(parts) > 1:
+                results = (unpack(part, reduction.result()) for part in parts)
+                parts = [pack(reduction.merge(results, recipe.section))]
+            yield from (Item(layer, part) for part in parts)
+
+
+def _with_rows_finished(recipe: Recipe, parts: Sequence[Found]) -> Iterator[Found]:
+    groups: list[list[Any]] = [
+        list(own) for _, own in groupby(parts, lambda part: getattr(part, "row", None))
+    ]
+    for at, group in enumerate(groups):
+        if not isinstance(group[0], Edge):
+            yield from group
+            continue
+        row, layers = group[0].row, list(zip(*(edge.layers for edge in group), strict=True))
+        if 0 < at < len(groups) - 1:
+            refs = [[Ref("", (), n, at) for at in range(len(group))] for n in range(len(layers))]
+            yield from finished_row(recipe, row, refs, partial(_slices_of, layers))
+        else:
+            sums = (own[0] if len(own) == 1 else encode(sum_tiles(own, FIRST, LAST)) for own in layers)
+            yield Edge(row, tuple(sums))
+
+
+def _slices_of(layers: Sequence[Sequence[bytes]], wanted: Sequence[tuple[Ref, bytes, bytes]]) -> list[bytes]:
+    def cut(tile: bytes, lo: bytes, hi: bytes) -> bytes:
+        return slice_tile(lambda at, size: tile[at : at + size], len(tile), lo, hi)
+
+    return [cut(layers[ref.offset][ref.size], lo, hi) for ref, lo, hi in wanted]
+
+
+def finished_row(
+    recipe: Recipe, row: bytes, layers: Sequence[Sequence[Ref]], fetch: Slices
+) -> Iterator[Found]:
+    """Reduce the sum of all the pieces of a rolled-up row."""
+    rest = Recipe(recipe.section, recipe.reduction, min_packets=recipe.min_packets)
+    return scan_here(rest, Scan(((row, after(row)),), tuple(map(tuple, layers))), fetch)
+
+
+def scan_here(recipe: Recipe, scan: Scan, fetch: Slices) -> Iterator[Found]:
+    """Run a scan over tiles that this process holds."""
+    answer = evaluate(recipe, scan, fetch)
+    for piece in split(scan, answer.cuts) if answer.cuts else ():
+        yield from scan_here(recipe, piece, fetch)
+    yield from answer.found
+
+
+def _with_fewer_rests(items: Iterator[Item]) -> list[Item]:
+    """Join neighbouring rests, for as long as one reply is likely to hold their answer."""
+    kept = list[Item]()
+    for item in items:
+        kept.append(item)
+        if (
+            len(kept) < 2
+            or not isinstance(one := kept[-2].part, Rest)
+            or not isinstance(two := item.part, Rest)
+        ):
+            continue
+        layer, size = kept[-2].layer, one.size + two.size
+        if size <= REPLY_BYTES // 2 and (layer, one.layers) == (item.layer, two.layers):
+            kept[-2:] = [Item(layer, Rest(one.lo, two.hi, size, one.layers))]
+        elif size <= REPLY_BYTES // 2 and (layer + one.layers, one.lo, one.hi) == (
+            item.layer,
+            two.lo,
+            two.hi,
+        ):
+            kept[-2:] = [Item(layer, Rest(one.lo, one.hi, size, one.layers + two.layers))]
+    return kept

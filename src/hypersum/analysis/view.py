@@ -12,12 +12,12 @@ from typing import Any, Literal, TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
+from hypersum.analysis.asking import recipe_of, sweep
 from hypersum.analysis.caveats import Caveat, caveats, is_unfinished
 from hypersum.analysis.outline import Outline, fetch_summaries
 from hypersum.analysis.reductions import Reduction, Summarize, Take, Tally
 from hypersum.analysis.rows import Rows, joined
 from hypersum.analysis.selection import Selection, days_text
-from hypersum.analysis.sweep import Job, sweep
 from hypersum.analysis.threads import READERS, each
 from hypersum.errors import NotFound
 from hypersum.matrix.cells import Cells
@@ -77,7 +77,7 @@ class View:
 
         So does a tap that is neither known to these days nor `expected`, since it may be mistyped.
         """
-        from hypersum.analysis.kept.tap import OfTaps  # It is built on views.
+        from hypersum.analysis.kept.tap import OfTaps  # It brings all that reads captures.
 
         known = self.known_taps.union(expected)
         if not (chosen := tuple(sorted(set(taps)))) or not known.issuperset(chosen):
@@ -169,7 +169,7 @@ class View:
 
     def reduce(self, section: Section, reduction: Reduction[R], layers: Sequence["View"] = ()) -> Iterator[R]:
         """Run a reduction beside the tiles. With `layers`, their periods replace this view's."""
-        return sweep(self.source, Job(pages_of(layers or [self]), section, self.selection, reduction))
+        return sweep(self.source, pages_of(layers or [self]), recipe_of(self.selection, section, reduction))
 
     def _outlines(self) -> list[Outline]:
         periods = (m.periods.get(n) for m in self.manifests.values() for n in self.selection.periods)

@@ -31,8 +31,7 @@ def node(
 
     import uvloop
 
-    from hypersum.analysis.kept.requests import run_job
-    from hypersum.analysis.scan import RememberingScanner
+    from hypersum.analysis.requests import run_job
     from hypersum.deploy.addresses import member_at
     from hypersum.deploy.service import notify_ready
     from hypersum.matrix.cells import reuse_memory
@@ -55,12 +54,12 @@ def node(
     # A coordinator has a connection from every sender, which passes the usual soft limit.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     node = (Front if cores > 1 else Node)(cluster, config.parent, folder, me)
-    scanner, node.run_job = RememberingScanner(), run_job
+    node.run_job = run_job
     gc.freeze()
     if isinstance(node, Front):
-        node.fork(scanner)
+        node.fork()
     try:
-        uvloop.run(node.run(Routes(node, scanner).application(), host, notify_ready))
+        uvloop.run(node.run(Routes(node).application(), host, notify_ready))
     except ExceptionGroup as failures:
         if failures.subgroup(Denied):
             raise HypersumError(f"{config}: a control node refuses its secret; copy the file again") from None

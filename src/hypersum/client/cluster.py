@@ -10,7 +10,7 @@ import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache, partial
-from itertools import chain
+from itertools import chain, count
 from pathlib import Path
 from time import monotonic
 from typing import TYPE_CHECKING, BinaryIO, NamedTuple, Self, TypeVar, cast
@@ -58,13 +58,14 @@ UPLOAD_PATIENCE_S = 600.0  # For a cluster that answers, but is busy: five times
 PUBLISH_PATIENCE_S = 600.0
 # How long a connected node may be silent before another is asked too.
 READ_SILENCE_S = 0.5
-SCAN_SILENCE_S = 1.5
-JOB_SILENCE_S = 3.0  # Longer, since a second attempt costs a node as much as the first.
+JOB_SILENCE_S = 1.0  # A node that works on a job sends padding twice as often.
 CALL_SILENCE_S = 1.25  # GetDay may wait a second for its goal.
 SLOW_SILENCE_S = api.CALL_S + 1
 ROSTER_AGE_S = 0.5  # Threads that want a newer roster within this time share one.
 ROSTER_PATIENCE_S = 2.0
 MANIFESTS_KEPT = 32
+ROOTS = 8  # Nodes that take readers' jobs. They are few, so that their links to the teams stay open.
+ROOTS_TRIED = 3  # In one pass.
 
 
 class _Map(NamedTuple):
@@ -94,7 +95,7 @@ class Cluster:
         except ValueError as error:
             raise HypersumError(f"{path}: {error}") from error
         self._addresses = random.sample(self.config.addresses, len(self.config.addresses))
-        self._patience_s = patience_s
+        self._patience_s, self._root = patience_s, random.getrandbits(30)
         self._suspects = Suspects()
         self._usual: dict[str, tuple[list[str], float]] = {}
         self._manifest_at = lru_cache(MANIFESTS_KEPT)(
@@ -230,38 +231,43 @@ class Cluster:
         ask = self._asker(f"{_blob_path(ref)}&lo={lo.hex()}&hi={hi.hex()}", None)
         return self._read(ref, ask, only_up=_is_sum(ref))
 
-    def scan(self, near: Ref, request: bytes) -> bytes:
-        return self._read(near, self._asker("/v1/scan", request), SCAN_SILENCE_S, only_up=_is_sum(near))
-
     def read(self, ref: Ref, patience_s: float | None = None) -> bytes:
         return self._read(ref, self._asker(_blob_path(ref), None), patience_s=patience_s)
 
-    def run_job(self, near: Ref, query: str, job: bytes, on_reply: Callable[[bytes], T]) -> T:
-        """Run it on a holder of `near`. See `protocol.jobs`.
+    def run_job(
+        self, query: str, job: bytes, on_reply: Callable[[bytes], T], check: Callable[[], None] = lambda: None
+    ) -> T:
+        """Run it on the node that takes all of this reader's jobs, or on another. See `protocol.jobs`.
 
-        `on_reply` also gets the reply of a node that was overtaken, whenever that comes.
+        `on_reply` also gets the reply of a node that was overtaken, whenever that comes. `check` is called
+        twice a second, and ends the job by raising.
         """
-        post = self._asker(f"/v1/jobs/{query}", job)
-        return Race(near.blob, lambda *attempt: on_reply(post(*attempt)), self._suspects).run(
-            self._near(near, any_node=False),
+        post, passes = self._asker(f"/v1/jobs/{query}", job, check), count()
+
+        def roots(again: bool) -> list[str]:
+            check()
+            layout, down = self._get_map(again)
+            up = [member.address for member in layout.ring if member.id not in down]
+            up = up[:: max(len(up) // ROOTS, 1)] or self._addresses
+            first = self._root + ROOTS_TRIED * next(passes)
+            return [up[(first + n) % len(up)] for n in range(ROOTS_TRIED)]
+
+        return Race("the question", lambda *attempt: on_reply(post(*attempt)), self._suspects).run(
+            roots,
             silence_s=JOB_SILENCE_S,
             handshake_s=JOB_SILENCE_S / 2,
             patience_s=self._patience_s,
+            local_errors=(NotFound, Corrupt, InvariantError),
         )
 
-    def live_cores(self) -> dict[str, int]:
-        """Return the cores of the nodes that are up, and that do bulk work."""
-        layout, down = self._get_map(True)
-        working = {member.id for member in layout.ring}
-        members = (m for m in layout.members.values() if m.id in working or not m.control)
-        return {member.id: member.cores for member in members if member.id not in down}
+    def live_teams(self, *, fresh: bool = True) -> list[dict[str, int]]:
+        """Return the cores of each team's nodes that are up, and that do bulk work."""
+        layout, down = self._get_map(fresh)
+        return layout.working_teams(down)
 
     def node_of(self, holder: str) -> str:
         member = self._get_map(False).layout.member(holder)
         return member.id if member else holder
-
-    def control_nodes(self) -> set[str]:
-        return {member.id for member in self._get_map(False).layout.members.values() if member.control}
 
     def metrics(self, address: str) -> bytes:
         return b"".join(self._transport.stream(address, "/v1/metrics", None, CALL_SILENCE_S, lambda: None))
@@ -370,12 +376,13 @@ class Cluster:
             f"The request stands: follow it with `hypersum status {request.day}`"
         )
 
-    def _asker(self, path: str, body: bytes | None) -> Ask[bytes]:
+    def _asker(self, path: str, body: bytes | None, check: Callable[[], None] = lambda: None) -> Ask[bytes]:
         def ask(address: str, signal: Callable[[Sign], None]) -> bytes:
             chunks, told_s = [], 0.0
             for chunk in self._transport.stream(
                 address, path, body, self._patience_s, lambda: signal("connected")
             ):
+                check()
                 chunks.append(chunk)
                 if monotonic() > told_s + READ_SILENCE_S / 4:
                     told_s = monotonic()

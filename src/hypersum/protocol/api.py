@@ -4,7 +4,6 @@
     PUT  /v1/captures/<tap>/<file>          a capture -> `Ack`
     GET  /v1/blobs/<blob>?offset=&size=     those bytes; with &lo=&hi= (hex), a slice of that tile
     POST /v1/captures                       a `Stored` as JSON -> the capture as it was sent
-    POST /v1/scan                           a scan request -> its answer
 
 A failure is `{"error": message}` with the status of its class in `errors`. Every call may be
 repeated safely, and answers or fails with Unavailable within `CALL_S`.

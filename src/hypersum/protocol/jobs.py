@@ -1,15 +1,16 @@
-"""Readers' jobs: work that runs beside the kept captures, and that only reads them.
+"""Readers' jobs: work that runs beside the tiles or the kept captures, and that only reads them.
 
     POST /v1/jobs/<query>    an encoded job -> padding, then its status and its answer
 
-A job leaves any large result in its node's scratch folder, for a later job or the reader to fetch.
-`<query>` is 16 hexadecimal digits, which name all the scratch of one question. A job may lead a team,
-and then sends jobs of the same query to `/peer/jobs/<query>` on its nodes.
+A reader sends its jobs to one node. A job may share work out, and then sends jobs of the same query to
+`/peer/jobs/<query>` on other nodes. It may leave a large result in its node's scratch folder, for a later job
+to fetch. `<query>` is 16 hexadecimal digits, which name all the scratch of one question.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
 from contextlib import AbstractContextManager
-from typing import BinaryIO, Protocol, TypeVar
+from typing import BinaryIO, Literal, Protocol, TypeVar
 
 from hypersum.errors import HypersumError, NotFound
 from hypersum.plan import records
@@ -23,25 +24,40 @@ R = TypeVar("R")
 R_co = TypeVar("R_co", covariant=True)
 
 JOBS_PER_CORE = 2  # One computes while the other waits for the disk, a peer or the reader.
+TOKEN_DIGITS = 4  # A node replaces so many of a query's first digits by a hash of the reader's token.
+
+# A job that waits in one queue may wait for jobs in those before it, and never for one in its own.
+Queue = Literal["core", "rows", "lead", "lead of rows", "root", "root of rows"]
+# Returns, for each tile, a tile of just its blocks that may hold keys in [lo, hi), checksums verified.
+Slices = Callable[[Sequence[tuple[Ref, bytes, bytes]]], list[bytes]]
 
 
 class Runnable(Protocol[R_co]):
-    def perform(self, site: "JobSite") -> R_co: ...
+    def encoded(self) -> bytes: ...
 
-    def result(self) -> type[R_co]: ...
+    def decoded(self, result: bytes) -> R_co: ...
 
 
 class JobSite(Protocol):
-    """What a job may do, on a node or in a folder. Every method blocks."""
+    """What a job may do, on a node or in a folder. Every method blocks, but for `start`."""
 
-    def core(self) -> AbstractContextManager[object]:
-        """Wait for a turn to compute. A job that only waits for others takes none."""
+    me: str  # The node. In the reader's own process, where all of a folder's jobs run, it is empty.
+
+    @property
+    def teams(self) -> list[dict[str, int]]:
+        """The cores of the nodes that are up and do bulk work. A team's first keeps links to its others."""
+
+    def turn(self, queue: Queue) -> AbstractContextManager[object]:
+        """Wait for a turn. A job that only waits for others, and holds little, takes none."""
 
     def open(self, source: PieceSource | bytes) -> AbstractContextManager[tuple[BinaryIO, bytes | None]]:
         """Open a piece, with its carry. A folder's file goes by its encoded segment."""
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
-        """See `store.source.Slicer`."""
+        """See `Source.slice`."""
+
+    def slices(self, wanted: Sequence[tuple[Ref, bytes, bytes]]) -> list[bytes]:
+        """The same for several, of which those on other nodes are fetched at once."""
 
     def read(self, ref: Ref) -> bytes: ...
 
@@ -61,6 +77,9 @@ class JobSite(Protocol):
     def ask(self, node: str, job: Runnable[R]) -> R | HypersumError:
         """Return a job's result or its error. Raises Unavailable if the node doesn't answer."""
 
+    def start(self, node: str, job: Runnable[R], core: int) -> "Future[R | HypersumError]":
+        """Begin to `ask`. The same number gives the same core, and cancelling the future ends the job."""
+
 
 JobRunner = Callable[[bytes, JobSite], bytes]
 
@@ -68,7 +87,7 @@ JobRunner = Callable[[bytes, JobSite], bytes]
 def result_of(job: Runnable[R], reply: bytes) -> R | HypersumError:
     """An error is returned, since another node would only repeat the work."""
     try:
-        return records.decode(records.decode(unwrap(reply), bytes), job.result())
+        return job.decoded(records.decode(unwrap(reply), bytes))
     except HypersumError as error:
         return error
 

@@ -302,3 +302,9 @@ class Layout:
         seats = self._seats
         seated = sorted(filter(seats.__contains__, nodes), key=seats.__getitem__)
         return [list(team) for _, team in groupby(seated, lambda node: seats[node][0])]
+
+    def working_teams(self, absent: Collection[str]) -> list[dict[str, int]]:
+        """Return the cores of each team's nodes that do bulk work, for readers' jobs."""
+        working = {m.id for m in self.ring} | {m.id for m in self.members.values() if not m.control}
+        teams = self.teams(working.difference(absent))
+        return [{node: self.members[node].cores for node in team} for team in teams]

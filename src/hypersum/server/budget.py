@@ -25,7 +25,7 @@ SHARD_BYTES, FILE_BYTES = 3 * MIB, 7 * MIB
 DECODED, UNPACKED = 2, 4  # So many times its size is taken by a call, and by a receipt's list of pieces.
 
 CALL_BYTES, PEER_CALL_BYTES = MIB // 4, 1024 * MIB
-WITH_LISTS = "/v1/scan", "/v1/jobs/{query}"  # Of addresses.
+WITH_LISTS = ("/v1/jobs/{query}",)  # Of addresses.
 LARGE_CALL_BYTES = {
     uploads.CountPiece.route(): CALL_BYTES + MAX_FRAMING_BYTES,
     uploads.EndUpload.route(): 64 * MIB,  # Three times what the largest file needs.

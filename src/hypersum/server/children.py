@@ -8,7 +8,6 @@ import ctypes
 import logging
 import os
 import signal
-import zlib
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -35,7 +34,6 @@ from hypersum.server.links import (
 )
 from hypersum.server.node import BACKLOG, DISK_THREADS, ROUTINE_S, Node, start
 from hypersum.server.routes import Routes
-from hypersum.store.source import Scanner
 
 log = logging.getLogger(__name__)
 
@@ -57,7 +55,7 @@ LOCAL = (
 PR_SET_PDEATHSIG = 1
 
 
-def fork_children(node: Node, front: ProcessLink, scanner: Scanner) -> list[Child]:
+def fork_children(node: Node, front: ProcessLink) -> list[Child]:
     """Start one for each core. Only the front returns from this."""
     front_pid, children = os.getpid(), [Child(node) for _ in range(node.me.cores)]
     assert isinstance(node.blobs, SharedBlobs)
@@ -68,7 +66,7 @@ def fork_children(node: Node, front: ProcessLink, scanner: Scanner) -> list[Chil
             try:
                 _tether(front_pid)
                 claim_as(number)
-                uvloop.run(_serve(node, front, child, children, scanner))
+                uvloop.run(_serve(node, front, child, children))
             except BaseException:
                 log.exception("a child failed")
             finally:
@@ -84,9 +82,7 @@ def _tether(front_pid: int) -> None:
         signal.signal(number, signal.SIG_IGN)
 
 
-async def _serve(
-    node: Node, front: ProcessLink, child: Child, children: Sequence[Child], scanner: Scanner
-) -> None:
+async def _serve(node: Node, front: ProcessLink, child: Child, children: Sequence[Child]) -> None:
     """Turn this process's copy of the node into a child."""
     loop = asyncio.get_running_loop()
     loop.set_default_executor(ThreadPoolExecutor(DISK_THREADS, "disk"))
@@ -96,10 +92,11 @@ async def _serve(
     node.follower.front = front
     fronts = node.handlers.keys() - {*JOBS, *LOCAL, messages.Heartbeat}
     node.handlers.update(dict.fromkeys(fronts, front.ask))
-    public = await start(_ChildRoutes(node, scanner, front, children).application(), node.is_stuck)
+    routes = _ChildRoutes(node, front, children)
+    public = await start(routes.application(), node.is_stuck)
     node.handlers[CountAcknowledged] = lambda _: node.acknowledged_packets()
     # Unreferenced, it would stop listening.
-    private = await start(Routes(node, scanner).application(), node.is_stuck)
+    private = await start(Routes(node, routes.jobs).application(), node.is_stuck)
     await web.SockSite(private, child.link.listener, backlog=BACKLOG).start()
     door = Door(public, node.identity.server_context)
 
@@ -129,8 +126,8 @@ async def _serve(
 class _ChildRoutes(Routes):
     """Those of the connections that a child is dealt."""
 
-    def __init__(self, node: Node, scanner: Scanner, front: ProcessLink, children: Sequence[Child]) -> None:
-        super().__init__(node, scanner)
+    def __init__(self, node: Node, front: ProcessLink, children: Sequence[Child]) -> None:
+        super().__init__(node)
         self._front, self._children = front, children
         calls = (peer_route(kind) for kind in node.handlers if kind not in LOCAL)
         self._fronts = {ADVERT_ROUTE, "/v1/metrics", *calls}
@@ -143,7 +140,9 @@ class _ChildRoutes(Routes):
 
         return super()._guarded(role, either)
 
-    async def _scan(self, request: web.Request) -> web.StreamResponse:
-        """The same question goes to the same child, which may remember the answer."""
+    async def _peer_job(self, request: web.Request) -> web.StreamResponse:
+        """Scans name a core, so that all get some, and the same go to the one that may remember them."""
+        if (core := request.query.get("core")) is None:
+            return await super()._peer_job(request)
         body, children = await self._body(request), awake(self._children)
-        return await children[zlib.crc32(body) % len(children)].link.pass_on(request, body)
+        return await children[int(core) % len(children)].link.pass_on(request, body)

@@ -40,7 +40,6 @@ from hypersum.server.links import (
     awake,
 )
 from hypersum.server.node import BACKLOG, Node
-from hypersum.store.source import Scanner
 from hypersum.work.site import all_of
 
 T = TypeVar("T")
@@ -60,8 +59,8 @@ class Front(Node):
         self._accepted = asyncio.Queue[socket.socket]()
         self._lost_child = False
 
-    def fork(self, scanner: Scanner) -> None:
-        self._children = self.follower.children = fork_children(self, self._link, scanner)
+    def fork(self) -> None:
+        self._children = self.follower.children = fork_children(self, self._link)
         self.handlers.update(dict.fromkeys(JOBS, self._give))
         self.handlers[Condemn] = self._on_condemn
         self.handlers[Remember] = lambda call: self.follower.remember(call.witness)

@@ -3,23 +3,26 @@
 import asyncio
 import os
 import re
-import threading
-from collections.abc import Coroutine, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack, contextmanager, suppress
+from collections.abc import Coroutine, Iterator, Sequence
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
+from contextlib import AbstractContextManager, AsyncExitStack, contextmanager, suppress
+from functools import lru_cache, partial
 from math import inf
 from time import monotonic
-from typing import Any, BinaryIO, TypeVar
+from typing import Any, BinaryIO, TypeVar, get_args
 
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node.precedence import MAX_REST_S, POLL_S
-from hypersum.node.transport import first_answer
+from hypersum.node.storage import SLOW_READ_S
+from hypersum.node.transport import first_answer, outcome
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
 from hypersum.plan.stored import Ref
-from hypersum.protocol.jobs import JOBS_PER_CORE, JobRunner, Runnable, result_of
+from hypersum.protocol.jobs import JOBS_PER_CORE, JobRunner, Queue, Runnable, result_of
 from hypersum.protocol.messages import PieceSource, Read
+from hypersum.protocol.placement import Layout
 from hypersum.server.node import Node
+from hypersum.server.turns import Turns
 from hypersum.store.blob_names import PARTIAL, SCRATCH
 
 T = TypeVar("T")
@@ -28,12 +31,17 @@ TURN_S = 0.01  # How long a job works before it looks for an upload or a round a
 CLOSE_S = 6.0  # The longest that jobs stand still for one publication, which may be a rebuild's.
 SCRATCH_S = 3600  # What a reader hasn't deleted by then, it has abandoned.
 MAX_JOBS = 1024  # Each has a thread. All but a few wait for a core, or for their teams.
+NARROW_SCANS = 4  # At once.
+SWEEPS = 12  # At once, of each kind. Each holds a few megabytes, and at most about 40.
+
+_working_teams = lru_cache(maxsize=1)(Layout.working_teams)
 
 
 class Jobs:
     def __init__(self, node: Node) -> None:
         self.node = node
-        self.cores = threading.Semaphore(JOBS_PER_CORE * node.me.cores)
+        self.queues = {queue: Turns(SWEEPS) for queue in get_args(Queue)}
+        self.queues |= {"core": Turns(JOBS_PER_CORE * node.me.cores), "rows": Turns(NARROW_SCANS)}
         self.sites: set[_Site] = set()
         self._threads = ThreadPoolExecutor(MAX_JOBS, "job")
         self._close_began_s = self._close_seen_s = -inf
@@ -61,8 +69,8 @@ class Jobs:
             return await asyncio.wrap_future(self._threads.submit(site.run, run_job, job))
         finally:
             self.sites.remove(site)
-            site.abandoned = True
-            await site.turn.aclose()
+            site.abandon()
+            await site.resting.aclose()
 
 
 class _Site:
@@ -74,15 +82,25 @@ class _Site:
         self._prefix = f"{SCRATCH}/0-{query}.{PARTIAL}-"  # A node deletes partials when it starts.
         self._turn_ends_s = 0.0
         self._room_bytes: int | None = None
-        self.turn = AsyncExitStack()
+        self.resting = AsyncExitStack()
         self.abandoned = self._forgets = False
         self._kept: list[str] = []
+        self._started: set[Future[Any]] = set()
+        self.me = jobs.node.me.id
+
+    def abandon(self) -> None:
+        """End the jobs that it has sent to other nodes too. One that forgets may yet have to tell them."""
+        self.abandoned = True
+        for future in () if self._forgets else [*self._started]:
+            future.cancel()
 
     def run(self, run_job: JobRunner, job: bytes) -> bytes:
         """Nobody would learn of the scratch of a job that fails, or whose reader has gone."""
         reply = None
         try:
             return (reply := run_job(job, self))
+        except CancelledError:
+            raise Unavailable("the reader has gone") from None
         except OSError as error:  # As when a disk has turned read-only. Another node then does the job.
             cause = f"node {self._node.me.id} can't use its disk ({error.strerror or error})"
             raise DiskFull(f"{cause}: see `hypersum health`") from None
@@ -98,14 +116,19 @@ class _Site:
         if self.abandoned and not self._forgets:
             raise Unavailable("the reader has gone")
 
-    def core(self) -> threading.Semaphore:
-        return self._jobs.cores
+    @property
+    def teams(self) -> list[dict[str, int]]:
+        follower = self._storage.follower
+        return _working_teams(follower.layout, frozenset(follower.down))
+
+    def turn(self, queue: Queue) -> AbstractContextManager[None]:
+        return self._jobs.queues[queue].taken(self.query, self._require_reader)
 
     def pause(self) -> None:
         async def take_turn() -> None:
-            await self.turn.aclose()
+            await self.resting.aclose()
             await self._jobs.after_close()
-            await self.turn.enter_async_context(self._storage.precedence.giving_way())
+            await self.resting.enter_async_context(self._storage.precedence.giving_way())
 
         self._require_reader()
         if monotonic() > self._turn_ends_s:
@@ -123,15 +146,33 @@ class _Site:
             self._wait(stack.aclose())
 
     def _fetch(self, call: Read) -> bytes:
-        with suppress(NotFound, Corrupt):
-            return self._storage.read_local(call)
-        follower = self._storage.follower
-        members = [member for member in self._storage.sources(call.ref) if member.id not in follower.down]
-        asks = (lambda m=member: follower.peers.call(m.endpoint, call) for member in members)
-        return self._wait(first_answer(asks, patience_s=None))
+        return self._fetch_all([call])[0]
+
+    def _fetch_all(self, calls: Sequence[Read]) -> list[bytes]:
+        async def fetch(call: Read) -> None:
+            members = [member for member in self._storage.sources(call.ref) if member.id not in follower.down]
+            asks = (partial(follower.peers.call, member.endpoint, call) for member in members)
+            if not members:
+                raise Unavailable(f"{call.ref.blob}: the nodes that have it are down")
+            found[call] = await first_answer(asks, SLOW_READ_S)
+
+        async def fetch_rest() -> None:
+            await asyncio.gather(*(fetch(call) for call in calls if call not in found))
+
+        follower, found = self._storage.follower, dict[Read, bytes]()
+        self._require_reader()
+        for call in calls:
+            with suppress(NotFound, Corrupt):
+                found[call] = self._storage.read_local(call)
+        if len(found) < len(calls):
+            self._wait(fetch_rest())
+        return [found[call] for call in calls]
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         return self._fetch(Read(ref, (lo, hi)))
+
+    def slices(self, wanted: Sequence[tuple[Ref, bytes, bytes]]) -> list[bytes]:
+        return self._fetch_all([Read(ref, (lo, hi)) for ref, lo, hi in wanted])
 
     def read(self, ref: Ref) -> bytes:
         return self._fetch(Read(ref))
@@ -147,16 +188,25 @@ class _Site:
         return member.id if member else holder
 
     def ask(self, node: str, job: Runnable[T]) -> T | HypersumError:
-        async def post(body: bytes) -> bytes:
-            if not (member := follower.layout.members.get(node)) or node in follower.down:
+        return self.start(node, job, None).result()
+
+    def start(self, node: str, job: Runnable[T], core: int | None) -> Future[T | HypersumError]:
+        async def post(body: bytes) -> T | HypersumError:
+            member = follower.layout.members.get(node)
+            if node == self.me and (not member or member.cores == 1):
+                return result_of(job, await outcome(partial(self._jobs.run, self.query, body)))
+            if not member or node in follower.down:
                 raise Unavailable(f"node {node} is down")
-            async with follower.peers.line(member.endpoint) as line:
-                reply = follower.peers.exchange(line, "POST", f"/peer/jobs/{self.query}", body)
-                return b"".join([chunk async for chunk in reply])
+            route = f"/peer/jobs/{self.query}" + f"?core={core}" * (core is not None)
+            async with follower.peers.line(member.endpoint, hasty=True) as line:
+                reply = follower.peers.exchange(line, "POST", route, body)
+                return result_of(job, b"".join([chunk async for chunk in reply]))
 
         self._require_reader()
         follower = self._storage.follower
-        return result_of(job, self._wait(post(records.encode(job))))
+        self._started.add(future := asyncio.run_coroutine_threadsafe(post(job.encoded()), self._loop))
+        future.add_done_callback(self._started.discard)
+        return future
 
     def keep(self, data: bytes) -> Ref:
         blobs, me = self._storage.blobs, self._node.me.id
@@ -173,9 +223,10 @@ class _Site:
         return Ref(blob, (me,), 0, len(data))
 
     def forget(self) -> None:
-        self._forgets = True  # It may yet have to tell others.
+        self._forgets = True
         for site in [*self._jobs.sites]:
-            site.abandoned |= site.query == self.query
+            if site.query == self.query:
+                site.abandon()
         for blob in self._storage.blobs.inventory(SCRATCH):
             if blob.startswith(self._prefix):
                 self._storage.blobs.delete(blob)

@@ -7,15 +7,13 @@ and nothing that another reader or a round waits for. The limits are for each pr
 import asyncio
 import socket
 import tempfile
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import (
     AbstractAsyncContextManager,
-    AsyncExitStack,
     ExitStack,
     contextmanager,
     nullcontext,
-    suppress,
 )
 from dataclasses import dataclass
 from functools import partial
@@ -27,13 +25,12 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, Unavailable
-from hypersum.matrix.keys import is_narrow
 from hypersum.matrix.tile import slice_stretches
 from hypersum.node.storage import MAX_READ_BYTES, Storage
-from hypersum.plan.stored import Ref
+from hypersum.node.transport import IS_STUCK, KEEPALIVE_S, unpooled_if_large
 from hypersum.protocol.messages import Read
+from hypersum.protocol.uploads import PAD
 from hypersum.store.payload import Payload
-from hypersum.store.source import Slicer
 
 T = TypeVar("T")
 ReadAt = Callable[[int, int], bytes | memoryview]  # (offset, size)
@@ -44,21 +41,17 @@ WRITE_BYTES = 2**16
 MAX_PIECE_BYTES = 2**20
 PIECES_BYTES = 2**23  # Shared by the replies under way, down to one write each.
 MAX_REPLIES = 1024  # Each costs about 0.3 MiB while it is stalled.
-HELD_BYTES = 2**26  # Of scans' answers. The rest are spooled to files.
+HELD_BYTES = 2**26  # Of jobs' answers. The rest are spooled to files.
 SPOOLED_BYTES = 2**31
 STALL_S = 2.0  # When there is no room, a reply that hasn't moved for this long gives up its place.
 READ_THREADS = 4
-LARGE_TILE_BYTES = 2**24  # A slice takes twice its size to verify, so larger tiles take turns with scans.
-
-
-class _Wide(Exception):
-    """A scan has turned out to read more than a few rows."""
+LARGE_TILE_BYTES = 2**24  # A slice takes twice its size to verify, so larger tiles take turns.
 
 
 @dataclass(eq=False)
 class _Reply:
     request: web.Request
-    answer_bytes: int = 0  # Of a scan, which has no blob to be read from.
+    answer_bytes: int = 0  # Of a job, which has no blob to be read from.
     spooled: bool = False  # That is in a file, and not in memory.
     blocked_s: float = inf  # Since when it has waited for its reader.
 
@@ -84,23 +77,17 @@ class _Reply:
 
 
 class Replies:
-    def __init__(self, storage: Storage, cores: int) -> None:
+    def __init__(self, storage: Storage) -> None:
         self._storage = storage
         # Readers get threads of their own, so that a queue of them doesn't hold up a round.
-        self._scanners = ThreadPoolExecutor(cores, "scan")
+        self._large = ThreadPoolExecutor(1, "large")
         self._readers = ThreadPoolExecutor(READ_THREADS, "read")
         self._senders = ThreadPoolExecutor(READ_THREADS, "send")  # Ending replies comes before starting more.
-        self._answers = asyncio.Semaphore(cores + 1)  # Those being worked out or spooled.
-        self._wide = asyncio.Semaphore(cores)
-        self._narrow, self._narrow_scanners = (
-            asyncio.Semaphore(READ_THREADS),
-            ThreadPoolExecutor(READ_THREADS),
-        )
         self._under_way: set[_Reply] = set()
 
     async def read(self, request: web.Request, call: Read) -> web.StreamResponse:
         large = call.keys and call.ref.size > LARGE_TILE_BYTES
-        head, runs = await _on(self._scanners if large else self._readers, partial(self._locate, call))
+        head, runs = await _on(self._large if large else self._readers, partial(self._locate, call))
         if not runs:
             return web.Response(body=head)
         with self._storage.blobs.open(call.ref.blob) as payload, self._place(reply := _Reply(request)):
@@ -141,42 +128,33 @@ class Replies:
                         await self._send(reply, response, payload.at, offset, size)
         return response
 
-    async def _answer(self, work: Callable[[Slicer], bytes], slicer: Slicer, turn: AsyncExitStack) -> bytes:
-        """Narrow scans don't queue behind wide ones, and only those give way to uploads and rounds."""
-
-        def narrow_slicer(ref: Ref, lo: bytes, hi: bytes) -> bytes:
-            if not is_narrow(lo, hi):
-                raise _Wide
-            return slicer(ref, lo, hi)
-
-        await turn.enter_async_context(self._narrow)
-        with suppress(_Wide):
-            return await _on(self._narrow_scanners, partial(work, narrow_slicer))
-        await turn.aclose()
-        await turn.enter_async_context(self._answers)
-        async with self._wide, self._storage.precedence.giving_way():
-            return await _on(self._scanners, partial(work, slicer))
-
-    async def scan(
-        self, request: web.Request, work: Callable[[Slicer], bytes], slicer: Slicer
-    ) -> web.StreamResponse:
+    async def answer(self, request: web.Request, work: Awaitable[bytes]) -> web.StreamResponse:
+        """Send what a job returns, and padding now and then until it does."""
+        task, response = asyncio.ensure_future(work), unpooled_if_large(request, web.StreamResponse())
+        try:
+            while not (await asyncio.wait([task], timeout=KEEPALIVE_S))[0]:
+                if IS_STUCK in request.app and request.app[IS_STUCK]():
+                    raise Unavailable("this node's disk hangs, or it can call no other")
+                await response.prepare(request)
+                await response.write(PAD)
+        finally:
+            task.cancel()
+        answer = task.result()
+        del task
+        if (size := len(answer)) <= WRITE_BYTES and not response.prepared:
+            return unpooled_if_large(request, web.Response(body=answer))
         with ExitStack() as stack:
-            async with AsyncExitStack() as turn:
-                answer = await self._answer(work, slicer, turn)
-                if (size := len(answer)) <= WRITE_BYTES:
-                    return web.Response(body=answer)
-                reply = _Reply(request, answer_bytes=size)
-                # What is left of a full disk is for publication.
-                reply.spooled = bool(self._rivals(reply)) and self._storage.room()[1] >= 0
-                stack.enter_context(self._place(reply))
-                read_at: ReadAt = partial(_part_of, answer)
-                if reply.spooled:
-                    stack.enter_context(self._storage.blobs.claim("read", size))
-                    stack.enter_context(self._borrowing(reply, size))
-                    read_at = stack.enter_context(await _on(self._senders, partial(self._spool, answer))).at
-                del answer
-            # It states no length, so that a child which passes it on doesn't wait to have it whole.
-            await reply.start(response := web.StreamResponse(), b"")
+            reply = _Reply(request, answer_bytes=size)
+            # What is left of a full disk is for publication.
+            reply.spooled = bool(self._rivals(reply)) and self._storage.room()[1] >= 0
+            stack.enter_context(self._place(reply))
+            read_at: ReadAt = partial(_part_of, answer)
+            if reply.spooled:
+                stack.enter_context(self._storage.blobs.claim("read", size))
+                stack.enter_context(self._borrowing(reply, size))
+                read_at = stack.enter_context(await _on(self._senders, partial(self._spool, answer))).at
+            del answer
+            await reply.start(response, b"")
             return await self._send(reply, response, read_at, 0, size)
 
     def _spool(self, answer: bytes) -> Payload:

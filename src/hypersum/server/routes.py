@@ -3,7 +3,7 @@
 import asyncio
 import hmac
 from collections.abc import Awaitable, Callable
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from functools import partial
 from typing import Any
 
@@ -13,7 +13,7 @@ from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
 from hypersum.control import coordinator
-from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Refused, Unavailable
+from hypersum.errors import Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node.follower import token_digest
 from hypersum.node.seals import Ticket
@@ -24,6 +24,7 @@ from hypersum.node.transport import (
     as_error,
     keep_alive,
     keep_buffer_small,
+    outcome,
     peer_route,
     respond,
     unpooled_if_large,
@@ -32,6 +33,7 @@ from hypersum.periods import parse_day
 from hypersum.plan import records
 from hypersum.plan.stored import CAPTURES, Ref, Stored, quoted_bytes
 from hypersum.protocol import api, uploads
+from hypersum.protocol.jobs import TOKEN_DIGITS
 from hypersum.protocol.messages import PROTOCOL, PassCarry, Read, ReserveFrom
 from hypersum.server import budget, door, metrics
 from hypersum.server.bodies import read_body
@@ -40,7 +42,6 @@ from hypersum.server.node import Node
 from hypersum.server.replies import ReadAt, Replies
 from hypersum.server.requests import decode_call, require_whole, unless_stripped
 from hypersum.store.blob_names import folder_of
-from hypersum.store.source import Scanner
 from hypersum.work.gathering import recounts_of, require_same
 from hypersum.work.pieces import Uncounted
 
@@ -72,10 +73,9 @@ async def _in_time(answer: Awaitable[object], *, slow: bool = False) -> web.Resp
 
 
 class Routes:
-    def __init__(self, node: Node, scanner: Scanner) -> None:
-        self._node, self._scanner = node, scanner
-        self._replies = Replies(node.storage, node.me.cores)
-        self._jobs = Jobs(node)
+    def __init__(self, node: Node, jobs: Jobs | None = None) -> None:
+        """Routes of one process share their `jobs`."""
+        self._node, self._replies, self.jobs = node, Replies(node.storage), jobs or Jobs(node)
 
     def application(self) -> web.Application:
         app, node = web.Application(), self._node
@@ -112,9 +112,8 @@ class Routes:
         add("PUT", "/v1/captures/{tap:[^/]+}/{file:[^/]+}", "tap", self._upload)
         add("POST", "/v1/captures", "read", self._download)
         add("GET", "/v1/blobs/{day}/{name}", "read", self._read)
-        add("POST", "/v1/scan", "read", self._scan)
         add("POST", "/v1/jobs/{query}", "read", self._job)
-        add("POST", "/peer/jobs/{query}", "node", self._job)
+        add("POST", "/peer/jobs/{query}", "node", self._peer_job)
         add("GET", METRICS, "read", self._metrics)
         add("*", "/{anything:.*}", "read", self._unknown)
         return app
@@ -355,19 +354,15 @@ class Routes:
             ) from None
         return await self._replies.read(request, Read(ref, keys))
 
-    async def _scan(self, request: web.Request) -> web.StreamResponse:
-        storage, loop = self._node.storage, asyncio.get_running_loop()
-
-        def slicer(ref: Ref, lo: bytes, hi: bytes) -> bytes:
-            with suppress(NotFound, Corrupt):
-                return storage.read_local(Read(ref, (lo, hi)))
-            return asyncio.run_coroutine_threadsafe(storage.slice(ref, lo, hi), loop).result()
-
-        return await self._replies.scan(request, partial(self._scanner, await self._body(request)), slicer)
-
     async def _job(self, request: web.Request) -> web.StreamResponse:
+        """Nodes take turns by the query's first digits, so a reader gains nothing by making queries up."""
+        token = token_digest(_secret(request)).hex()[:TOKEN_DIGITS]
+        query, job = token + request.match_info["query"][TOKEN_DIGITS:], await self._body(request)
+        return await self._replies.answer(request, outcome(partial(self.jobs.run, query, job)))
+
+    async def _peer_job(self, request: web.Request) -> web.StreamResponse:
         job = await self._body(request)
-        return await respond(request, partial(self._jobs.run, request.match_info["query"], job))
+        return await respond(request, partial(self.jobs.run, request.match_info["query"], job))
 
     async def _metrics(self, request: web.Request) -> web.Response:
         body = metrics.HALTED if request[_TOKEN] is _UNCHECKED_TOKEN else await metrics.render(self._node)

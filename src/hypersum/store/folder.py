@@ -14,7 +14,6 @@ from hypersum.store.blobs import Blobs
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import decode_head
 from hypersum.store.originals import open_original
-from hypersum.store.source import Scanner
 from hypersum.store.sqlite import read_file
 
 CATALOG_FILE = "catalog.sqlite"
@@ -33,10 +32,10 @@ def read_old_day(catalog: Path, name: str) -> tuple[format1.OldDay, list[format1
 
 
 class Folder:
-    def __init__(self, path: Path, scanner: Scanner) -> None:
+    def __init__(self, path: Path) -> None:
         if not (path / CATALOG_FILE).is_file() or not (path / "blobs").is_dir():
             raise NotFound(f"{path} is not a store: give a folder made by `hypersum build`, or a client.toml")
-        self._catalog, self._scanner, self._blobs = path / CATALOG_FILE, scanner, Blobs(path)
+        self._catalog, self._blobs = path / CATALOG_FILE, Blobs(path)
 
     def days(self) -> list[DayInfo]:
         return [info for day in self._days().values() if (info := day.info())]
@@ -59,9 +58,6 @@ class Folder:
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         return self._blobs.slice(ref, lo, hi)
-
-    def scan(self, near: Ref, request: bytes) -> bytes:
-        return self._scanner(request, self.slice)
 
     def receipts(self, day: str) -> list[Receipt]:
         if is_old(self._catalog):

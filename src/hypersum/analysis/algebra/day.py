@@ -12,7 +12,9 @@ from typing import Any, Self, get_args
 import numpy.ma
 import numpy.strings  # noqa: F401
 
-import hypersum.protocol.placement  # noqa: F401
+import hypersum.protocol.placement
+import hypersum.store.originals
+import hypersum.work.pieces  # noqa: F401
 from hypersum.analysis.algebra.assoc import Assoc
 from hypersum.analysis.algebra.keys import Keys, written
 from hypersum.analysis.algebra.terms import Stored, Term

@@ -21,8 +21,8 @@ from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Addresses, comparable
 from hypersum.analysis.rows import column_of, filtered, join, row_of, run_starts
+from hypersum.analysis.scan_plans import MAX_RANGES
 from hypersum.analysis.selection import MAX_PERIODS, Filter, Lengths, Rollup
-from hypersum.analysis.sweep import MAX_RANGES
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
 from hypersum.forks import Lock

@@ -1,10 +1,11 @@
 """The one pass of a hunt, which runs beside the tiles and judges every row against all of its history.
 
 A scan answers with its strongest events, and with the tables of its first and last rows, which may go on
-in its neighbours. The reader merges and judges those.
+in its neighbours. Whoever joins two answers merges and judges those.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
 
 import numpy as np
 from msgspec import Struct
@@ -38,6 +39,10 @@ class Survey(Reduction[Sightings], frozen=True):
     def answer_bytes(self) -> int:
         return 1 << 19
 
+    @property
+    def is_bounded(self) -> bool:
+        return True
+
     def apply(self, layers: Sequence[Cells]) -> Sightings:
         frame, section = self.frame, layers[0].section
         if len(layers) != PERIODS * len(frame.days) or section is Section.UNADDRESSED:
@@ -68,30 +73,36 @@ class Survey(Reduction[Sightings], frozen=True):
 
         return Sightings(_strongest(found()) if len(cells.rows) else [], edges)
 
+    def merge(self, results: Iterable[Sightings], section: Section) -> Sightings:
+        levels, step = _levels(section), max(TABLE_SIZE // (PERIODS * len(self.frame.days)), 2)
+        held: list[list[Table]] = [[] for _ in levels]  # Single rows. The first and the last may go on.
+
+        def judged(rows: list[Table], lengths: Lengths) -> Iterable[Event]:
+            inner, rows[1:-1] = rows[1:-1], []
+            return rules.events_of(stacked(inner), self.frame, section, lengths) if inner else ()
+
+        def found() -> Iterator[Event]:
+            for part in results:
+                yield from part.events
+                divided: Table | None = None  # The host that this part and the last have in common.
+                for lengths, rows, edges in zip(levels, held, part.edges, strict=False):
+                    first, *others = (edges[np.array([at])] for at in range(len(edges)))
+                    if rows and np.array_equal(rows[-1].addresses, first.addresses):
+                        first = rows.pop() + first
+                        divided = first if lengths == rules.HOST else divided
+                        first = first.with_host(divided) if divided and lengths != rules.HOST else first
+                    rows += first, *others
+                    yield from judged(rows, lengths) if len(rows) > step else ()
+            yield from chain(*map(judged, held, levels))
+
+        return Sightings(_strongest(found()), [stacked(rows) for rows in held if rows])
+
 
 def gathered(parts: Iterable[Sightings], frame: Frame, section: Section) -> list[Event]:
-    """Return the strongest events of a section, from its scans' answers in key order."""
-    levels, step = _levels(section), max(TABLE_SIZE // (PERIODS * len(frame.days)), 1)
-
-    def found() -> Iterator[Event]:
-        held: list[list[Table]] = [[] for _ in levels]  # Single rows. Only the last may still grow.
-        for part in parts:
-            yield from part.events
-            divided: Table | None = None  # The host that this scan and the last have in common.
-            for lengths, rows, edges in zip(levels, held, part.edges, strict=False):
-                first, *others = (edges[np.array([at])] for at in range(len(edges)))
-                if rows and np.array_equal(rows[-1].addresses, first.addresses):
-                    first = rows.pop() + first
-                    divided = first if lengths == rules.HOST else divided
-                    first = first.with_host(divided) if divided and lengths != rules.HOST else first
-                rows += first, *others
-                if len(rows) > step:
-                    yield from rules.events_of(stacked(rows[:-1]), frame, section, lengths)
-                    del rows[:-1]
-        for lengths, rows in zip(levels, held, strict=True):
-            yield from rules.events_of(stacked(rows), frame, section, lengths) if rows else ()
-
-    return _strongest(found())
+    """Return the strongest events of a section, from its sweep's results in key order."""
+    whole = Survey(frame).merge(parts, section)
+    ends = zip(whole.edges, _levels(section), strict=False)
+    return strongest(chain(whole.events, *(rules.events_of(rows, frame, section, own) for rows, own in ends)))
 
 
 def _levels(section: Section) -> list[Lengths]:

@@ -28,8 +28,8 @@ from hypersum.analysis.kept.groups import (
 from hypersum.analysis.kept.jobs import Run
 from hypersum.analysis.kept.reading import Reading, twice_if_need_be
 from hypersum.analysis.kept.resuming import resumed
-from hypersum.analysis.kept.sites import Here
 from hypersum.analysis.rows import column_of, row_of
+from hypersum.analysis.sites import Here
 from hypersum.analysis.threads import each
 from hypersum.analysis.view import View
 from hypersum.capture.cursor import TRANSPORT_MASK, TRANSPORT_SHIFTS

@@ -14,11 +14,11 @@ from typing import Annotated, Literal, get_args
 import numpy as np
 from msgspec import Meta, Struct
 
+from hypersum.analysis.job import Job
 from hypersum.analysis.kept.batches import Batch
 from hypersum.analysis.kept.jobs import (
     Chosen,
     Collector,
-    Job,
     Output,
     Run,
     packed,

@@ -1,9 +1,9 @@
-"""What all jobs share, and the one that reads pieces. A job is a pure function of what it names."""
+"""What the jobs that read kept captures share, and the one that reads pieces."""
 
 import random
 import zlib
 from collections.abc import Generator, Iterable, Iterator, Sequence
-from contextlib import closing, nullcontext, suppress
+from contextlib import closing, suppress
 from itertools import product
 from typing import Annotated, ClassVar, Generic, TypeVar
 
@@ -12,12 +12,13 @@ import zstandard
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from hypersum.analysis.job import Job
 from hypersum.analysis.kept.batches import Batch, with_frames, without_frames
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.rows import filtered, passing
 from hypersum.analysis.scan import Span
+from hypersum.analysis.scan_plans import MAX_SPANS, spans_of
 from hypersum.analysis.selection import Count, Filter
-from hypersum.analysis.sweep import MAX_SPANS, spans_of
 from hypersum.analysis.threads import each
 from hypersum.capture.compression import Chunk
 from hypersum.capture.cursor import Column, Packets, read_packets
@@ -29,10 +30,8 @@ from hypersum.plan.stored import Ref
 from hypersum.protocol.jobs import JobSite
 from hypersum.protocol.messages import PieceSource
 
-R = TypeVar("R")
 C = TypeVar("C", bound="Collector")
 
-LAYOUT = 3  # Of all jobs and their results. A reader with another is refused, or it would misread them.
 MAX_PIECES = 512  # In one job. Looking in their leaves takes about a millisecond each.
 FETCHED_BYTES = 256 << 20  # The most that a job holds of its inputs. A reader's own plans need half of that.
 FRAMES_CHUNK_BYTES = 2 << 20
@@ -40,20 +39,6 @@ HOUR_US = 3600 * 10**6
 PACK_LEVEL = -1
 INLINE_BYTES = 1 << 16  # Of one job's results, so much comes back in its reply. The rest is scratch.
 BLOCK_BYTES, _CHECKSUM_BYTES = 1 << 13, 4
-
-
-class Job(Struct, Generic[R], frozen=True, tag=lambda name: f"{name}-{LAYOUT}"):
-    computes: ClassVar[bool] = True  # A job that mostly waits for others must not keep them from a core.
-
-    def run(self, site: JobSite) -> R:
-        raise NotImplementedError
-
-    def perform(self, site: JobSite) -> R:
-        with site.core() if self.computes else nullcontext():
-            return self.run(site)
-
-    def result(self) -> type[R]:
-        return self.__orig_bases__[0].__args__[0]  # type: ignore[attr-defined,no-any-return]
 
 
 class Run(Struct, frozen=True, array_like=True):

@@ -12,9 +12,10 @@ from typing import BinaryIO, ClassVar
 import numpy as np
 from msgspec.structs import astuple, replace
 
+from hypersum.analysis.kept.captures import Found
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.jobs import Chosen, Collector, Output, Run, packed, unpacked
-from hypersum.analysis.kept.reading import Found, Reading, twice_if_need_be
+from hypersum.analysis.kept.reading import Reading, twice_if_need_be
 from hypersum.analysis.kept.resuming import resumed
 from hypersum.analysis.view import View
 from hypersum.capture.evidence import CAPTURE, COLUMNS, INDEX, SIZE, Copies, PcapngWriter

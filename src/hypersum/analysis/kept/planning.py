@@ -11,11 +11,11 @@ from typing import ClassVar, Generic
 from msgspec import Struct
 from msgspec.structs import replace
 
+from hypersum.analysis.job import Job
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.jobs import (
     MAX_PIECES,
     C,
-    Job,
     Outcome,
     Output,
     Probe,
@@ -26,8 +26,8 @@ from hypersum.analysis.kept.jobs import (
     read_all,
 )
 from hypersum.analysis.kept.order import Capture
-from hypersum.analysis.kept.teams import Cores, Team
 from hypersum.analysis.selection import Count, Filter
+from hypersum.analysis.teams import Cores, Team
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.plan import records
@@ -165,7 +165,7 @@ def fetch_plans(site: JobSite, parts: Sequence[Run]) -> list[Planned]:
 class ReadPlans(Job[Outcome], Generic[C], frozen=True):
     """Have each node of a team read its own pieces."""
 
-    computes: ClassVar[bool] = False
+    queue: ClassVar[None] = None
     team: Cores
     plans: list[Run]
     filter: Filter

@@ -15,7 +15,8 @@ import numpy as np
 from msgspec import Meta, Struct
 from msgspec.structs import astuple
 
-from hypersum.analysis.kept.jobs import Job, Output, Run, read_all, read_slices, require_room
+from hypersum.analysis.job import Job
+from hypersum.analysis.kept.jobs import Output, Run, read_all, read_slices, require_room
 from hypersum.analysis.kept.keys import RUN_BYTES, SOURCES, PacketKeys
 from hypersum.analysis.query.distributions import NAMES, Distribution, fitted
 from hypersum.analysis.query.stats import Stats

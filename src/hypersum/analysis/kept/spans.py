@@ -7,7 +7,8 @@ from typing import Annotated, ClassVar
 
 from msgspec import Meta
 
-from hypersum.analysis.kept.jobs import Job, Output, Run
+from hypersum.analysis.job import Job
+from hypersum.analysis.kept.jobs import Output, Run
 from hypersum.analysis.kept.shapes import (
     AddBlock,
     AddTiles,
@@ -19,7 +20,7 @@ from hypersum.analysis.kept.shapes import (
     Size,
     Strip,
 )
-from hypersum.analysis.kept.teams import Cores, Team
+from hypersum.analysis.teams import Cores, Team
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import LAST, Section
 from hypersum.plan import records
@@ -53,7 +54,7 @@ class MeasureSpan(Job[list[list[Run]]], frozen=True):
     It takes no core, so a node may lead many at once. So it holds no keys, and the blocks keep their rows.
     """
 
-    computes: ClassVar[bool] = False
+    queue: ClassVar[None] = None
     team: Cores
     parts: Parts
     sizes: Annotated[tuple[Annotated[int, Meta(ge=1)], ...], Meta(min_length=1)]  # Each divides the next.

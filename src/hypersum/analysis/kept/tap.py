@@ -14,13 +14,13 @@ from typing import BinaryIO, Generic, TypeVar
 
 from msgspec.structs import replace
 
+from hypersum.analysis.job import Job
+from hypersum.analysis.kept.captures import Found, Kept
 from hypersum.analysis.kept.jobs import Share
 from hypersum.analysis.kept.leaves import AddRange, Recount, Summed
 from hypersum.analysis.kept.planning import Planned, fetch_plans
-from hypersum.analysis.kept.reading import Found, Kept
-from hypersum.analysis.kept.sites import Here, open_site
-from hypersum.analysis.scan import answer
 from hypersum.analysis.selection import Selection
+from hypersum.analysis.sites import Here, ask, is_cluster, open_site, perform_here
 from hypersum.analysis.threads import each
 from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
 from hypersum.forks import Lock
@@ -205,12 +205,12 @@ class OfTaps:
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         return self._slicers[ref](lo, hi)
 
-    def scan(self, near: Ref, request: bytes) -> bytes:
-        if near.holders and not self._has_lost:
+    def perform(self, job: Job[T]) -> T:
+        if is_cluster(self.all_taps) and not self._has_lost:
             with suppress(*_GONE):
-                return self.all_taps.scan(near, request)
-            self._has_lost = True  # Requests name the first tiles, and only `slice` knows their stand-ins.
-        return answer(request, self.slice)
+                return ask(self.all_taps, job, patient=False)
+            self._has_lost = True  # Jobs name the first tiles, and only `slice` knows their stand-ins.
+        return perform_here(self, job)
 
     def receipts(self, day: str) -> list[Receipt]:
         return self.all_taps.receipts(day)

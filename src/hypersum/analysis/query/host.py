@@ -1,24 +1,24 @@
 """One address: its packets and peers, both ways, hour by hour."""
 
-from itertools import groupby
-from operator import itemgetter
+from collections import defaultdict
+from itertools import product
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.asking import recipe_of, results, sweep, sweep_apart
 from hypersum.analysis.notation import V4, meanings, prefix_length, prefix_range, range_text
 from hypersum.analysis.query.top import Ranked, check_length, top_cells
 from hypersum.analysis.reductions import Tabulate, Take
 from hypersum.analysis.rows import joined
+from hypersum.analysis.scan import Found
 from hypersum.analysis.selection import Lengths, Rollup
-from hypersum.analysis.sweep import Group, Job, by_holder, sweep_together
 from hypersum.analysis.threads import each
 from hypersum.analysis.view import View, pages_of
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import addressed_sections
-from hypersum.periods import HOURS
 
 
 class Traffic(Struct, frozen=True):
@@ -68,25 +68,22 @@ def _profile(view: View, first: bytes, last: bytes, n: int) -> Host:
         for end, rollup in zip(("src", "dst"), rollups, strict=True)
     ]
     packets, peers = np.zeros((2, len(sections), len(layers)), np.uint64)
-    ranked: list[list[Ranked]] = [[], []]
 
-    def fill(group: Group) -> None:
-        """Ask one node about all that it holds, both ways. A request costs more than its slices."""
-        node, places = group
-        held = {side: [at for _, at in pairs] for side, pairs in groupby(places, itemgetter(0))}
-        tops = [side for side in held if 0 in held[side]]
-        jobs = [Job([pages[at] for at in held[side]], sections[side], own[side], Tabulate()) for side in held]
-        jobs += (Job(pages[:1], sections[side], own[side], Take(n)) for side in tops)
-        results = sweep_together(view.source, node, jobs)
-        for side, tables in zip(held, results, strict=False):
-            for row in joined(tables):
-                packets[side, held[side]], peers[side, held[side]] = row.packets[0], row.degree[0]
-        for side, pieces in zip(tops, results[len(held) :], strict=True):
-            peer = chosen.rollup.rows(by_destination=not side)
-            ranked[side] = [Ranked(peer.text(key[width:]), value) for key, value in top_cells(pieces, n)]
+    def tabulate(side: int) -> list[Ranked]:
+        recipe, found = recipe_of(own[side], sections[side], Tabulate()), defaultdict[int, list[Found]](list)
+        for at, part in sweep_apart(view.source, pages, recipe):
+            found[at].append(part)
+        for at, parts in found.items():
+            for row in joined(results(recipe, parts)):
+                packets[side, at], peers[side, at] = row.packets[0, 0], row.degree[0, 0]
+        return []
 
-    groups = by_holder(view.source, pages, [section.prefix + first for section in sections])
-    each(fill, groups, workers=len(HOURS) + 1)
+    def rank(side: int) -> list[Ranked]:
+        pieces = sweep(view.source, pages[:1], recipe_of(own[side], sections[side], Take(n)))
+        peer = chosen.rollup.rows(by_destination=not side)
+        return [Ranked(peer.text(key[width:]), value) for key, value in top_cells(pieces, n)]
+
+    ranked = each(lambda pair: pair[0](pair[1]), list(product((rank, tabulate), (0, 1))))[:2]
     columns = np.stack([packets[0], peers[0], packets[1], peers[1]]).tolist()
     total, *hours = (
         Traffic(*period, *values) for period, *values in zip([(None, None), *periods], *columns, strict=True)

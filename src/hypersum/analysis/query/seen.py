@@ -1,12 +1,14 @@
 """For each entry of a list: the first and last hour in which it was at either end of a packet.
 
 Each day's own matrix says who was there, so only an entry's first and last days are read by the hour.
+Short rows come to the reader, which counts their peers. A long one, like a scanner's, stays on the nodes.
 """
 
 import heapq
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import product
-from typing import Any, Literal
+from itertools import chain, islice, product
+from threading import Lock
+from typing import Any, Literal, TypeVar
 
 import numpy as np
 from msgspec import Struct
@@ -14,23 +16,26 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Addresses, Ends, Words, comparable, packed
+from hypersum.analysis.asking import recipe_of, results, sweep, sweep_apart
 from hypersum.analysis.export import text
 from hypersum.analysis.notation import range_text
-from hypersum.analysis.reductions import Piece, Reduction, Take, Tally
-from hypersum.analysis.rows import Indexes, column_of, join, row_of, rows_of, run_starts
+from hypersum.analysis.reductions import Peers, Reduction, Take, Tally
+from hypersum.analysis.rows import Indexes, column_of, distinct, join, row_of, rows_of, run_starts
+from hypersum.analysis.scan import Recipe
 from hypersum.analysis.selection import hour_text
 from hypersum.analysis.spill import summed
-from hypersum.analysis.sweep import Job
-from hypersum.analysis.unordered import sweep_unordered
+from hypersum.analysis.threads import each
 from hypersum.analysis.view import View, pages_of
 from hypersum.matrix.cells import Cells, count_keys
 from hypersum.matrix.keys import addressed_sections
 from hypersum.periods import HOURS
 
+R = TypeVar("R")
 End = Literal["src", "dst"]
 
 _BATCH = 1 << 13
-_NEVER = np.iinfo(np.int16).max
+_NEVER = np.iinfo(np.int32).max
+LONG_ROW = 512  # Cells, in one tile.
 
 
 class Sighting(Struct, frozen=True, gc=False):
@@ -64,39 +69,64 @@ class _Search:
         self._ends, self._is_ipv6 = ends, firsts.shape[1] == 2
         self._bounds = comparable(self._firsts), comparable(self._lasts)
         self._layers = [(layer, self._bounds[0][layer]) for layer in _disjoint_layers(*self._bounds)]
+        self._noting = Lock()
         self._packets, self._peers = np.zeros((2, len(order)), np.uint64)
-        self._first, self._last = np.full(len(order), _NEVER, np.int16), np.full(len(order), -1, np.int16)
+        self._first, self._last = np.full(len(order), _NEVER, np.int32), np.full(len(order), -1, np.int32)
 
     def read_days(self) -> None:
         """Count packets and peers, and leave the number of a day in place of each time."""
-        everyone, days = Addresses.covering([(self._firsts, self._lasts)]), self._view.split("day").values()
-        wanted = [(number, day, end) for number, day in enumerate(days) for end in self._ends]
-        jobs = [self._job(day, end, everyone, Take()) for _, day, end in wanted]
-        pieces = sweep_unordered(self._view.source, jobs)
-        for cells in summed(own for n, piece in pieces for own in self._by_entry(wanted[n][0], piece)):
+        everyone = Addresses.covering([(self._firsts, self._lasts)])
+        days, long_rows = list(self._view.split("day").values()), [self._firsts[:0].astype(np.uint64)]
+
+        def short_rows(end: End) -> Iterator[Cells]:
+            for day, (piece, rows) in self._sweep(days, end, everyone, Peers(LONG_ROW)):
+                long_rows.append(rows.addresses)
+                self._note(rows.addresses, day)
+                for cells in piece.cells():
+                    self._note(row_of(cells.keys), day)
+                    yield cells
+
+        def all_rows() -> Iterator[Cells]:
+            """A row that is long on some day is dropped on all, and then read whole if a prefix needs it."""
+            chunks = summed(*map(short_rows, self._ends))
+            first = list(islice(chunks, 1))  # By now all days have been read.
+            long = Addresses.covering([(addresses := distinct(long_rows), addresses)])
+            yield from (cells[~long.holds(row_of(cells.keys))] for cells in chain(first, chunks))
+            is_wide = (self._firsts != self._lasts).any(axis=1)
+            wide = Addresses.covering([(self._firsts[is_wide], self._lasts[is_wide])])
+            for end in self._ends:
+                for _, piece in self._sweep([self._view], end, long & wide, Take()):
+                    yield from piece.cells()
+            self._count_on_nodes(long & ~wide)
+
+        for cells in summed(chain.from_iterable(map(self._by_entry, all_rows()))):
             rows = rows_of(cells)
             at = rows.addresses[:, -1]
             self._packets[at] += rows.packets
             self._peers[at] += rows.degree
 
+    def _count_on_nodes(self, addresses: Addresses) -> None:
+        """For entries of one address each."""
+        recipe = replace(self._recipe(self._ends[0], addresses, Tally()), mirrored=len(self._ends) > 1)
+        for rows in sweep(self._view.source, [self._view.pages()] * len(self._ends), recipe):
+            for found, at in self._holders(rows.addresses):
+                self._packets[at] += rows.packets[found]
+                self._peers[at] += rows.degree[found]
+
     def read_hours(self) -> None:
         first_day, last_day = self._first.copy(), self._last.copy()
         self._first[:], self._last[:] = _NEVER, -1
         days = list(self._view.split("day").values())
-        due = [(first_day == number) | (last_day == number) for number in range(len(days))]
-        hours = {
-            number: list(day.split("hour").values()) for number, day in enumerate(days) if due[number].any()
-        }
-        pages_of([hour for own in hours.values() for hour in own])
-        jobs, times = list[Job](), list[int]()
-        for number, own in hours.items():
-            entries = Addresses.covering([(self._firsts[due[number]], self._lasts[due[number]])])
-            for end, hour in product(self._ends, own):
-                jobs.append(self._job(hour, end, entries, Tally()))
-                times.append(number * len(HOURS) + hour.selection.hours[0])
-        for n, rows in sweep_unordered(self._view.source, jobs):
-            for _, at in self._holders(rows.addresses):
-                self._note(at, times[n])
+
+        def read(number: int, end: End) -> None:
+            due = (first_day == number) | (last_day == number)
+            entries = Addresses.covering([(self._firsts[due], self._lasts[due])])
+            hours = list(days[number].split("hour").values())
+            for at, rows in self._sweep(hours, end, entries, Tally()):
+                self._note(rows.addresses, number * len(HOURS) + hours[at].selection.hours[0])
+
+        numbers = np.union1d(first_day[last_day >= 0], last_day[last_day >= 0]).tolist()
+        each(lambda pair: read(*pair), list(product(numbers, self._ends)))
 
     def sightings(self, unseen: bool) -> Iterator[list[Sighting]]:
         names: list[str | None] = [
@@ -115,26 +145,34 @@ class _Search:
             hours = (map(names.__getitem__, end[at].tolist()) for end in (self._first, self._last))
             yield list(map(Sighting, addresses, *hours, self._packets[at].tolist(), self._peers[at].tolist()))
 
-    def _by_entry(self, day_number: int, piece: Piece) -> Iterator[Cells]:
+    def _by_entry(self, cells: Cells) -> Iterator[Cells]:
         """Yield every cell with its entry's number as the row."""
-        for cells in piece.cells():
-            for found, at in self._holders(row_of(cells.keys)):
-                self._note(at, day_number)
-                peers, counts = column_of(cells.keys[found]), cells.counts[found]
-                if cells.section.by_destination and "src" in self._ends:
-                    inside = self._holds(at, comparable(peers))
-                    # A packet within an entry is counted at its source too.
-                    np.subtract.at(self._packets, at[inside], counts[inside])
-                rows = np.zeros_like(peers)
-                rows[:, -1] = at
-                yield count_keys(addressed_sections(False)[self._is_ipv6], join(rows, peers), counts)
+        for found, at in self._holders(row_of(cells.keys)):
+            peers, counts = column_of(cells.keys[found]), cells.counts[found]
+            if cells.section.by_destination and "src" in self._ends:
+                inside = self._holds(at, comparable(peers))
+                # A packet within an entry is counted at its source too.
+                np.subtract.at(self._packets, at[inside], counts[inside])
+            rows = np.zeros_like(peers)
+            rows[:, -1] = at
+            yield count_keys(addressed_sections(False)[self._is_ipv6], join(rows, peers), counts)
 
-    def _note(self, at: Indexes, time: int) -> None:
-        self._first[at], self._last[at] = np.minimum(self._first[at], time), np.maximum(self._last[at], time)
+    def _note(self, addresses: Words, time: int) -> None:
+        for _, at in self._holders(addresses):
+            with self._noting:
+                self._first[at] = np.minimum(self._first[at], time)
+                self._last[at] = np.maximum(self._last[at], time)
 
-    def _job(self, period: View, end: End, wanted: Addresses, reduction: Reduction[Any]) -> Job:
-        chosen = replace(period.selection, filter=period.selection.filter.within(**{end: wanted}))
-        return Job([period.pages()], addressed_sections(end == "dst")[self._is_ipv6], chosen, reduction)
+    def _recipe(self, end: End, wanted: Addresses, reduction: Reduction[Any]) -> Recipe:
+        chosen = replace(self._view.selection, filter=self._view.selection.filter.within(**{end: wanted}))
+        return recipe_of(chosen, addressed_sections(end == "dst")[self._is_ipv6], reduction)
+
+    def _sweep(
+        self, periods: Sequence[View], end: End, wanted: Addresses, reduction: Reduction[R]
+    ) -> Iterator[tuple[int, R]]:
+        recipe = self._recipe(end, wanted, reduction)
+        for at, found in sweep_apart(self._view.source, pages_of(periods), recipe):
+            yield from ((at, result) for result in results(recipe, [found]))
 
     def _holders(self, addresses: Words) -> Iterator[tuple[Indexes, Indexes]]:
         """For each layer: which of these addresses it holds, and in which entries."""

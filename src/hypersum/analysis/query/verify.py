@@ -1,19 +1,22 @@
 """Checks a snapshot from its bytes up, trusting no summary. Each tile is read where it lies."""
 
+from collections.abc import Sequence
+from contextlib import closing
 from functools import partial
 
 from msgspec import Struct
 
 from hypersum.analysis.kept.tap import OfTaps
 from hypersum.analysis.receipts import NotKept, Receipts
-from hypersum.analysis.scan import Check, pack
-from hypersum.analysis.sites import parallelism
+from hypersum.analysis.scan import Check
+from hypersum.analysis.sites import core_count, is_cluster, open_site
+from hypersum.analysis.teams import unless_failed
 from hypersum.analysis.threads import each
 from hypersum.analysis.view import View
 from hypersum.errors import Corrupt, InvariantError, NotFound, Refused
 from hypersum.matrix.summary import Summary, merge
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan import records, snapshot
+from hypersum.plan import snapshot
 from hypersum.plan.manifest import Manifest, Page, TileEntry
 from hypersum.plan.pages import read_page
 from hypersum.plan.receipt import Receipt
@@ -21,6 +24,7 @@ from hypersum.store.source import Source
 
 # A store that merely doesn't answer has not been found wrong, so Unavailable is not among these.
 _FAULTS = (Corrupt, InvariantError, NotFound, Refused)
+_RECOUNTS = 64  # At once.
 _BATCH_TILES = 512  # Their summaries take about 20 MB.
 
 
@@ -74,11 +78,12 @@ def _require_kept(source: Source, manifest: Manifest) -> None:
 
 
 def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> list[str]:
-    def read(tile: TileEntry) -> Summary | str:
-        try:
-            return records.decode(source.scan(tile.ref, pack(Check(tile))), Summary)
-        except _FAULTS as error:
-            return str(error)
+    def read(batch: Sequence[TileEntry]) -> list[Summary | str]:
+        with closing(open_site(source)) as site:
+            holders = ([n for n in map(site.node_of, tile.ref.holders) if n in site.cores] for tile in batch)
+            jobs = [(Check(tile), next(iter(own), None)) for tile, own in zip(batch, holders, strict=True)]
+            found = site.everyone.try_all(jobs)
+        return [str(one) if isinstance(one, _FAULTS) else unless_failed(one) for one in found]
 
     names = {n: manifest.day if n == WHOLE_DAY else f"{manifest.day} hour {n}" for n in pages}
     tiles = [(n, tile) for n, page in pages.items() for tile in page.tiles]
@@ -86,9 +91,7 @@ def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> 
     problems = []
     for start in range(0, len(tiles), _BATCH_TILES):
         periods, batch = zip(*tiles[start : start + _BATCH_TILES], strict=True)
-        for n, outcome in zip(
-            periods, each(read, batch, parallelism(source, [tile.ref for tile in batch])), strict=True
-        ):
+        for n, outcome in zip(periods, read(batch), strict=True):
             if isinstance(outcome, str):
                 problems.append(f"{names[n]}: {outcome}")
                 found.pop(n, None)
@@ -119,11 +122,7 @@ def _recount_all(source: Source, listed: Receipts, receipts: list[Receipt], repo
 
     expired: list[Receipt] = []
     failed: list[str] = []
-    each(
-        attempt,
-        receipts,
-        parallelism(source, [leaf.ref for r in receipts for leaf in r.segment.pieces[0].leaves]),
-    )
+    each(attempt, receipts, min((1 + is_cluster(source)) * core_count(source), _RECOUNTS))
     report.expired, report.recounted = len(expired), len(receipts) - len(expired) - len(failed)
     report.problems += sorted(failed)
 

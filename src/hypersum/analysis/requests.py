@@ -5,6 +5,7 @@ import struct
 import msgspec
 import zstandard
 
+from hypersum.analysis.job import pack
 from hypersum.analysis.kept.groups import Group, Merge, Rank
 from hypersum.analysis.kept.jobs import Probe, ReadPieces
 from hypersum.analysis.kept.keys import KeepKeys
@@ -14,14 +15,17 @@ from hypersum.analysis.kept.packets import Copy
 from hypersum.analysis.kept.planning import Plan, ReadPlans
 from hypersum.analysis.kept.shapes import AddBlock, AddTiles
 from hypersum.analysis.kept.spans import MeasureSpan
-from hypersum.analysis.kept.teams import Forget
+from hypersum.analysis.scan import Check, JoinSummaries, Scans
+from hypersum.analysis.sweep import Sweep
+from hypersum.analysis.teams import Fetch, Forget, ShareOut
 from hypersum.errors import HypersumError
-from hypersum.plan import records
 from hypersum.protocol.jobs import JobSite
 
 Collectors = Group | Copy | KeepKeys | Recount
 Request = (
-    (Plan | ReadPlans[Collectors] | Probe | ReadPieces[Collectors] | Forget)
+    (Sweep | Scans | Check | JoinSummaries)
+    | (ShareOut | Fetch | Forget)
+    | (Plan | ReadPlans[Collectors] | Probe | ReadPieces[Collectors])
     | (Merge | Rank)
     | (SortSlice | MeasureSpan | AddBlock | AddTiles)
     | AddRange
@@ -32,7 +36,7 @@ _REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 def run_job(request: bytes, site: JobSite) -> bytes:
     """The `JobRunner` of every node."""
     try:
-        return records.encode(_REQUESTS.decode(request).perform(site))
+        return pack(_REQUESTS.decode(request).perform(site))
     except (
         msgspec.DecodeError,
         struct.error,

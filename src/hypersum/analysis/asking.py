@@ -1,0 +1,157 @@
+"""The reader's end of a sweep: it asks, follows up on what a reply leaves, and hands the results on in order.
+
+Memory is bounded by the replies under way, plus at most GATHER_CELLS cells that were read in the
+other orientation. Those, and the pieces of one rolled-up row, wait in a temporary file.
+"""
+
+from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import Future
+from functools import partial
+from itertools import groupby, islice
+from typing import Any, TypeVar
+
+from msgspec.structs import astuple, replace
+
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.job import unpack
+from hypersum.analysis.outline import Outline, fetch_summaries
+from hypersum.analysis.reductions import Reduction, Take
+from hypersum.analysis.scan import Found, Recipe, Scan, section_end
+from hypersum.analysis.scan_plans import MAX_RANGES, Layer, moved, row_end, spans_within, touches
+from hypersum.analysis.selection import Filter, Selection
+from hypersum.analysis.sites import ask, core_count
+from hypersum.analysis.spill import Spill
+from hypersum.analysis.sweep import Item, Rest, Sweep, finished_row, scan_here
+from hypersum.analysis.threads import READERS, helpers
+from hypersum.matrix.cells import concatenate, transpose
+from hypersum.matrix.keys import FIRST, LAST, Section
+from hypersum.matrix.tile import encode
+from hypersum.plan.stored import Ref
+from hypersum.store.source import Source
+
+R = TypeVar("R")
+Pages = Sequence[Sequence[Outline]]  # Of each layer. A layer's periods are added.
+
+GATHER_CELLS = 16_000_000  # About 64 MB.
+GATHER_COST = 8  # A cell that the reader turns round takes as long as so many that a core scans.
+LEAST_GATHER_CELLS = 200_000
+MAX_LISTS = 50_000  # Of tiles, in one request whose layers are swept apart: 6 MB.
+_SLICE_CELLS = 10_000  # What a narrow slice costs, about a block.
+
+
+def recipe_of(by: Selection, section: Section, reduction: Reduction[Any]) -> Recipe:
+    # A long list goes to every node, so the other family's part stays here.
+    sets = Filter(*(keys and keys.family(section.address_size) for keys in astuple(by.filter)))
+    if section is Section.UNADDRESSED:
+        sets = Filter() if by.filter.keeps_unaddressed else Filter(Addresses())
+    return Recipe(section, reduction, sets, by.rollup, by.min_packets)  # type: ignore[arg-type]
+
+
+def sweep(source: Source, layers: Pages, recipe: Recipe) -> Iterator[Any]:
+    """Reduce the selected cells of one section, and yield the results in key order. None is empty."""
+    with Spill() as spill:
+        if (gathered := _gather(source, layers, recipe, spill)) is None:
+            yield from results(recipe, (found for _, found in _replies(source, _job(layers, recipe))))
+        else:
+            whole = Scan(((recipe.section.prefix, section_end(recipe.section)),), gathered)
+            yield from results(recipe, scan_here(replace(recipe, filter=Filter()), whole, spill.slices))
+
+
+def sweep_apart(source: Source, layers: Pages, recipe: Recipe) -> Iterator[tuple[int, Found]]:
+    """Sweep each layer by itself. Yield its number with each thing found, which `results` can read."""
+    lists = sum(len(page.lists(recipe.section)) for layer in layers for page in layer)
+    step = max(len(layers) * MAX_LISTS // (lists or 1), 1)
+    for first in range(0, len(layers), step):
+        job = replace(_job(layers[first : first + step], recipe), apart=True)
+        yield from ((first + layer, found) for layer, found in _replies(source, job))
+
+
+def results(recipe: Recipe, parts: Iterable[Found]) -> Iterator[Any]:
+    """Decode what was found in key order, and finish here each rolled-up row that no node had whole."""
+    reduction: Reduction[Any] = recipe.reduction
+    decode: Any = partial(unpack, kind=reduction.result())
+    for row, group in groupby(parts, lambda part: getattr(part, "row", None)):
+        if row is None:
+            yield from map(decode, group)
+            continue
+        with Spill() as spill:
+            pieces = [[spill.put(tile) for tile in edge.layers] for edge in group]  # type: ignore[union-attr]
+            yield from map(decode, finished_row(recipe, row, list(zip(*pieces, strict=True)), spill.slices))
+
+
+def _job(layers: Pages, recipe: Recipe) -> Sweep:
+    spans = spans_within(recipe, FIRST, LAST)
+
+    def needed(pages: Sequence[Outline], own: Section) -> Layer:
+        periods = (moved(page.lists(own), own, recipe.section) for page in pages)
+        lists = (tuple(one for one in period if touches(spans, one.lo, one.hi)) for period in periods)
+        return tuple(filter(None, lists))
+
+    return Sweep(recipe, tuple(map(needed, layers, recipe.sections(len(layers)))))
+
+
+def _replies(source: Source, job: Sweep) -> Iterator[tuple[int, Found]]:
+    """Yield all that a sweep finds, with its layer. A few of the rests are asked for ahead."""
+
+    def follow_up(first: int, rest: Rest) -> list[Item]:
+        return [replace(item, layer=first + item.layer) for item in ask(source, job.only(first, rest))]
+
+    if not any(job.layers[: -1 if job.recipe.only_new else None]):
+        return
+    queue, asked = deque(ask(source, job)), dict[Item, Future[list[Item]]]()
+    with helpers(READERS) as pool:
+        while queue:
+            if not isinstance(part := queue[0].part, Rest):
+                yield queue.popleft().layer, part
+                continue
+            for item in islice((item for item in queue if isinstance(item.part, Rest)), READERS):
+                if item not in asked and (item is queue[0] or len(asked) < 2 * READERS):
+                    asked[item] = pool.submit(follow_up, item.layer, item.part)  # type: ignore[arg-type]
+            queue.extendleft(reversed(asked.pop(queue.popleft()).result()))
+
+
+def _gather(
+    source: Source, layers: Pages, recipe: Recipe, spill: Spill
+) -> tuple[tuple[Ref, ...], ...] | None:
+    """Read a few columns as the rows of the other orientation. None if a scan of the rows is quicker."""
+    section, by = recipe.section, recipe.filter
+    if section is Section.UNADDRESSED or recipe.mirrored:
+        return None
+    own, other, width = row_end(section), row_end(section.transposed), section.address_size
+    if getattr(by, other) is not None:
+        passes = [(section.transposed, by)]
+    elif by.either is not None and by.either.count(width) <= MAX_RANGES:
+        passes = [
+            (section, by.within(**{own: by.either})),
+            (section.transposed, by.within(**{own: ~by.either, other: by.either})),
+        ]
+    else:
+        return None
+    fetch_summaries(
+        page for layer in layers for page in layer if page.period.page
+    )  # Only they have the cells.
+    counts = [page.cells[section] for layer in layers for page in layer if section in page.cells]
+
+    def cost(rows: Addresses | None) -> float:
+        """Guess the cells read, as if they were spread evenly over the addresses."""
+        if rows is None or rows.count(width) > MAX_RANGES:
+            return sum(counts)
+        share, slices = rows.share(width), rows.count(width) * _SLICE_CELLS
+        return sum(min(cells, cells * share + slices) for cells in counts)
+
+    # A site's few prefixes may hold most cells, so the end that names fewer addresses is the one to read.
+    rows, columns = getattr(by, own), getattr(passes[-1][1], other)
+    direct = cost(None if rows is None or columns.share(width) < rows.share(width) else rows)
+    if 2 * sum(cost(getattr(narrowed, row_end(read))) for read, narrowed in passes) >= direct:
+        return None
+    # The more cores share a scan, the fewer cells are worth passing through this one.
+    room = min(GATHER_CELLS, max(LEAST_GATHER_CELLS, sum(counts) // (GATHER_COST * core_count(source))))
+    tiles: list[list[Ref]] = [[] for _ in layers]
+    for read, narrowed in passes:
+        for layer, found in sweep_apart(source, layers, taking := Recipe(read, Take(), narrowed)):
+            if chunks := [cells for piece in results(taking, [found]) for cells in piece.cells()]:
+                if (room := room - len(cells := concatenate(chunks))) < 0:
+                    return None
+                tiles[layer].append(spill.put(encode([cells if read is section else transpose(cells)])))
+    return tuple(map(tuple, tiles))

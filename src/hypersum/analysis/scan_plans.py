@@ -1,0 +1,202 @@
+"""Turns a range of keys into scans, and says on which node each had best run."""
+
+from bisect import bisect_left, bisect_right
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import cache, lru_cache
+from itertools import accumulate, chain, pairwise
+from operator import attrgetter, itemgetter
+from typing import TypeVar
+from zlib import crc32
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.recent import Recent
+from hypersum.analysis.scan import MAX_SLICES, Recipe, Scan, Span, after, moved_span, section_end
+from hypersum.analysis.selection import Filter
+from hypersum.analysis.threads import each
+from hypersum.matrix.keys import Section
+from hypersum.plan.manifest import Part, TileEntry
+from hypersum.plan.pages import tiles_of
+from hypersum.protocol.jobs import JobSite
+
+MAX_SPANS = 32  # With more in one tile, it is cheaper to read through the gaps.
+MAX_RANGES = 16_384  # A longer list is planned as if its narrowest gaps were closed.
+PLAN_SHARE = 0.7  # Of the cells that a scan may hold, since the plan is a guess.
+_REF_BYTES = 500  # What a decoded list takes for each layer of a tile.
+
+
+class TileList(Struct, frozen=True, array_like=True, gc=False):
+    """Where a period's tiles with keys in [lo, hi) are listed. A list that no store has comes as it is."""
+
+    lo: bytes
+    hi: bytes
+    record: Part | bytes
+
+
+Ranged = TypeVar("Ranged", TileEntry, TileList)
+Period = tuple[TileList, ...]  # In key order. Those that a sweep doesn't need are left out.
+Layer = tuple[Period, ...]  # They are added.
+Tiles = Sequence[TileEntry]
+
+_lists = Recent[Part | bytes, Tiles](48 << 20)
+
+
+def spans_of(section: Section, by: Filter) -> list[Span]:
+    """Return the key ranges outside which no cell passes the filter."""
+    whole = [(section.prefix, section_end(section))]
+    if section is Section.UNADDRESSED:
+        return whole if by.keeps_unaddressed else []
+    width = section.address_size
+    if any(each is not None and not each.count(width) for each in (by.src, by.dst, by.either)):
+        return []
+    rows, columns = (by.dst, by.src) if section.by_destination else (by.src, by.dst)
+    if rows is None:
+        return whole
+    ranges = list(rows.coarse(MAX_RANGES).ranges(width))
+    if columns is not None and len(ranges) == 1 and ranges[0][0] == ranges[0][1]:
+        columns = columns.coarse(MAX_RANGES)
+        ranges = [(ranges[0][0] + first, ranges[0][0] + last) for first, last in columns.ranges(width)]
+    prefix = section.prefix
+    return [(prefix + first, after(prefix + last)) for first, last in ranges]
+
+
+_recent_spans = lru_cache(maxsize=4)(spans_of)  # Each reply of a long answer is planned with the same list.
+
+
+def spans_within(recipe: Recipe, lo: bytes, hi: bytes) -> tuple[Span, ...]:
+    return clip(_recent_spans(recipe.section, recipe.filter), lo, hi)
+
+
+def clip(spans: Sequence[Span], lo: bytes, hi: bytes) -> tuple[Span, ...]:
+    first, end = bisect_right(spans, lo, key=itemgetter(1)), bisect_left(spans, hi, key=itemgetter(0))
+    if inside := list(spans[first:end]):
+        inside[0] = max(inside[0][0], lo), inside[0][1]
+        inside[-1] = inside[-1][0], min(inside[-1][1], hi)
+    return tuple(inside)
+
+
+def touches(spans: Sequence[Span], lo: bytes, hi: bytes) -> bool:
+    at = bisect_right(spans, lo, key=itemgetter(1))
+    return at < len(spans) and spans[at][0] < hi
+
+
+def overlapping(items: Sequence[Ranged], lo: bytes, hi: bytes) -> Sequence[Ranged]:
+    return items[bisect_right(items, lo, key=attrgetter("hi")) : bisect_left(items, hi, key=attrgetter("lo"))]
+
+
+def moved(items: Sequence[Ranged], old: Section, new: Section) -> Sequence[Ranged]:
+    """Return those of one section, with the bounds that they would have in another."""
+    if old is new:
+        return items
+    inside = overlapping(items, old.prefix, section_end(old))
+    spans = (moved_span((item.lo, item.hi), old, new) for item in inside)
+    return [replace(item, lo=lo, hi=hi) for item, (lo, hi) in zip(inside, spans, strict=True)]
+
+
+def read_lists(site: JobSite, recipe: Recipe, layers: Sequence[Layer]) -> list[list[Tiles]]:
+    """Return the tiles of each period of each layer."""
+
+    def read(record: Part | bytes) -> Tiles:
+        tiles = tiles_of(record if isinstance(record, bytes) else site.part(record))
+        _lists.put(record, tiles, _REF_BYTES * sum(len(tile.refs) for tile in tiles))
+        return tiles
+
+    known = {one.record: _lists.get(one.record) for layer in layers for one in chain(*layer)}
+    missing = [record for record, tiles in known.items() if tiles is None]
+    known.update(zip(missing, each(read, missing) if site.me else map(read, missing), strict=True))
+    return [
+        [
+            moved([*chain(*(known[one.record] or () for one in period))], own, recipe.section)
+            for period in layer
+        ]
+        for layer, own in zip(layers, recipe.sections(len(layers)), strict=True)
+    ]
+
+
+def plan_scans(layers: Sequence[Sequence[Tiles]], recipe: Recipe, spans: Sequence[Span]) -> list[Scan]:
+    """Return scans in key order. They select the filter's rows, so their recipe needs only the rest of it."""
+    section, scans = recipe.section, []
+    rows: Addresses | None = getattr(recipe.filter, row_end(section))
+    width = section.address_size
+    for start, end in pairwise(_cuts([*chain(*layers)], spans[0][0], spans[-1][1], recipe.most_cells)):
+        if not (inside := clip(spans, start, end)):
+            continue
+        hull = inside[0][0], inside[-1][1]
+        refs = tuple(
+            tuple(ref for tiles in layer for tile in overlapping(tiles, *hull) for ref in tile.refs)
+            for layer in layers
+        )
+        few = len(inside) <= min(MAX_SPANS, MAX_SLICES // (sum(map(len, refs)) or 1))
+        # Spans that are exact select the rows already. Otherwise a scan carries its own part of the list.
+        needed = None
+        if rows is not None and not (few and rows.count(width) <= MAX_RANGES):
+            last = hull[1][1:] if hull[1] < section_end(section) else b"\xff" * width
+            needed = rows.near(*(key[:width].ljust(width, b"\0") for key in (hull[0][1:], last)))
+        scans += [Scan(inside if few else (hull,), refs, needed)] * any(refs)
+    return scans
+
+
+def row_end(section: Section) -> str:
+    """Return the field of a filter that selects a section's rows."""
+    return "dst" if section.by_destination else "src"
+
+
+def split(scan: Scan, cuts: Sequence[bytes]) -> list[Scan]:
+    bounds = pairwise([scan.spans[0][0], *cuts, scan.spans[-1][1]])
+    return [replace(scan, spans=clip(scan.spans, lo, hi)) for lo, hi in bounds]
+
+
+def _cuts(periods: Sequence[Tiles], lo: bytes, hi: bytes, most_cells: int) -> list[bytes]:
+    """Cut [lo, hi) at tiles' edges, into ranges that are likely to fit a scan.
+
+    A scan costs a request for each period, so it takes in as many edges as it can.
+    """
+    tiles = [tile for period in periods for tile in overlapping(period, lo, hi)]
+    edges = sorted({lo, hi, *(tile.lo for tile in tiles if tile.lo > lo)})
+    if len(periods) == 1:
+        return edges
+    # Guess that a tile's cells are spread evenly over the other periods' edges.
+    steps = [0.0] * len(edges)
+    for tile in tiles:
+        first, last = bisect_left(edges, tile.lo), bisect_left(edges, min(tile.hi, hi))
+        share = tile.cells / (last - first) if lo <= tile.lo < tile.hi <= hi else 0
+        steps[first] += share
+        steps[last] -= share
+    starting = Counter(tile.lo for tile in tiles)
+    cuts, cells, slices = [lo], 0.0, len(periods)
+    for edge, more in zip(edges[:-1], accumulate(steps), strict=False):
+        cells, slices = cells + more, slices + starting[edge] * (edge > lo)
+        if edge > lo and (cells > PLAN_SHARE * most_cells or slices > min(2 * len(periods), MAX_SLICES)):
+            cuts.append(edge)
+            cells, slices = more, len(periods)
+    return [*cuts, hi]
+
+
+def choose_nodes(
+    scans: Sequence[Scan], node_of: Callable[[str], str], cores: Mapping[str, int], team: Collection[str]
+) -> list[list[str]]:
+    """Return each scan's nodes that are up, best first: where the least must be fetched, and evenly.
+
+    The lead's own `team` wins a tie, as their links are open. The same plan gets the same nodes, which
+    may then remember their answers.
+    """
+    uses, load, chosen = Counter(chain(*(chain(*scan.layers) for scan in scans))), Counter[str](), []
+    nodes_of = cache(lambda holders: [node for node in map(node_of, holders) if node in cores])
+    for scan in scans:
+        refs = list(chain(*scan.layers))
+        nodes = nodes_of(max(refs, key=lambda ref: ref.size / uses[ref]).holders)
+        ranks = {
+            node: (
+                not all(node in nodes_of(ref.holders) for ref in refs),
+                load[node] / cores[node],
+                node not in team,
+                crc32(scan.spans[0][0] + node.encode()),
+            )
+            for node in nodes
+        }
+        chosen.append(sorted(ranks, key=ranks.__getitem__))
+        load.update(chosen[-1][:1])
+    return chosen
