@@ -1,0 +1,277 @@
+"""A reader's calls don't grow with the cluster, and replies of any size add up to the same answers."""
+
+import asyncio
+import os
+import signal
+import threading
+from collections import Counter
+from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import pairwise
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hypersum.analysis import asking, sweep, teams
+from hypersum.analysis.addresses import ends_of
+from hypersum.analysis.hunt.search import hunt
+from hypersum.analysis.lists.reader import entries
+from hypersum.analysis.query.diff import largest_changes
+from hypersum.analysis.query.distributions import distributions
+from hypersum.analysis.query.host import host
+from hypersum.analysis.query.seen import seen
+from hypersum.analysis.query.stats import stats
+from hypersum.analysis.query.top import top
+from hypersum.analysis.requests import run_job
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.sites import Here
+from hypersum.analysis.store import open_source
+from hypersum.analysis.threads import cancel_check, each
+from hypersum.analysis.view import View
+from hypersum.client.net.transport import Transport
+from hypersum.errors import HypersumError, Unavailable
+from hypersum.matrix.add import summarize_sum
+from hypersum.plan import pages, records
+from hypersum.plan.bands import teams_of
+from hypersum.plan.manifest import Page
+from hypersum.server.jobs import Jobs
+from hypersum.server.turns import Turns
+from tests.analysis import oracle
+from tests.analysis.stores import Memory, ipv4_cells, write_captures
+from tests.analysis.test_commands import read
+from tests.client.commands import wait_for
+from tests.kept.test_jobs import QUERY, node_with
+
+DAY, SCANNER = "2027-01-04", "0.0.0.77"
+
+
+class Fleet(Memory):
+    """Many nodes in one process, which send each other encoded jobs. A day has a band for each team."""
+
+    def __init__(self, nodes, tile_cells):
+        super().__init__(tile_cells)
+        self.teams = [dict.fromkeys(team, 1) for team in teams_of([f"n{n}" for n in range(nodes)], 4)]
+        self.links, self.reader, self.dead = set(), Counter(), set()
+
+    def _period(self, inputs):
+        whole = super()._period(inputs)
+        tiles, bands = pages.read_tiles(self.part, whole), []
+        bounds = pairwise(len(tiles) * n // len(self.teams) for n in range(len(self.teams) + 1))
+        for team, (first, end) in zip(map(list, self.teams), bounds, strict=True):
+            if own := tuple(
+                replace(tile, ref=replace(tile.ref, holders=(team[n % len(team)], team[(n + 1) % len(team)])))
+                for n, tile in enumerate(tiles[first:end])
+            ):
+                summary = summarize_sum([self.blobs[int(t.ref.blob)] for t in own], own[0].lo, own[-1].hi)
+                page = Page(summary, own)
+                bands.append(pages.band_page(page, self._part(records.encode(page))))
+        return replace(whole, page=None, bands=tuple(bands), summary=whole.page)
+
+    def parts(self, parts):
+        return list(map(self.part, parts))
+
+    def live_teams(self, fresh=True):
+        return self.teams
+
+    def run_job(self, _, job, on_reply, check):
+        reply = self.run_on("n0", job)
+        self.reader.update(calls=1, bytes=len(reply))
+        self.reader["largest"] = max(self.reader["largest"], len(reply))
+        return on_reply(records.encode((200, reply)))
+
+    def run_on(self, node, job):
+        def start(other, job, _):
+            self.links.add((node, other))
+            future = Future()
+            if other in self.dead:
+                future.set_exception(Unavailable("it is down"))
+            else:
+                future.set_result(job.decoded(self.run_on(other, job.encoded())))
+            return future
+
+        site = Here(self, self.teams)
+        site.me, site.node_of, site.start = node, str, start
+        return run_job(job, site)
+
+
+def traffic(cells):
+    rng = np.random.default_rng(cells)
+    hours = {
+        hour: [ipv4_cells(rng.integers(0, cells // 8, cells), rng.integers(0, cells // 2, cells), 9 + hour)]
+        for hour in range(3)
+    }
+    hours[1].append(ipv4_cells(77, 2**24 + np.arange(cells), 1))
+    return hours
+
+
+def opened(store, **options):
+    return View.open(store, Selection.parse(DAY, **options))
+
+
+def listed(view):
+    return [b"".join(getattr(cells, own).tobytes() for cells in view.cells()) for own in ("keys", "counts")]
+
+
+SMALL_ANSWERS = {
+    "stats": lambda store: stats(opened(store, exclude=["0.0.0.5"])),
+    "top": lambda store: top(opened(store, hour="0-1"), "fan-in", 150),
+    "links": lambda store: top(opened(store, hour="0-1", rollup="28"), "links", 150),
+    "degrees": lambda store: distributions(opened(store)),
+    "diff": lambda store: largest_changes(opened(store, hour="0"), opened(store, hour="2"), 50),
+    "host": lambda store: host(opened(store), SCANNER),
+    "seen": lambda store: [
+        *seen(opened(store), ends_of(entries([SCANNER, "0.0.0.9"])), ("src", "dst"), unseen=True)
+    ],
+    "hunt": lambda store: hunt(opened(store)),
+}
+LARGE_ANSWERS = {
+    "export": lambda store: listed(opened(store)),
+    "a list": lambda store: listed(opened(store, either=[SCANNER, "0.0.0.9"])),
+    "wide rows": lambda store: listed(opened(store, rollup_src="22", min_packets=2)),
+    "a prefix": lambda store: host(opened(store), "0.0.0.0/22"),
+}
+
+
+@pytest.fixture(scope="module")
+def stores():
+    """A day in a folder and on 4 nodes, and one that is ten times as large on 100."""
+    small = traffic(4000)
+    return (
+        Memory().publish(DAY, small),
+        Fleet(4, 1000).publish(DAY, small),
+        Fleet(100, 1000).publish(DAY, traffic(40_000)),
+    )
+
+
+@pytest.mark.parametrize("name", SMALL_ANSWERS)
+def test_the_reader_does_no_more_for_a_larger_day_on_more_nodes(stores, name, monkeypatch):
+    _, few, many = stores
+    for fleet in few, many:
+        fleet.reader.clear()
+        assert SMALL_ANSWERS[name](fleet)
+    assert many.reader["calls"] <= few.reader["calls"] + 2 * (name == "hunt") <= 12
+    assert many.reader["bytes"] < 1.5 * few.reader["bytes"] + 2000
+    assert max(Counter(node for node, _ in many.links).values()) < 40
+
+
+@pytest.mark.parametrize("room", [sweep.REPLY_BYTES, 3000, 1])
+def test_answers_are_the_same_whatever_a_reply_has_room_for(stores, room, monkeypatch):
+    questions, fleet = SMALL_ANSWERS | LARGE_ANSWERS, Fleet(30, 700).publish(DAY, traffic(4000))
+    expected = {name: ask(stores[0]) for name, ask in questions.items()}
+    fleet.dead = {"n5", "n12"}  # A lead and a holder.
+    monkeypatch.setattr(sweep, "REPLY_BYTES", room)
+    monkeypatch.setattr(sweep, "WAVE_BYTES", 4 * room)
+    monkeypatch.setattr(asking, "LEAST_GATHER_CELLS", room)
+    assert {name: ask(fleet) for name, ask in questions.items()} == expected
+
+
+def test_a_reply_stays_within_its_room_and_a_reader_that_stops_costs_no_more(stores, monkeypatch):
+    monkeypatch.setattr(sweep, "REPLY_BYTES", 20_000)
+    (fleet := stores[2]).reader.clear()
+    next(opened(fleet).cells())
+    assert fleet.reader["calls"] == 1
+    assert sum(map(len, opened(fleet).cells())) == opened(fleet).totals().cells
+    assert fleet.reader["largest"] < 25_000 < fleet.reader["bytes"] / 5
+
+
+def test_only_a_late_node_s_errand_is_attempted_again(monkeypatch):
+    monkeypatch.setattr(teams, "LATE_S", 0)
+    asked = {}
+
+    def start(node, job, _):
+        asked[node, job] = future = Future()
+        if node != "slow":
+            future.set_result(job)
+        return future
+
+    errands = [teams.Errand(1, ["a", "b"], 0), teams.Errand(2, ["slow", "b", "c"], 0)]
+    assert teams.run_errands(SimpleNamespace(me="a", start=start), errands) == [1, 2]
+    assert list(asked) == [("a", 1), ("slow", 2), ("b", 2)] and asked["slow", 2].cancelled()
+
+
+def test_turns_go_round_the_tokens_and_then_round_a_token_s_queries():
+    turns, order = Turns(1), []
+    queries = ["aaaa1"] * 3 + ["aaaa2", "aaaa3", "bbbb1", "bbbb1"]
+
+    def take(query):
+        with turns.taken(query, lambda: None):
+            order.append(query)
+
+    with ThreadPoolExecutor(len(queries)) as pool, turns.taken("aaaa1", lambda: None):
+        for count, query in enumerate(queries, 1):
+            pool.submit(take, query)
+            wait_for(lambda count=count: len(turns._waiting) == count, "it queues")
+    assert order == ["bbbb1", "aaaa2", "bbbb1", "aaaa3", "aaaa1", "aaaa1", "aaaa1"]
+
+
+def test_ctrl_c_calls_off_the_requests_of_other_threads():
+    began, ended = threading.Event(), []
+
+    def request(_):
+        check = cancel_check()
+        began.set()
+        with pytest.raises(HypersumError, match="abandoned"):
+            wait_for(check, "it is called off")
+        ended.append(True)
+
+    def work(number):
+        if number:
+            return each(request, [1, 2])
+        began.wait()
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        each(work, [0, 1])
+    assert ended
+
+
+def test_a_job_whose_reader_has_gone_ends_those_that_it_has_sent():
+    began, ended = threading.Event(), threading.Event()
+
+    def run(job, site):
+        if job == b"lead":
+            return site.ask("a", teams._Encoded(b"scan"))
+        began.set()
+        try:
+            while True:
+                site.pause()
+        finally:
+            ended.set()
+
+    async def scenario():
+        (node := node_with(run)).storage.follower.layout = SimpleNamespace(members={})
+        lead = asyncio.ensure_future(Jobs(node).run(QUERY, b"lead"))
+        assert await asyncio.to_thread(began.wait, 30)
+        lead.cancel()
+        assert await asyncio.to_thread(ended.wait, 30)
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.slow
+def test_real_readers_call_one_node_as_often_on_a_larger_cluster_and_pass_a_paused_one(
+    start_cluster, tmp_path, monkeypatch
+):
+    day, stream, calls = oracle.DAYS[0], Transport.stream, []
+    lines = [f"stats {day} --hour 0-10", f"seen {day} --either {oracle.SCANNER}", f"drill {day} --by proto"]
+    files = [*write_captures(tmp_path, oracle.traffic()).glob(f"tap/{day}*")]
+    monkeypatch.setattr(Transport, "stream", lambda *asked: calls.append(asked[1:3]) or stream(*asked))
+    found = []
+    for size, tile_cells in (3, 400), (9, 20):
+        cluster = start_cluster(size, tile_cells=tile_cells)
+        with open_source(cluster.client_file) as admin:
+            for path in files:
+                admin.upload("tap", path.name, path)
+            admin.publish(day)
+        for line in lines:
+            calls.clear()
+            answer = read(cluster.client_file, line)
+            assert len({address for address, path in calls if "/jobs/" in path}) == 1
+            found.append((answer, len(calls)))
+    assert found[:3] == found[3:]
+    os.kill(cluster.nodes[-1].pid, signal.SIGSTOP)
+    try:
+        assert read(cluster.client_file, lines[0]) == found[0][0]
+    finally:
+        os.kill(cluster.nodes[-1].pid, signal.SIGCONT)
