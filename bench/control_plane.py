@@ -1,6 +1,6 @@
 """What coordinating costs: the real coordinator, leads and relays, among thousands of simulated nodes.
 
-    python -m bench.control_plane --nodes 2000 --files 11520
+    python -m bench.control_plane --nodes 2000 --files 11520 --taps 400 --days 1825
 
 Time is virtual, and messages are really encoded but cross no socket, so CPU leaves out TLS and HTTP.
 Workers are stand-ins that answer with sizes only. "Stall" is the most CPU that one turn of the
@@ -27,7 +27,6 @@ from tests.simulation.loop import DAY, Loop, process_of, simulate
 from tests.simulation.network import CATALOG, Network
 
 EARLIER_BYTES = 30 * 10**12  # Six days. On empty disks, one day would be uneven enough to move.
-TAPS = 40
 COLUMNS = (
     *("Step", "Virtual s", "Messages", "Peers", "MB", "Loop s", "Thread s", "Stall s"),
     *("Commits", "Catalog MB", "Busiest lead or relay: s", "its peers", "its MB", "All nodes' MB"),
@@ -78,8 +77,10 @@ class Meter(Loop, Network):
                 self.peers[one].add(other)
 
 
-async def measure(meter: Meter, nodes: int, files: int) -> None:
-    fleet = Fleet(meter, nodes)
+async def measure(
+    meter: Meter, nodes: int, files: int, taps: int = 40, days: int = 0, blobs: int = 0
+) -> None:
+    fleet = Fleet(meter, nodes, taps)
 
     @contextmanager
     def step(name: str):
@@ -126,14 +127,16 @@ async def measure(meter: Meter, nodes: int, files: int) -> None:
             assert not status.waiting_for, status.waiting_for
 
     async def close() -> None:
-        await spread(TAPS, 0.01, lambda _: fleet.upload(FILE_PACKETS, 23))
+        await spread(taps, 0.01, lambda _: fleet.upload(FILE_PACKETS, 23))
         await publish()
 
     async def settle() -> None:
         """Wait until every audit that is owed has been made, and every copy is in its place."""
         await asyncio.sleep(5)
         redundancy = fleet.coordinator.janitor.redundancy
-        while not redundancy.is_audited(fleet.coordinator.index.day(DAY)) or redundancy.troubles:
+        while (
+            not all(map(redundancy.is_audited, fleet.coordinator.index.days.values())) or redundancy.troubles
+        ):
             await asyncio.sleep(0.5)
 
     print("|", " | ".join(COLUMNS), "|\n|" + " --- |" * len(COLUMNS))
@@ -142,8 +145,13 @@ async def measure(meter: Meter, nodes: int, files: int) -> None:
         await spread(nodes, 5, lambda n: fleet.ask(fleet.workers[n], Join(fleet.workers[n], True)))
         await ask(FoundCatalog())
         await asyncio.sleep(15)
-    with step("Heartbeats"):
-        await asyncio.sleep(5)
+    if days:
+        await ask(api.SetTap(fleet.taps[0], True, tuple(fleet.taps[1:])))
+        await fleet.add_old_days(days, blobs)
+        with step("The old days' first audits"):
+            await settle()
+    with step("Idle"):
+        await asyncio.sleep(30)
     with step("One more node joins"):
         await ask(Join(fleet.add_worker(), True))
         await asyncio.sleep(1)
@@ -161,15 +169,25 @@ async def measure(meter: Meter, nodes: int, files: int) -> None:
     with step("A close"):
         await close()
     with step("Taps send every 5 s"):
-        await spread(6 * TAPS, 30, lambda _: fleet.upload(FILE_PACKETS // 60, 23))
+        await spread(6 * taps, 30, lambda _: fleet.upload(FILE_PACKETS // 60, 23))
     with step("Status"):
         await ask(api.GetStatus())
+    with step("Health"):
+        await ask(api.GetStatus(all_days=False))
     with step("A failover, to its first close"):
         fleet.kill([fleet.leader.me])
         await fleet.elect()
         await close()
     with step("Its audits"):
         await settle()
+    with step("A failover, to the first repair of a node that is drained"):
+        fleet.kill([fleet.leader.me, lost := fleet.workers[7]])
+        await fleet.elect()
+        before = fleet.repairs
+        await ask(api.Drain(lost.id))
+        while fleet.repairs == before:
+            await asyncio.sleep(0.05)
+    await settle()
     with step("A rebuild"):
         await publish(api.Rebuild)
     await settle()
@@ -193,10 +211,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--nodes", type=int, default=2000)
     parser.add_argument("--files", type=int, default=11520, help="of 5.2 million packets")
+    parser.add_argument("--taps", type=int, default=40)
+    parser.add_argument("--days", type=int, default=0, help="that were published earlier")
+    parser.add_argument("--blobs", type=int, default=500, help="of each of those")
     args, meter = parser.parse_args(), Meter()
     logging.disable(logging.WARNING)
     gc.disable()  # Any process would otherwise pay for scanning the objects of all.
-    simulate(measure(meter, args.nodes, args.files), 0, meter)
+    simulate(measure(meter, args.nodes, args.files, args.taps, args.days, args.blobs), 0, meter)
 
 
 if __name__ == "__main__":

@@ -22,24 +22,26 @@ from hypersum.format1.migration import Migration
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summary import TOP, Row, Rows, SectionSummary, Summary
 from hypersum.node import reach
-from hypersum.node.follower import ECHO_S, Follower
+from hypersum.node.follower import Follower
 from hypersum.node.funnel import Funnel
 from hypersum.node.reach import Way
 from hypersum.node.recounting import NodePieces
 from hypersum.node.storage import Storage
+from hypersum.node.team_heartbeats import ECHO_S
 from hypersum.node.transport import peer_route
-from hypersum.periods import WHOLE_DAY, start_s
+from hypersum.periods import WHOLE_DAY, day_of, start_s
 from hypersum.plan import records, snapshot
 from hypersum.plan.admission import Offer
 from hypersum.plan.bands import Band, Worker, pack_leaves
-from hypersum.plan.manifest import Page, TileEntry
+from hypersum.plan.day import Day, Snapshot
+from hypersum.plan.manifest import Manifest, Page, Part, Period, TileEntry
 from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.plan.task import Result
 from hypersum.protocol import api, messages, repairs
 from hypersum.protocol.config import ClusterConfig, Control
 from hypersum.protocol.placement import COPIES
 from hypersum.protocol.uploads import OpenUpload
-from hypersum.store.blob_names import folder_of, section_of
+from hypersum.store.blob_names import folder_of, new_owner, section_of
 from hypersum.store.blobs import Blobs
 from hypersum.store.payload import TRAILER_BYTES
 from hypersum.work.band import drive, store
@@ -103,6 +105,9 @@ class _ControlNode(Storage):
             self.fleet.network.note(self.me.address, layout.member(slot).address, "put", len(data))
         return self.fleet.keep(blob, len(data), slots)
 
+    async def copy_among(self, layout, blob, data):
+        return True  # Such extra copies of the journal are made once, while the nodes join.
+
     async def part(self, part):
         await asyncio.sleep(0.001)
         self.fleet.network.note(self.sources(part.ref)[0].address, self.me.address, "read", part.ref.size)
@@ -122,13 +127,15 @@ class _LeadSite:
 
 
 class Fleet:
-    def __init__(self, network, nodes: int) -> None:
+    def __init__(self, network, nodes: int, taps: int = 40) -> None:
+        self.taps = [f"tap{number:02}" for number in range(taps)]
         self.network, self.records = network, Records(Process("catalog"))
         self.config = ClusterConfig("bench", "", "", (Control("0", "host0:7000"),), "sqlite")
         self.workers, self.members, self.blobs, self.dead = [], {}, {}, set()
         self._disks, self._used, self._verified = defaultdict(dict), Counter(), defaultdict(set)
         self._known, self._news_sizes, self._sent = {}, {}, 0
         self._relays, self._funnels, self._pieces = {}, {}, {}
+        self.repairs = 0  # Copies that nodes have been told to make or read.
         self._free = Process("stand-ins")  # What this one does is charged to nobody.
         # It is told each heartbeat, to show what keeping up with the cluster view costs a real worker.
         self.onlooker = Process("onlooker")
@@ -169,6 +176,26 @@ class Fleet:
         """Count so many bytes of earlier days, evenly spread. They are in no record."""
         self._used.update(dict.fromkeys(self.members, size // len(self.members)))
 
+    async def add_old_days(self, days: int, blobs: int) -> None:
+        """Give the catalog days that all taps have signed off, and whose captures have expired."""
+        index, layout = self.coordinator.index, self.leader.follower.layout
+        places = [tuple(layout.choose(list(layout.slots(group)), COPIES)) for group in layout.groups]
+
+        def store(blob: str, data: bytes) -> Part:
+            self.blobs[blob] = data
+            return Part(self.keep(blob, len(data), random.choice(places)), records.digest(data))
+
+        for name in (day_of(start_s(DAY) // 3600 - 24 * age) for age in range(days, 0, -1)):
+            prefix, signed = f"{name}/{new_owner(1)}", tuple(sorted(self.taps))
+            refs = (self.keep(f"{prefix}.tile-{n}", 1000, random.choice(places)) for n in range(blobs))
+            page = Page(Summary({}), tuple(TileEntry(FIRST, LAST, ref, 1) for ref in refs))
+            periods = {WHOLE_DAY: Period(1, 1, 0, store(f"{prefix}.pages", records.pack(page)))}
+            manifest = Manifest(name, 1, 1, 0, periods, (), {}, (), {})
+            root = Snapshot(store(f"{prefix}.manifest", records.encode(manifest)), 1, 1, 1, 0)
+            day = Day(name, 1, 1, snapshots=(root,), last_version=1, secured=((1, 0),), expired=1)
+            index.put(replace(day, signed_off=signed))
+        await index.commits.flush()
+
     def kill(self, members) -> None:
         for member in members:
             self.dead.add(member.id)
@@ -196,12 +223,13 @@ class Fleet:
         return Ref(blob, tuple(holders), 0, size)
 
     def _store(self, node: str, blob: str, size: int) -> None:
+        size = max(1, size)  # An audit takes an empty file for one that can't be read.
         self._used[node] += size - self._disks[node].get(blob, 0)
         self._disks[node][blob] = size
 
     async def upload(self, packets: int, hour: int, hold_s: float = 0) -> None:
         """Have the coordinator place a file's stripes, and record it `hold_s` later."""
-        node, tap, self._sent = self._anyone(), f"tap{self._sent % 40:02}", self._sent + 1
+        node, tap, self._sent = self._anyone(), self.taps[self._sent % len(self.taps)], self._sent + 1
         lease = await self._funnel(messages.Place("", OpenUpload(tap, runs_of(packets))))
         await asyncio.sleep(hold_s)
         segment = segment_of(lease, tap, packets, start_s(DAY) // 3600 + hour)
@@ -218,7 +246,7 @@ class Fleet:
     def _anyone(self) -> api.Member:
         return next(w for w in iter(partial(random.choice, self.workers), None) if w.id not in self.dead)
 
-    async def _beat(self, me: api.Member, call: messages.HeartbeatTeam) -> dict[str, messages.Echo]:
+    async def _beat(self, me: api.Member, call: messages.HeartbeatTeam) -> messages.TeamEchoes:
         """Only the relay really fetches a new view. What its team would fetch is counted."""
         beat, self._relays[me.id] = call.heartbeat, me
         for node in self._relays.keys() & call.team.keys() - {me.id}:
@@ -231,7 +259,7 @@ class Fleet:
         if self.workers[0].id in call.team:
             self.onlooker.spawn(self._look_on(beat))
         await asyncio.sleep(ECHO_S / 100)
-        return await self._free.spawn(self._echoes(me, call))
+        return call.reply_with(await self._free.spawn(self._echoes(me, call)), {})
 
     async def _echo(self, me: api.Member, beat: messages.Heartbeat) -> messages.Echo:
         """The first nodes have their heartbeats from the coordinator itself."""
@@ -295,6 +323,7 @@ class Fleet:
             case repairs.Remove():
                 self._used[node] -= sum(disk.pop(blob, 0) for blob in call.blobs)
             case repairs.Repair():
+                self.repairs += len(call.wants)
                 for want in call.wants:
                     self._store(node, want.blob, want.size)
                     self._verified[node].add(want.blob)

@@ -91,3 +91,11 @@ def test_a_new_coordinator_takes_an_upload_to_be_under_way_until_its_sender_coul
     assert successor.is_under_way("tap", "2027-01-04", [])
     clock.now_s += 10
     assert not successor.is_under_way("tap", "2027-01-04", [])
+
+
+def test_a_close_of_many_taps_is_no_backlog(clock):
+    held = Leases(Catalog(), {})
+    for files, is_backlog in (1, False), (4, True):
+        for request in (OpenUpload(f"tap{n % 400}", (4,)) for n in range(400 * files)):
+            held.renew(held.begin(request), request)
+        assert held.backlog == is_backlog

@@ -64,7 +64,7 @@ def unread_s(status: api.ClusterStatus) -> float | None:
 def _checked_status(cluster: Cluster) -> api.ClusterStatus:
     """Give audits that are owed a moment, since they may find a loss."""
     give_up_s = time.monotonic() + AUDIT_WAIT_S
-    while (status := cluster.call(api.GetStatus())).upkeep.unchecked and not status.halted:
+    while (status := cluster.call(api.GetStatus(all_days=False))).upkeep.unchecked and not status.halted:
         if time.monotonic() > give_up_s:
             break
         time.sleep(POLL_S / 2)
@@ -75,7 +75,9 @@ def wait_for_nodes(cluster: Cluster, nodes: Sequence[str], timeout_s: float) -> 
     """Return once `nodes`, or else all that aren't draining, have said since this call that they serve."""
     give_up_s, first = time.monotonic() + timeout_s, None
     while True:
-        status = cluster.call(api.GetStatus(), patience_s=max(give_up_s - time.monotonic(), api.CALL_S))
+        status = cluster.call(
+            api.GetStatus(all_days=False), patience_s=max(give_up_s - time.monotonic(), api.CALL_S)
+        )
         # A node that was stopped a moment ago isn't yet known to be down, and its last report stands.
         first = status.reports if first is None else first
         members, reports = status.roster.members, _live_reports(status)

@@ -339,8 +339,11 @@ class Coordinator:
         self._admin.heard(call.tap)
         self._days.sign_off(call)
 
-    async def _status(self, _: api.GetStatus) -> api.ClusterStatus:
+    async def _status(self, call: api.GetStatus) -> api.ClusterStatus:
         state, roster, days = self.state, self.state.present(), self._days.present()
+        if not call.all_days:
+            troubled = self.janitor.redundancy.troubled_days()
+            days = [day for day in days if day.day in troubled or self._days.needs_attention(day)]
         return api.ClusterStatus(
             coordinator=self.term.follower.me.id,
             term=self.term.commits.head.term,

@@ -231,7 +231,8 @@ class Migration:
         done = dataclasses.replace(done, day=replace(day, doubtful=day.doubtful or bool(left_out)))
         for key, value in done.entries().items():
             self._term.commits.stage({key: value}, prefixes * (key == layout.day_key(name)))
-        self._index.days[name], self.waits_for = done.day, ""
+        self._index.remember(done.day)
+        self.waits_for = ""
         await self._journal.secure()
         log.log(logging.WARNING if done.notice else logging.INFO, done.notice or f"{name} is migrated")
         await disks.drop_tiles(name)

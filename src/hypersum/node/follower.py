@@ -19,10 +19,11 @@ from hypersum.errors import Busy, Denied, HypersumError, Stale, Unavailable
 from hypersum.node.joining import ASKS_A_SECOND, ask_in_turn, pause_s
 from hypersum.node.label import copy_refusal, incarnation_of, read_label, write_label
 from hypersum.node.reach import Links, Voice, Way
+from hypersum.node.team_heartbeats import TeamHeartbeats
 from hypersum.node.transport import Peers, first_answer
 from hypersum.protocol import api
 from hypersum.protocol.config import DIGEST, ClusterConfig, host_of
-from hypersum.protocol.messages import Echo, GetView, Heartbeat, HeartbeatTeam, Join, Refusal
+from hypersum.protocol.messages import Echo, GetView, Heartbeat, HeartbeatTeam, Join, Refusal, TeamEchoes
 from hypersum.protocol.placement import Layout
 from hypersum.protocol.view import Tokens, View
 from hypersum.protocol.witness import Witness, witness_of
@@ -31,7 +32,6 @@ from hypersum.work.site import all_of
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-ECHO_S = 1.0  # How long a relay waits for each node.
 REJOIN_S = 3.0
 PROMPT_NODES = 8
 WARN_S = 10.0
@@ -92,7 +92,7 @@ class Follower:
         self._mislisted = False
         self._noted: View | None = None  # The last one of a trusted catalog, which the label is taken from.
         self._checked_term = ""  # The last that its journal blobs were compared with.
-        self._late: dict[str, asyncio.Task[Echo | None]] = {}  # Heartbeats that it has passed on.
+        self._team = TeamHeartbeats(peers)
         self._crowds: dict[str, int] = {}  # How many nodes each control node last said were asking.
         self._denied: set[str] = set()  # The control nodes that refuse its secret.
         self._stagger = random.uniform(1, 2)  # All nodes lose the heartbeats at the same moment.
@@ -257,38 +257,11 @@ class Follower:
         if self._joined_s is None and listed and replace(listed, changed=0) == self.me:
             self._joined_s = monotonic()
 
-    async def on_heartbeat_team(self, call: HeartbeatTeam) -> dict[str, Echo | float]:
-        heartbeat, follows_s = call.heartbeat, dict(zip(call.team, call.follows_s, strict=True))
-        own = await self.on_heartbeat(replace(heartbeat, follows_s=follows_s.get(self.me.id, 0)))
-        echoes: dict[str, Echo | float] = {self.me.id: own}
-
-        async def echo_of(node: str) -> Echo | None:
-            with suppress(HypersumError):
-                passed = replace(heartbeat, via=self.me.address, follows_s=follows_s[node])
-                return await self.peers.call(call.team[node], passed)
-            return None
-
-        # In a backlog a late call is left running. To cut it would cost the busy node a handshake.
-        late, self._late = self._late, {}
-        for node, task in late.items():
-            if not task.done():
-                self._late[node] = task
-            elif (echo := task.result()) and node in call.team:
-                echoes.setdefault(node, echo.sent_s)
-        others = call.team.keys() - {self.me.id} - (self._late.keys() if heartbeat.pause_s else set())
-        tasks = {node: asyncio.create_task(echo_of(node)) for node in call.team if node in others}
-        try:
-            if tasks:
-                await asyncio.wait(tasks.values(), timeout=ECHO_S)
-        finally:
-            for node, task in tasks.items():
-                if task.done():
-                    echoes |= {node: echo} if (echo := task.result()) else {}
-                elif heartbeat.pause_s:
-                    self._late[node] = task
-                else:
-                    task.cancel()
-        return echoes
+    async def on_heartbeat_team(self, call: HeartbeatTeam) -> TeamEchoes:
+        follows_s = dict(zip(call.team, call.follows_s, strict=True))
+        own = await self.on_heartbeat(replace(call.heartbeat, follows_s=follows_s.get(self.me.id, 0)))
+        echoes, late = await self._team.pass_on(call, self.me)
+        return call.reply_with({self.me.id: own} | echoes, late)
 
     def offer_view(self, view: View) -> None:
         """Take the view of the coordinator on this node, for others to fetch."""

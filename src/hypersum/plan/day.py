@@ -226,7 +226,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
         """Whether the day should be published though nobody asked."""
         if not self.receipts or self.requested or self.publication:
             return False
-        if listed_taps and set(listed_taps) <= set(self.signed_off):
+        if 0 < len(listed_taps) <= len(self.signed_off) and set(listed_taps) <= set(self.signed_off):
             return True
         # A day that is sent late gets its time too.
         return now_s >= max(start_s(self.day) + DAY_S, self.first_received_s) + publish_after_s

@@ -53,6 +53,13 @@ class Ledger:
         if receipt is not VOID:
             self._note(len(self.receipts) - 1)
 
+    def append_voids(self, count: int) -> None:
+        self.receipts += [VOID] * count
+
+    def real_from(self, start: int) -> list[int]:
+        """Return the indexes from `start` on that aren't void. In a day of appends, nearly all are."""
+        return sorted(index for family in self._families.values() for index in family if index >= start)
+
     def _note(self, index: int) -> None:
         segment = (receipt := self.receipts[index]).segment
         if segment.parent:

@@ -65,10 +65,18 @@ def encode_receipts(receipts: Iterable[Receipt]) -> bytes:
     return encode([item for void, some in groups for item in ([len(list(some))] if void else some)])
 
 
-def each_listed(data: bytes) -> Iterator[Receipt]:
-    for raw in decode(data, list[msgspec.Raw]):
-        item = _decode_item(raw)
+def each_item(data: bytes) -> Iterator[Receipt | int]:
+    """Decode a list one by one, and leave each run of void receipts as its length."""
+    return map(_decode_item, decode(data, list[msgspec.Raw]))
+
+
+def with_voids(items: Iterable[Receipt | int]) -> Iterator[Receipt]:
+    for item in items:
         yield from [VOID] * item if isinstance(item, int) else [item]
+
+
+def each_listed(data: bytes) -> Iterator[Receipt]:
+    return with_voids(each_item(data))
 
 
 def listed_between(data: bytes, start: int, end: int) -> list[Receipt]:

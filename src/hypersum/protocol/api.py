@@ -368,6 +368,7 @@ class GetStatus(Call[ClusterStatus], frozen=True, omit_defaults=True):
 
     role = "read"
     in_halt: Halts = "any"  # type: ignore[misc]
+    all_days: bool = True  # Otherwise those are left out that are wholly published, and have no trouble.
 
 
 class ListDays(Call[list[DayInfo]], frozen=True):

@@ -2,7 +2,9 @@
 
 from dataclasses import dataclass
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
 
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.capture.sample import Query
@@ -40,6 +42,11 @@ class Echo(Struct, frozen=True):
     def written(self) -> Witness:
         return Witness(self.journalled_in, self.journalled)
 
+    def digest(self) -> int:
+        """Hash all but the clocks and meters, which never stand still and may be a few seconds old."""
+        report = replace(self.report, clock_s=0, cpu_s=0, memory_bytes=0, probe_s=0, busy=0, unread_s=None)
+        return xxh3_64_intdigest(msgpack.encode(replace(self, report=report, sent_s=0)))
+
 
 class Heartbeat(Call[Echo], frozen=True):
     coordinator: str  # Its address.
@@ -60,15 +67,34 @@ class Heartbeat(Call[Echo], frozen=True):
     follows_s: float = 0  # It was made after this time on its receiver's clock, however late it arrives.
 
 
-class HeartbeatTeam(Call[dict[str, Echo | float]], frozen=True):
-    """Take a heartbeat, pass it on, and return the echoes that come in time.
+class TeamEchoes(Struct, frozen=True):
+    """What a team has answered, by node. An echo that isn't passed on leaves only its `sent_s`."""
 
-    A node that has only answered an earlier heartbeat, too late, has just that echo's `sent_s`.
-    """
+    changed: dict[str, tuple[Echo, int]] = {}  # Each with its digest.
+    same: dict[str, float] = {}  # Their digests are those that the coordinator has.
+    late: dict[str, float] = {}  # They have answered only an earlier heartbeat, after its time was up.
+
+    def nodes(self) -> set[str]:
+        return {*self.changed, *self.same, *self.late}
+
+
+class HeartbeatTeam(Call[TeamEchoes], frozen=True):
+    """Take a heartbeat, pass it on, and return the echoes."""
 
     heartbeat: Heartbeat
     team: dict[str, str]  # Endpoints by id.
     follows_s: tuple[float, ...] = ()  # Each one's, in that order.
+    digests: tuple[int, ...] = ()  # Likewise, of the echoes that the coordinator has. 0 asks for a new one.
+
+    def reply_with(self, echoes: dict[str, Echo], late: dict[str, float]) -> TeamEchoes:
+        known = dict(zip(self.team, self.digests, strict=False))
+        reply = TeamEchoes(late={node: sent_s for node, sent_s in late.items() if node not in echoes})
+        for node, echo in echoes.items():
+            if (digest := echo.digest()) == known.get(node):
+                reply.same[node] = echo.sent_s
+            else:
+                reply.changed[node] = echo, digest
+        return reply
 
 
 class Ping(Call[bytes], frozen=True):

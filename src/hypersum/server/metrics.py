@@ -33,7 +33,7 @@ async def render(node: Node) -> bytes:
     status = None
     if node.election:
         with suppress(Unavailable):  # It isn't the coordinator.
-            status = await node.election.answer(api.GetStatus())
+            status = await node.election.answer(api.GetStatus(all_days=False))
     report = node.report()
     gauge("disk_used_bytes", "Size of this node's blobs.", report.used_bytes)
     gauge("disk_free_bytes", "Room left on this node.", report.free_bytes)

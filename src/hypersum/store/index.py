@@ -10,9 +10,11 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from itertools import accumulate
+from math import isinf
 
 from msgspec.structs import replace
 
+from hypersum.capture.census import TRUSTING_RULE
 from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge, require_parent
@@ -55,7 +57,13 @@ async def read_lists(day: Day, read_part: PartReader, needless: int = 0) -> list
 
 class DayIndex:
     def __init__(self, commits: Commits, days: dict[str, Day], read_part: PartReader) -> None:
-        self.commits, self.days, self._read_part = commits, days, read_part
+        self.commits, self._read_part = commits, read_part
+        self.days: dict[str, Day] = {}
+        # Years of days are kept, so whatever is done often looks only at one of these two parts of them.
+        self.open_days: dict[str, Day] = {}  # Those that may be owed a round.
+        self.unsettled_days: dict[str, Day] = {}  # Those too that have captures or snapshots to let go of.
+        for day in days.values():
+            self.remember(day)
         self.archives_many = True  # Otherwise receipts leave the catalog only if a round has changed one.
         self.shelves_versions = True  # Otherwise a day's record lists them all.
         self._shelved: dict[str, tuple[Snapshot, ...]] = {}  # As the catalog has them.
@@ -76,6 +84,18 @@ class DayIndex:
 
     def day(self, day: str) -> Day:
         return self.days.get(day) or Day(day)
+
+    def remember(self, day: Day) -> None:
+        """Replace a day's record in memory only."""
+        self.days[day.day] = day
+        is_open = day.published < day.receipts or day.awaited or day.has_old_rule(TRUSTING_RULE)
+        has_surplus = day.expired < day.receipts or len(day.snapshots) > 1
+        is_unsettled = is_open or has_surplus or any(s.weak or isinf(s.committed_s) for s in day.snapshots)
+        for some, belongs in (self.open_days, is_open), (self.unsettled_days, is_unsettled):
+            if belongs:
+                some[day.day] = day
+            else:
+                some.pop(day.day, None)
 
     def _split(self, day: Day) -> tuple[Day, tuple[Snapshot, ...]]:
         return layout.split(day) if self.shelves_versions else (day, ())
@@ -101,7 +121,7 @@ class DayIndex:
         if day.expired > before.expired:
             day = replace(day, expired_at=self.commits.head.commit + 1)
         if (day := replace(day, archived=max(day.archived, day.expired))) != before:
-            self.days[name] = day
+            self.remember(day)
             deletes = layout.prefixes_up_to(name, day.archived) if day.archived > before.archived else []
             # Also those of a round that was cut short before its record.
             deletes += [layout.shares_prefix(name)] * bool((deletes or before.shares) and not day.shares)
@@ -110,6 +130,9 @@ class DayIndex:
 
     def is_loaded(self, day: str) -> bool:
         return day in self._ledgers
+
+    def loaded_days(self) -> list[str]:
+        return list(self._ledgers)
 
     def loaded(self, day: str) -> Ledger | None:
         return self._ledgers.get(day)
@@ -137,8 +160,11 @@ class DayIndex:
             lists = await read_lists(day, self._read_part)
             if stamp() != before:
                 return
-            async for receipt in paced(layout.each_receipt(day, lists, entries)):
-                ledger.append(receipt)
+            async for item in paced(layout.receipts_and_voids(day, lists, entries)):
+                if isinstance(item, int):
+                    ledger.append_voids(item)
+                else:
+                    ledger.append(item)
         if stamp() == before:
             self._ledgers[name] = ledger
 
@@ -146,9 +172,9 @@ class DayIndex:
         """Return the receipts whose captures must stay on the nodes."""
         if self.day(name).expired == self.day(name).receipts:
             return []
-        receipts = (await self.ledger(name)).receipts[self.day(name).expired :]
+        ledger = await self.ledger(name)
         superseded = (receipt for _, run in self._superseded.get(name, ()) for receipt in run)
-        return [*(receipt for receipt in receipts if receipt is not VOID), *superseded]
+        return [*(ledger.receipts[at] for at in ledger.real_from(self.day(name).expired)), *superseded]
 
     @property
     def has_superseded(self) -> bool:
@@ -196,9 +222,7 @@ class DayIndex:
             raise Refused(f"it is too large to record in {len(names)} days: split it, as with `editcap -i`")
         for name, receipt in decision.receipts.items():
             self._ledgers[name].append(receipt)
-            day = self.days[name] = self.day(name).received(
-                receipt.packets, now_s or offer.segment.received_s
-            )
+            self.remember(day := self.day(name).received(receipt.packets, now_s or offer.segment.received_s))
             puts[layout.receipt_key(name, day.receipts)] = receipt
             self.edits[name] += 1
         for name, (index, copy) in decision.relocations.items():
@@ -258,13 +282,16 @@ class DayIndex:
     def delete(self, name: str) -> None:
         """Leave the tombstone, the last version's number and, if its ledger is loaded, what went with it."""
         before, lost = self.day(name), None
-        if (ledger := self.loaded(name)) and (before.lost is not None or not before.deleted):
-            lost = lost_with(before.lost or {}, ledger.receipts)
+        receipts = (
+            [ledger.receipts[at] for at in ledger.real_from(0)] if (ledger := self.loaded(name)) else []
+        )
+        if ledger and (before.lost is not None or not before.deleted):
+            lost = lost_with(before.lost or {}, receipts)
         epoch = max(self.commits.head.commit + 1, before.deleted) + 1  # Above that of each of its receipts.
-        others = (other for receipt in (ledger.receipts if ledger else ()) for other in receipt.other_days)
+        others = (other for receipt in receipts for other in receipt.other_days)
         neighbours = tuple(sorted({*before.neighbours, *others}))
         day = Day(name, last_version=before.last_version, deleted=epoch, lost=lost, neighbours=neighbours)
-        self.days[name] = day
+        self.remember(day)
         self.edits[name] += 1
         self.evict(name)
         self._superseded.pop(name, None)

@@ -6,14 +6,14 @@ of their own, and the record has only the numbers of the first and the last of t
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from itertools import chain, groupby, islice
+from itertools import chain, groupby
 
 from msgspec.structs import asdict, replace
 
 from hypersum.errors import InvariantError
 from hypersum.plan import records
 from hypersum.plan.day import Day, Share, Snapshot
-from hypersum.plan.receipt import VOID, Receipt, Segment
+from hypersum.plan.receipt import Receipt, Segment
 
 DAYS, RECEIPTS = "day/", "receipt/"
 RESENT = "resent/"  # The bytes of a re-send that stand in for a receipt's own, until the day has let them go.
@@ -104,16 +104,26 @@ def _joined(record: Day, versions: Sequence[Snapshot]) -> Day:
 
 def each_receipt(day: Day, lists: Sequence[bytes], entries: Mapping[str, bytes]) -> Iterator[Receipt]:
     """Decode a day's receipts one by one: the archived from its snapshot's `lists`, then the catalog's."""
-    listed = islice(chain.from_iterable(map(records.each_listed, lists)), day.archived)
+    return records.with_voids(receipts_and_voids(day, lists, entries))
+
+
+def receipts_and_voids(
+    day: Day, lists: Sequence[bytes], entries: Mapping[str, bytes]
+) -> Iterator[Receipt | int]:
+    """The same, with each run of void receipts as its length."""
+    listed, number = chain.from_iterable(map(records.each_item, lists)), 0
     credits, shares = dict(day.credits), dict[int, Share]()
     for key in day.shares:
         if key not in entries:
             raise InvariantError(f"{day.day}: the catalog has lost {key}")
         shares.update(records.decode(entries[key], list[tuple[int, Share]]))
-    for number in range(1, day.receipts + 1):
-        if (receipt := next(listed, None)) is VOID:
-            yield VOID
+    while number < day.receipts:
+        receipt = next(listed, None) if number < day.archived else None
+        if isinstance(receipt, int):
+            yield (count := min(receipt, day.archived - number))
+            number += count
             continue
+        number += 1
         if receipt is None:
             if (data := entries.get(receipt_key(day.day, number))) is None:
                 raise InvariantError(f"{day.day}: the catalog has lost receipt {number}")

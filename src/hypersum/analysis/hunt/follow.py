@@ -156,7 +156,9 @@ class Follower:
         recent |= {day for day, version in versions.items() if hunted.get(day) != version}
         if isinstance(self._source, Cluster):
             recent |= {
-                day.day for day in self._source.call(api.GetStatus()).days if day.included > day.published
+                day.day
+                for day in self._source.call(api.GetStatus(all_days=False)).days
+                if day.included > day.published
             }
         return sorted(recent, reverse=True)
 

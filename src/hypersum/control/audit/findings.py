@@ -201,6 +201,10 @@ class Redundancy:
     def damaged_days(self) -> Collection[str]:
         return self._totals.lost.keys()
 
+    def troubled_days(self) -> Collection[str]:
+        """Return those that have lost a blob or lack a copy."""
+        return self._totals.lost.keys() | self._totals.missing.keys()
+
     def is_lost(self, day: str, receipt: Receipt) -> bool:
         return Loss(_stripes(self._totals.lost.get(day, ()))).has(receipt)
 

@@ -2,7 +2,6 @@
 
 import asyncio
 from contextlib import suppress
-from itertools import islice
 
 from msgspec.structs import replace
 
@@ -13,7 +12,6 @@ from hypersum.errors import HypersumError, NotFound, Stale
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
-from hypersum.plan.receipt import VOID
 from hypersum.protocol import api
 from hypersum.protocol.listing import Listed
 from hypersum.store.blob_names import new_owner
@@ -33,6 +31,10 @@ class Days:
 
     def present(self) -> list[Day]:
         return [day for _, day in sorted(self._index.days.items()) if day.receipts or day.signed_off]
+
+    def needs_attention(self, day: Day) -> bool:
+        """Whether its status says more than that all of it is published."""
+        return day.day in self._index.open_days or day.day in self._rounds.failing or self._doubts.covers(day)
 
     def sign_off(self, call: api.SignOff) -> None:
         day = self._index.day(call.day)
@@ -84,20 +86,19 @@ class Days:
 
     async def list_receipts(self, call: api.ListReceipts) -> list[Listed]:
         has_more = call.start + call.after < self._index.day(call.day).receipts
-        receipts = (await self._index.ledger(call.day)).receipts[call.after :] if has_more else []
+        ledger = await self._index.ledger(call.day) if has_more else None
         if call.life not in (None, (day := self._index.day(call.day)).deleted):
             raise Stale(f"{call.day} has been deleted since the page before: list its receipts again")
-        if not receipts:
+        if not ledger:
             return []
-        numbered = enumerate(receipts, call.after + 1)
-        page = islice(((n, r) for n, r in numbered if r is not VOID), call.start, call.start + RECEIPTS_PAGE)
+        page = ledger.real_from(call.after)[call.start : call.start + RECEIPTS_PAGE]
         return [
             Listed.of(
                 replace(receipt, segment=receipt.segment.expired()) if number <= day.expired else receipt,
                 number,
                 day.deleted,
             )
-            async for number, receipt in paced(list(page))
+            async for number, receipt in paced([(at + 1, ledger.receipts[at]) for at in page])
         ]
 
     async def get_day(self, call: api.GetDay) -> api.DayStatus:
@@ -114,7 +115,7 @@ class Days:
         return self.status(self._index.day(call.day))
 
     def status(self, day: Day) -> api.DayStatus:
-        failure = self._rounds.failure(day.day)
+        failure, signed_off = self._rounds.failure(day.day), set(day.signed_off)
         return api.DayStatus(
             day=day.day,
             receipts=day.receipts,
@@ -126,7 +127,7 @@ class Days:
             requested=day.awaited,
             late=day.awaited and self._term.now_s() - day.requested_s > LATE_S,
             signed_off=day.signed_off,
-            unsigned_taps=tuple(tap for tap in self._state.listed_taps if tap not in day.signed_off),
+            unsigned_taps=tuple(tap for tap in self._state.listed_taps if tap not in signed_off),
             waiting_for=failure.reason,
             alarm=failure.alarm,
             left_out=day.newest.left_out if day.newest else (),

@@ -11,6 +11,7 @@ from collections.abc import Container, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import chain
+from math import ceil
 from time import monotonic
 
 from hypersum.control.state import events
@@ -18,11 +19,12 @@ from hypersum.control.state.liveness import DOWN_MISSES, DOWN_S
 from hypersum.control.state.speeds import STALLING, slower_than
 from hypersum.control.state.term import Term
 from hypersum.errors import Unavailable
-from hypersum.node.follower import ECHO_S, SURE_S, running_s
+from hypersum.node.follower import SURE_S, running_s
 from hypersum.node.relay import RELAY_TRIES, is_mostly_silent
+from hypersum.node.team_heartbeats import ECHO_S
 from hypersum.node.transport import first_answer
 from hypersum.plan.bands import TEAM
-from hypersum.protocol.messages import Echo, Heartbeat, HeartbeatTeam, Join, Refusal
+from hypersum.protocol.messages import Heartbeat, HeartbeatTeam, Join, Refusal, TeamEchoes
 from hypersum.protocol.placement import Layout
 from hypersum.protocol.view import Grant
 from hypersum.store.journal import Journal
@@ -32,6 +34,7 @@ log = logging.getLogger(__name__)
 
 HEARTBEAT_S = 0.5
 ECHOES_A_SECOND = 8000  # A sixth of a core. A cluster that would send more has its heartbeats less often.
+REPORTS_A_BEAT = 200  # Of those that haven't changed, so many are passed on in turn, for their meters.
 RELAY_S = ECHO_S + 0.3
 TEAM_PATIENCE_S = 4.0
 SETTLE_S = 5.0
@@ -80,6 +83,8 @@ class Heartbeats:
         self._teams = Teams()
         self._sent_s: dict[str, float] = {}  # Each node's last echo, by its own clock.
         self._echoed: dict[str, tuple[int, float]] = {}  # The last beat that each answered, and when.
+        self._digests: dict[str, int] = {}  # Of the echoes that the state has taken in.
+        self._digested: Layout | None = None
         self._began_s = monotonic()
         self._grants: tuple[Grant, ...] = ()
         self._regranted = 0, 0.0  # The first beat that had those, and its time.
@@ -157,56 +162,69 @@ class Heartbeats:
             trusted=trusted,
             follows_s=self._sent_s[me.id],
         )
-        self._on_echo(me.id, await self._term.follower.on_heartbeat(beat))
+        self._on_echoes(TeamEchoes({me.id: (await self._term.follower.on_heartbeat(beat), 0)}))
         # A node that has been given up on says so itself when it is back. But each term tries it first.
         self._knocked_s = {n: at_s for n, at_s in self._knocked_s.items() if monotonic() - at_s < KNOCK_S}
         tried = {node for node in state.down if state.misses.get(node, 0) >= DOWN_MISSES}
         nodes = {m.id for m in view.members if m.state == "in" or m.id not in tried} | {*self._knocked_s}
         teams = self._teams.arrange(layout, nodes, monotonic())
-        await asyncio.gather(*(self._beat_team(beat, team, direct=len(teams) == 1) for team in teams))
+        if state.layout is not self._digested:  # The same echo may mean more, as from a node given up on.
+            self._digests, self._digested = {}, state.layout
+        turns, beat_team = ceil(len(nodes) / REPORTS_A_BEAT), partial(self._beat_team, direct=len(teams) == 1)
+        await asyncio.gather(
+            *(beat_team(beat, team, whole=turn % turns == 0) for turn, team in enumerate(teams, self._begun))
+        )
         self._term.handle(events.BeatEnded(self._term.follower.control_count))
         if state.halted != halted and not state.is_trusted:
             await self._term.commits.flush()  # A deposed coordinator sees nodes ahead too, and ends here.
             log.error(state.halted)
 
-    def _on_echo(self, node: str, echo: Echo | float) -> None:
-        if isinstance(echo, Echo):
-            self._sent_s[node], self._echoed[node] = echo.sent_s, (self._begun, monotonic())
+    def _on_echoes(self, echoes: TeamEchoes) -> None:
+        now_s = monotonic()
+        for node, (echo, digest) in echoes.changed.items():
+            self._sent_s[node], self._echoed[node] = echo.sent_s, (self._begun, now_s)
+            # A stuck node, or another disk's, mustn't count as heard when it says the same again.
+            is_sound = not echo.report.is_stuck and echo.report.disk == self._state.members[node].disk
+            self._digests[node] = digest if is_sound else 0
             self._term.handle(events.Echoed(node, echo))
-        else:
-            self._sent_s[node], self._echoed[node] = echo, (self._echoed.get(node, (0,))[0], monotonic())
+        self._sent_s |= echoes.same | echoes.late
+        self._echoed |= dict.fromkeys(echoes.same, (self._begun, now_s))
+        self._term.handle(events.EchoedAgain([node for node in echoes.same if self._digests.get(node)]))
+        for node in echoes.late:
+            self._echoed[node] = self._echoed.get(node, (0,))[0], now_s
             self._term.handle(events.Late(node))
 
-    async def _beat_team(self, beat: Heartbeat, team: Sequence[str], *, direct: bool) -> None:
+    async def _beat_team(self, beat: Heartbeat, team: Sequence[str], *, direct: bool, whole: bool) -> None:
+        """With `whole`, the reports that haven't changed are passed on too."""
         state, follower = self._state, self._term.follower
         stretch = BACKLOG_STRETCH if beat.pause_s else 1
         endpoints = {node: state.members[node].endpoint for node in team}
-        call = HeartbeatTeam(beat, endpoints, tuple(self._sent_s.get(node, 0) for node in team))
+        digests = () if whole else tuple([self._digests.get(node, 0) for node in team])
+        call = HeartbeatTeam(beat, endpoints, tuple([self._sent_s.get(node, 0) for node in team]), digests)
 
         def rank(node: str) -> tuple[int, bool, bool]:
             # Control nodes come last: in a large cluster they are kept free for this side of the work.
             return state.misses.get(node, 0), node in self._poor_relays, state.members[node].control
 
-        async def through(relay: str) -> dict[str, Echo | float]:
+        async def through(relay: str) -> TeamEchoes:
             echoes = await follower.peers.call(follower.me.address if direct else endpoints[relay], call)
-            is_poor = not direct and is_mostly_silent(team, [node for node in team if node not in echoes])
+            is_poor = not direct and is_mostly_silent(team, [*{*team} - echoes.nodes()])
             (self._poor_relays.add if is_poor else self._poor_relays.discard)(relay)
             return echoes
 
-        async def through_any(relays: Sequence[str], patience_s: float) -> dict[str, Echo | float]:
+        async def through_any(relays: Sequence[str], patience_s: float) -> set[str]:
             with suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(patience_s * stretch):
                     attempts = (partial(through, relay) for relay in relays)
                     echoes = await first_answer(attempts, RELAY_S * stretch)
-                for node, echo in echoes.items():
-                    self._on_echo(node, echo)
-                return echoes
-            return {}
+                self._on_echoes(echoes)
+                return echoes.nodes()
+            return set()
 
         relays = sorted(team, key=rank)[:RELAY_TRIES]
         echoes = await through_any([follower.me.id] if direct else relays, TEAM_PATIENCE_S)
-        missed = team if echoes else relays
         silent = [node for node in team if node not in echoes]
+        missed = silent if echoes else relays
         if echoes and not direct and is_mostly_silent(team, silent):
             is_new = not beat.pause_s and not all(node in state.down for node in silent)
             if is_new or not self._begun % SECOND_RELAY_EVERY:

@@ -106,7 +106,7 @@ class Compactor:
 
     def _due(self) -> list[_Job]:
         due, now_s = [], self._term.now_s()
-        for name, day in self._index.days.items():
+        for name, day in self._index.unsettled_days.items():
             ledger = self._index.loaded(name)
             if not ledger or (day.publication and now_s - day.last_received_s > FILLING_S):
                 continue

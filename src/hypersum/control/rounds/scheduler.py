@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import ExitStack
 from math import inf
 from time import monotonic
@@ -79,6 +79,11 @@ class Rounds:
     def is_running(self, day: str) -> bool:
         return day in self._running
 
+    @property
+    def failing(self) -> Collection[str]:
+        """The days whose next round has something to work around."""
+        return self._failures.keys()
+
     def failure(self, day: str) -> Failure:
         return self._failures.get(day) or Failure()
 
@@ -138,7 +143,9 @@ class Rounds:
         async with asyncio.TaskGroup() as group:
             while True:
                 self.wake.clear()
-                days = [] if self._state.halted else [*self._index.days.values()]
+                names = () if self._state.halted else dict.fromkeys((*self._index.open_days, *self._failures))
+                self._asked.intersection_update(self._index.open_days)
+                days = list(map(self._index.day, names))
                 ready = self._needs([day.day for day in days if self._consider(day)])
                 for name in choose(ready.values(), [one.need for one in self._running.values()], monotonic()):
                     del self._ready_s[name]
@@ -151,7 +158,7 @@ class Rounds:
     def _needs(self, names: list[str]) -> dict[str, Need]:
         steady_s, now_s, needs = monotonic(), self._term.now_s(), {}
         self._ready_s = {name: self._ready_s.get(name, steady_s) for name in names}
-        spanned = spans(self._index.days.values() if names else ())
+        spanned = spans(self._index.open_days.values() if names else ())
         for day in map(self._index.day, names):
             asked = day.awaited and (day.day in self._asked or bool(day.signed_off))
             rank = standing(day, spanned, now_s, asked=asked)
@@ -183,7 +190,6 @@ class Rounds:
                 day := replace(day.request_rebuild(self._term.now_s()), recounted_for=TRUSTING_RULE)
             )
         if day.published == day.receipts and not day.awaited and name not in self._failures:
-            self._asked.discard(name)
             return False
         failure, now_s = self.failure(name), monotonic()
         agreed_s = self._term.now_s() if state.clock.agreed else -inf

@@ -22,6 +22,12 @@ class Echoed(Struct, frozen=True):
     echo: Echo
 
 
+class EchoedAgain(Struct, frozen=True):
+    """These have answered, and said nothing new."""
+
+    nodes: Sequence[str]
+
+
 class Missed(Struct, frozen=True):
     node: str
     patience_s: float = 0  # It isn't down before so long a silence, if that is longer than usual.
@@ -117,7 +123,7 @@ class BandsCut(Struct, frozen=True):
 
 
 Event = (
-    (BeatDue | Echoed | Missed | Late | BeatEnded | Joined | Remembered | DrainAsked | Emptied)
+    (BeatDue | Echoed | EchoedAgain | Missed | Late | BeatEnded | Joined | Remembered | DrainAsked | Emptied)
     | (SlotsPlanned | StraysFound | GroupAudited | OwnersListed)
     | (TapHeard | api.SetTap | TokenMade | api.RevokeToken | Resumed | CloseAwaited | BandsCut)
     | (Founded | Proven)

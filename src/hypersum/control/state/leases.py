@@ -4,7 +4,7 @@ Leases are in the catalog, so that a new coordinator spares their blobs too. It 
 A restore aborts every earlier id, so the journal leaves them out.
 """
 
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from math import inf
@@ -20,7 +20,8 @@ LEASES = "state/lease/"
 ENDED_KEPT = 2048
 UNDER_WAY_S = 3.0  # Since its sender last asked for anything.
 FINDING_S = 7.0  # A call that is stuck on the last coordinator fails over within this time.
-BACKLOG_LEASES = 150  # Several times what the taps open together at the end of a day.
+# Several times what so many taps open together at the end of a day. For more taps it grows in proportion.
+BACKLOG_LEASES, BACKLOG_TAPS = 150, 50
 
 
 @dataclass
@@ -44,6 +45,7 @@ class Leases:
             tap, term_s = records.decode(entries[key], tuple[str, float])
             asked_s = monotonic() + FINDING_S  # It may be under way, and its sender can't yet say so.
             self._leases[key[len(LEASES) : -1]] = _Lease(tap, monotonic() + term_s, asked_s, term_s=term_s)
+        self._by_tap = Counter(lease.tap for lease in self._leases.values())
 
     def __contains__(self, upload: str) -> bool:
         return upload in self._leases
@@ -54,21 +56,27 @@ class Leases:
     @property
     def backlog(self) -> bool:
         """Whether so many uploads are under way that none gains from a prompt answer."""
-        return len(self._leases) >= BACKLOG_LEASES and monotonic() - self._changed_s < LEASE_S / 3
+        least = BACKLOG_LEASES * max(1, len(self._by_tap) / BACKLOG_TAPS)
+        return len(self._leases) >= least and monotonic() - self._changed_s < LEASE_S / 3
 
     def begin(self, request: OpenUpload) -> str:
         """Return a new id, unless the request is a repeat: its twin's lease would hold up a sign-off."""
         upload = self._by_nonce.get((request.tap, request.nonce)) or new_owner(self._commits.head.commit)
         if request.nonce:
             self._by_nonce[request.tap, request.nonce] = upload
-        self._leases.setdefault(upload, _Lease(request.tap, 0, nonce=request.nonce))
+        self._open(upload, _Lease(request.tap, 0, nonce=request.nonce))
         return upload
+
+    def _open(self, upload: str, new: _Lease) -> _Lease:
+        if upload not in self._leases:
+            self._by_tap[new.tap] += 1
+        return self._leases.setdefault(upload, new)
 
     def renew(self, upload: str, request: OpenUpload) -> None:
         """No reply waits for the commit. An upload whose lease was lost with it starts again."""
         if upload not in self._leases and upload in self._ended:
             return
-        lease = self._leases.setdefault(upload, _Lease(request.tap, 0))
+        lease = self._open(upload, _Lease(request.tap, 0))
         term_s = RESUMABLE_LEASE_S if request.resumable else LEASE_S
         if not lease.term_s and request.runs == (1,):  # A small file mostly ends before the next `save`.
             self._unsaved.add(upload)
@@ -87,6 +95,9 @@ class Leases:
     def end(self, upload: str) -> None:
         if lease := self._leases.pop(upload, None):
             self._by_nonce.pop((lease.tap, lease.nonce), None)
+            self._by_tap[lease.tap] -= 1
+            if not self._by_tap[lease.tap]:
+                del self._by_tap[lease.tap]
             self._ended[upload] = None
             if len(self._ended) > ENDED_KEPT:
                 self._ended.popitem(last=False)

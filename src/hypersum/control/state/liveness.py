@@ -5,6 +5,7 @@ Being found down costs a node only its share of new work. Nothing is ever delete
 
 from collections import Counter
 from collections.abc import Collection, Iterator
+from itertools import islice
 from logging import INFO, WARNING
 from math import inf
 
@@ -13,6 +14,7 @@ from hypersum.control.state.silences import Silences
 from hypersum.protocol.api import Member, NodeReport
 
 DOWN_MISSES, DOWN_S = 2, 2.5  # Both must be passed, so that one slow relay condemns nobody.
+STRAINED_NODES, STRAINED_S = 3, 12.0  # If so many have been late within this time, any may be silent as long.
 
 
 def _condition(report: NodeReport) -> tuple[object, ...]:
@@ -27,7 +29,8 @@ class Liveness:
         self.full: set[str] = set()  # They take no uploads, for lack of room or a disk that fails.
         self.misses: Counter[str] = Counter()
         self.heard_s: dict[str, float] = {}
-        self._late_s: dict[str, float] = {}
+        self._late_s: dict[str, float] = {}  # When each last answered late, in that order.
+        self._unanswered: Counter[str] = Counter()  # Heartbeats since each answered any, even late.
         self._started_s = self._beat_ended_s = steady_s
         self._silences = silences
 
@@ -52,24 +55,38 @@ class Liveness:
             yield from (Log(WARNING, f"node {node} is down, since {cause}"), Recheck([node]))
 
     def on_heard(self, node: str, steady_s: float) -> Iterator[Effect]:
-        self.heard_s[node], self.misses[node] = steady_s, 0
+        self.heard_s[node], self.misses[node], self._unanswered[node] = steady_s, 0, 0
         self.quiet.discard(node)
         self._silences.end(node)
         if node in self.down:
             self.down.remove(node)
             yield from (Log(INFO, f"node {node} is up"), Recheck([node]))
 
-    def on_late(self, node: str, steady_s: float) -> Iterator[Effect]:
-        self._late_s[node] = steady_s
+    def on_all_heard(self, nodes: Collection[str], steady_s: float) -> Iterator[Effect]:
+        self.heard_s.update(dict.fromkeys(nodes, steady_s))
+        for node in sorted(self.quiet.intersection(nodes) | self.down.intersection(nodes)):
+            yield from self.on_heard(node, steady_s)
+
+    def on_late(self, node: str, steady_s: float) -> None:
+        self._late_s.pop(node, None)
+        self._late_s[node], self._unanswered[node] = steady_s, 0
+        self.misses[node] += 1
+        self.quiet.add(node)
         if node not in self.down:
             self._silences.end(node)
-        return self.on_miss(node, steady_s, DOWN_S)
+
+    def _is_strained(self, steady_s: float) -> bool:
+        """Whether several nodes have lately answered late. Another's silence then likely has that cause."""
+        latest_s = list(islice(reversed(self._late_s.values()), STRAINED_NODES))
+        return len(latest_s) == STRAINED_NODES and steady_s < latest_s[-1] + STRAINED_S
 
     def on_miss(self, node: str, steady_s: float, patience_s: float) -> Iterator[Effect]:
         self.misses[node] += 1
+        self._unanswered[node] += 1
         self.quiet.add(node)
         silence_s = min(self.silence_s(node, steady_s), steady_s - self._late_s.get(node, -inf))
-        overdue = self.misses[node] >= DOWN_MISSES and silence_s > max(DOWN_S, patience_s)
+        patience_s = max(DOWN_S, patience_s, STRAINED_S * self._is_strained(steady_s))
+        overdue = self._unanswered[node] >= DOWN_MISSES and silence_s > patience_s
         if overdue and node not in self.down:
             self.down.add(node)
             yield from (Log(WARNING, f"node {node} is down"), Recheck([node]))

@@ -110,8 +110,9 @@ class State:
         return self._tables.taken_away
 
     @property
-    def listed_taps(self) -> list[str]:
-        return sorted(tap.name for tap in self.taps.values() if tap.listed)
+    def listed_taps(self) -> Set[str]:
+        """In the order of their names."""
+        return self._tables.listed_taps
 
     @property
     def is_trusted(self) -> bool:
@@ -170,12 +171,14 @@ class State:
         match event:
             case events.Echoed():
                 return self._on_echo(event.node, event.echo, steady_s)
+            case events.EchoedAgain():
+                return self._liveness.on_all_heard(event.nodes, steady_s)
             case events.TapHeard():
                 return tables.on_tap_heard(event, self.clock.now_s(steady_s))
             case events.Missed():
                 return self._liveness.on_miss(event.node, steady_s, event.patience_s)
             case events.Late():
-                return self._liveness.on_late(event.node, steady_s)
+                self._liveness.on_late(event.node, steady_s)
             case events.BeatDue():
                 return self._grow(Random(event.seed))
             case events.BeatEnded():

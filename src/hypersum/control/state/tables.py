@@ -3,7 +3,7 @@
 Part of `State`, with no I/O. Each change to memory yields the same change for the catalog.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Set
 from logging import INFO
 from typing import TypeVar
 
@@ -58,6 +58,7 @@ class Tables:
         self.grants = {grant.token.name: grant for grant in under(entries, TOKENS, Grant)}
         self._revoked = {key for key in entries if key.startswith(REVOKED)}
         self.taps = {tap.name: tap for tap in under(entries, TAPS, api.Tap)}
+        self.listed_taps = self._listed_taps()
         (self._replaced,) = under(entries, REPLACED, frozenset[str]) or [frozenset[str]()]
         self._places = {p: m.id for m in self.members.values() if not m.drained for p in _places(m)}
         # Each heartbeat commits at least once and makes at most one view, so no earlier one is this high.
@@ -216,6 +217,10 @@ class Tables:
         if call.silence_s is not None:
             taps = (replace(tap, silence_s=call.silence_s) for tap in taps)
         yield from self._put_taps(*(replace(tap, listed=call.listed) for tap in taps))
+        self.listed_taps = self._listed_taps()
+
+    def _listed_taps(self) -> Set[str]:
+        return dict.fromkeys(sorted(tap.name for tap in self.taps.values() if tap.listed)).keys()
 
     def _put_taps(self, *taps: api.Tap) -> Iterator[Effect]:
         self.taps |= {tap.name: tap for tap in taps}

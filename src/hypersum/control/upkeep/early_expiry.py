@@ -62,8 +62,11 @@ class RoomMaker:
         return self._brief_garbage + Counter({n: r.scratch_bytes for n, r in self._state.reports.items()})
 
     def watch(self) -> None:
-        """At every tick, since a reason to keep the captures may pass between two audits."""
-        if not (obstacle := self._obstacle()):
+        """At every tick, since a reason to keep the captures may pass between two audits.
+
+        It looks at the disks only once their reports, or a sender, have said that room is short.
+        """
+        if not (obstacle := self._obstacle() if self.is_short else ""):
             self._clear_s = monotonic()
         self._lasting_obstacle = obstacle if monotonic() > self._clear_s + BLOCKED_S else ""
         self._term.makes_room = bool(self.wants.largest()) and not obstacle
@@ -92,7 +95,7 @@ class RoomMaker:
         """Return why the disks may hold more than they will, though it is no garbage."""
         if fault := room_estimates.fault(self._term, self._redundancy):
             return fault
-        rebuilt = min((name for name, day in self._index.days.items() if day.draft), default="")
+        rebuilt = min((name for name, day in self._index.open_days.items() if day.draft), default="")
         return rebuilt and f"{rebuilt} is being rebuilt"
 
     def _obstacle(self) -> str:
@@ -106,7 +109,7 @@ class RoomMaker:
 
     def why_captures_stay(self) -> str:
         """On full disks, return why no published capture may go early, if none may."""
-        state, redundancy, days = self._state, self._redundancy, self._index.days.values()
+        state, redundancy, days = self._state, self._redundancy, self._index.unsettled_days.values()
         if obstacle := self._obstacle():
             return obstacle
         if not ((file := self.wants.largest()) or state.crowded):
@@ -123,7 +126,9 @@ class RoomMaker:
 
     def _expirable(self, is_redundant: Callable[[Day], bool]) -> tuple[list[Day], list[int]]:
         """Return the days whose captures could go early, and the bytes that are freed up to each."""
-        days = expiry.expired(self._index.days.values(), inf, is_redundant, now_s=self._term.now_s())
+        days = expiry.expired(
+            self._index.unsettled_days.values(), inf, is_redundant, now_s=self._term.now_s()
+        )
         return days, self._redundancy.freed_bytes([day.day for day in days])
 
     def _all_that_could_go(self) -> dict[str, float]:

@@ -46,6 +46,7 @@ from hypersum.store.journal import Journal
 log = logging.getLogger(__name__)
 
 TICK_S = 0.25
+DISKS_A_SECOND = 200
 ABORT_AFTER_S = 3.0  # An upload's id is leased, or in its nodes' reports, well within this.
 REST_FACTOR = 10  # Routine audits take at most a tenth of a large cluster's coordinator.
 LARGE_RECEIPTS = 2000  # Rebuilding so many takes the coordinator seconds of CPU.
@@ -113,7 +114,7 @@ class Janitor:
     def _why_kept(self) -> str:
         if why := self._room.why_captures_stay():
             return why
-        days, next_matrix = self._index.days.values(), self.redundancy.next_matrix()
+        days, next_matrix = self._index.unsettled_days.values(), self.redundancy.next_matrix()
         if next_matrix and not any(d.expired < d.published and self.redundancy.is_redundant(d) for d in days):
             return f"the matrix of {next_matrix} lacks copies"
         return ""
@@ -127,6 +128,7 @@ class Janitor:
             group.create_task(self._balancer.run())
             group.create_task(self._raise_watermark())
             group.create_task(self._watch())
+            group.create_task(self._note_disks())
             while True:
                 await asyncio.sleep(TICK_S)
                 busy = self._state.closing or self._term.leases.backlog
@@ -144,16 +146,21 @@ class Janitor:
 
     async def _watch(self) -> None:
         while True:
-            rebuilt = [day for day in self._index.days.values() if day.rebuild > day.last_version]
+            rebuilt = [day for day in self._index.open_days.values() if day.rebuild > day.last_version]
             large = any(day.receipts >= LARGE_RECEIPTS for day in rebuilt)
             self._term.handle(events.CloseAwaited(self._rounds.closing, bool(rebuilt), large))
+            self._room.watch()
+            await asyncio.sleep(TICK_S)
+
+    async def _note_disks(self) -> None:
+        """Note which have held a blob, and the most room that each has had. Neither is urgent."""
+        while True:
             reports, holders = self._state.reports, self.redundancy.holders
             new = reports.keys() - holders - self._term.disturbed_nodes
             holders.update(node for node in new if reports[node].used_bytes)
             if not self._state.halted:
                 self._term.capacities.note(self._term.now_s())
-            self._room.watch()
-            await asyncio.sleep(TICK_S)
+            await asyncio.sleep(max(TICK_S, len(reports) / DISKS_A_SECOND))
 
     async def _raise_watermark(self) -> None:
         while True:
@@ -254,7 +261,7 @@ class Janitor:
             (*range(self._epoch, commit, SECTION_EPOCHS), commit),
             state.watermark.floor or commit,
         )
-        failing = (name for name in self._index.days if self._rounds.failure(name).reason)
+        failing = (name for name in self._rounds.failing if self._rounds.failure(name).reason)
         ended, self._rounds.ended = self._rounds.ended, set()
         return {*turn, *self._litter, *map(capture_section, epochs), *failing, *ended}
 
@@ -318,12 +325,14 @@ class Janitor:
         state, index = self._state, self._index
         if self._term.may_expire:
             now_s, settings = self._term.now_s(), self._room.settings()
-            for day in expiry.dated(index.days.values(), now_s):
+            for day in expiry.dated(index.unsettled_days.values(), now_s):
                 index.put(day)
-            for day in expiry.pruned(index.days.values(), now_s, settings, self.redundancy.is_redundant):
+            for day in expiry.pruned(
+                index.unsettled_days.values(), now_s, settings, self.redundancy.is_redundant
+            ):
                 index.put(day)
                 self._room.wait_afresh()
-        for name in filter(index.is_loaded, index.days):
+        for name in index.loaded_days():
             day = index.day(name)
             idle = self._term.now_s() - day.last_received_s > state.settings.keep_snapshots_s
             needed = (
@@ -338,7 +347,7 @@ class Janitor:
         state, index, is_redundant = self._state, self._index, self.redundancy.is_redundant
         if not self._term.may_expire:
             return
-        now_s, days = self._term.now_s(), index.days.values()
+        now_s, days = self._term.now_s(), index.unsettled_days.values()
         for day in expiry.strengthened(days, is_redundant):
             index.put(day)
         for day in expiry.secured(days, now_s, state.settings, is_redundant):
