@@ -64,7 +64,7 @@ def test_a_bound_token_can_use_no_ticket_of_another_tap(cluster, client):
         uploads.SendBundle(lease.ticket, targets, (("b.pcap", Traffic(DAY).pcap()),)),
         uploads.EndUpload(lease.ticket, "b.pcap", (), ()),
         uploads.CountPiece(lease.ticket, 0, b"", None),
-        uploads.Protect(lease.ticket, 0, (b"",), ("",)),
+        uploads.Protect(lease.ticket, 0, (("", 1),), ("",)),
     ]
     token = tokens.create(client, "north", "tap", "north", None)
     requests = [("POST", call.route(), records.encode(call)) for call in calls]

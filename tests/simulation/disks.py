@@ -2,6 +2,7 @@
 
 import io
 from contextlib import contextmanager, nullcontext
+from pathlib import Path
 from types import SimpleNamespace
 
 import xxhash
@@ -86,6 +87,8 @@ class _Payload(io.BytesIO):
 
 
 class _Draft:
+    path = Path("draft")  # No other request finds it, and here a shard arrives all at once.
+
     def __init__(self, disk):
         self._disk, self._data, self.size = disk, b"", 0
 

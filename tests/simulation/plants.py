@@ -65,7 +65,7 @@ def _false_parity():
     code = SimpleNamespace(**vars(stripes) | {"ROWS": rows})
     sender, node = (
         patch("hypersum.client.upload.bodies.stripes", code),
-        patch("hypersum.node.shards.ROWS", rows),
+        patch("hypersum.node.parity.ROWS", rows),
     )
     return [sender, node, patch("hypersum.node.assembly.is_true", lambda _: True)]
 

@@ -4,7 +4,8 @@ import gzip
 import lzma
 import os
 import signal
-from contextlib import contextmanager, nullcontext
+import threading
+from contextlib import contextmanager, nullcontext, suppress
 from itertools import combinations
 from pathlib import Path
 
@@ -14,7 +15,7 @@ import zstandard
 from msgspec.structs import replace
 
 from hypersum.client.cluster import Cluster
-from hypersum.client.upload import driver, machine, parity_choice, resuming
+from hypersum.client.upload import driver, machine, parity_choice, resuming, turns
 from hypersum.client.upload.machine import Spreading
 from hypersum.client.upload.parity_choice import Delegation
 from hypersum.errors import Busy, Corrupt, HypersumError, NotFound, Refused, Unavailable
@@ -341,6 +342,43 @@ def test_parity_that_a_node_has_made_gives_lost_pieces_back(nine, client, day, t
     stripe = receipt.stored.stripes[0]
     with hidden(files(nine, stripe.shard(0)) + files(nine, stripe.shard(3))):
         assert client.capture(receipt).read() == data
+
+
+@pytest.mark.parametrize("cores", [1, pytest.param(2, marks=pytest.mark.slow)])
+def test_a_node_writes_parity_before_any_of_the_pieces_has_ended(
+    nine, start_cluster, day, tmp_path, monkeypatch, cores
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "sched_getaffinity", lambda _: range(9 * cores))
+        cluster = nine if cores == 1 else start_cluster(9)
+    monkeypatch.setattr(cutting, "PIECE_BYTES", 2**22)
+    monkeypatch.setattr(Delegation, "is_worthwhile", lambda _, run, *__: run.may_delegate)
+    monkeypatch.setattr(turns, "PATIENCE_S", 0)
+    data, own, honest = capture(day, 300_000)[0], set(), driver.shard_chunks
+    all_six_grow = threading.Event()
+
+    def look():
+        drafts = (path for node in cluster.nodes for path in Path(node.dir, "drafts").iterdir())
+        with suppress(FileNotFoundError):
+            if sum(path.stat().st_size >= 2**20 for path in drafts) == 6:
+                all_six_grow.set()
+        return all_six_grow.is_set()
+
+    def held_back(source, offset, sizes, index, _):
+        own.add(index)
+        *most, last = map(bytes, honest(source, offset, sizes, index))
+        yield from most
+        wait_for(look, "parity on two disks")
+        yield last
+
+    monkeypatch.setattr(driver, "shard_chunks", held_back)
+    with Cluster(cluster.client_file) as client:
+        client.upload("tap", "name", saved(tmp_path, data))
+        (receipt,) = client.receipts(day)
+        (stripe,) = receipt.stored.stripes
+        assert own == {0, 1, 2, 3}
+        with hidden(files(cluster, stripe.shard(1)) + files(cluster, stripe.shard(3))):
+            assert client.capture(receipt).read() == data
 
 
 def test_a_zone_that_returns_gets_its_shards_and_the_second_copies_go(start_cluster, day):

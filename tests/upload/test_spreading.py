@@ -48,7 +48,7 @@ class World:
         self.now_s, self.upload, self.sent, self.ended = 0.0, 0, 0, None
         self.stopped, self.slow, self.link_up, self.carries = {}, set(), True, set()
         self.events, self.order, self.running = [], count(), {}
-        self.uncuttable, self.refusals = False, []
+        self.uncuttable, self.refusals, self.declines, self.began_s = False, [], False, {}
 
     def at(self, when_s, action):
         heapq.heappush(self.events, (when_s, next(self.order), action))
@@ -65,6 +65,9 @@ class World:
 
     def run(self, until_s=1000):
         while not self.sender.ack and self.now_s < until_s:
+            for put in self.began_s.keys() & self.running:
+                moved = (self.now_s - self.began_s[put]) / PUT_S * PIECE_BYTES
+                self.sender.moved[put] = min(put.head.size, int(moved))
             self.running = {
                 job: self.running.get(job) or self.start(job) for job in self.sender.jobs(self.now_s)
             }
@@ -111,7 +114,7 @@ class World:
                 b"%d" % self.upload,
             )
         if isinstance(job, Put):
-            self.sent += job.head.size
+            self.sent, self.began_s[job] = self.sent + job.head.size, self.now_s
             yield from self.work(job.node, PUT_S * job.head.size / PIECE_BYTES)
             return f"{job.node} {job.head.blob(job.head.ticket.decode())}".encode()
         if isinstance(job.call, AwaitReady):
@@ -121,9 +124,13 @@ class World:
             return (yield from self.count(job))
         if isinstance(job.call, Protect):
             call = job.call
-            for node in (*call.nodes, *(kept.split()[0].decode() for kept in call.kept)):
+            while any(isinstance(p, Put) and p.head.first_piece == call.first_piece for p in self.running):
+                yield from self.work(job.node, 0.05)
+            if self.declines and len(call.pieces) > 1:
+                return []
+            for node in (*call.nodes, *dict(call.pieces)):
                 yield from self.work(node, PUT_S / 5)
-            pieces, upload = len(call.kept), call.ticket.decode()
+            pieces, upload = len(call.pieces), call.ticket.decode()
             heads = [
                 PutShard(b"", n, call.first_piece, pieces, at, 0) for at, n in enumerate(call.nodes, pieces)
             ]
@@ -219,7 +226,7 @@ def test_a_file_that_is_too_large_is_refused_before_anything_is_sent():
 
 @pytest.mark.parametrize(
     ("mib", "put_s", "idle", "delegated_runs"),
-    [(960, 0.4, False, 1), (960, 0.4, True, 4), (232, 0.2, True, 0), (232, 4, True, 3)],
+    [(960, 0.4, False, 1), (960, 0.4, True, 5), (232, 0.2, True, 0), (232, 4, True, 3)],
 )
 def test_idle_nodes_make_the_parity_that_they_can_have_before_the_sender(
     monkeypatch, mib, put_s, idle, delegated_runs
@@ -228,6 +235,13 @@ def test_idle_nodes_make_the_parity_that_they_can_have_before_the_sender(
     world = World(size := mib * MIB, idle=idle)
     assert world.run() == ACK
     assert world.sent == size + 2 * sum(map(max, cut(size)[delegated_runs:]))
+
+
+def test_a_sender_makes_the_parity_that_nodes_decline(monkeypatch):
+    monkeypatch.setitem(globals(), "PUT_S", 4)
+    world = World(size := 232 * MIB, idle=True)
+    world.declines = True
+    assert world.run() == ACK and world.sent == size + 2 * sum(map(max, cut(size)))
 
 
 @pytest.mark.parametrize("fault", ["stop", "slow"])

@@ -107,6 +107,9 @@ def inflate(address: int, state: bytearray, data: memoryview, out: memoryview, /
 def xxh64_stripes(sums: tuple[int, ...], data: bytes | memoryview, /) -> tuple[int, ...]:
     """XXH64's four accumulators after the whole 32-byte stripes of `data`."""
 
+def fold_buckets(buckets: bytearray, /) -> bytes:
+    """Return a sketch's forty sums, from the buckets that `scatter` has filled."""
+
 def add_scaled(out: bytearray | memoryview, data: _Bytes, factor: int, /) -> None:
     """Add `factor` times `data` to the start of `out`, bytewise in GF(256)."""
 

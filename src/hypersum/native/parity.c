@@ -1,4 +1,4 @@
-/* The two loops behind protocol/stripes.py. Both are linear over GF(256), modulo x^8 + x^4 + x^3 + x^2 + 1. */
+/* The loops behind protocol/stripes.py. All are linear over GF(256), modulo x^8 + x^4 + x^3 + x^2 + 1. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
@@ -57,5 +57,22 @@ static PyObject *py_scatter(PyObject *module, PyObject *args) {
     return fits ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "scatter: the buffers don't match");
 }
 
+/* For each table and each bit of a label, from the top, the sum of the buckets that have that bit. */
+static PyObject *py_fold_buckets(PyObject *module, PyObject *args) {
+    Py_buffer buckets;
+    uint8_t sums[TABLES][8][BLOCK] = {0};
+    if (!PyArg_ParseTuple(args, "y*", &buckets)) return NULL;
+    bool fits = buckets.len == TABLES * 256 * BLOCK;
+    const uint8_t *in = buckets.buf;
+    for (int bucket = 0; fits && bucket < TABLES * 256; bucket++, in += BLOCK)
+        for (int bit = 0; bit < 8; bit++)
+            if (bucket & 128 >> bit)
+                for (int i = 0; i < BLOCK; i++) sums[bucket / 256][bit][i] ^= in[i];
+    PyBuffer_Release(&buckets);
+    if (!fits) return PyErr_Format(PyExc_ValueError, "fold_buckets: the buffer has the wrong size");
+    return PyBytes_FromStringAndSize((char *)sums, sizeof sums);
+}
+
 PyMethodDef parity_methods[] = {
-    {"add_scaled", py_add_scaled, METH_VARARGS, NULL}, {"scatter", py_scatter, METH_VARARGS, NULL}, {NULL}};
+    {"add_scaled", py_add_scaled, METH_VARARGS, NULL}, {"scatter", py_scatter, METH_VARARGS, NULL},
+    {"fold_buckets", py_fold_buckets, METH_VARARGS, NULL}, {NULL}};

@@ -322,11 +322,13 @@ class _Relay:
 
     async def _chunks(self, put: Put) -> AsyncIterator[Bytes]:
         chunks = map(bytes, shard_chunks(self._spool, put.offset, put.sizes, put.head.index, WRITE_BYTES))
+        sent = 0
         while (
             chunk := next(chunks, b"")
             if self._spool.in_memory
             else await asyncio.to_thread(next, chunks, b"")
         ):
             yield chunk
+            self._spreading.moved[put] = sent = sent + len(chunk)
             if isinstance(self._spool, Joined):
                 await self._spool.pace.wait_for(len(chunk))

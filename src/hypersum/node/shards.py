@@ -9,17 +9,17 @@ import logging
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator
-from contextlib import aclosing, asynccontextmanager, contextmanager
+from contextlib import asynccontextmanager, contextmanager
 from functools import partial
 from threading import Event
 from typing import Any, BinaryIO
 
 from hypersum.capture.pieces import NoHandOver, PieceCensus
 from hypersum.errors import HypersumError, Unavailable
-from hypersum.native import _loops
 from hypersum.node.captures import Captures
 from hypersum.node.carries import Carries, commit_once
 from hypersum.node.counting import Counting
+from hypersum.node.parity import Parity
 from hypersum.node.receiving import BlockReader, read_blocks
 from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.storage import Storage
@@ -27,9 +27,8 @@ from hypersum.periods import day_of
 from hypersum.plan import records
 from hypersum.plan.stored import CAPTURES, LeafEntry, Piece, shard_name
 from hypersum.protocol import api
-from hypersum.protocol.stripes import DATA_SHARDS, ROWS, Bytes, Sketch
+from hypersum.protocol.stripes import Bytes, Sketch
 from hypersum.protocol.uploads import COMPACTION, CountPiece, PieceCount, Protect, PutShard
-from hypersum.store.payload import CHUNK_BYTES
 from hypersum.work.pieces import first_carry
 from hypersum.work.site import all_of
 
@@ -42,7 +41,7 @@ class Shards:
     def __init__(self, storage: Storage, captures: Captures, counting: Counting, seals: Seals) -> None:
         self._storage, self._captures, self._counting, self._seals = storage, captures, counting, seals
         self._blobs, self._follower = storage.blobs, storage.follower
-        self.carries = Carries(storage, counting)
+        self.carries, self.parity = Carries(storage, counting), Parity(storage, counting)
         self.kept = 0  # Shards of stripes, since this process started.
         self._calls: Counter[Ticket] = Counter()
         self._coding = asyncio.Semaphore(PARITY_JOBS)
@@ -73,8 +72,10 @@ class Shards:
         self._counting.note_moving()
         with self.working_on(head.ticket) as ticket, self._blobs.draft("upload", head.size) as draft:
             sketch = Sketch(self._seals.sketch_seed(ticket.upload)) if head.pieces > 1 else None
-            blob, size = head.blob(ticket.upload), head.size
-            wrong_size = HypersumError(f"{blob} doesn't have the {size:,} bytes that were announced")
+            stem, size = head.blob(ticket.upload), head.size
+            wrong_size = HypersumError(f"{stem} doesn't have the {size:,} bytes that were announced")
+            if head.index < head.pieces:
+                await self.parity.note(stem, draft.path.name)
 
             def write(block: memoryview) -> None:
                 if sketch:
@@ -91,7 +92,7 @@ class Shards:
 
             def commit() -> bytes:
                 draft.write(rest)
-                commit_once(self._blobs, draft, shard_name(blob, draft.checksum))
+                commit_once(self._blobs, draft, shard_name(stem, draft.checksum))
                 if sketch:
                     sketch.update(rest)
                 return sketch.finish() if sketch else b""
@@ -100,7 +101,9 @@ class Shards:
                 raise wrong_size
             times.append(time.time())
             sums = await asyncio.to_thread(commit)
-            blob = shard_name(blob, draft.checksum)
+            blob = shard_name(stem, draft.checksum)
+            if head.index < head.pieces:
+                await self.parity.note(stem, blob)
             self._captures.evict(blob, len(rest))
             self.kept += head.pieces > 1
             _trace("kept", blob, times, "received_s", "synced_s", size=size)
@@ -199,42 +202,21 @@ class Shards:
         return PieceCount("done" if passed else "not passed", sealed, day)
 
     async def on_protect(self, call: Protect) -> tuple[bytes, ...]:
-        times, pieces = [time.time()], len(call.kept)
+        times, pieces = [time.time()], len(call.pieces)
+        if pieces > 1 and self._coding.locked():  # Those last as long as their senders like.
+            return ()
         with self.working_on(call.ticket) as ticket:
-            sources = [self._seals.open(sealed, Kept, ticket.upload) for sealed in call.kept]
-            size, rows = max(kept.size for kept in sources), ROWS[DATA_SHARDS:] if pieces > 1 else [(1,)]
+            shards = *call.pieces, *((node, max(size for _, size in call.pieces)) for node in call.nodes)
+            heads = [
+                (self._member(node), PutShard(call.ticket, node, call.first_piece, pieces, index, size))
+                for index, (node, size) in enumerate(shards)
+            ]
+            sources = [(member, head.blob(ticket.upload), head.size) for member, head in heads[:pieces]]
+            sends = [partial(self.send, member.endpoint, head) for member, head in heads[pieces:]]
             async with self._coding:
-                made = {row: memoryview(bytearray(size)) for row in rows}
-                await all_of(self._add_shard(made, index, kept) for index, kept in enumerate(sources))
-                times.append(time.time())
-                replies = await all_of(
-                    self.send(
-                        self._member(node).endpoint,
-                        PutShard(call.ticket, node, call.first_piece, pieces, pieces + at, size),
-                        _in_chunks(made[rows[at % len(rows)]]),
-                    )
-                    for at, node in enumerate(call.nodes)
-                )
-        _trace("protected", sources[0].blob, times, "fetched_s", "done_s")
+                replies = await self.parity.make(sources, sends)
+        _trace("protected", sources[0][1], times, "done_s")
         return tuple(replies)
-
-    async def _add_shard(self, made: dict[tuple[int, ...], memoryview], index: int, kept: Kept) -> None:
-        """A shard that is damaged on the way shows in a sketch or a checksum, when the upload ends."""
-        offset = 0
-        async with aclosing(self._captures.chunks_from(self._member(kept.node), kept.blob)) as chunks:
-            async for chunk in chunks:
-                data = memoryview(chunk)[: kept.size - offset]
-                async with self._counting.moving():
-                    for row, total in made.items():
-                        _loops.add_scaled(total[offset:], data, row[index])
-                offset += len(data)
-        if offset < kept.size:
-            raise Unavailable(f"{kept.blob} was cut on its way")
-
-
-async def _in_chunks(data: memoryview) -> AsyncIterator[Bytes]:
-    for offset in range(0, len(data), CHUNK_BYTES):
-        yield data[offset : offset + CHUNK_BYTES]
 
 
 def _trace(event: str, blob: str, times: list[float], *names: str, **fields: float) -> None:

@@ -189,6 +189,29 @@ class PassCarry(Call[None], frozen=True):
         return True
 
 
+class NotePiece(Call[None], frozen=True):
+    """Among one node's processes: this draft or blob has the piece whose name begins with `stem`."""
+
+    stem: str
+    name: str
+
+
+class FindPiece(Call[str], frozen=True):
+    stem: str
+
+
+class ReadPiece(Call[memoryview], frozen=True):
+    """Return up to so many bytes of a piece, as soon as any of them have arrived."""
+
+    stem: str
+    offset: int
+    size: int
+
+    @property
+    def hasty(self) -> bool:
+        return True
+
+
 class KeepCopies(Call[list[bytes]], frozen=True):
     """Keep one copy of each of a bundle's files, and reply as to `PutShard`."""
 

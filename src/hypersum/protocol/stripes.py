@@ -77,25 +77,7 @@ class Sketch:
 
     def finish(self) -> bytes:
         self.update(bytes(-len(self._rest) % BLOCK_BYTES))
-        sums, table_bytes = [], 256 * BLOCK_BYTES
-        for start in range(0, len(self._buckets), table_bytes):
-            table = memoryview(self._buckets)[start : start + table_bytes]
-            # The upper half has the blocks whose label has the top bit. Folding it in forgets that bit.
-            while (half := len(table) // 2) >= BLOCK_BYTES:
-                sums.append(_fold(table[half:]))
-                table = _halved(table)
-        return b"".join(sums)
-
-
-def _halved(table: memoryview) -> memoryview:
-    half = len(table) // 2
-    return memoryview(combine([1, 1], [table[:half], table[half:]], half))
-
-
-def _fold(table: memoryview) -> memoryview:
-    while len(table) > BLOCK_BYTES:
-        table = _halved(table)
-    return table
+        return _loops.fold_buckets(self._buckets)
 
 
 def is_true(sketches: Sequence[bytes]) -> bool:

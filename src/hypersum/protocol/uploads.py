@@ -25,6 +25,7 @@ LEASE_S, RESUMABLE_LEASE_S = 30.0, 120.0
 PAD = b"\xc1"  # The one byte that starts no MessagePack value. A node sends it while it works on a reply.
 
 Index = Annotated[int, Meta(ge=0, lt=2**20)]
+ShardSize = Annotated[int, Meta(ge=1, le=MAX_SHARD_BYTES)]
 
 
 def stripe_blob(upload: str, first_piece: int, pieces: int) -> str:
@@ -172,12 +173,16 @@ class CountPiece(Call[PieceCount], frozen=True):
 
 
 class Protect(Call[tuple[bytes, ...]], frozen=True):
-    """Fetch a stripe's data shards, and make its parity or its copies. The reply is as if they were put."""
+    """Fetch a stripe's pieces as they arrive, and make its parity or its copies.
+
+    The reply is as if those were put. It is empty if the node has too many other stripes under way.
+    """
 
     role = "tap"
     ticket: bytes
     first_piece: Index
-    kept: Annotated[tuple[bytes, ...], Meta(min_length=1, max_length=DATA_SHARDS)]
+    # The node and the size of each.
+    pieces: Annotated[tuple[tuple[str, ShardSize], ...], Meta(min_length=1, max_length=DATA_SHARDS)]
     nodes: Annotated[tuple[str, ...], Meta(min_length=1, max_length=2)]  # The first is best asked.
 
 

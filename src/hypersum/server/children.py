@@ -45,6 +45,7 @@ LOCAL = (
     messages.ReadSlices,
     messages.HasBlobs,
     messages.PassCarry,
+    messages.ReadPiece,
     uploads.AwaitReady,
     uploads.CountPiece,
     uploads.Protect,

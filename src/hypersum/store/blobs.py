@@ -257,6 +257,12 @@ class Blobs:
                 f"{name} is not here: its version may have expired, so open the day again"
             ) from None
 
+    def open_draft(self, name: str) -> Payload:
+        """Return what any process has so far written to a draft."""
+        with self.calls, suppress(FileNotFoundError):
+            return Payload((self.root / "drafts" / name).open("rb", buffering=0), self.calls, trailer_bytes=0)
+        raise NotFound(f"the draft {name} is not here")
+
     def evict(self, name: str) -> None:
         """Drop a synced blob from the page cache, so that the next write recycles its pages."""
         with self.calls, suppress(FileNotFoundError), self.path(name).open("rb", buffering=0) as file:

@@ -328,6 +328,7 @@ class Upload:
             yield chunk
             if (sent := sent + len(chunk)) > self._sent.get(key := (head.first_piece, head.index), 0):
                 self._sent[key], self._advanced_s = sent, monotonic()
+            self._spreading.moved[put] = sent
             if head.index < head.pieces:
                 piece = head.first_piece + head.index
                 self._file_bytes[piece] = max(self._file_bytes.get(piece, 0), sent)

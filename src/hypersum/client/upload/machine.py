@@ -25,7 +25,7 @@ from hypersum.protocol import uploads
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS, shard_size
 from hypersum.protocol.uploads import AwaitReady, CountPiece, EndUpload, OpenUpload, Protect, PutShard, Target
 
-COUNTS_AHEAD = 4  # Calls that wait for a carry.
+COUNTS_AHEAD = 8  # Calls that wait for a carry. Their nodes prepare the pieces meanwhile.
 OVERTAKE_EVERY = 16  # Shards. In a crowded cluster many nodes look slow, and more would make it worse.
 LATE_S = 5.0  # Then a late node that has no spare is done without, which sends its stripes again.
 PROTECT_PUTS = 2.0  # A node's parity takes about as long as this many shards.
@@ -89,6 +89,7 @@ class Spreading:
         self.own_node = ""  # The sender, if it is a node.
         self.resumable = progress is not None  # Its driver has saved the progress.
         self.setbacks = 0  # Failures since a shard was last stored.
+        self.moved: dict[Put, int] = {}  # The driver notes here how many of a shard's bytes have left.
         self._tap, self._name, self._size, self._arrived, self._parent = tap, name, size, arrived, parent
         self._separate = separate
         self._awaited = tap != uploads.COMPACTION
@@ -143,12 +144,13 @@ class Spreading:
 
     def _send_more(self, runs: list[Run], now_s: float) -> list[Ask]:
         """Start the next shards that have a node, and return the calls that will find nodes for others."""
-        moving_bytes, held = sum(put.head.size for put in self._sending), set[Run]()
+        moving = [(put.offset, put.head.size, self.moved.get(put, 0)) for put in self._sending]
+        held = set[Run]()
         # After a failure the nodes that are left have less time than they had when they were asked.
         for run in runs if now_s >= self._wary_until_s or len(runs) > FEW_RUNS else ():
-            if self._delegation.is_worthwhile(run, self.progress, self.link, moving_bytes, now_s):
-                held.add(run)  # Its parity waits until its pieces are stored, and is then delegated once.
-                if all(piece.kept for piece in run.pieces):
+            if self._delegation.is_worthwhile(run, self.progress, self.link, moving, now_s):
+                held.add(run)  # Its parity waits until its pieces have begun, and is then delegated once.
+                if self._can_be_fetched(run):
                     run.delegated, run.may_delegate = True, False
         puts = {put: (run, shard) for run in runs for shard, put in self._puts(run, held=run in held)}
         self.link.sending.add(self) if puts else self.link.sending.discard(self)
@@ -167,7 +169,12 @@ class Spreading:
         return [Ask(target.endpoint, target.node, call) for target, call in asked]
 
     def _is_for_a_node(self, run: Run) -> bool:
-        return run.delegated and all(piece.kept for piece in run.pieces)
+        return run.delegated and self._can_be_fetched(run)
+
+    def _can_be_fetched(self, run: Run) -> bool:
+        """A node may decline a stripe, but not copies. So only a stripe may keep it waiting for bytes."""
+        begun = {put.head.index for put in self._sending if put.offset == run.offset and len(run.sizes) > 1}
+        return all(piece.kept or piece.index in begun for piece in run.pieces)
 
     def _streams(self) -> int:
         """One stripe's at first, since the counting waits for its first piece and a node for its last."""
@@ -228,11 +235,9 @@ class Spreading:
         for run in (self.progress.runs[at] for at in window):
             if not (self._is_for_a_node(run) and run.shards[len(run.sizes)].bound):
                 continue
-            kept = tuple(piece.kept for piece in run.pieces)
-            targets = [shard.target for shard in run.shards[len(kept) : SHARDS]]
-            call = Protect(
-                self.progress.ticket, run.first_piece, kept, tuple(target.node for target in targets)
-            )
+            pieces = tuple((piece.target.node, run.sizes[piece.index]) for piece in run.pieces)
+            targets = [shard.target for shard in run.shards[len(pieces) : SHARDS]]
+            call = Protect(self.progress.ticket, run.first_piece, pieces, tuple(t.node for t in targets))
             yield Ask(targets[0].endpoint, targets[0].node, call)
 
     def _ending(self) -> Ask:
@@ -251,8 +256,11 @@ class Spreading:
 
     def _kind_if_ready(self, job: Put | Ask) -> Kind | None:
         """Return which jobs its time compares with, unless it is waiting for another."""
-        if isinstance(job, Put) or isinstance(job.call, Protect):
-            return Put, 1 if isinstance(job, Put) else PROTECT_PUTS
+        if isinstance(job, Put):
+            return Put, 1
+        if isinstance(job.call, Protect):
+            pieces = self.progress.run_of(job.call.first_piece).pieces
+            return (Put, PROTECT_PUTS) if all(piece.kept for piece in pieces) else None
         if isinstance(job.call, AwaitReady | EndUpload):
             return None
         before = self.progress.piece(job.call.index - 1)
@@ -303,6 +311,8 @@ class Spreading:
         self._arrived = arrived - (arrived == self._size and not ended)
 
     def _on_done(self, job: Put | Ask, reply: Any, now_s: float) -> None:
+        if isinstance(job, Ask) and isinstance(job.call, Protect):
+            self._stragglers.drop(job)  # Most of it was done before its time began to count.
         self._stragglers.end(job, now_s)
         self._zones.note_reply(self.progress.zone_of(job.node), now_s)
         if isinstance(job, Put):
@@ -311,6 +321,7 @@ class Spreading:
                     shard.kept = reply
             self._failures[job.node] = self.setbacks = 0
             self._late_s.pop(job.node, None)
+            self.moved.pop(job, None)
             self._stored += 1
             self._delegation.note_stored(job.head.size)
             self._may_overtake = min(2, self._may_overtake + 1 / OVERTAKE_EVERY)
@@ -322,8 +333,9 @@ class Spreading:
             self._on_count(job.call, reply, now_s)
         elif isinstance(job.call, Protect):
             run = self.progress.run_of(job.call.first_piece)
-            for shard, kept in zip(run.shards[len(run.sizes) : SHARDS], reply, strict=True):
-                shard.kept, shard.bound, run.delegated = kept, True, False
+            run.delegated = False  # If the node has declined, the sender makes the parity after all.
+            for shard, kept in zip(run.shards[len(run.sizes) : SHARDS], reply, strict=False):
+                shard.kept, shard.bound = kept, True
         else:
             self.ack, self.link.ended_at = reply.ack, job.endpoint.rpartition("@")[2]
             for node in reply.lost:

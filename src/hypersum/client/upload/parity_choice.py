@@ -4,6 +4,7 @@ The sender's parity costs its own core half as much again, and a node's costs th
 transfers as that. journal/redundancy.md has the runs behind these numbers.
 """
 
+from collections.abc import Sequence
 from math import inf
 
 from hypersum.client.net.link import Link
@@ -12,7 +13,9 @@ from hypersum.protocol.stripes import SHARDS
 
 IDLE_SHARE = 0.4  # Of the nodes that were asked. When all taps delegated to busier ones, each lost a second.
 FIRST_IDLE_SHARE = 0.1  # For a lone file's first stripe, which only a slow tap has the time to delegate.
-NODE_BYTES_PER_S, NODE_DELAY_S = 52e6, 0.3  # How long a node takes over a stripe.
+BACKLOG_IDLE_SHARE = 0.7  # With several files under way no one of them is awaited, and nodes' time is dearer.
+NODE_BYTES_PER_S, NODE_DELAY_S = 75e6, 0.3  # How long a node takes over a stripe, from its first byte.
+STARTING_S = 0.1  # Of connecting, which says nothing of the sender's pace.
 
 
 class Delegation:
@@ -26,14 +29,21 @@ class Delegation:
         self._stored_bytes += size
 
     def is_worthwhile(
-        self, run: Run, progress: Progress, link: Link, moving_bytes: int, now_s: float
+        self, run: Run, progress: Progress, link: Link, moving: Sequence[tuple[int, int, int]], now_s: float
     ) -> bool:
-        """Whether nodes have time for its parity, and would be done before the sender."""
-        least_share = IDLE_SHARE if run.first_piece or len(link.sending) > 1 else FIRST_IDLE_SHARE
+        """Whether nodes have time for its parity, and would be done before the sender.
+
+        `moving` has each shard that is on its way: its stripe's offset, its size, and how much has left.
+        """
+        least_share = IDLE_SHARE if run.first_piece else FIRST_IDLE_SHARE
+        if len(link.sending) > 1:
+            least_share = max(least_share, BACKLOG_IDLE_SHARE)
         if not run.may_delegate or link.idle_share <= least_share:
             return False
         if any(shard.bound for shard in run.shards[len(run.sizes) : SHARDS]):
             return False
-        sent, left = self._stored_bytes + moving_bytes / 2, progress.bytes_to_send() - moving_bytes / 2
-        left_s = left * max(0, now_s - self._began_s) / max(1, sent)
+        sent = self._stored_bytes + sum(moved for *_, moved in moving)
+        # The node gets the stripe's bytes only after the shards that are ahead of it.
+        gone = sum(size if offset < run.offset else moved for offset, size, moved in moving)
+        left_s = (progress.bytes_to_send() - gone) * max(0, now_s - self._began_s - STARTING_S) / max(1, sent)
         return not progress.all_cut or left_s > NODE_DELAY_S + sum(run.sizes) / NODE_BYTES_PER_S
