@@ -10,7 +10,7 @@ import xxhash
 
 from hypersum.errors import Unavailable
 from hypersum.store.payload import TRAILER_BYTES, trailer
-from hypersum.work.round import read_contents
+from hypersum.work.pages import snapshot_refs
 
 
 def sound_copies(machines):
@@ -38,7 +38,7 @@ async def promised(site):
         things = set()
         for day in list(coordinator.index.days.values()):
             for root in (snapshot.manifest for snapshot in day.snapshots if snapshot.version):
-                refs = (await read_contents(machine.host.node.storage, root)).refs()
+                refs = await snapshot_refs(machine.host.node.storage, root)
                 things |= {((ref.blob,), 1) for ref in (root.ref, *refs)}
             for receipt in (await receipts(day.day))[day.expired :]:
                 for stripe in receipt.segment.stored.stripes:
