@@ -31,11 +31,11 @@ from hypersum.deploy.local_processes import HOST, spawn
 from hypersum.matrix.cells import count_keys
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.tile import encode
-from hypersum.node.transport import peer_route
+from hypersum.node.transport import PROTOCOL_HEADER, peer_route
 from hypersum.plan import records
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
-from hypersum.protocol.messages import Read
+from hypersum.protocol.messages import PROTOCOL, Read
 from hypersum.store.blobs import Blobs
 
 BLOB = f"2027-01-04/{2**60}-{'0' * 16}.tile"  # No commit is that late, so it is never taken for garbage.
@@ -59,6 +59,7 @@ def random_tile(cells: int) -> bytes:
 
 def request(path: str, token: str, body: bytes | None = None) -> bytes:
     head = f"{'GET' if body is None else 'POST'} {path} HTTP/1.1\r\nHost: node\r\n"
+    head += f"{PROTOCOL_HEADER}: {PROTOCOL}\r\n"
     head += f"Authorization: Bearer {token}\r\nContent-Length: {len(body or b'')}\r\n\r\n"
     return head.encode() + (body or b"")
 

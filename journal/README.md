@@ -103,13 +103,14 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [skew](skew.md) | Ranges are cut from samples in each round. Under a late scanner the busiest machine has 1.9 times the mean input and the largest task 2.3, against 53 times when partitioned by source |
 | [systemd](systemd.md) | Following the guide under a real systemd led to `Type=notify`, so a node that can't start no longer shows as running |
 | [sign-off-after-deletion](sign-off-after-deletion.md) | A deleted day counts the files that it took from each tap, and a watcher signs it off once it has sent as many again |
+| [machine-keys](machine-keys.md) | Each machine has a key with its role, and the coordinator signs what workers pass on, so a stolen worker is no admin and can be shut out |
 | [moving-on](moving-on.md) | A tap has reached the day of a file's last packet, if that time had come when the file was written |
 | [debts](debts.md) | Each copy of a capture that a watcher sees is owed until as much is acknowledged |
 | [tap-rules](tap-rules.md) | A tap removes a file only on the cluster's fresh word, reads only what a writer has got past, and lets any doubtful file hold a sign-off |
 | [teams](teams.md) | Each worker gathers the leaves of one team, which halved the busiest worker's peers at 1,000 nodes |
 | [tile-codec](tile-codec.md) | Each word of a key is stored as one tagged value, which makes IPv4 tiles 14 to 23% smaller than the best Parquet on skewed traffic |
 | [tile-copies](tile-copies.md) | A tile's other holders were sent only its new cells, which showed no gain in close time. [additions](additions.md) has replaced it |
-| [tls](tls.md) | Every node issues its own certificate, so joining is one command and renewal needs no operator. The price is that one machine can pose as any other |
+| [tls](tls.md) | Every node issues its own certificate, so joining is one command and renewal needs no operator. The price is that one machine can pose as any other, so only `cluster up` still does this |
 | [unknown-answers](unknown-answers.md) | A copy that can't be read holds its node's drain, and a recount names its obstacle, so neither passes for a loss or for nothing |
 | [who-counts](who-counts.md) | A copy of the journal counts only on a node that the journal names, and only folders with equal restarts start etcd together |
 | [writers-by-time](writers-by-time.md) | Files that cover the same time are different writers'. Each one's latest file is kept and each is waited for, and names are no longer read |

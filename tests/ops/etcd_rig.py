@@ -97,7 +97,7 @@ class Rig:
         return read_progress(self.disk(member))
 
     async def post(self, member, path):
-        gateway = Gateway(self.identity.peer_context)
+        gateway = Gateway(self.identity.etcd_context)
         try:
             return parse(await gateway.post(self.addresses[member], path, b"{}"), dict)
         finally:
@@ -144,7 +144,7 @@ class Rig:
 
     def catalog(self, *members):
         if members:
-            return EtcdCatalog([self.addresses[i] for i in members], self.identity.peer_context)
+            return EtcdCatalog([self.addresses[i] for i in members], self.identity.etcd_context)
         return open_catalog(self.config, self.directory, self.identity)
 
     async def read(self, member, prefix=""):

@@ -12,6 +12,7 @@ import yaml
 from prometheus_client.parser import text_string_to_metric_families
 
 from hypersum.deploy.setup import ALERTS
+from hypersum.node.transport import peer_headers
 from hypersum.protocol import api
 from hypersum.server.node import Node
 from hypersum.server.routes import Routes
@@ -36,7 +37,7 @@ def ask(cluster, node, route, token, body=b"malformed text"):
     """The body is malformed, so that a request which is let in does nothing."""
     context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
     with contextlib.closing(http.client.HTTPSConnection(node.address, context=context)) as connection:
-        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        headers = peer_headers(token) if token else {}
         connection.request(*route.split(), None if route.startswith("GET") else body, headers)
         response = connection.getresponse()
         return response.status, response.read().decode(errors="replace")

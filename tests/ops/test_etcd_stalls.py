@@ -56,7 +56,7 @@ def test_a_leader_that_cannot_send_large_packets_gives_way(tmp_path):
             await writer.check(rig)
             links.narrow = leader = await rig.leader()
             gateway, large = (
-                Gateway(rig.identity.peer_context),
+                Gateway(rig.identity.etcd_context),
                 b'{"key":"eA==","value":"%s"}' % (b"A" * 10**5),
             )
             put = asyncio.create_task(gateway.post(rig.addresses[leader], "kv/put", large))

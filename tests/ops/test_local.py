@@ -161,10 +161,12 @@ def test_machines_set_up_by_init_form_a_cluster_and_grow_to_five_control_nodes(t
     pids = []
 
     def start_machines(hosts):
+        run("cluster", "enroll", *hosts, "--dir", made)
         for host in hosts:
             etc = tmp_path / host / "etc"
             etc.mkdir(parents=True)
-            for name in ("cluster.toml", "ca.pem", "ca.key"):
+            shutil.copy(made / f"machines/{host}.pem", etc / "machine.pem")
+            for name in ("cluster.toml", "ca.pem"):
                 shutil.copy(made / name, etc)
             command = start.replace("/etc/hypersum", str(etc)).replace(
                 "/var/lib/hypersum", f"{etc.parent}/data"

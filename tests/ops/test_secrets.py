@@ -3,13 +3,10 @@
 import contextlib
 import shutil
 
-import pytest
 from msgspec.structs import replace
 
 from hypersum.deploy.local_processes import free_ports, spawn, stop
-from hypersum.errors import HypersumError
 from hypersum.protocol.config import ClientConfig, ClusterConfig, load, to_toml
-from hypersum.protocol.tls import Identity
 from tests.client.commands import COMMAND, run
 from tests.ops.etcd_rig import needs_etcd
 
@@ -51,13 +48,3 @@ def test_no_machine_has_an_admin_token_and_the_authority_can_be_replaced(tmp_pat
         assert "ana" in tokens(ca_certificate=(fresh / "ca.pem").read_text())
         assert "certificate" in tokens(1)
     shutil.rmtree(tmp_path / "data/etcd")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="J13: every machine has the authority's key"
-)
-def test_a_workers_files_are_not_enough_to_reach_the_catalog(tmp_path):
-    """etcd admits whoever has a certificate from the authority."""
-    run("cluster", "init", "--dir", tmp_path, "--control", "127.0.0.2")
-    with pytest.raises(HypersumError):
-        Identity(load(tmp_path / "cluster.toml", ClusterConfig), tmp_path, tmp_path / "worker", "127.0.0.2")

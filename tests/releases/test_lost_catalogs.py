@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from hypersum.control.state.machine import HALTED
 from hypersum.control.state.tables import TOKENS
 from hypersum.errors import HypersumError
-from hypersum.node.follower import token_digest
 from hypersum.plan import records
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.messages import FoundCatalog
+from hypersum.protocol.tokens import token_digest
 from hypersum.protocol.view import Grant
 from hypersum.store import layout
 from hypersum.store.blob_names import JOURNAL

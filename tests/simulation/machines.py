@@ -34,7 +34,7 @@ def on_network(network, stored, piece_bytes):
     idle = SimpleNamespace(waiting=False, count=0, on_worker=lambda: None, run=lambda: asyncio.sleep(10**9))
     parts = {
         "Identity": lambda *given: SimpleNamespace(
-            peer_context=None, expires_s=4e9, host=given[-1], renew_if_due=lambda: None
+            peer_context=None, expires_s=4e9, enrolled_s=0, host=given[3], renew_if_due=lambda: None
         ),
         "EtcdMember": lambda *_: idle,
         "Peers": lambda address, _secret, _context, handlers: MemoryPeers(network, address, handlers),

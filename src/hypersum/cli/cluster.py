@@ -10,7 +10,17 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hypersum.cli.common import Json, Store, connect, note, print_json, print_table, require_folder_for
+from hypersum.cli.common import (
+    AlsoNamed,
+    Json,
+    Store,
+    connect,
+    count_text,
+    note,
+    print_json,
+    print_table,
+    require_folder_for,
+)
 from hypersum.errors import Denied, HypersumError, Unavailable
 
 if TYPE_CHECKING:
@@ -116,11 +126,35 @@ def init(
         program=program,
         settings=Settings().changed(changes or ()),
     )
-    note(f"Copy cluster.toml, ca.pem and ca.key from {directory} to /etc/hypersum on every machine, and run:")
+    note(f"Make each machine's key with `hypersum cluster enroll HOST... --dir {directory}`.")
+    note("Copy it, cluster.toml and ca.pem to /etc/hypersum on that machine, and run:")
     note(f"  hypersum node --config /etc/hypersum/cluster.toml --dir /var/lib/hypersum --address HOST:{port}")
     note(f"or install {setup.UNIT_FILE}, which runs {program}.")
     note(f"Once the control nodes run, start the cluster with `hypersum cluster found --dir {directory}`.")
-    note(f"Keep {setup.CLIENT_FILE}: it holds the admin token.")
+    note(f"Keep {setup.CLIENT_FILE}: it holds the admin token. ca.key stays here too.")
+
+
+def enroll(
+    hosts: Annotated[list[str], typer.Argument(metavar="HOST...", help="As in each node's --address.")],
+    directory: Annotated[Path, typer.Option("--dir", help="The folder that `cluster init` wrote.")],
+    also_named: AlsoNamed = None,
+) -> None:
+    """Make a key for each of these machines, in DIR/machines/HOST.pem. The cluster needn't be running."""
+    from hypersum.deploy import enrolling
+
+    paths = enrolling.enroll(directory, _hosts(hosts), also_named or ())
+    note(f"Wrote {count_text(len(paths), 'key')} in {paths[0].parent}.")
+    note("Copy each to its own machine alone, as /etc/hypersum/machine.pem.")
+
+
+def revoke(host: Annotated[str, typer.Argument(help="As it was enrolled.")], store: Store) -> None:
+    """Shut a worker's machine out, as when it is stolen. It needs a new key to come back."""
+    from hypersum.protocol import api
+
+    nodes = " ".join(connect(store).call(api.RevokeMachine(host, int(time.time()))))
+    time.sleep(1)  # Keys are dated in whole seconds, and one that is made next must count as a later one.
+    note(f"{host} is shut out. `hypersum cluster drain {nodes}` has its copies made again at once.")
+    note("Replace the tap and read tokens that it may have seen.")
 
 
 def found(
@@ -273,6 +307,6 @@ def restore(
 
 def register(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="Start, stop, set up and recover a cluster.")
-    for command in (up, down, init, found, grow, wait, drain, backup, restore):
+    for command in (up, down, init, enroll, revoke, found, grow, wait, drain, backup, restore):
         group.command()(command)
     app.add_typer(group, name="cluster")

@@ -26,6 +26,10 @@ Store = Annotated[
 DayOrRange = Annotated[str, typer.Argument(metavar="DAY[..DAY]", help="A day, or every day in a range.")]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 Day = Annotated[str, typer.Argument(metavar="DAY", help="YYYY-MM-DD in UTC, today or yesterday.")]
+AlsoNamed = Annotated[
+    list[str] | None,
+    typer.Option(metavar="NAME", help="A further name for certificates, such as a load balancer's."),
+]
 
 told_caveats: "list[Caveat]" = []  # Of the views that the running command has opened.
 

@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from hypersum.cli.common import AlsoNamed
 from hypersum.errors import Denied, HypersumError
 
 
@@ -24,6 +25,7 @@ def node(
         list[str] | None,
         typer.Option(help="The host to listen on, if not that of --address. The last counts."),
     ] = None,
+    also_named: AlsoNamed = None,
 ) -> None:
     """Run one node in the foreground."""
     import gc
@@ -53,7 +55,7 @@ def node(
     reuse_memory()
     # A coordinator has a connection from every sender, which passes the usual soft limit.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    node = (Front if cores > 1 else Node)(cluster, config.parent, folder, me)
+    node = (Front if cores > 1 else Node)(cluster, config.parent, folder, me, also_named=also_named or ())
     node.run_job = run_job
     gc.freeze()
     if isinstance(node, Front):
@@ -61,8 +63,11 @@ def node(
     try:
         uvloop.run(node.run(Routes(node).application(), host, notify_ready))
     except ExceptionGroup as failures:
-        if failures.subgroup(Denied):
-            raise HypersumError(f"{config}: a control node refuses its secret; copy the file again") from None
+        if denials := failures.subgroup(Denied):
+            raise HypersumError(
+                f"{config}: a control node refuses its secret or this machine's key "
+                f"({denials.exceptions[0]}): copy the files again"
+            ) from None
         if isinstance(first := failures.exceptions[0], HypersumError):
             raise first from None
         raise

@@ -58,9 +58,13 @@ def add_taps(
     connect(store).call(api.SetTap(names[0], listed=True, others=tuple(names[1:]), silence_s=silence_s))
 
 
+def _seconds(text: str) -> int | None:
+    found = re.fullmatch(r"([0-9]{1,5})([smhd])", "0s" if text == "0" else text)
+    return int(found[1]) * {"s": 1, "m": 60, "h": 3600, "d": DAY_S}[found[2]] if found else None
+
+
 def _parse_silence(text: str) -> int:
-    found = re.fullmatch(r"([0-9]{1,5})([smh])", "0s" if text == "0" else text)
-    if not found or (seconds := int(found[1]) * {"s": 1, "m": 60, "h": 3600}[found[2]]) > DAY_S:
+    if (seconds := _seconds(text)) is None or seconds > DAY_S:
         raise HypersumError(f"--silence {text!r} is not a time of up to 24h: write 90s, 10m, 8h or 0")
     return seconds
 
@@ -95,6 +99,9 @@ def create_token(
         list[str] | None,
         typer.Option(metavar="HOST:PORT", help="A CONNECT proxy to name in that file. May be repeated."),
     ] = None,
+    expires: Annotated[
+        str | None, typer.Option(metavar="TIME", help="It works for this long, as in 12h or 90d.")
+    ] = None,
     as_json: Json = False,
 ) -> None:
     """Create a token. The cluster can't show it again."""
@@ -106,7 +113,9 @@ def create_token(
         require_folder_for(out)
     elif proxy:
         raise HypersumError("--proxy goes into a client file: give --out too")
-    secret = create(connect(store), name, role.value, tap, out, proxy or ())
+    if not (lifetime_s := _seconds(expires or "")) and expires is not None:
+        raise HypersumError(f"--expires {expires!r} is not a time: write 30m, 12h or 90d")
+    secret = create(connect(store), name, role.value, tap, out, proxy or (), lifetime_s)
     if as_json:
         print_json(
             {"name": name, "role": role, "tap": tap} | ({"file": str(out)} if out else {"token": secret})
@@ -125,8 +134,8 @@ def list_tokens(store: Store, as_json: Json = False) -> None:
     if as_json:
         return print_json(tokens)
     print_table(
-        ["token", "role", "tap", "created"],
-        [(t.name, t.role, t.tap, _time_text(t.created_s)) for t in tokens],
+        ["token", "role", "tap", "created", "expires"],
+        [(t.name, t.role, t.tap, _time_text(t.created_s), _time_text(t.expires_s or 0)) for t in tokens],
     )
 
 

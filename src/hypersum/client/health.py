@@ -103,6 +103,7 @@ def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> l
         *_machines(status, survival(status)),
         *_disks(status),
         *_certificates(status, now_s),
+        *_keys(status),
     ]
     silent = [tap for tap in taps if tap.listed and now_s - tap.last_heard_s > SILENT_TAP_S]
     for heard, span in (True, f"for {SILENT_TAP_S // 3600} hours"), (False, "yet"):
@@ -310,6 +311,13 @@ def _certificates(status: api.ClusterStatus, now_s: float) -> Iterator[Reason]:
         days = min(left.values())
         level = Severity.CRITICAL if days < CERTIFICATE_CRITICAL_DAYS else Severity.WARNING
         yield Reason(level, "certificate", f"as little as {days:.1f} days left on {_some(expiring)}: renew")
+
+
+def _keys(status: api.ClusterStatus) -> Iterator[Reason]:
+    hosts = {member.address.rpartition(":")[0] for member in status.roster.members}
+    if len(hosts) > 1 and (nodes := [m.id for m in status.roster.members if not m.enrolled_s]):
+        message = f"the authority's key is on {_some(nodes)}: give each machine its own with `cluster enroll`"
+        yield Reason(Severity.WARNING, "shared-key", message)
 
 
 def _live_reports(status: api.ClusterStatus) -> dict[str, api.NodeReport]:

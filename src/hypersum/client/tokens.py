@@ -1,6 +1,5 @@
 """New tokens, and client files that hold them."""
 
-import secrets
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
@@ -12,6 +11,7 @@ from hypersum.client.net.proxies import Proxies
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.protocol import api
 from hypersum.protocol.config import save_secret, to_toml
+from hypersum.protocol.tokens import new_secret
 
 
 def create(
@@ -21,9 +21,10 @@ def create(
     tap: str | None,
     out: Path | None,
     proxies: Sequence[str] = (),
+    lifetime_s: int | None = None,
 ) -> str:
     """Return a new token's secret, and write a client file with it to `out` if that is given."""
-    secret = secrets.token_hex(32)
+    secret = new_secret(role)
     if out:
         if out.exists():  # It may hold the only copy of another token.
             raise HypersumError(f"{out} exists: name a new file")
@@ -34,7 +35,7 @@ def create(
         # First, so that a path that can't be written leaves no token that nobody holds.
         save_secret(out, to_toml(config))
     try:
-        cluster.call(api.CreateToken(name, secret, role, tap))
+        cluster.call(api.CreateToken(name, secret, role, tap, lifetime_s))
     except HypersumError as error:
         may_exist = isinstance(error, Unavailable) or api.UNDECIDED in str(error)
         if out and not may_exist:

@@ -69,7 +69,7 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
     AskAll,
     *(Admit, api.SignOff, api.WithdrawSignOff, api.ListDays, api.GetDay, api.FindManifest, api.ListReceipts),
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
-    *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard),
+    *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard, api.RevokeMachine),
 )
 
 
@@ -159,6 +159,7 @@ class Coordinator:
             api.CreateToken: admin.create_token,
             api.ListTokens: admin.list_tokens,
             api.RevokeToken: admin.revoke_token,
+            api.RevokeMachine: admin.revoke_machine,
             api.Drain: self._drain,
             api.Delete: losses.delete,
             api.Salvage: losses.salvage,
@@ -250,7 +251,7 @@ class Coordinator:
 
         reply = await self._decisions.once(call, carry_out)
         # The nodes have heard of it, also when this is a repeat.
-        if isinstance(call, api.CreateToken | api.RevokeToken):
+        if isinstance(call, api.CreateToken | api.RevokeToken | api.RevokeMachine):
             await self.heartbeats.tell_all()
         return reply
 

@@ -2,7 +2,7 @@
 
 import contextlib
 import http.client
-import ssl
+import tempfile
 import time
 from pathlib import Path
 
@@ -10,11 +10,12 @@ import msgspec
 
 from hypersum.deploy.setup import CONFIG_FILE, UNFOUNDED_FILE
 from hypersum.errors import HypersumError, Unavailable, from_status
-from hypersum.node.transport import peer_route
+from hypersum.node.transport import peer_headers, peer_route
 from hypersum.plan import records
 from hypersum.protocol import api
-from hypersum.protocol.config import ClusterConfig, load
+from hypersum.protocol.config import ClusterConfig, host_of, load
 from hypersum.protocol.messages import FoundCatalog
+from hypersum.protocol.tls import Identity
 
 POLL_S = 0.2
 
@@ -24,7 +25,9 @@ class OwnCalls:
 
     def __init__(self, directory: Path) -> None:
         self.config = load(directory / CONFIG_FILE, ClusterConfig)
-        self._context = ssl.create_default_context(cafile=directory / self.config.ca_certificate)
+        host = host_of(self.config.control[0].address)
+        with tempfile.TemporaryDirectory() as folder:
+            self._context = Identity(self.config, directory, Path(folder), host).peer_context
 
     def status(self) -> api.ClusterStatus:
         body = self._post(self.config.control[0].address, api.GetStatus.route(), b"{}")
@@ -40,7 +43,7 @@ class OwnCalls:
         connection = http.client.HTTPSConnection(address, context=self._context, timeout=2 * api.CALL_S)
         try:
             with contextlib.closing(connection):
-                connection.request("POST", route, request, {"Authorization": f"Bearer {self.config.secret}"})
+                connection.request("POST", route, request, peer_headers(self.config.secret))
                 response = connection.getresponse()
                 body = response.read()
         except (OSError, http.client.HTTPException) as error:

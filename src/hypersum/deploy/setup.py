@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from hypersum.deploy import service
 from hypersum.errors import HypersumError
-from hypersum.node.follower import token_digest
 from hypersum.protocol.config import (
     CONTROL_COUNTS,
     DIGEST,
@@ -23,6 +22,7 @@ from hypersum.protocol.config import (
     save_secret,
     to_toml,
 )
+from hypersum.protocol.tokens import new_secret, token_digest
 from hypersum.store import durable
 
 CONFIG_FILE = "cluster.toml"
@@ -41,7 +41,7 @@ def new_cluster(
     config = ClusterConfig(
         name="hypersum-" + secrets.token_hex(6),
         secret=secrets.token_hex(32),
-        admin_token=secrets.token_hex(32),
+        admin_token=new_secret("admin"),
         control=tuple(control),
         catalog=catalog,
         settings=settings,

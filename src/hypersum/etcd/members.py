@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ssl
 from typing import TypeVar
 
 import msgspec
@@ -11,7 +10,9 @@ from msgspec import Struct
 from hypersum.errors import Unavailable
 from hypersum.etcd.gate import Advert, Reminder
 from hypersum.etcd.process import client_address
+from hypersum.node.transport import peer_headers
 from hypersum.protocol.config import ClusterConfig, Control
+from hypersum.protocol.tls import Identity
 from hypersum.store.etcd import Gateway, Header, Json, parse
 
 T = TypeVar("T")
@@ -52,20 +53,21 @@ class Listing(Struct):
 class Members:
     """The members that the settings name, as member `me` sees them."""
 
-    def __init__(self, config: ClusterConfig, me: int, ssl_context: ssl.SSLContext) -> None:
-        self.config, self.me, self.ssl_context = config, me, ssl_context
+    def __init__(self, config: ClusterConfig, me: int, identity: Identity) -> None:
+        self.config, self.me, self.ssl_context = config, me, identity.etcd_context
         self.other_addresses = [client_address(member) for member in config.etcd_members]
         self.own_address = self.other_addresses.pop(me)
         self.added: tuple[Control, ...] = ()  # Those that only a caller's settings name, as during a grow.
         self.moved: dict[int, Control] = {}  # Replacements that etcd lists, and the settings don't yet.
         self.silent: dict[int, str] = {}  # Why each other supervisor didn't answer.
-        self._gateway = Gateway(ssl_context)
+        self._gateway, self._nodes = Gateway(identity.etcd_context), Gateway(identity.peer_context)
         self._lasting: dict[int, asyncio.Task[Advert | str]] = {}  # One request to each may outlast ASK_S.
 
     async def aclose(self) -> None:
         for request in self._lasting.values():
             request.cancel()
         await self._gateway.close()
+        await self._nodes.close()
 
     async def post(self, address: str, path: str, body: Json, kind: type[T], timeout_s: float = ASK_S) -> T:
         try:
@@ -128,10 +130,10 @@ class Members:
 
     async def _fetch_advert(self, url: str) -> Advert | str:
         """Return the advert, or why there is none."""
-        headers = {"Authorization": f"Bearer {self.config.secret}"}
+        headers = peer_headers(self.config.secret)
         body = msgspec.json.encode(Reminder(members=self.config.etcd_members))
         try:
             async with asyncio.timeout(QUEUE_S):
-                return parse(await self._gateway.fetch("POST", url, body, headers), Advert)
+                return parse(await self._nodes.fetch("POST", url, body, headers), Advert)
         except (Unavailable, TimeoutError) as error:
             return str(error) or f"{url}: no answer"

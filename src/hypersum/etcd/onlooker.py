@@ -21,6 +21,7 @@ from hypersum.etcd import folder as etcd_folder
 from hypersum.etcd import gate
 from hypersum.etcd.gate import Advert, Progress, Reminder
 from hypersum.etcd.members import ADVERT_ROUTE
+from hypersum.node.transport import peer_headers
 from hypersum.protocol.api import Member
 from hypersum.protocol.config import ClusterConfig
 from hypersum.store.etcd import Gateway, parse
@@ -44,7 +45,7 @@ async def look_on(
     config: ClusterConfig, folder: Path, ssl_context: ssl.SSLContext, is_chosen: Callable[[], bool | None]
 ) -> NoReturn:
     """`is_chosen` gives None until the node knows the cluster. Meanwhile, one that has a record goes on."""
-    gateway, headers = Gateway(ssl_context), {"Authorization": f"Bearer {config.secret}"}
+    gateway, headers = Gateway(ssl_context), peer_headers(config.secret)
 
     async def remind(address: str, memory: Progress) -> Advert | None:
         with contextlib.suppress(Unavailable, TimeoutError):

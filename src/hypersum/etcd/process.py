@@ -173,8 +173,8 @@ def flags(
         "log-level": "error",
     }
     for side in ("", "peer-"):
-        values[side + "cert-file"] = values[side + "key-file"] = identity.path
-        values[side + "trusted-ca-file"] = identity.ca_path
+        values[side + "cert-file"] = values[side + "key-file"] = identity.etcd_path
+        values[side + "trusted-ca-file"] = identity.etcd_ca_path
         values[side + "client-cert-auth"] = "true"
     return values
 

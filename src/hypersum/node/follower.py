@@ -1,7 +1,6 @@
 """What one node knows of the cluster, from heartbeats, and how it reaches the coordinator."""
 
 import asyncio
-import hashlib
 import logging
 import random
 import time
@@ -20,11 +19,14 @@ from hypersum.node.joining import ASKS_A_SECOND, ask_in_turn, pause_s
 from hypersum.node.label import copy_refusal, incarnation_of, read_label, write_label
 from hypersum.node.reach import Links, Voice, Way
 from hypersum.node.team_heartbeats import TeamHeartbeats
+from hypersum.node.signing import Signing, view_digest
 from hypersum.node.transport import Peers, first_answer
 from hypersum.protocol import api
 from hypersum.protocol.config import DIGEST, ClusterConfig, host_of
 from hypersum.protocol.messages import Echo, GetView, Heartbeat, HeartbeatTeam, Join, Refusal, TeamEchoes
 from hypersum.protocol.placement import Layout
+from hypersum.protocol.tls_names import plain_host
+from hypersum.protocol.tokens import token_digest
 from hypersum.protocol.view import Tokens, View
 from hypersum.protocol.witness import Witness, witness_of
 from hypersum.work.site import all_of
@@ -42,10 +44,6 @@ SURE_S = 4.0  # And after this long, a new token. The making of one waits that o
 def running_s() -> float:
     """Unlike the monotonic clock, this one goes on while the machine is suspended."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
-
-
-def token_digest(secret: str) -> bytes:
-    return hashlib.sha256(secret.encode(errors="replace")).digest()
 
 
 def first_digest(admin_token: str) -> bytes:
@@ -82,7 +80,10 @@ class Follower:
         self.view: View | None = None
         self.heartbeat: Heartbeat | None = None
         self._grants: dict[bytes, api.Token] = {}
+        self.signing = Signing()
+        self.revoked_s: dict[str, float] = {}  # By host. Its keys that were issued until then are refused.
         self._fetched: View | None = None
+        self._vouched: View | None = None  # The last that matched a signed heartbeat.
         self._served: tuple[View, int, bytes] | None = None
         self.heard_s = self._saved_s = -TRUST_VIEW_S
         self._current_s = running_s()  # Its view is at least as new as this.
@@ -126,6 +127,8 @@ class Follower:
     def token(self, secret: str) -> api.Token:
         self.require_view()
         if token := self._grants.get(token_digest(secret)):
+            if token.has_expired(time.time()):
+                raise Denied(f"the token {token.name!r} has expired: ask an admin for a new one")
             return token
         if not self.is_trusting:  # A tap that is denied stops for good, and its token may yet come back.
             raise Unavailable(
@@ -141,7 +144,8 @@ class Follower:
 
     def roster(self) -> api.Roster:
         view = self.require_view()
-        members = tuple(m for m in view.members if not (m.drained and m.id in self.down))
+        welcome = (member for member in view.members if member.address not in self.peers.barred)
+        members = tuple(m for m in welcome if not (m.drained and m.id in self.down))
         return api.Roster(members, self.down & {m.id for m in members}, self.quiet, view.groups, self.full)
 
     def some_workers(self, count: int) -> list[api.Member]:
@@ -175,6 +179,11 @@ class Follower:
         self._fetched = view = view or View.decode(await ask(heartbeat.via, GetView()))
         if (view.term_id, view.number) != wanted:
             raise Unavailable(f"{heartbeat.via} has had a later heartbeat, or follows another coordinator")
+        if heartbeat.view_digest and view is not self._vouched:
+            if view_digest(view) != heartbeat.view_digest:
+                self._fetched = None
+                raise Unavailable(f"{heartbeat.via} gave another view than the coordinator has signed")
+            self._vouched = view
         return view
 
     async def on_heartbeat(self, heartbeat: Heartbeat) -> Echo:
@@ -224,7 +233,8 @@ class Follower:
         if view is not self._noted:
             holders = {m.id for m in view.members if m.state != "out" and not m.drained}
             in_service, self._noted = len(holders) if self.me.id in holders else 0, view
-            self.disk = replace(self.disk, in_service=in_service, tokens=Tokens.of(view.grants))
+            tokens = replace(Tokens.of(view.grants), signature=heartbeat.tokens_signature)
+            self.disk = replace(self.disk, in_service=in_service, tokens=tokens)
         witness, seen = heartbeat.witness, self.disk.witness
         self.disk = replace(self.disk, down=self.down)
         if witness.term_id != seen.term_id or witness.commit > seen.commit:
@@ -239,6 +249,7 @@ class Follower:
             self._mislisted = replace(own, state="in", drained=False, changed=0) != self.me
             self.layout = Layout(view.members, view.groups)
             self._grants = {grant.digest: grant.token for grant in view.grants}
+            self._shut_out(view)
         if view is not self.view or not self.heartbeat or heartbeat.liveness != self.heartbeat.liveness:
             down, quiet, self.full = view.unpack(heartbeat.liveness, 3)
             self.down, self.quiet = down - {self.me.id}, quiet - {self.me.id}
@@ -256,6 +267,16 @@ class Follower:
         listed = self.layout.members.get(self.me.id)
         if self._joined_s is None and listed and replace(listed, changed=0) == self.me:
             self._joined_s = monotonic()
+
+    def _shut_out(self, view: View) -> None:
+        revocations = sorted((g.token.created_s, g.token.tap) for g in view.grants if g.token.role == "node")
+        self.revoked_s = {str(host): issued_s for issued_s, host in revocations}
+        members = sorted(view.members if revocations else (), key=lambda member: member.enrolled_s)
+        self.peers.barred = frozenset(
+            address
+            for address, enrolled_s in {member.address: member.enrolled_s for member in members}.items()
+            if enrolled_s <= self.revoked_s.get(plain_host(host_of(address)), -1)
+        )
 
     async def on_heartbeat_team(self, call: HeartbeatTeam) -> TeamEchoes:
         follows_s = dict(zip(call.team, call.follows_s, strict=True))

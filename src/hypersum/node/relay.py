@@ -41,7 +41,8 @@ async def ask_each(follower: Follower, calls: Mapping[str, Call[T]]) -> dict[str
     """Return the replies of the nodes that gave one, by id."""
     members, has_relays, replies = follower.layout.members, follower.layout.has_relays, {}
     teams = follower.layout.teams(calls.keys() - follower.down)
-    bodies = {node: records.encode(call) async for node, call in paced(calls.items(), stride=ENCODED_A_TURN)}
+    each = paced(calls.items(), stride=ENCODED_A_TURN)
+    bodies = {node: records.encode(follower.signing.signed(call, node)) async for node, call in each}
 
     async def ask_through(address: str, team: Sequence[str]) -> tuple[str, list[bytes | None]]:
         relay = Relay(tuple((members[n].endpoint, peer_route(type(calls[n])), bodies[n]) for n in team))

@@ -53,6 +53,10 @@ class Unwelcome(Unavailable):
     """A peer has another secret. That says nothing of the call, or of the token of the user behind it."""
 
 
+def peer_headers(secret: str) -> dict[str, str]:
+    return {"Authorization": f"Bearer {secret}", PROTOCOL_HEADER: str(PROTOCOL)}
+
+
 def peer_route(kind: type[Call[Any]]) -> str:
     return "/peer" + kind.route().removeprefix("/v1")
 
@@ -87,6 +91,7 @@ class Peers:
     def __init__(self, address: str, secret: str, context: ssl.SSLContext, handlers: Handlers) -> None:
         self.down: frozenset[str] = frozenset()  # Addresses.
         self.quiet: frozenset[str] = frozenset()
+        self.barred: frozenset[str] = frozenset()  # Their keys are revoked.
         self.disk = ""  # This node's label.
         self.has_failed = False  # A call has been long silent, or had no connection: see `reach.Voice`.
         self.failing_since_s: dict[str, float] = {}  # The same by address, until `reach.Links` clears it.
@@ -98,7 +103,7 @@ class Peers:
         """Made at the first call, so that a node which can't start has nothing to close."""
         return aiohttp.ClientSession(
             connector=self._connector(),
-            headers={"Authorization": f"Bearer {self._secret}", PROTOCOL_HEADER: str(PROTOCOL)},
+            headers=peer_headers(self._secret),
             skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
             cookie_jar=aiohttp.DummyCookieJar(),
             timeout=aiohttp.ClientTimeout(),
@@ -140,6 +145,8 @@ class Peers:
     @asynccontextmanager
     async def line(self, address: str, *, hasty: bool = False) -> AsyncIterator[Line]:
         disk, _, address = address.rpartition("@")
+        if address in self.barred or "/" in address:  # With a slash, whoever named it would choose the route.
+            raise Unavailable(f"{address} has been shut out")
         try:
             async with asyncio.timeout(None) as deadline:
                 self._lines.add(line := Line(address, deadline, monotonic(), hasty, disk))

@@ -53,6 +53,12 @@ class Call(Struct, Generic[R], frozen=True):
         return False
 
 
+class Signed(Call[R], frozen=True, kw_only=True):
+    """A call that only a coordinator may make, though a worker may pass it on: see `node/signing.py`."""
+
+    signature: bytes = b""
+
+
 class Stamp(Struct, frozen=True):
     """When a call was made, by the coordinator's own reckoning."""
 
@@ -120,6 +126,7 @@ class Member(Struct, frozen=True):
     drained: bool = False  # Its draining has ended, so nothing depends on it.
     changed: int = 0  # The number of the cluster view that last changed it.
     machine: str = ""  # Nodes of one machine are lost together. The default is its address's host.
+    enrolled_s: int = 0  # When its machine's own key was issued. With 0, it has the authority's key.
 
     def __post_init__(self) -> None:
         if not self.machine:
@@ -284,6 +291,15 @@ class Token(Struct, frozen=True):
     role: Role
     tap: str | None  # A tap token may be bound to one tap.
     created_s: float
+    expires_s: float | None = None
+
+    @classmethod
+    def revoking(cls, host: str, issued_s: int) -> "Token":
+        """Return the record that ends a machine's keys. It is kept and spread as a token that nobody has."""
+        return cls(f"machine/{host}/{issued_s}", "node", host, float(issued_s))
+
+    def has_expired(self, now_s: float) -> bool:
+        return self.expires_s is not None and now_s >= self.expires_s
 
 
 class Goal(Struct, frozen=True):
@@ -440,6 +456,7 @@ class CreateToken(_NamedToken[None], frozen=True):
     secret: Annotated[str, Meta(min_length=32, max_length=256)]
     grants: Literal["tap", "read", "admin"]
     tap: Name | None = None
+    lifetime_s: Annotated[int, Meta(ge=1, le=2**32)] | None = None
 
 
 class ListTokens(Call[list[Token]], frozen=True):
@@ -448,6 +465,17 @@ class ListTokens(Call[list[Token]], frozen=True):
 
 class RevokeToken(_NamedToken[None], frozen=True):
     pass
+
+
+class RevokeMachine(Change[list[str]], frozen=True):
+    """Refuse every key that a worker's machine has been given so far. Returns the ids of its nodes."""
+
+    host: Name
+    now_s: Annotated[int, Meta(ge=0, le=2**40)] = 0  # By the clock that issues keys, which may be ahead.
+
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return "machine", self.host
 
 
 class Drain(Change[bool], frozen=True):
@@ -502,3 +530,10 @@ class Restore(Change[list[DayStatus]], frozen=True):
     @property
     def subject(self) -> tuple[str, ...]:
         return ("catalog",)
+
+
+ADMIN_ROUTES = frozenset(
+    kind.route()
+    for kind in list(globals().values())
+    if isinstance(kind, type) and issubclass(kind, Call) and kind.role == "admin"
+)

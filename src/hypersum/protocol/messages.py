@@ -1,4 +1,4 @@
-"""What nodes say to each other, as MessagePack. Only the cluster's secret opens these calls."""
+"""What nodes say to each other, as MessagePack. `server/rights.py` says who may make each call."""
 
 from dataclasses import dataclass
 
@@ -13,7 +13,7 @@ from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Parent, Segment
 from hypersum.plan.stored import Piece, Ref, Stored, Stripe
 from hypersum.plan.task import Order, Result
-from hypersum.protocol.api import Call, Member, NodeReport
+from hypersum.protocol.api import Call, Member, NodeReport, Signed
 from hypersum.protocol.uploads import Lease, OpenUpload
 from hypersum.protocol.view import Tokens
 from hypersum.protocol.witness import Witness
@@ -48,7 +48,7 @@ class Echo(Struct, frozen=True):
         return xxh3_64_intdigest(msgpack.encode(replace(self, report=report, sent_s=0)))
 
 
-class Heartbeat(Call[Echo], frozen=True):
+class Heartbeat(Signed[Echo], frozen=True):
     coordinator: str  # Its address.
     witness: Witness
     view: int  # The number of the newest cluster view.
@@ -65,6 +65,8 @@ class Heartbeat(Call[Echo], frozen=True):
     rebuilding: bool = False
     trusted: bool = True  # The catalog is proven, and not known to be an old one.
     follows_s: float = 0  # It was made after this time on its receiver's clock, however late it arrives.
+    view_digest: bytes = b""  # These two are given if it is signed, and so extend that to the view.
+    tokens_signature: bytes = b""
 
 
 class TeamEchoes(Struct, frozen=True):
@@ -418,7 +420,7 @@ class CopyOldBlob(Call[Ref], frozen=True):
     blob: str
 
 
-class DropOldBlobs(Call[None], frozen=True):
+class DropOldBlobs(Signed[None], frozen=True):
     blobs: tuple[str, ...]
 
 

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from hypersum.plan.stored import Stripe
-from hypersum.protocol.api import Call
+from hypersum.protocol.api import Call, Signed
 
 
 class ListSections(Call[list[str]], frozen=True):
@@ -24,7 +24,7 @@ class Survey(Call[Stock], frozen=True):
     sections: tuple[str, ...] | None  # None means all.
 
 
-class Remove(Call[None], frozen=True):
+class Remove(Signed[None], frozen=True):
     term_id: str
     ticket: str
     blobs: tuple[str, ...]

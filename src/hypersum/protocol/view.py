@@ -34,6 +34,7 @@ class Tokens(Struct, frozen=True):
 
     admins: tuple[Grant, ...]
     marks: bytes  # The start of every token's digest.
+    signature: bytes = b""  # A coordinator's, at an enrolled site.
 
     @classmethod
     def of(cls, grants: Sequence[Grant]) -> "Tokens":

@@ -13,7 +13,7 @@ import itertools
 import os
 import signal
 import socket
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -52,8 +52,15 @@ class Front(Node):
 
     follower: LinkedFollower
 
-    def __init__(self, config: ClusterConfig, config_dir: Path, folder: Path, me: api.Member) -> None:
-        super().__init__(config, config_dir, folder, me, LinkedFollower, SharedBlobs)
+    def __init__(
+        self,
+        config: ClusterConfig,
+        config_dir: Path,
+        folder: Path,
+        me: api.Member,
+        also_named: Sequence[str] = (),
+    ) -> None:
+        super().__init__(config, config_dir, folder, me, LinkedFollower, SharedBlobs, also_named)
         self.follower.share_tokens()
         self._link, self._children = ProcessLink(self), list[Child]()
         self._accepted = asyncio.Queue[socket.socket]()

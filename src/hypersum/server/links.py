@@ -27,6 +27,7 @@ from hypersum.protocol import api, messages
 from hypersum.protocol.view import View
 from hypersum.protocol.witness import Witness
 from hypersum.server.node import BACKLOG, ROUTINE_S, Node
+from hypersum.server.rights import CALLER_HEADER, certificate_of
 from hypersum.store.blobs import Blobs
 from hypersum.store.room import SUMS
 
@@ -76,6 +77,8 @@ class ProcessLink(Peers):
         """Relay the reply as it comes, so that the caller hears a stalled process's silence."""
         url = request.rel_url.raw_path
         headers = {name: request.headers[name] for name in PASSED_HEADERS if name in request.headers}
+        if (certificate := certificate_of(request)) is not None:
+            headers[CALLER_HEADER] = certificate.hex()
         async with self._open_session().request(
             request.method, f"http://node{url}", data=body, headers=headers
         ) as reply:

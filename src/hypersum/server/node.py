@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Any
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from hypersum.control import coordinator
 from hypersum.control.election import Election
@@ -42,6 +43,7 @@ from hypersum.node.readiness import Readiness
 from hypersum.node.recounting import NodePieces
 from hypersum.node.repair import Repairer
 from hypersum.node.showing import on_show_copies
+from hypersum.node.signing import Signing
 from hypersum.node.storage import Storage
 from hypersum.node.transport import BUFFER_BYTES, IS_STUCK, Peers
 from hypersum.node.usage import Usage
@@ -104,10 +106,11 @@ class Node:
         me: api.Member,
         follower: type[Follower] = Follower,
         blobs: type[Blobs] | None = None,
+        also_named: Sequence[str] = (),
     ) -> None:
-        self.config, self.me = config, me
-        self.stop = asyncio.Event()
-        self.identity = Identity(config, config_dir, folder, host_of(me.address))
+        self.config, self.stop = config, asyncio.Event()
+        self.identity = Identity(config, config_dir, folder, host_of(me.address), also_named)
+        self.me = me = replace(me, enrolled_s=self.identity.enrolled_s)
         self._lock = (folder / "lock").open("a")
         try:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -120,6 +123,7 @@ class Node:
         self.handlers: dict[type[api.Call[Any]], Callable[[Any], Awaitable[Any]]] = {}
         self.peers = Peers(me.address, config.secret, self.identity.peer_context, self.handlers)
         self.follower = follower(config, me, folder, self.peers, self.report)
+        self.follower.signing = Signing(self.identity)
         self.blobs = (blobs or Blobs)(folder)
         self.blobs.prepare()
         self.follower.is_hung = self.is_hung

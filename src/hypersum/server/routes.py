@@ -4,7 +4,7 @@ import asyncio
 import hmac
 from collections.abc import Awaitable, Callable
 from contextlib import nullcontext
-from functools import partial
+from functools import cached_property, partial
 from typing import Any
 
 import msgspec
@@ -15,7 +15,6 @@ from msgspec.structs import replace
 from hypersum.control import coordinator
 from hypersum.errors import Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.etcd.members import ADVERT_ROUTE
-from hypersum.node.follower import token_digest
 from hypersum.node.seals import Ticket
 from hypersum.node.transport import (
     POOLED_BYTES,
@@ -35,12 +34,14 @@ from hypersum.plan.stored import CAPTURES, Ref, Stored, quoted_bytes
 from hypersum.protocol import api, uploads
 from hypersum.protocol.jobs import TOKEN_DIGITS
 from hypersum.protocol.messages import PROTOCOL, PassCarry, Read, ReserveFrom
-from hypersum.server import budget, door, metrics
+from hypersum.protocol.tokens import LIMITED, token_digest
+from hypersum.server import access_log, budget, door, metrics
 from hypersum.server.bodies import read_body
 from hypersum.server.jobs import Jobs
 from hypersum.server.node import Node
 from hypersum.server.replies import ReadAt, Replies
 from hypersum.server.requests import decode_call, require_whole, unless_stripped
+from hypersum.server.rights import Rights
 from hypersum.store.blob_names import folder_of
 from hypersum.work.gathering import recounts_of, require_same
 from hypersum.work.pieces import Uncounted
@@ -118,6 +119,10 @@ class Routes:
         add("*", "/{anything:.*}", "read", self._unknown)
         return app
 
+    @cached_property
+    def _rights(self) -> Rights:
+        return Rights(self._node)
+
     def _guarded(self, role: api.Role, handler: Handler) -> Handler:
         me = self._node.follower.me
 
@@ -134,8 +139,9 @@ class Routes:
                 return await handler(request)
 
         async def guarded(request: web.Request) -> web.StreamResponse:
+            response = None
             try:
-                return await serve(request)
+                return (response := await serve(request))
             except Exception as error:
                 if request.writer.output_size:
                     raise asyncio.CancelledError from error  # Too late for a status: cut the reply short.
@@ -144,6 +150,8 @@ class Routes:
                 if isinstance(error, Denied) or not request.content.is_eof():
                     response.force_close()
                 return response
+            finally:
+                access_log.record(request, 0 if response is None else response.status)
 
         return guarded
 
@@ -154,7 +162,8 @@ class Routes:
         if role == "node" or (is_node and request.path == api.GetStatus.route()):
             if not is_node:
                 raise Denied("only the cluster's nodes may ask this")
-            if (protocol := request.headers.get(PROTOCOL_HEADER, str(PROTOCOL))) != str(PROTOCOL):
+            self._rights.caller(request)
+            if (protocol := request.headers.get(PROTOCOL_HEADER, "an older one")) != str(PROTOCOL):
                 raise Unavailable(
                     f"this node speaks protocol {PROTOCOL}, not {protocol}: upgrade the older one"
                 )
@@ -162,12 +171,19 @@ class Routes:
         follower = self._node.follower
         if request.path == METRICS and follower.follows_lost_catalog:
             return _UNCHECKED_TOKEN  # Its own may have gone with the catalog. It is told only of the halt.
-        token = follower.token(secret)
+        request[access_log.TOKEN_NAME] = (token := follower.token(secret)).name
         # The token may have been revoked in what the catalog has lost. The coordinator refuses by itself.
         if not follower.is_trusting and request.path not in _FORWARDED:
             raise Unavailable("the catalog is halted, or waits for its nodes: see `hypersum health`")
         if token.role not in (role, "admin") and request.path not in _FOR_ANY_ROLE:
             raise Denied(f"the token {token.name!r} has the role {token.role}, and this needs {role}")
+        if request.path in api.ADMIN_ROUTES:
+            if secret.startswith(LIMITED):
+                raise Denied(
+                    f"this is the limited form of the token {token.name!r}, which opens no admin call"
+                )
+            if self._node.me.enrolled_s and not self._node.me.control:
+                raise Denied("only control nodes take admin calls: list only those in an admin's client file")
         return token
 
     async def _body(self, request: web.Request) -> bytes:
@@ -188,7 +204,8 @@ class Routes:
             except TimeoutError:
                 raise Unavailable(f"the request's body has stood still for {CALL_SILENCE_S:g} s") from None
         self._authorise(request, request[_ROLE])  # A body may take longer than a revocation.
-        return b"".join(chunks)
+        access_log.note_job(request, body := b"".join(chunks))
+        return body
 
     async def _decode(self, request: web.Request, kind: type[api.R]) -> api.R:
         if request.query:
@@ -206,6 +223,7 @@ class Routes:
     ) -> web.StreamResponse:
         with self._node.counting.first() if kind is PassCarry else nullcontext():
             call = records.decode(await self._body(request), kind)
+        self._rights.check(request, call)
         self._check_ticket(request, getattr(call, "ticket", b""))
         if isinstance(call, uploads.EndUpload | uploads.SendBundle) and request[_TOKEN].role != "node":
             seals = self._node.ingest.seals  # A resumed upload's ticket may be from an earlier token.
@@ -247,7 +265,7 @@ class Routes:
         return await _in_time(self._node.follower.ask(call, patience_s=api.CALL_S - 1), slow=slow)
 
     async def _forward(self, kind: type[api.Call[Any]], request: web.Request) -> web.Response:
-        call = await self._decode(request, kind)
+        request[access_log.CALL] = call = await self._decode(request, kind)
         if day := getattr(call, "day", None):
             parse_day(day)
         if isinstance(call, api.SignOff | api.AskForRoom):

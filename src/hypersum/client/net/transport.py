@@ -18,7 +18,9 @@ from hypersum.client.net.link import Link
 from hypersum.client.net.proxies import Proxies
 from hypersum.errors import Denied, HypersumError, Unavailable, from_status
 from hypersum.forks import await_this_thread, per_process
+from hypersum.protocol.api import ADMIN_ROUTES
 from hypersum.protocol.config import ClientConfig, host_of
+from hypersum.protocol.tokens import limited_form
 
 READ_BYTES = 1 << 20
 _RTT_AT = 148  # Of `tcpi_min_rtt` in Linux's `struct tcp_info`.
@@ -84,7 +86,8 @@ class Transport:
         if not re.fullmatch(r"[!-~]+", config.token):
             raise Denied("the token is malformed: give it as `hypersum token create` printed it")
         self.cluster = config.ca_certificate  # No two clusters have the same.
-        self.headers = {"Authorization": f"Bearer {config.token}"}
+        self.headers = {"Authorization": f"Bearer {limited_form(config.token)}"}
+        self._admin_headers = {"Authorization": f"Bearer {config.token}"}
         self._proxies = Proxies(config.proxy) if config.proxy else None
         await_this_thread()
         self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -140,7 +143,8 @@ class Transport:
         on_connect()
         try:
             with network_errors(address):
-                connection.request("GET" if body is None else "POST", path, body, self.headers)
+                headers = self._admin_headers if path in ADMIN_ROUTES else self.headers
+                connection.request("GET" if body is None else "POST", path, body, headers)
                 response = connection.getresponse()
                 check(response)
                 yield from read_body(response)

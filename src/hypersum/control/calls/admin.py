@@ -1,14 +1,20 @@
 """Who may send, read and administer, and which taps must sign a day off."""
 
+import os
+
 from msgspec.structs import replace
 
 from hypersum.control.state import events
 from hypersum.control.state.tables import TAPS_SET
 from hypersum.control.state.term import Term
-from hypersum.errors import Denied
-from hypersum.node.follower import first_digest, token_digest
+from hypersum.errors import Denied, HypersumError, NotFound
+from hypersum.node.follower import first_digest
+from hypersum.plan.day import CLOCK_ALLOWANCE_S
 from hypersum.plan.receipt import Segment
 from hypersum.protocol import api
+from hypersum.protocol.config import host_of
+from hypersum.protocol.tls_names import plain_host
+from hypersum.protocol.tokens import token_digest
 from hypersum.protocol.view import Grant
 
 
@@ -23,8 +29,9 @@ class Admin:
 
     def require_grant(self, digest: bytes) -> None:
         """The node that took the request checked its token, but that may be long ago."""
-        if digest and all(grant.digest != digest for grant in self._state.honoured):
-            raise Denied("the token was revoked while the request was under way")
+        own = (grant.token for grant in self._state.honoured if grant.digest == digest)
+        if digest and all(token.has_expired(self._term.now_s()) for token in own):
+            raise Denied("the token was revoked or expired while the request was under way")
 
     def heard(self, name: str, acknowledged: Segment | None = None) -> None:
         hours = acknowledged.census.hours if acknowledged else ()
@@ -40,11 +47,33 @@ class Admin:
         return [tap for _, tap in sorted(self._state.taps.items())]
 
     async def create_token(self, call: api.CreateToken) -> None:
-        token = api.Token(call.name, call.grants, call.tap, self._term.now_s())
+        now_s = self._term.now_s()
+        token = api.Token(
+            call.name, call.grants, call.tap, now_s, call.lifetime_s and now_s + call.lifetime_s
+        )
         self._make_token(token, token_digest(call.secret))
 
     async def list_tokens(self, _: api.ListTokens) -> list[api.Token]:
-        return [grant.token for _, grant in sorted(self._state.grants.items())]
+        return [grant.token for _, grant in sorted(self._state.grants.items()) if grant.token.role != "node"]
+
+    async def revoke_machine(self, call: api.RevokeMachine) -> list[str]:
+        host, members = plain_host(call.host), self._state.members.values()
+        if not (own := [member for member in members if plain_host(host_of(member.address)) == host]):
+            raise NotFound(
+                f"no node has joined from {host}: spell it as in the addresses of `hypersum status`"
+            )
+        if any(member.control or not member.enrolled_s for member in own):
+            raise HypersumError(
+                f"{host} has a control machine's key or the authority's, so it can't be shut out alone: "
+                "replace the authority, as docs/operations.md describes"
+            )
+        if unenrolled := [m.id for m in members if not (m.enrolled_s or m.drained)]:
+            raise HypersumError(f"node {unenrolled[0]} isn't enrolled, so it checks no keys: enroll it first")
+        now_s = self._term.now_s()
+        issued_s = int(min(max(now_s, call.now_s), now_s + CLOCK_ALLOWANCE_S))
+        if (token := api.Token.revoking(host, issued_s)).name not in self._state.grants:
+            self._make_token(token, os.urandom(32))
+        return sorted(member.id for member in own)
 
     async def revoke_token(self, call: api.RevokeToken) -> None:
         self._term.handle(call)

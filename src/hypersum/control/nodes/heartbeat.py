@@ -162,6 +162,7 @@ class Heartbeats:
             trusted=trusted,
             follows_s=self._sent_s[me.id],
         )
+        beat = self._term.follower.signing.heartbeat(beat, view)
         self._on_echoes(TeamEchoes({me.id: (await self._term.follower.on_heartbeat(beat), 0)}))
         # A node that has been given up on says so itself when it is back. But each term tries it first.
         self._knocked_s = {n: at_s for n, at_s in self._knocked_s.items() if monotonic() - at_s < KNOCK_S}
@@ -186,7 +187,7 @@ class Heartbeats:
             # A stuck node, or another disk's, mustn't count as heard when it says the same again.
             is_sound = not echo.report.is_stuck and echo.report.disk == self._state.members[node].disk
             self._digests[node] = digest if is_sound else 0
-            self._term.handle(events.Echoed(node, echo))
+            self._term.handle(events.Echoed(node, self._term.follower.signing.believed(echo)))
         self._sent_s |= echoes.same | echoes.late
         self._echoed |= dict.fromkeys(echoes.same, (self._begun, now_s))
         self._term.handle(events.EchoedAgain([node for node in echoes.same if self._digests.get(node)]))

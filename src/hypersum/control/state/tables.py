@@ -170,7 +170,10 @@ class Tables:
         if revoked_key(grant.digest) in self._revoked:
             raise HypersumError("a token with this secret has been revoked: create one with a new secret")
         if before := self.grants.get(name := grant.token.name):
-            repeated = replace(grant.token, created_s=before.token.created_s) == before.token
+            repeated = (
+                replace(grant.token, created_s=before.token.created_s, expires_s=before.token.expires_s)
+                == before.token
+            )
             if not repeated or before.digest != grant.digest:
                 raise HypersumError(f"there is already a token {name!r}: revoke it, or choose another name")
         elif any(other.digest == grant.digest for other in self.grants.values()):
@@ -184,9 +187,13 @@ class Tables:
         # Whoever revokes a name means every secret that was given out under it.
         spares = (g.digest for other, g in self.grants.items() if other == spare_name(name, g.digest))
         digests = [*spares, self.grants[name].digest]
-        admins = {grant.digest for grant in self.grants.values() if grant.token.role == "admin"}
+        admins = {
+            grant.digest
+            for grant in self.grants.values()
+            if grant.token.role == "admin" and not grant.token.expires_s
+        }
         if admins and admins.issubset(digests):
-            raise HypersumError(f"{name!r} is the last admin token: create another before revoking it")
+            raise HypersumError(f"{name!r} is the last admin token that never expires: create another first")
         for digest in digests:
             self._revoked.add(key := revoked_key(digest))
             # Earlier releases let one secret have several names.

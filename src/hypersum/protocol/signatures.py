@@ -1,0 +1,60 @@
+"""Whose key a certificate is, and signatures by which a control node's word survives a worker's relaying.
+
+Only enrolled sites import this. journal/machine-keys.md has the design.
+"""
+
+from functools import lru_cache
+from typing import NamedTuple
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec import DecodeError, msgpack
+
+from hypersum.protocol.tls_issue import BACKDATE_S, parse_key
+from hypersum.protocol.tls_names import CONTROL_NAME, plain_host
+
+_ECDSA = ec.ECDSA(hashes.SHA256())
+
+
+class KeyHolder(NamedTuple):
+    host: str
+    is_control: bool
+    issued_s: int
+
+
+@lru_cache(4096)
+def holder_of(der: bytes) -> KeyHolder:
+    """The certificate must already be known to come from the cluster's authority."""
+    certificate = x509.load_der_x509_certificate(der)
+    extension = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
+    issued_s = int(certificate.not_valid_before_utc.timestamp()) + BACKDATE_S
+    names = [str(name.value) for name in extension.value]
+    return KeyHolder(plain_host(names[0]), CONTROL_NAME in names, issued_s)
+
+
+class Signatures:
+    def __init__(self, own_pem: bytes, authority_pem: bytes) -> None:
+        self._key, self._authority = parse_key(own_pem), x509.load_pem_x509_certificate(authority_pem)
+        self._certificate = x509.load_pem_x509_certificate(own_pem).public_bytes(serialization.Encoding.DER)
+        self._control_key = lru_cache(16)(self._check_certificate)
+
+    def sign(self, data: bytes) -> bytes:
+        """Return a signature, together with the certificates that it is checked by."""
+        return msgpack.encode((self._certificate, self._key.sign(data, _ECDSA)))
+
+    def is_by_control(self, data: bytes, signed: bytes) -> bool:
+        try:
+            der, signature = msgpack.decode(signed, type=tuple[bytes, bytes])
+            self._control_key(der).verify(signature, data, _ECDSA)
+        except (DecodeError, InvalidSignature, TypeError, ValueError):
+            return False
+        return True
+
+    def _check_certificate(self, der: bytes) -> ec.EllipticCurvePublicKey:
+        (certificate := x509.load_der_x509_certificate(der)).verify_directly_issued_by(self._authority)
+        key = certificate.public_key()
+        if not (holder_of(der).is_control and isinstance(key, ec.EllipticCurvePublicKey)):
+            raise ValueError("not a control machine's certificate")
+        return key
