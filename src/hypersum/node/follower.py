@@ -18,8 +18,8 @@ from hypersum.errors import Busy, Denied, HypersumError, Stale, Unavailable
 from hypersum.node.joining import ASKS_A_SECOND, ask_in_turn, pause_s
 from hypersum.node.label import copy_refusal, incarnation_of, read_label, write_label
 from hypersum.node.reach import Links, Voice, Way
-from hypersum.node.team_heartbeats import TeamHeartbeats
 from hypersum.node.signing import Signing, view_digest
+from hypersum.node.team_heartbeats import TeamHeartbeats
 from hypersum.node.transport import Peers, first_answer
 from hypersum.protocol import api
 from hypersum.protocol.config import DIGEST, ClusterConfig, host_of

@@ -1,0 +1,48 @@
+# A key for each machine
+
+## The problem
+
+Every machine had `ca.key` ([tls](tls.md), bug J13). One stolen worker of 2,000 could make an admin token, reach etcd, or send heartbeats, and the only remedy stopped the site and changed every client file.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A second bearer secret for control nodes | Not built. The coordinator would show it to every relay |
+| Workers join with a short-lived token, and control nodes sign | Not built. etcd needs certificates before there is a coordinator, and `ca.key` would stay on five machines |
+| **`cluster enroll` issues certificates with a role, offline** | Chosen. 2,000 keys take 3.6 s. Nothing renews them, so they last ten years, and can be revoked |
+
+## Certificates were not enough
+
+| What a worker could still have done | What stops it |
+| --- | --- |
+| As a relay, make up a heartbeat, a view with a new admin token, or an order to delete | The coordinator signs those. An order names its node, and a heartbeat has the digest of its view |
+| Have a control node pass a call on under its own certificate | A control node passes on only what the worker might ask itself |
+| Claim a lost commit, and "remember" an admin token for the restore | The tokens that disks remember are signed too |
+| Keep the token of an admin who reads a tile from it | An admin's token is a hash chain. Workers get the second link, and admin calls need the first |
+
+A revocation is stored as a token that nobody has. So it reaches the nodes, the journal and backups with no new mechanism.
+
+## What failed
+
+- etcd's `--client-cert-allowed-hostname` would have needed one certificate a machine. With it, etcd 3.4.23 started but served no JSON call. By its source, the check also applies to its gateway's connection to itself.
+- An intermediate authority for control machines can't be used, since existing authorities have a path length of 0. So etcd trusts a second root, whose key is derived from `ca.key`.
+
+## What it costs
+
+CPU time in memory, on a busy machine. Handshakes are for both ends, in three runs of 200.
+
+| | With `ca.key` | Enrolled |
+| --- | --- | --- |
+| A handshake between nodes | 0.70, 0.76, 1.02 ms | 1.42, 1.53, 1.61 ms |
+| A tap's handshake | the same | 0.91, 0.93, 0.97 ms |
+| Signing a heartbeat, and checking it on a node | | 0.02 and 0.06 ms, twice a second |
+| A heartbeat's size | 206 bytes | 1,368 bytes |
+| The digest of a new view of 2,000 members | | 0.36 ms |
+
+A round that opens a hundred new connections from a node is projected to cost that node 80 ms more. Connections are pooled for five minutes.
+
+## What is left open
+
+Workers store and add the data, so one that is taken can read and falsify it until it is shut out. It can also halt the cluster by claiming a lost commit, and `cluster revoke` waits for the restore.
+Journal blobs are not signed, so a restore believes a forged one. Signing them is the next step.
