@@ -1,11 +1,9 @@
 """A line in the node's log for each admin call and each reading of kept captures, with the token's name."""
 
 import logging
-from contextlib import suppress
 from typing import Any
 
 from aiohttp import web
-from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import asdict
 
 from hypersum.plan.stored import CAPTURES
@@ -15,21 +13,15 @@ log = logging.getLogger(__name__)
 
 TOKEN_NAME = web.RequestKey("token_name", str)
 CALL = web.RequestKey[api.Call[Any]]("call")
-_JOB = web.RequestKey("job", str)
-_CAPTURE_JOBS = "ReadPlans", "ReadPieces", "Probe"  # Those of `analysis/kept/` that open captures.
+_JOB = web.RequestKey("job", bool)
+_CAPTURE_JOBS = b"ReadPlans-", b"ReadPieces-"  # The tags of those in `analysis/kept/`. Jobs may be nested.
 _UNSAID = "secret", "backup", "stamp", "grant", "version"
-
-
-class _Tagged(Struct):
-    type: str
 
 
 def note_job(request: web.Request, body: bytes) -> None:
     """Have a request logged if it is a job that reads captures, as those of `packets` and `drill` do."""
-    if request.path.startswith("/v1/jobs/"):
-        with suppress(DecodeError):  # Then it isn't run either.
-            if (kind := msgpack.decode(body, type=_Tagged).type.partition("-")[0]) in _CAPTURE_JOBS:
-                request[_JOB] = kind
+    if request.path.startswith("/v1/jobs/") and any(tag in body for tag in _CAPTURE_JOBS):
+        request[_JOB] = True
 
 
 def record(request: web.Request, status: int) -> None:
