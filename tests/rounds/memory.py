@@ -91,12 +91,10 @@ class Day:
         samples = sample_keys([cells], SHAPE.sample_stride, draw.randrange(1000))
         return LeafEntry(0, Ref(blob, (holder,), 0, len(data)), len(cells), samples)
 
-    def plan(self, leaves, round_id="1", down="", merge=False, resumes=(), starts=()):
+    def plan(self, leaves, round_id="1", down="", merge=False):
         workers = [Worker(name, int(name not in down)) for name in "abcdef"]
         plan = Plan(self.periods, leaves, workers, SHAPE, merge=merge)
-        return plan.bands(
-            starts or plan.kept_starts() or plan.new_starts(self.tiles), "day", round_id, resumes
-        )
+        return plan.bands(plan.kept_starts() or plan.new_starts(self.tiles), "day", round_id)
 
     def send(self, worker, orders):
         self.orders += orders

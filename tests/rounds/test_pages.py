@@ -1,9 +1,9 @@
-"""Leads store their bands' pages, and a reader fetches only those that it needs."""
+"""Leads store their bands' pages, and take over those of earlier releases."""
 
 from msgspec.structs import replace
 
 from hypersum.analysis.outline import Outline
-from hypersum.matrix.keys import FIRST, Section
+from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Row, Rows, Summary
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
@@ -27,14 +27,9 @@ def as_one_page(day, page, cells):
     return Period(0, cells, 0, page=part, bands=(band_page(page, part),))
 
 
-def test_a_narrow_read_fetches_one_bands_tiles_and_no_top_lists():
-    day, asked = filled(), []
-    read, period, first = day.part, day.periods[WHOLE_DAY], day.tiles[0]
-    day.part = lambda part: asked.append(part) or read(part)
-    outline = Outline(day, period)
-    assert outline.cells == {Section.SRC4: len(day.truth)}
-    assert outline.within(FIRST, first.hi) == [first]
-    assert asked == [period.bands[0].tiles]
+def test_a_periods_cells_are_known_without_a_read():
+    day = filled()
+    assert Outline(None, day.periods[WHOLE_DAY]).cells == {Section.SRC4: len(day.truth)}
 
 
 def test_a_round_adds_to_pages_from_before_format_3():

@@ -40,6 +40,7 @@ from hypersum.protocol.messages import (
     Admit,
     Admitted,
     AskAll,
+    FindStandIns,
     FoundCatalog,
     Join,
     Place,
@@ -61,7 +62,7 @@ FILLING_S = 3600  # Since a day's last file.
 OFFERS_AT_ONCE = 200  # Two commits' worth. Each heartbeat waits for all that has been staged before it.
 CALLS_A_TURN = 16  # The loop accepts only one connection in each turn, so turns must be short.
 
-ADVISORY = (ReserveFrom, Place, Release, api.AskForRoom)  # Their answers promise nothing.
+ADVISORY = (ReserveFrom, Place, Release, FindStandIns, api.AskForRoom)  # Their answers promise nothing.
 BATCHED: dict[str, type[api.Call[Any]]] = {kind.__name__: kind for kind in (Place, Release, Admit)}
 CALLS: tuple[type[api.Call[Any]], ...] = (
     *(Join, FoundCatalog, api.GetStatus, api.GetStamp, api.Restore),
@@ -141,6 +142,7 @@ class Coordinator:
             ReserveFrom: self._reserve,
             Place: self._place,
             Release: self._release,
+            FindStandIns: self.rounds.runner.find_stand_ins,
             api.AskForRoom: self.janitor.wants.ask,
             api.GetStatus: self._status,
             api.GetStamp: self._decisions.stamp,

@@ -10,7 +10,7 @@ from hypersum.node.follower import Follower
 from hypersum.node.relay import ask_each
 from hypersum.plan.bands import Shape
 from hypersum.plan.own_sums import Group, groups_to_sum, order_of, sum_of
-from hypersum.plan.stored import LeafEntry
+from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.plan.task import Order, Result
 from hypersum.protocol.messages import Add, AddOwn
 from hypersum.store.pacing import paced
@@ -39,6 +39,13 @@ class OwnSums:
     def __init__(self, follower: Follower, day: str, shape: Shape) -> None:
         self._follower, self._day, self._shape = follower, day, shape
         self._sums: dict[Group, LeafEntry] = {}
+        self.groups: dict[Ref, Group] = {}  # What each sum is of.
+
+    async def add(self, group: Group, round_id: str) -> LeafEntry | None:
+        """Return the sum of leaves that may lie anywhere, unless the first one's node fails to make it."""
+        node, call = group[0].ref.holders[0], Add((order_of(group, self._day, round_id, self._shape),))
+        results = (await ask_each(self._follower, {node: call})).get(node)
+        return sum_of(group, results[0]) if results else None
 
     async def fewer(self, leaves: Sequence[LeafEntry], round_id: str) -> list[LeafEntry]:
         """Return leaves with the same sum."""
@@ -56,5 +63,6 @@ class OwnSums:
             pairs = zip(shares[node], map(sum_of, shares[node], results), strict=True)
             self._sums |= {group: total for group, total in pairs if total}
         done = [(group, total) async for group in paced(groups) if (total := self._sums.get(group))]
+        self.groups = {total.ref: group for group, total in done}
         summed = {id(leaf) for group, _ in done for leaf in group}
         return [*(leaf for leaf in leaves if id(leaf) not in summed), *(total for _, total in done)]

@@ -77,7 +77,6 @@ class Band(Struct, frozen=True, dict=True):
     old: dict[int, tuple[TileEntry, ...]] = {}
     guests: tuple[Worker, ...] = ()  # Outside the team. They only take tasks that are near them.
     homes: dict[str, str] = {}  # The node of each holder of an old tile, where their names differ.
-    resumes: tuple[str, ...] = ()  # Failed rounds whose blobs are still spared, so their results may be used.
     merge: bool = False  # Nobody waits for this round, so it may merge old additions.
     helpers: tuple[Worker, ...] = ()  # Guests that make the new tiles of a burst, such as a late scanner.
     idle: frozenset[str] = frozenset()  # The cluster's workers that take no work now.
@@ -193,10 +192,7 @@ class Plan:
         """Cut them again, given the tiles of `day_pages`."""
         return choose_starts(tuple(page.lo for page in self._kept), tiles, self._new, self._count)
 
-    def bands(
-        self, starts: Sequence[bytes], day: str, round_id: str, resumes: Sequence[str] = ()
-    ) -> list[Band]:
-        """A round that `resumes` others needs the `starts` of their bands, or their results wouldn't fit."""
+    def bands(self, starts: Sequence[bytes], day: str, round_id: str) -> list[Band]:
         workers, shape = self._workers, self._shape
         shares = shares_of(starts, workers, shape.fan_in)
         teams = [[worker for worker in seats if worker.cores] for *_, seats in shares]
@@ -238,7 +234,6 @@ class Plan:
                 seats=tuple(worker.id for worker in seats),
                 origins=origins,
                 merge=self._merge,
-                resumes=tuple(resumes),
                 helpers=helpers[number],
                 idle=idle,
             )

@@ -69,6 +69,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     # them again, and how many more a new coordinator adds to those in its first step.
     draft: Snapshot | None = None
     step: int = 0
+    halvings: int = 0  # Of an ordinary step, after so many terms in which a long one didn't end.
     expired_at: int = 0  # The commit in which `expired` last grew, unless an earlier release made that.
     # The number and tap of each receipt that weak snapshots have credited to another (`plan/credit.py`).
     credits: tuple[tuple[int, str], ...] = ()

@@ -245,6 +245,18 @@ class Lead(Call[bytes], frozen=True):
     """A `Band` for its `BandResult`, both by `records.pack`."""
 
     band: bytes
+    is_short: bool = False  # Starting it again costs less than waiting to hear whether its lead is down.
+
+    @property
+    def hasty(self) -> bool:
+        return self.is_short
+
+
+class FindStandIns(Call[list[Ref | None]], frozen=True):
+    """Ask the coordinator for leaves with the same cells as these, which a round's task couldn't read."""
+
+    round_id: str
+    leaves: tuple[Ref, ...]
 
 
 class ShowCopies(Call[None], frozen=True):

@@ -49,6 +49,7 @@ from hypersum.node.transport import BUFFER_BYTES, IS_STUCK, Peers
 from hypersum.node.usage import Usage
 from hypersum.plan import records
 from hypersum.plan.bands import Band, Worker
+from hypersum.plan.stored import Ref
 from hypersum.plan.task import Order, Result
 from hypersum.protocol import api, messages, repairs, uploads
 from hypersum.protocol.config import ClusterConfig, host_of
@@ -61,7 +62,7 @@ from hypersum.store.blob_names import JOURNAL, SCRATCH
 from hypersum.store.blobs import Blobs
 from hypersum.store.payload import PROCESS_ERRORS
 from hypersum.work.adding import perform_together
-from hypersum.work.band import Finished, lead
+from hypersum.work.band import lead, with_stand_ins
 from hypersum.work.batching import Batching
 from hypersum.work.summaries import HELD_BYTES, Summaries
 
@@ -134,7 +135,7 @@ class Node:
         self._readiness = Readiness(self.counting.load)
         self.pushing = Pushing(self.storage, shape_of(config.settings))
         self.counting.on_leaves = self.pushing.push
-        self._finished, self._summaries = Finished(), Summaries(HELD_BYTES)
+        self._summaries = Summaries(HELD_BYTES)
         self.pieces = NodePieces(self.storage, self.captures, self.counting)
         self.ingest = Ingest(self.storage, self.captures, self.counting, self.pieces, config.secret)
         self._usage = Usage()
@@ -280,13 +281,15 @@ class Node:
             member = self.follower.layout.member(holder)
             return Worker(member.id, member.cores) if member and member.id in working else None
 
+        async def find(leaves: tuple[Ref, ...]) -> list[Ref | None]:
+            return await self.follower.ask(messages.FindStandIns(band.round_id, leaves), patience_s=0)
+
+        def down() -> frozenset[str]:
+            return self.follower.down | self.follower.quiet
+
         working = {member.id for member in self.follower.layout.ring}
-        remembering = self._finished.remembering(band, Batching(send))
-        follower = self.follower
-        result = await lead(
-            self.storage, band, remembering, lambda: follower.down | follower.quiet, worker_of
-        )
-        return records.pack(result)
+        dispatch = with_stand_ins(band, Batching(send), find, down)
+        return records.pack(await lead(self.storage, band, dispatch, down, worker_of))
 
     async def _routine(self) -> None:
         while True:

@@ -3,7 +3,7 @@
 import asyncio
 import os
 from collections import deque
-from collections.abc import Awaitable, Callable, Collection, Hashable
+from collections.abc import Awaitable, Callable, Collection
 
 from msgspec.structs import replace
 
@@ -13,6 +13,7 @@ from hypersum.plan.manifest import SHORT_TOP, Page
 from hypersum.plan.pages import shortened
 from hypersum.plan.schedule import Attempt, InputLost, Schedule
 from hypersum.plan.snapshot import BandResult, Level, join_pages
+from hypersum.plan.stored import Ref
 from hypersum.plan.task import Order, Result
 from hypersum.plan.tree import levels
 from hypersum.store.blob_names import owner_of
@@ -22,35 +23,34 @@ from hypersum.work.site import Site
 
 TICK_S = 0.1  # How often to look for slow attempts when nothing ends.
 Dispatch = Callable[[str, Order], Awaitable[Result]]
-KEPT_BANDS = 8
+FindStandIns = Callable[[tuple[Ref, ...]], Awaitable[list[Ref | None]]]
 
 
-class Finished:
-    """The results of a lead's last bands, for a round that takes up after one that failed."""
+def with_stand_ins(
+    band: Band, dispatch: Dispatch, find: FindStandIns, down: Callable[[], Collection[str]]
+) -> Dispatch:
+    """Return a `Dispatch` whose attempt, if it can't read a leaf, goes on with one that is made again."""
+    known = dict[Ref, Ref]()
 
-    def __init__(self) -> None:
-        self._bands: dict[tuple[str, bytes], dict[Hashable, Result]] = {}
+    async def attempt(worker: str, order: Order) -> Result:
+        tried = set[Ref]()
+        while True:
+            used = {one.ref: known.get(one.ref, one.ref) for one in order.inputs} if known else {}
+            inputs = tuple(replace(one, ref=used[one.ref]) for one in order.inputs) if used else order.inputs
+            if not (lost := (result := await dispatch(worker, replace(order, inputs=inputs))).lost):
+                return result
+            every = {leaf.ref for leaf in band.leaves}
+            leaves = {used.get(one.ref, one.ref): one.ref for one in order.inputs if one.ref in every}
+            if lost not in leaves or leaves[lost] in tried:
+                return replace(result, lost=leaves.get(lost, lost))
+            wanted = tuple(ref for ref in leaves if ref.holders == lost.holders or ref.holders[0] in down())
+            found = dict(zip(wanted, await find(wanted), strict=True))
+            known.update({leaves[ref]: again for ref, again in found.items() if again})
+            tried.update(map(leaves.__getitem__, wanted))
+            if not found[lost]:
+                return replace(result, lost=leaves[lost])
 
-    def remembering(self, band: Band, dispatch: Dispatch) -> Dispatch:
-        earlier = {
-            key: result
-            for name in band.resumes
-            for key, result in self._bands.pop((name, band.lo), {}).items()
-        }
-        self._bands[band.round_id, band.lo] = own = dict(earlier)
-        while len(self._bands) > KEPT_BANDS:
-            del self._bands[next(iter(self._bands))]
-
-        async def remembered(worker: str, order: Order) -> Result:
-            inputs = (one.ref for one in order.inputs)
-            key = order.lo, order.hi, order.final, order.old, order.kept, *inputs
-            # Each is used once, so a partial that has since been lost is made again.
-            result = earlier.pop(key, None) or await dispatch(worker, order)
-            if not result.lost:
-                own[key] = result
-            return result
-
-        return remembered
+    return attempt
 
 
 async def lead(
@@ -75,11 +75,8 @@ async def store(site: Site, band: Band, result: BandResult) -> BandResult:
     # Each attempt has its own name, so a late one can't overwrite what was taken.
     stored = await save_pages(site, f"{band.day}/{band.round_id}.pages-{os.urandom(6).hex()}", result.pages)
     short = {period: Page(shortened(page.summary, SHORT_TOP), ()) for period, page in result.pages.items()}
-    own, layers = (
-        {band.round_id, *band.resumes},
-        (r for p in result.pages.values() for t in p.tiles for r in t.refs),
-    )
-    copies = frozenset(len(ref.holders) for ref in layers if owner_of(ref.blob) in own)
+    layers = (ref for page in result.pages.values() for tile in page.tiles for ref in tile.refs)
+    copies = frozenset(len(ref.holders) for ref in layers if owner_of(ref.blob) == band.round_id)
     return replace(result, pages=short, stored=stored, copies=copies)
 
 

@@ -37,6 +37,7 @@ class Gathered:
     receipts: list[Receipt]  # Each with what it adds in this round, unless it is left out.
     leaves: list[LeafEntry]
     left_out: tuple[int, ...]  # Receipts' numbers.
+    sources: Sequence[tuple[Recount, Piece]] = ()  # The pieces that the leaves are of.
 
 
 async def gather(
@@ -118,7 +119,7 @@ async def gather(
     )
     if missing - ledger.with_appends(gone, day.receipts):  # Those may only be on silent nodes.
         raise CapturesMissing([receipts[at] for at in sorted(missing)], obstacle)
-    added, leaves = dict[int, Receipt](), list[LeafEntry]()
+    added, leaves, sources = dict[int, Receipt](), list[LeafEntry](), list[tuple[Recount, Piece]]()
     async for at, receipt in paced(receipts.items(), stride=RECEIPTS_A_TURN):
         own = [] if at in missing else [piece for key in wanted[at] if (piece := counted[key])]
         added[at] = receipt if at in missing else receipt.adding(firsts[at], own)
@@ -128,7 +129,9 @@ async def gather(
                 f"{receipt.segment.origin} no longer counts as its receipt {receipt.id} says"
             )
         leaves += (leaf for piece in own for leaf in piece.leaves)
-    return Gathered([added.get(at, VOID) for at in indexes], leaves, tuple(at + 1 for at in sorted(missing)))
+        sources += zip((Recount(receipt.segment, *key[1:]) for key in wanted[at]), own, strict=False)
+    left_out = tuple(at + 1 for at in sorted(missing))
+    return Gathered([added.get(at, VOID) for at in indexes], leaves, left_out, sources)
 
 
 def _share_out_around(

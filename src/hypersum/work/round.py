@@ -115,13 +115,8 @@ async def write_lists(
 
 
 class Round:
-    def __init__(
-        self, site: Site, *, day: str, round_id: str, shape: Shape, after: "Round | None" = None
-    ) -> None:
-        """It may use the results of failed rounds that it comes `after`, whose blobs the caller spares."""
-        self.id: str = round_id
-        self.resumes: tuple[str, ...] = (*after.resumes, after.id) if after else ()
-        self.starts: tuple[bytes, ...] = after.starts if after else ()  # Of its bands.
+    def __init__(self, site: Site, *, day: str, round_id: str, shape: Shape) -> None:
+        self.id = round_id
         self.site, self.day, self.shape = site, day, shape
         self.prefix = f"{day}/{round_id}"  # Of the names of its blobs.
         self.bands: list[BandResult] = []
@@ -215,8 +210,8 @@ class Round:
         plan = await self.site.compute(lambda: Plan(old, leaves, workers, self.shape, merge=merge))
         if plan.is_empty:
             return dict(old)
-        self.starts = self.starts or plan.kept_starts() or await self._recut(plan)
-        bands = await self.site.compute(lambda: plan.bands(self.starts, self.day, self.id, self.resumes))
+        starts = plan.kept_starts() or await self._recut(plan)
+        bands = await self.site.compute(lambda: plan.bands(starts, self.day, self.id))
         planned_s, runs = self.note("planned"), list(map(run, bands))
         del bands  # Each then goes as it ends. Freeing a full day's at once takes most of a second.
         self.bands = results = await all_of(runs)

@@ -1,8 +1,10 @@
-"""The steps of a rebuild that outlasts its coordinator.
+"""The steps of a backlog or a rebuild that outlasts its coordinator.
 
 A rebuild is one round if it can be. A later coordinator adds the receipts to a *draft* in steps, and only the
 last step swaps the day's pointer. So no reader sees a draft, and dropping one costs nothing but time.
 """
+
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -13,6 +15,29 @@ from hypersum.store.index import DayIndex
 from hypersum.store.pacing import paced
 from hypersum.work.round import Contents, read_contents
 from hypersum.work.site import Site
+
+
+class Steps:
+    """A backlog's steps halve after each term in which none ended, and double again as they succeed."""
+
+    def __init__(self, index: DayIndex) -> None:
+        self._index = index
+        self._halvings: dict[str, int] = {}  # In this term. A day's record has the next term's.
+
+    def shortened(self, name: str, step: Sequence[Receipt], short_packets: int) -> int:
+        """Return how many receipts of a whole step to add. One of `short_packets` or fewer isn't noted."""
+        if sum(receipt.packets for receipt in step) <= short_packets:
+            return len(step)
+        halvings = self._halvings.setdefault(name, (day := self._index.day(name)).halvings)
+        count = max(1, len(step) >> halvings)
+        self._index.put(replace(day, halvings=halvings + (count > 1)))
+        return count
+
+    def on_end(self, name: str) -> None:
+        if (day := self._index.day(name)).halvings:
+            halvings = self._halvings.get(name, 0) * day.is_behind
+            self._index.put(replace(day, halvings=halvings))
+            self._halvings[name] = max(0, halvings - 1)
 
 
 class Drafts:

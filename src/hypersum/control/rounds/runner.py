@@ -16,7 +16,8 @@ from hypersum.control.audit.copy_check import are_in_place, require_whole
 from hypersum.control.rounds.compactor import Compactor
 from hypersum.control.rounds.leaf_trust import LeafTrust
 from hypersum.control.rounds.priority import Need, step_of
-from hypersum.control.rounds.rebuild_steps import Drafts
+from hypersum.control.rounds.rebuild_steps import Drafts, Steps
+from hypersum.control.rounds.stand_ins import StandIns
 from hypersum.control.state import events
 from hypersum.control.state.machine import shape_of
 from hypersum.control.state.speeds import STALLING, slower_than
@@ -35,7 +36,7 @@ from hypersum.plan.receipt import Receipt
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.stored import Piece, Ref
-from hypersum.protocol.messages import Lead
+from hypersum.protocol.messages import FindStandIns, Lead
 from hypersum.store.blob_names import owner_of
 from hypersum.store.index import DayIndex
 from hypersum.work.gathering import Gathered, gather
@@ -46,7 +47,7 @@ from hypersum.work.site import all_of
 log = logging.getLogger(__name__)
 
 AWAITED_STEPS = 4  # In one round, when someone waits, since each writes much of the day again.
-TRIES_AT_ONCE = 4  # After a leaf is lost or a lead fails. Each keeps what the ones before it finished.
+TRIES_AT_ONCE = 4  # After a band fails. Each keeps the pieces that were counted again.
 LEAD_TRIES = 4
 CACHED_DAYS = 4
 
@@ -109,8 +110,13 @@ class Runner:
         self.compactor, self.drafts = Compactor(term, index), Drafts(term.storage, index)
         self.is_lost: Callable[[str, Receipt], bool] = lambda *_: False  # Of a day, by the audits.
         self.is_matrix_lost: Callable[[str], bool] = lambda _: False  # By audits since a node came or went.
-        self._turn = asyncio.Lock()
+        self._turn, self._steps = asyncio.Lock(), Steps(index)
         self._contents: dict[str, tuple[Part, Contents]] = {}
+        self._stand_ins: dict[str, StandIns] = {}  # By round.
+
+    async def find_stand_ins(self, call: FindStandIns) -> list[Ref | None]:
+        own = self._stand_ins.get(call.round_id)
+        return await own.find(call.leaves) if own else [None] * len(call.leaves)
 
     def forget(self, day: str) -> None:
         self._contents.pop(day, None)
@@ -168,8 +174,8 @@ class Runner:
         )
         both: list[Awaitable[Any]] = [writing, show()]
         (pointer, written), _ = await all_of(both)
-        own, refs = {round_.id, *round_.resumes}, (part.ref for part in (pointer.manifest, *written.parts()))
-        copies = {len(ref.holders) for ref in refs if owner_of(ref.blob) in own}
+        refs = (part.ref for part in (pointer.manifest, *written.parts()))
+        copies = {len(ref.holders) for ref in refs if owner_of(ref.blob) == round_.id}
         weak = min(copies.union(*(band.copies for band in round_.bands))) < state.layout.copies
         # It takes over the blobs of what it has added to.
         if not weak and (running.draft or (not afresh and day.newest and day.newest.weak)):
@@ -200,6 +206,7 @@ class Runner:
         if not state.clock.agreed:  # One slow clock would cut short the time of the snapshot before.
             pointer = replace(pointer, committed_s=inf)
         index.point(name, pointer, round_.listed, running.compactions, self._term.now_s())
+        self._steps.on_end(name)
         self._contents.pop(name, None)
         self._contents[name] = pointer.manifest, written
         if len(self._contents) > CACHED_DAYS:
@@ -237,11 +244,11 @@ class Runner:
         shape, cores = shape_of(state.settings), sum(member.cores for member in state.layout.ring)
         # What stands in for a missing capture may come much later. A new number needn't wait for that.
         if not (afresh or running.salvage or base.left_out) and (day.is_outnumbered or not failure.missing):
-            cutoff = base.cutoff + (not failure.missing) * step_of(
-                ledger.receipts[base.cutoff : day.receipts],
-                cores * (AWAITED_STEPS if day.awaited else 1),
-                shape.tile_cells,
-            )
+            waiting = () if failure.missing else ledger.receipts[base.cutoff : day.receipts]
+            step = waiting[
+                : step_of(waiting, cores * (AWAITED_STEPS if day.awaited else 1), shape.tile_cells)
+            ]
+            cutoff = base.cutoff + self._steps.shortened(day.day, step, cores * shape.tile_cells)
         if cutoff < day.receipts:
             day, running.is_step, running.awaited = replace(day, receipts=cutoff), True, False
         recounted, lost = dict[tuple[str, int, int], Piece](), (running.salvage and failure.salvage) or ()
@@ -259,9 +266,9 @@ class Runner:
             return rebuild or not failure.leaves.allows(leaf, is_absent=absent)
 
         sums = OwnSums(self._term.follower, day.day, shape)
-        round_: Round | None = None
+        tries = 0
         while True:
-            round_ = Round(self._term.storage, day=day.day, round_id=new_id(), shape=shape, after=round_)
+            round_ = Round(self._term.storage, day=day.day, round_id=new_id(), shape=shape)
             round_.started_s = started_s
             new = await gather(
                 self._pieces,
@@ -278,6 +285,7 @@ class Runner:
             )
             failure.missing -= {r.segment.key for r in new.receipts} if failure.missing else set()
             round_.note("counted")
+            stand_ins = StandIns(self._pieces, sums, new, round_)
             if len(fewer := await sums.fewer(new.leaves, round_.id)) < len(new.leaves):
                 new = Gathered(new.receipts, fewer, new.left_out)
                 round_.note("summed")
@@ -285,6 +293,7 @@ class Runner:
             merge = _may_merge(running, new, shape.tile_cells)
             if not (running.awaited or day.awaited or running.salvage or base.left_out):
                 running.compactions = self.compactor.ready(day.day, ledger, base.cutoff)
+            self._stand_ins[round_.id] = stand_ins
             try:
                 contents = await round_.add(
                     base,
@@ -311,9 +320,11 @@ class Runner:
                         for key, piece in recounted.items()
                         if all(leaf.ref.holders != error.ref.holders for leaf in piece.leaves)
                     }
-                if len(round_.resumes) + 1 == TRIES_AT_ONCE or isinstance(error, DiskFull):
+                if (tries := tries + 1) == TRIES_AT_ONCE or isinstance(error, DiskFull):
                     raise
                 log.warning("a round of %s goes on after a failure: %s", day.day, error)
+            finally:
+                self._stand_ins.pop(round_.id).close()
 
     def _workers(self) -> list[Worker]:
         state = self._state
@@ -350,6 +361,6 @@ class Runner:
             if worker.id not in state.down
         )
         # A lead that is alive gives slow tasks second attempts itself, so only its silence replaces it.
-        call = Lead(records.pack(band))
+        call = Lead(records.pack(band), is_short=band.gather_weight < band.shape.most_task_weight)
         attempts = (partial(self._term.follower.peers.call, endpoint, call) for endpoint in leads)
         return records.unpack(await first_answer(attempts, patience_s=None), BandResult)
