@@ -31,7 +31,7 @@ async def with_files(count, zones, **settings):
 @pytest.mark.parametrize("how", ["paused", "killed"])
 def test_holders_that_fail_as_a_round_begins_cost_only_their_own_pieces(how, own_sums, monkeypatch):
     monkeypatch.setattr("hypersum.plan.own_sums.MIN_LEAVES_A_NODE", 1 if own_sums else 16)
-    lead, count, rounds, counted = Runner._lead, NodePieces.count, set(), []
+    lead, count, rounds, counted = Runner._lead, NodePieces._count_here, set(), []
 
     async def scenario():
         cluster, clock = await with_files(30, "abc" * 3), asyncio.get_running_loop().time
@@ -44,12 +44,12 @@ def test_holders_that_fail_as_a_round_begins_cost_only_their_own_pieces(how, own
             rounds.add(band.round_id)
             return lead(runner, band)
 
-        def counting(pieces, jobs, prefix):
-            counted.extend(jobs)
-            return count(pieces, jobs, prefix)
+        def counting(pieces, job):
+            counted.append(job)
+            return count(pieces, job)
 
         began_s = clock()
-        with patch.object(Runner, "_lead", failing), patch.object(NodePieces, "count", counting):
+        with patch.object(Runner, "_lead", failing), patch.object(NodePieces, "_count_here", counting):
             await cluster.ask_once(api.Publish(DAY), through=cluster.members[0])
             while not cluster.judge.day(DAY).publication and clock() < began_s + 5:  # In virtual time.
                 await asyncio.sleep(0.1)
