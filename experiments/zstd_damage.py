@@ -11,15 +11,11 @@ from collections import Counter
 
 import zstandard
 
-from hypersum.capture.compression import NoHandOver
 from tests.capture.test_handover import every, outcome, traffic, zstd
 
 
 def in_pieces(packed):
-    try:
-        found = outcome(packed, every(len(packed) // 5 + 1, packed))
-    except NoHandOver:
-        found = outcome(packed)
+    found = outcome(packed, every(len(packed) // 5 + 1, packed))
     return None if isinstance(found, str) or found[1] else found[0]
 
 

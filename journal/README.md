@@ -54,6 +54,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [graphblas-and-d4m](graphblas-and-d4m.md) | We take ideas from GraphBLAS and D4M, test against the first and export to both, but run on neither |
 | [guessed-framing](guessed-framing.md) | Where an IP header's place is a guess, it must show two of three signs. No address is now made up in 30,000 test frames |
 | [hand-over](hand-over.md) | A decoder's state passes from piece to piece, so one compressed file is counted on many machines, for 0.4 ms a cut in gzip and 10 ms in zstd |
+| [recipes](recipes.md) | Our own decoders undo the entropy coding before a carry comes, so a file's nodes take turns only for copying and the walk |
 | [hash-or-range](hash-or-range.md) | Matrices are cut into key ranges and not hashed. Hashing balances better, but ranges give exact top lists in milliseconds and not seconds |
 | [host-and-hunt-speed](host-and-hunt-speed.md) | `host` sends one request to each node and spreads its load, which more than halved its time without changing where tiles lie |
 | [hunt-blind](hunt-blind.md) | The first blind test of the new `hunt` failed, on services that move. After three corrections, a second found 46 of 50 incidents, with 1.5 findings on a quiet day |

@@ -2,10 +2,12 @@
 
 import random
 import struct
+from itertools import product
 
 import pytest
 import zstandard
 
+from hypersum.capture.compression import NoHandOver
 from tests.capture import wire
 from tests.capture.counting import outcome
 from tests.capture.forms import NOON
@@ -55,9 +57,11 @@ def test_a_run_that_a_flip_has_made_a_stored_block_is_told_from_a_cut_wherever_p
     run, stored = ((50 << 3 | kind << 1 | (not blocks)).to_bytes(3, "little") for kind in (1, 0))
     ending = b"x" + blocks + frame[-4:]
     assert not outcome(start + run + ending)["cut_short"]
-    for cuts in [], [len(start) // 2], [len(start) + 4]:
-        assert "damaged" in outcome(start + stored + ending, cuts)
-        assert outcome(start + stored + ending[:-1] + bytes([ending[-1] ^ 1]), cuts)["cut_short"]
+    damaged, cut = start + stored + ending, start + stored + ending[:-1] + bytes([ending[-1] ^ 1])
+    assert "damaged" in outcome(damaged) and outcome(cut)["cut_short"]
+    for data, at in product((damaged, cut), (len(start) // 2, len(start) + 4)):
+        with pytest.raises(NoHandOver):  # So a cluster counts it whole, as above.
+            outcome(data, [at])
 
 
 def test_a_cut_packet_may_carry_a_far_time_and_small_numbers():

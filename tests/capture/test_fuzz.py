@@ -1,4 +1,4 @@
-"""A short seeded run of fuzz.py."""
+"""Short seeded runs of fuzz.py and fuzz_decoders.py."""
 
 import shutil
 import subprocess
@@ -19,12 +19,15 @@ def test_mutated_captures_are_counted_or_refused():
     assert min(outcomes[kind] for kind in ("counted", "cut short", "refused")) > 100
 
 
-def test_the_walk_stays_inside_its_buffers():
+def test_the_walk_and_the_decoders_stay_inside_their_buffers():
     runtime = shutil.which("cc") and subprocess.check_output(["cc", "-print-file-name=libasan.so"], text=True)
     if not runtime or not Path(runtime.strip()).is_absolute():
         pytest.skip("the C compiler has no AddressSanitizer")
     run_sanitized(
-        "-c", "from tests.capture.fuzz import fuzz; fuzz(2, lambda outcomes: outcomes.total() < 200)"
+        "-c",
+        "from tests.capture import fuzz, fuzz_decoders;"
+        "fuzz.fuzz(2, lambda outcomes: outcomes.total() < 200);"
+        "fuzz_decoders.fuzz(2, lambda outcomes: outcomes['sound'] < 8)",
     )
 
 

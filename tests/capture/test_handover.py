@@ -20,9 +20,11 @@ from hypothesis import strategies as st
 from isal import isal_zlib
 from xxhash import xxh64_intdigest
 
-from hypersum.capture import compression, handover_blocks, handover_gzip
+from experiments.made_up_blocks import blocks as made_up
+from hypersum.capture import compression, handover_gzip
 from hypersum.capture.compression import Buffers, Content, NoHandOver, can_hand_over
 from hypersum.capture.handover_checksum import Xxh64
+from hypersum.capture.streams import StoredPiece
 from hypersum.errors import InvariantError, Refused
 from tests.capture.counting import Trickle
 
@@ -65,23 +67,34 @@ def zstd(data, level=3, *, flush_every=None, checksum=True, sized=False, **param
     return b"".join(parts) + writer.flush()
 
 
-def decode(packed, cuts=(), *, wrap=io.BytesIO, buffer_bytes=1 << 19):
-    """The content, whether it was cut short, and the carries."""
-    buffers, parts, carries = Buffers(memoryview(bytearray(buffer_bytes))), [], [None]
-    bounds = list(pairwise([0, *cuts, len(packed)]))
+def contents(packed, cuts=(), *, wrap=io.BytesIO, buffer_bytes=0, stored=False):
+    """Each piece's content, whether the file was cut short, and the carries."""
+    parts, carries, bounds = [], [None], list(pairwise([0, *cuts, len(packed)]))
+    buffers = Buffers(memoryview(bytearray(buffer_bytes)))
     for number, (start, end) in enumerate(bounds, 1):
-        content = Content(wrap(packed[start:end]), buffers, carry=carries[-1], last=number == len(bounds))
-        parts += map(bytes, content)
+        stream = wrap(packed[start:end])
+        if stored:
+            stream = StoredPiece(stream, io.BytesIO(packed[:end]))
+        content = Content(stream, buffers, carry=carries[-1], last=number == len(bounds))
+        parts.append(b"".join(map(bytes, content)))
         if number < len(bounds):
             assert not content.cut_short
             carries.append(content.hand_over())
-    return b"".join(parts), content.cut_short, carries[1:]
+    return parts, content.cut_short, carries[1:]
+
+
+def decode(packed, cuts=(), **options):
+    parts, cut_short, carries = contents(packed, cuts, **options)
+    return b"".join(parts), cut_short, carries
 
 
 def outcome(packed, cuts=()):
-    """The library words a wrong checksum differently, and how far it has read is no part of a cause."""
+    """As in a cluster, a file that can't be handed over is read whole. How far it was read is no cause."""
     try:
         return decode(packed, cuts)[:2]
+    except NoHandOver:
+        assert b"\x28\xb5\x2f\xfd" in packed
+        return outcome(packed)
     except Refused as error:
         return re.sub(r"^offset \d+: (the compressed data is damaged).*", r"\1", str(error))
 
@@ -141,19 +154,21 @@ def test_small_blocks_windows_and_pieces(kind, level, window_log, flush_every, s
 def test_blocks_that_keep_repeating_their_tables():
     data = traffic("flood", 400_000)
     packed = zstd(data, 16, flush_every=2000, checksum=False, window_log=14, source_size=len(data))
-    with patch.object(handover_blocks, "with_tables", wraps=handover_blocks.with_tables) as spelled:
-        content, _, carries = decode(packed, every(300, packed))
-    modes = [block[at] for (block, at, _), _ in spelled.call_args_list]
-    assert sum(len(handover_blocks.defined_tables(mode)) < 3 for mode in modes) > 50
+    content, _, carries = decode(packed, every(300, packed))
+    at, repeating = zstandard.frame_header_size(packed), 0
+    while len(block := packed[at : at + 3 + (int.from_bytes(packed[at : at + 3], "little") >> 3)]) > 3:
+        at += len(block)
+        repeating += len(made_up.defined_tables(block[made_up.modes_at(block)])) < 3
+    assert repeating > 150
     assert content == data
     assert max(map(len, carries)) < 20_000
 
 
 def test_a_match_from_before_the_frames_start_is_refused():
-    start = handover_blocks.frame_header(1 << 20) + b"".join(handover_blocks.raw(bytes(range(200))))
-    end = handover_blocks.head(handover_blocks.RAW, 0, last=1)
+    start = made_up.frame_header(1 << 20) + b"".join(made_up.raw(bytes(range(200))))
+    end = made_up.head(made_up.RAW, 0, last=1)
     for distance, expected in (200, (bytes(range(200)) * 2, False)), (201, "the compressed data is damaged"):
-        packed = start + handover_blocks.match(distance + handover_blocks.OLDEST_OFFSET, 200) + end
+        packed = start + made_up.match(distance + made_up.OLDEST_OFFSET, 200) + end
         assert outcome(packed, [len(start)]) == outcome(packed) == expected
 
 
@@ -209,7 +224,7 @@ each_small_file = pytest.mark.parametrize("packed", small_files().values(), ids=
 @each_small_file
 def test_a_piece_for_each_byte_and_empty_pieces(packed):
     with small_steps():
-        assert outcome(packed, sorted([0, *range(len(packed) + 1), 7, 7])) == outcome(packed)
+        assert decode(packed, sorted([0, *range(len(packed) + 1), 7, 7]))[:2] == outcome(packed)
         assert outcome(packed)[1] is False
 
 
@@ -237,10 +252,7 @@ def test_damage_anywhere_is_met_as_in_one_pass(name):
             damaged = packed[:at] + bytes([packed[at] ^ 0x10]) + packed[at + 1 :]
             expected = outcome(damaged)
             refusals += isinstance(expected, str)
-            try:
-                assert outcome(damaged, every(211, packed)) == expected
-            except NoHandOver:
-                assert name != "gzip"
+            assert outcome(damaged, every(211, packed)) == expected
     assert refusals > 0.9 * len(packed)
 
 
@@ -248,8 +260,8 @@ def test_damage_anywhere_is_met_as_in_one_pass(name):
 def test_only_the_checksum_in_the_last_piece_shows_damage_in_the_first(compress):
     packed = bytearray(compress(np.random.default_rng(0).bytes(900_000)))
     packed[1000] ^= 1
-    with pytest.raises(Refused, match="wrong checksum"):
-        decode(bytes(packed), every(300_000, packed))
+    with pytest.raises(Refused, match="checksum"):
+        decode(bytes(packed), every(300_000, packed), stored=True)
 
 
 def test_a_frame_that_is_not_of_its_stated_size():

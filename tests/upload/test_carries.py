@@ -4,11 +4,13 @@ import gzip
 import json
 from pathlib import Path
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from hypersum.capture import carry, handover_gzip
 from hypersum.capture.census import COUNTING_RULE
+from hypersum.capture.handover import DecoderCarry, OpenMember
 from hypersum.errors import HypersumError
 from hypersum.plan.stored import pack
 from hypersum.protocol import api
@@ -16,6 +18,7 @@ from hypersum.protocol.listing import Listed
 from hypersum.store.blobs import Blobs
 from hypersum.store.payload import TRAILER_BYTES
 from tests.capture.counting import count_pieces
+from tests.capture.test_handover import zstd
 from tests.client.commands import cells_of
 from tests.upload.test_cluster import capture, files
 
@@ -50,6 +53,25 @@ def test_a_day_is_rebuilt_though_its_carries_are_of_an_earlier_counting_rule(nin
     assert cells_of(nine.client_file, day) == cells
     remade = [event["blob"] for event in events(nine, "remade a carry") if upload in event["blob"]]
     assert len(remade) == len(set(remade)) == len(paths)  # Each piece but the last was walked once for it.
+
+
+def test_a_day_is_rebuilt_though_only_the_library_can_read_its_pieces(nine, client, day):
+    plain, cells = capture(day, 100_000)
+    client.upload("tap", "name", zstd(plain, -5))
+    client.publish(day, 120)
+    paths = files(nine, f"captures/{client.receipts(day)[0].segment.upload}.carry-*")
+    assert paths
+    for path in paths:
+        start = carry.open_carry(path.read_bytes()[:-TRAILER_BYTES])
+        decoder = DecoderCarry.decode(start.decoder)
+        _, *others = msgspec.msgpack.decode(decoder.member.state)
+        # With so small a window, our own decoder declines every block.
+        decoder.member = OpenMember("zstd", msgspec.msgpack.encode([2**16, *others]))
+        Blobs(path.parents[2]).put(
+            f"captures/{path.name}", replace(start, decoder=decoder.encode()).to_bytes()
+        )
+    assert client.rebuild(day, 30).version == 2
+    assert cells_of(nine.client_file, day) == cells
 
 
 @pytest.mark.parametrize("blob", ["scratch/0-{}.partial-0", "captures/0-{}.piece-0"])

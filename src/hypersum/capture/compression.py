@@ -11,14 +11,18 @@ import re
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
+from typing import BinaryIO, cast
 
 from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
 from hypersum.capture.formats import MAX_SNIFF_BYTES, Format, format_of, record_size
 from hypersum.capture.handover import DecoderCarry, NoHandOver, PieceEnd
 from hypersum.capture.handover_gzip import gzip_member
 from hypersum.capture.handover_zstd import window_can_be_carried, zstd_frame
+from hypersum.capture.loaded import LoadedPiece
 from hypersum.capture.members import bzip2_stream, lz4_frame, xz_stream
-from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, Reader, Stream
+from hypersum.capture.recipes import Declined
+from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, Reader, StoredPiece, Stream
 from hypersum.errors import InvariantError, Refused
 
 __all__ = ["Buffers", "Chunk", "Content", "NoHandOver", "Reader", "Stream", "can_hand_over", "codec_of"]
@@ -164,7 +168,17 @@ class Content:
         self.buffers = buffers or Buffers()
         self.cut_short = False
         self.left_over = 0  # The compressed bytes at a cut that gave no content.
-        self._trusting = rule <= TRUSTING_RULE
+        self._rule, self._trusting = rule, rule <= TRUSTING_RULE
+        self._stream, self._given_carry = stream, carry
+        self._rewind: Callable[[], object] | None = None
+        if hasattr(stream, "seekable") and (file := cast(BinaryIO, stream)).seekable():
+            self._rewind = partial(file.seek, file.tell())
+        is_piece, is_stored = bool(carry or not last), isinstance(stream, StoredPiece)
+        self.source.was_in_pieces = is_piece and is_stored
+        self.source.may_decline = is_piece or is_stored or bool(self._rewind)
+        if isinstance(stream, LoadedPiece) and carry:
+            self.source.next_recipe = stream.next_recipe
+            self.source.piece_start = self._state.offset + len(self._state.held) + self._state.zeros
         self._codec: Codec | None = None  # Of the latest member.
         self._known_bytes = 0  # The file has at least so many.
         self._carry: bytes | None = None
@@ -177,9 +191,35 @@ class Content:
             yield from self._compressed() if state.compressed else self._plain()
         except PieceEnd as end:
             state.member = end.member
+        except Declined as declined:
+            yield from self._by_library()
+            if declined.is_content_wrong:
+                raise InvariantError(
+                    "a zstd frame's checksum fails in one decoder, and not in the other"
+                ) from None
+            return
         if not source.last:
             state.offset, state.held, state.zeros = source.offset, bytes(source.peek(0)), source.zeros
             self._carry = state.encode()
+
+    def _by_library(self) -> Iterator[Chunk]:
+        """The rest of the content, as the library finds it. It must read the frame from its start."""
+        stream, carry, last = self._stream, None, self.source.last
+        if isinstance(stream, StoredPiece):
+            stream = stream.from_start()
+        elif last and self._rewind and not self._state.member:
+            self._rewind()
+            carry = self._given_carry
+        else:
+            raise NoHandOver("a zstd frame is damaged or unusual, so it must be read from its start")
+        judge = Content(stream, self.buffers, carry=carry, last=last, rule=self._rule)
+        judge.source.may_decline, given = False, self._state.size
+        judge.source.was_in_pieces = self.source.was_in_pieces
+        for chunk in judge:
+            if len(chunk) > given:
+                yield chunk[given:]
+            given = max(given - len(chunk), 0)
+        self.cut_short, self.left_over, self._carry = judge.cut_short, judge.left_over, judge._carry
 
     def hand_over(self) -> bytes:
         """The next piece's carry. It depends only on this piece's bytes and carry."""

@@ -1,60 +1,28 @@
-"""Read and make up the parts of a zstd frame (RFC 8878) that a hand-over needs. These are pure functions."""
+"""Take a zstd frame's whole blocks, feed them to the library, and tell a cut frame from a damaged one."""
 
-from collections.abc import Iterator
+import sys
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from itertools import chain
+from typing import Any
 
-from hypersum.capture.streams import Chunk
+import zstandard
 
-BLOCK_BYTES = 128 << 10
-HEAD_BYTES = 3
+from hypersum.capture.recipes import BLOCK_BYTES, ENOUGH_BYTES, NO_TABLES, Status
+from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, not_cut, other_sizes, undecodable
+from hypersum.native import _loops
+
+HEAD_BYTES, CHECKSUM_BYTES = 3, 4
 RAW, RLE, COMPRESSED = range(3)  # Of blocks, and of literals.
-OLDEST_OFFSET = 3  # An offset value. One above this stands for a distance of that much less.
-
-PREDEFINED, ONE_SYMBOL, DESCRIBED, REPEATED = range(4)  # Modes of a sequence table.
-_MODE_SHIFTS = (6, 4, 2)  # Literal lengths, offsets and match lengths, in the order of their tables.
-
-Table = tuple[int, bytes]  # A sequence table's mode and description.
+_EMPTY_BLOCK = bytes(HEAD_BYTES)
+_HAS_CHECKSUM, _WINDOW_OF_32_MIB = 4, 15 << 3  # In a frame's header.
 
 
-def frame_header(window_bytes: int) -> bytes:
-    """A header with no size or checksum, and the least window that is large enough."""
-    code = next(code for code in range(256) if (8 + code % 8) << (7 + code // 8) >= window_bytes)
-    return b"\x28\xb5\x2f\xfd\0" + bytes([code])
+def head(kind: int, size: int) -> bytes:
+    return (size << 3 | kind << 1).to_bytes(HEAD_BYTES, "little")
 
 
-def head(kind: int, size: int, last: int = 0) -> bytes:
-    return (size << 3 | kind << 1 | last).to_bytes(HEAD_BYTES, "little")
-
-
-def sizes(total: int) -> Iterator[int]:
-    return (min(BLOCK_BYTES, total - at) for at in range(0, total, BLOCK_BYTES))
-
-
-def raw(content: Chunk) -> Iterator[Chunk]:
-    for at in range(0, len(content), BLOCK_BYTES):
-        part = memoryview(content)[at : at + BLOCK_BYTES]
-        yield from (head(RAW, len(part)), part)
-
-
-def zeros(total: int) -> bytes:
-    return b"".join(head(RLE, size) + b"\0" for size in sizes(total))
-
-
-def compressed(body: bytes, last: int = 0) -> bytes:
-    return head(COMPRESSED, len(body), last) + body
-
-
-def match(offset_value: int, length: int, *, after_zero: bool = False) -> bytes:
-    """A block that copies `length` bytes, 131 or more. An offset is the oldest only after a literal."""
-    offset_bits, length_bits = offset_value.bit_length() - 1, (length - 3).bit_length() - 1
-    # The stream is read from its highest bit, which only marks the start and so may be the offset's own.
-    stream = offset_value << length_bits | length - 3 - (1 << length_bits)
-    literals = b"\x08\0" if after_zero else b"\0"
-    modes = sum(ONE_SYMBOL << shift for shift in _MODE_SHIFTS)
-    sequences = bytes([1, modes, after_zero, offset_bits, length_bits + 36])
-    return compressed(literals + sequences + stream.to_bytes((stream.bit_length() + 7) // 8, "little"))
-
-
-def literals_end(block: Chunk) -> int:
+def _literals_end(block: Chunk) -> int:
     """Where the literals of a compressed block end."""
     fields = int.from_bytes(block[HEAD_BYTES : HEAD_BYTES + 5], "little")
     kind, form = fields & 3, fields >> 2 & 3
@@ -65,57 +33,220 @@ def literals_end(block: Chunk) -> int:
     return HEAD_BYTES + width + (1 if kind == RLE else fields % (1 << 8 * width) >> shift)
 
 
-def modes_at(block: Chunk) -> int | None:
-    """Where a compressed block has the modes of its sequence tables. It has none without sequences."""
-    at = literals_end(block)
-    count = bytes(block[at : at + 2])
-    if not count or not count[0] or count == b"\x80\0":
+class _Starved(Exception):
+    """Interrupts the library's reader, which would take an empty read for the end of all input."""
+
+
+class _Supply:
+    def __init__(self, parts: Iterable[Chunk]) -> None:
+        self.parts = iter(parts)
+
+    def read(self, _: int) -> Chunk:
+        if (part := next(self.parts, None)) is None:
+            raise _Starved
+        return part
+
+
+class _Library:
+    """The library's decoder, on input that can be given more after it has run out."""
+
+    def __init__(self, buffers: Buffers) -> None:
+        self._buffers, self._supply = buffers, _Supply(())
+        library: Any = buffers.zstd
+        self._reader = library.stream_reader(self._supply, sys.maxsize, read_across_frames=True)
+
+    def _readinto(self, buffer: memoryview) -> int:
+        size = 0
+        with suppress(_Starved):
+            while size < len(buffer):
+                size += self._reader.readinto1(buffer[size:])
+        return size
+
+    def content(self, parts: Iterable[Chunk]) -> Iterator[Chunk]:
+        self._supply.parts = iter(parts)
+        return self._buffers.fill(self._readinto)
+
+    def takes(self, parts: Iterable[Chunk]) -> bool:
+        """Whether these decode. Their content is dropped."""
+        self._supply.parts, out = iter(parts), memoryview(bytearray(BLOCK_BYTES))
+        with suppress(zstandard.ZstdError):
+            while self._readinto(out):
+                pass
+            return True
+        return False
+
+
+class Blocks:
+    """Takes a frame's whole blocks from the input. The library doesn't say where a frame ends, or whether."""
+
+    def __init__(self, source: Input, checksum_bytes: int, header_bytes: int = 0) -> None:
+        """With a header, the runs are the whole frame. Otherwise they are only its blocks."""
+        self._source = source
+        self._header_bytes, self._checksum_bytes = header_bytes, checksum_bytes
+        self._trailer_bytes = checksum_bytes if header_bytes else 0  # Still to be taken.
+        self.ended = False
+        self._start, self._taken = source.offset, list[Chunk]()  # The runs, while they are short.
+
+    def runs(self) -> Iterator[memoryview]:
+        """As many blocks at a time as are at hand, since the decoder takes the GIL back for each call."""
+        at = wanted = self._header_bytes
+        while not self.ended and len(held := self._peek(wanted)) >= wanted:
+            while not self.ended and at + (wanted := HEAD_BYTES) <= len(held):
+                fields = int.from_bytes(held[at : at + HEAD_BYTES], "little")
+                if fields >> 3 > BLOCK_BYTES or fields & 6 == 6:
+                    raise undecodable(self._source, "an invalid block")
+                wanted += 1 if fields >> 1 & 3 == RLE else fields >> 3
+                if at + wanted > len(held):
+                    break
+                at, self.ended = at + wanted, bool(fields & 1)
+            if self.ended and self._trailer_bytes and self.has_trailer(at):
+                at, self._trailer_bytes = at + self._trailer_bytes, 0
+            if at:
+                run = self._source.take(at)
+                if self._is_short():
+                    self._taken.append(run)
+                yield run
+            at = 0
+
+    def _is_short(self) -> bool:
+        return self._source.offset - self._start <= BLOCK_BYTES
+
+    def _peek(self, size: int) -> memoryview:
+        """Zeros at the file's end are let into a block only where they can't stand for other content."""
+        source = self._source
+        if len(held := source.peek(size)) >= size or not (source.last and source.zeros and held):
+            return held
+        fields = int.from_bytes(held[:HEAD_BYTES], "little")
+        kind, whole = fields >> 1 & 3, HEAD_BYTES + (1 if fields >> 1 & 3 == RLE else fields >> 3)
+        missing = whole - len(held)
+        if kind == COMPRESSED:  # Only one that has no sequences ends in a zero.
+            fits = len(held) > HEAD_BYTES and _literals_end(held) + 1 == whole and missing <= source.zeros
+        else:  # More zeros than it takes began who knows where, unless they pad a finished frame.
+            fits = source.zeros <= missing or bool(fields & 1)
+        if fits:
+            source.release(missing)
+        return source.peek(size)
+
+    def has_trailer(self, at: int = 0) -> bool:
+        """A checksum may end in zeros, but one that is all zeros was never written."""
+        source, end = self._source, at + self._checksum_bytes
+        if at < (have := len(source.peek(end))) and end - have <= source.zeros:
+            source.release(end - have)
+        return len(source.peek(end)) >= end
+
+    @property
+    def is_whole(self) -> bool:
+        return self.ended and not self._trailer_bytes
+
+    def by_library(self, buffers: Buffers, window_bytes: int) -> Iterator[Chunk]:
+        """The content of a frame from its header on. At the file's end, it must be whole or plainly cut."""
+        source, library, runs = self._source, _Library(buffers), self.runs()
+        if source.wary and not self._checksum_bytes:
+            runs = self._within(window_bytes, runs)
+        if source.was_in_pieces:  # Up to 0.6.0, a piece's decoder was told of a larger window.
+            header = zstandard.FRAME_HEADER + bytes(
+                [_HAS_CHECKSUM * bool(self._checksum_bytes), _WINDOW_OF_32_MIB]
+            )
+            runs = chain([memoryview(header + next(runs)[self._header_bytes :])], runs)
+        yield from library.content(chain(runs, self._rest()))
+        if self.is_whole or not source.last:
+            return
+        rest = bytes(source.peek(0))
+        if as_run := self._as_run():
+            if library.takes([as_run]):
+                raise not_cut(source)
+            if content := rest[HEAD_BYTES:]:
+                yield content
+        if source.wary and not self.ended:
+            if self._is_short() and _is_whole_but_for_a_flag(b"".join((*self._taken, self._padded()))):
+                raise not_cut(source)
+            if (block := self._mended()) and library.takes([block, _EMPTY_BLOCK]):
+                raise not_cut(source)
+        raise self.cut_short()
+
+    def _within(self, window_bytes: int, runs: Iterator[memoryview]) -> Iterator[memoryview]:
+        """The library takes a match from beyond the window if its buffer happens to reach that far.
+
+        A checksum would show whether it found the right bytes there. Without one, such a frame is refused.
+        """
+        at, tables, scratch = self._header_bytes, NO_TABLES, _loops.blank(ENOUGH_BYTES)
+        for run in runs:
+            status, _, _, tables = _loops.zstd_reach(run, at, tables, scratch, window_bytes)
+            if status == Status.DECLINED:
+                raise undecodable(self._source, "a match reaches beyond its frame's window")
+            yield run
+            at = 0
+
+    def is_cut_in_doubt(self) -> bool:
+        """Whether the file might end with a frame that is whole but for one field."""
+        is_open = self._source.wary and not self.ended
+        return is_open and bool(self._is_short() or self._as_run() or self._mended())
+
+    def cut_short(self) -> CutShort:
+        rest = bytes(self._source.peek(0))
+        return CutShort(rest, 0 if rest and rest[0] >> 1 & 3 == RAW else len(rest))
+
+    def cut_block(self) -> bytes:
+        """A stored block that the file ends in, made whole, since it is content as far as it goes."""
+        cut = self._source.peek(0) if self._source.last and not self.ended else b""
+        if len(cut) > HEAD_BYTES and cut[0] >> 1 & 3 == RAW and not self._as_run():
+            return head(RAW, len(cut) - HEAD_BYTES) + cut[HEAD_BYTES:]
+        return b""
+
+    def _padded(self) -> bytes:
+        """What is left of the file, with as many of its last zeros as could be the frame's own."""
+        return bytes(self._source.peek(0)) + bytes(min(self._source.zeros, CHECKSUM_BYTES + HEAD_BYTES))
+
+    def _mended(self) -> bytes | None:
+        """The compressed block that is cut, with a size after which the frame would end with the file."""
+        rest, written = self._padded(), len(self._source.peek(0))
+        fields = int.from_bytes(rest[:HEAD_BYTES], "little")
+        for total in range(written, len(rest) + 1) if fields >> 1 & 3 == COMPRESSED else ():
+            end = total - self._checksum_bytes
+            for size in other_sizes(fields >> 3, end - HEAD_BYTES):
+                at, ended = HEAD_BYTES + size, fields & 1
+                while (
+                    not ended
+                    and at + HEAD_BYTES <= end
+                    and (more := int.from_bytes(rest[at : at + 3], "little"))
+                ):
+                    at, ended = at + HEAD_BYTES + (1 if more >> 1 & 3 == RLE else more >> 3), more & 1
+                if ended and at == end:
+                    return head(COMPRESSED, size) + rest[HEAD_BYTES : HEAD_BYTES + size]
         return None
-    at += 1 if count[0] < 128 else 2 if count[0] < 255 else 3
-    return at if at < len(block) else None
+
+    def _as_run(self) -> bytes | None:
+        """The blocks and the checksum that end the frame, if the stored block that is cut was a run."""
+        source = self._source
+        if self.ended or not (source.last and source.wary and self._checksum_bytes):
+            return None
+        if not (rest := bytes(source.peek(0))) or rest[0] >> 1 & 3 != RAW:
+            return None
+        rest = bytes([rest[0] | RLE << 1]) + rest[1:] + bytes(min(source.zeros, 2 * CHECKSUM_BYTES))
+        run, at = list[bytes](), 0
+        while not (run and run[-1][0] & 1) and (fields := int.from_bytes(rest[at:][:HEAD_BYTES], "little")):
+            run.append(rest[at : (at := at + HEAD_BYTES + (1 if fields >> 1 & 3 == RLE else fields >> 3))])
+        trailer = rest[at : at + CHECKSUM_BYTES]
+        return b"".join((*run, trailer)) if run[-1][0] & 1 and len(trailer) == CHECKSUM_BYTES else None
+
+    def _rest(self) -> Iterator[Chunk]:
+        """The reader drains the decoder only while it has input, so an unfinished frame needs some more."""
+        if not self.ended:
+            yield self.cut_block() + _EMPTY_BLOCK
+        elif self._trailer_bytes:
+            yield b"\0"
 
 
-def defined_tables(modes: int) -> list[int]:
-    return [index for index, shift in enumerate(_MODE_SHIFTS) if modes >> shift & 3 != REPEATED]
-
-
-def tables(section: Chunk) -> list[Table]:
-    """The three tables of a section that starts with their modes."""
-    found, at = [], 1
-    for shift in _MODE_SHIFTS:
-        mode = section[0] >> shift & 3
-        size = described(section[at:])[1] if mode == DESCRIBED else int(mode == ONE_SYMBOL)
-        found.append((mode, bytes(section[at : at + size])))
-        at += size
-    return found
-
-
-def with_tables(block: Chunk, at: int, earlier: list[Table | None]) -> bytes:
-    """The same block, with each table that it repeats spelled out. Its modes are at `at`."""
-    own = tables(block[at:])
-    end = at + 1 + sum(len(description) for _, description in own)
-    new = [old if old and table[0] == REPEATED else table for table, old in zip(own, earlier, strict=True)]
-    modes = sum(mode << shift for (mode, _), shift in zip(new, _MODE_SHIFTS, strict=True)) | block[at] & 3
-    parts = block[HEAD_BYTES:at], bytes([modes]), *(description for _, description in new), block[end:]
-    return compressed(b"".join(parts), block[0] & 1)
-
-
-def described(data: Chunk) -> tuple[list[int], int]:
-    """An FSE table's probabilities, which follow each other until they fill it, and their size."""
-    bits = int.from_bytes(data[:256], "little")  # At most 53 symbols, of 12 bits.
-    at, left, shares = 4, 1 << (bits & 15) + 5, []
-    while left > 0:
-        width = (left + 1).bit_length()
-        spare = (1 << width) - left - 2  # So many of the lowest values take one bit less.
-        if (value := (bits >> at) % (1 << width - 1)) < spare:
-            width -= 1
-        elif bits >> at + width - 1 & 1:
-            value += (1 << width - 1) - spare
-        at += width
-        left -= abs(value - 1)
-        shares.append(value - 1)
-        if value == 1:  # A probability of zero is followed by how many more there are.
-            while bits >> at & 3 == 3:
-                at, shares = at + 2, [*shares, 0, 0, 0]
-            at, shares = at + 2, shares + [0] * (bits >> at & 3)
-    return shares, (at + 7) // 8
+def _is_whole_but_for_a_flag(frame: bytes) -> bool:
+    """A header's flag may announce a field that isn't there, and so put the blocks out of step."""
+    for bit in range(8):
+        decoder = zstandard.ZstdDecompressor().decompressobj()
+        mended = frame[:4] + bytes([frame[4] ^ 1 << bit]) + frame[5:]
+        with suppress(zstandard.ZstdError):
+            if (
+                zstandard.get_frame_parameters(mended).window_size
+                and decoder.decompress(mended)
+                and decoder.eof
+            ):
+                return True
+    return False

@@ -2,6 +2,9 @@
 
 The decoder is given input up to fixed offsets of the file, however that was read or cut. How much of a
 last symbol it yields depends on those offsets, so this is what makes pieces equal one pass.
+
+Where it arrives at the start of a recipe, that is followed instead, and the library goes on after it.
+So the library still reads each header, each end and every block that our own decoder has declined.
 """
 
 import ctypes
@@ -13,9 +16,10 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 import zstandard
-from isal import ISAL_VERSION, igzip_lib
+from isal import ISAL_VERSION, igzip_lib, isal_zlib
 
 from hypersum.capture.handover import NoHandOver, OpenMember, PieceEnd
+from hypersum.capture.recipes import Declined, History, Recipe
 from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, not_cut, undecodable
 from hypersum.native import _loops
 
@@ -31,6 +35,7 @@ _STATE_BYTES = igzip_lib.IgzipDecompressor.__basicsize__  # That object contains
 _READ_IN, _BLOCK_STATE, _CRC_FLAG, _TMP_IN_SIZE, _TMP_IN, _TMP_OUT = 24, 21160, 21172, 21206, 21216, 21544
 _BITS, _SIZES = struct.Struct("=Q4xi"), struct.Struct("=hii")
 _TOTAL_OUT, _IN_STORED_BLOCK, _FINISHED, _WRONG_CHECKSUM = 12, 2, 5, -6
+_CRC, _BEFORE_HEADER, _IN_HEADER = 21176, 0, 1  # The last two are states at a block's header.
 _FIXED_HEADER_BYTES, _SIZE_BYTES = 10, 4
 _MOST_OWN_ZEROS = 16  # An empty member ends in nine.
 _MOST_ASTRAY_BYTES = 128 << 10  # By chance, one cut in 16,000 ends with a size as near as this.
@@ -49,6 +54,9 @@ def gzip_member(source: Input, buffers: Buffers, state: bytes | None = None) -> 
     start = b"" if state else bytes(source.peek(_FIXED_HEADER_BYTES)[:_FIXED_HEADER_BYTES])
     inflater = _Inflater(source, state)
     yield from buffers.fill(inflater.readinto)
+    while inflater.recipe:
+        yield from buffers.adopt(inflater.follow_recipes())
+        yield from buffers.fill(inflater.readinto)
     if inflater.status:
         raise undecodable(source, _FAULTS.get(inflater.status, "an invalid header"))
     if inflater.finished:
@@ -115,6 +123,7 @@ class _Inflater:
         self._drained = True
         self.data = self.recent = memoryview(b"")  # What is left of the latest step's input, and all of it.
         self.status = 0
+        self.recipe: Recipe | None = None  # The one that starts where `data` ends.
         if saved is None:
             _ISAL.isal_inflate_init(ctypes.byref(ctypes.c_char.from_buffer(self._state)))
             self._state[_CRC_FLAG] = igzip_lib.DECOMP_GZIP
@@ -155,18 +164,70 @@ class _Inflater:
             return True
         # The file's last step has enough bytes to judge its end by, and is in the last piece.
         source, step = self._source, _step(self._source, self._least)
-        if not source.ends_before(wanted := step + _END_BYTES * source.wary):
+        if not self.recipe and not source.ends_before(wanted := step + _END_BYTES * source.wary):
             self.data, self._least = source.take(step if len(source.peek(wanted)) >= wanted else wanted), 1
             self.recent = self.data or self.recent
+            self._stop_at_recipe()
         return bool(self.data)
+
+    def _stop_at_recipe(self) -> None:
+        """End this step's input where a recipe starts, if a trial shows that a block really starts there."""
+        source = self._source
+        position = 8 * (source.offset - len(self.data) - source.piece_start)
+        if not (recipe := source.next_recipe("gzip", position)) or recipe.start > position + 8 * len(
+            self.data
+        ):
+            return
+        size, trial, out = (
+            -((position - recipe.start) // 8),
+            self._state[:],
+            memoryview(_loops.blank(STEP_BYTES)),
+        )
+        data, status, written = self.data[:size], 0, len(out)
+        while written == len(out) and not status:
+            status, read, written = _loops.inflate(_INFLATE, trial, data, out)
+            data = data[read:]
+        unused_bits = 8 * _SIZES.unpack_from(trial, _TMP_IN_SIZE)[0] + _BITS.unpack_from(trial, _READ_IN)[1]
+        is_between_blocks = trial[_BLOCK_STATE] in (_BEFORE_HEADER, _IN_HEADER) and not (status or data)
+        if is_between_blocks and unused_bits == -recipe.start % 8:
+            source.unread(self.data[size:])
+            self.data, self._least, self.recipe = self.data[:size], len(self.data) - size, recipe
+
+    def follow_recipes(self) -> Iterator[memoryview]:
+        """The content of as many recipes as adjoin. The library's state is then that of their end."""
+        source, state, start, end = self._source, self._state, self._source.offset, 0
+        history, size, (checksum,) = History(_HISTORY_BYTES), self.size, struct.unpack_from("=I", state, _CRC)
+        window: bytes | bytearray = self._window()
+        history.begin_with(len(window))[:] = window
+        while recipe := self.recipe:
+            try:
+                for chunk in history.follow(recipe):
+                    size, checksum = size + len(chunk), isal_zlib.crc32(chunk, checksum)
+                    yield chunk
+            except Declined:
+                raise NoHandOver("a match seems to reach before its member's start") from None
+            following = source.next_recipe("gzip", end := recipe.end)
+            self.recipe = following if following and following.start == end else None
+        last_byte = 0
+        while wanted := source.piece_start - (-end // 8) - source.offset:
+            last_byte = source.take(wanted)[-1]
+        self._least, window = max(1, start + self._least - source.offset), history.window()
+        state[_BLOCK_STATE], state[_TMP_OUT : _TMP_OUT + len(window)] = _BEFORE_HEADER, window
+        _BITS.pack_into(state, _READ_IN, last_byte >> (end % 8 or 8), -end % 8)
+        _SIZES.pack_into(state, _TMP_IN_SIZE, 0, len(window), len(window))
+        struct.pack_into("=I", state, _TOTAL_OUT, size % 2**32)
+        struct.pack_into("=I", state, _CRC, checksum)
+
+    def _window(self) -> bytearray:
+        valid = _SIZES.unpack_from(self._state, _TMP_IN_SIZE)[1]
+        return self._state[_TMP_OUT : _TMP_OUT + valid][-_HISTORY_BYTES:]
 
     def save(self) -> bytes:
         """The drained state, without the stale bytes that would tell how large the buffers were."""
         state = self._state[:_TMP_OUT]
         bits, bit_count = _BITS.unpack_from(state, _READ_IN)
         _BITS.pack_into(state, _READ_IN, bits % 2**bit_count, bit_count)
-        held, valid, _ = _SIZES.unpack_from(state, _TMP_IN_SIZE)
-        history = self._state[_TMP_OUT : _TMP_OUT + valid][-_HISTORY_BYTES:]
+        held, history = _SIZES.unpack_from(state, _TMP_IN_SIZE)[0], self._window()
         _SIZES.pack_into(state, _TMP_IN_SIZE, held, len(history), len(history))
         state[_TMP_IN + held :] = bytes(_TMP_OUT - _TMP_IN - held)
         return _TAG + zstandard.compress(state + history, 1)

@@ -1,27 +1,20 @@
-"""Decode a zstd frame, which may span pieces, through the library's public calls.
+"""Decode a zstd frame, which may span pieces.
 
-By RFC 8878, a block takes from earlier ones only the window, three repeat offsets, a Huffman table and
-three sequence tables. All of these are carried. Made-up blocks read the window and the offsets out of
-one decoder, and set them in the next. The tables are copied from the blocks that last defined them.
-
-A frame that is cut within its first window is carried as its own blocks, and decoded again. That is
-smaller, and leaves no made-up content where a damaged block could take it for the frame's.
+By RFC 8878, a block takes from earlier ones only the window, three recent offsets, a Huffman table and three
+sequence tables. Our own decoder has these as plain data, so they can be carried. It never refuses a file.
+It only declines one, which the library then reads from its start.
 """
 
-import random
-from collections.abc import Iterable, Iterator
-from functools import cache
+from collections.abc import Iterator
 from itertools import chain
 
 import msgspec
 import zstandard
 
-from hypersum.capture import handover_blocks as blocks
 from hypersum.capture.handover import NoHandOver, OpenMember, PieceEnd
-from hypersum.capture.handover_blocks import BLOCK_BYTES, COMPRESSED, HEAD_BYTES, OLDEST_OFFSET
+from hypersum.capture.handover_blocks import CHECKSUM_BYTES, Blocks
 from hypersum.capture.handover_checksum import Xxh64
-from hypersum.capture.handover_feeding import CHECKSUM_BYTES, EMPTY_BLOCK, Blocks, Decoder
-from hypersum.capture.handover_reach import Reach
+from hypersum.capture.recipes import FIRST_OFFSETS, Declined, History, Recipe, Tables, zstd_recipe
 from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, undecodable
 from hypersum.errors import Refused
 
@@ -31,33 +24,45 @@ _MAGIC = b"\x28\xb5\x2f\xfd"
 _SKIPPABLE_HEAD_BYTES = 8  # No frame is shorter.
 _MOST_SKIPPED_BYTES = 4096  # By a skippable frame that is cut. One that has more has a damaged length.
 _PZSTD_NOTE_BYTES = 12  # The skippable frame that `pzstd` puts before each other one.
-_PROBE_LENGTHS = (256, 512, 1024)
-_LEAST_PATTERN_BYTES = 2048
+_LITERALS_HEAD_BYTES = (3, 3, 4, 5)  # By the form that bits 2 and 3 of its first byte name.
+_MOST_HUFFMAN_BYTES = 128
 
 
 class _State(msgspec.Struct, array_like=True):
+    """Stored carries have these fields, so their order and their meaning must stay."""
+
     window_bytes: int
     stated_size: int | None
     checksum: Xxh64 | None
     size: int = 0
-    given: int = 0  # Content that earlier pieces have yielded, and that is decoded again.
+    given: int = 0  # Content that is decoded again. Up to 0.6.0, a first window was carried as its blocks.
     ended: bool = False  # Only the checksum is left.
     window: bytes = b""  # Compressed.
-    offsets: list[int] = []  # Oldest first.
-    literals: bytes = b""  # The last section of literals that defined a Huffman table.
-    tables: list[blocks.Table | None] = msgspec.field(default_factory=lambda: [None] * 3)
-    header: bytes = b""
+    offsets: tuple[int, ...] = ()  # Oldest first.
+    literals: bytes = b""  # A section of literals, at least up to the end of its Huffman table.
+    sequence_tables: tuple[tuple[int, bytes] | None, ...] = (None,) * 3  # Each one's mode and description.
+
+    def tables(self) -> Tables:
+        huffman = self.literals and self.literals[_LITERALS_HEAD_BYTES[self.literals[0] >> 2 & 3] :]
+        others = (bytes(table[:1]) + table[1] if table else b"" for table in self.sequence_tables)
+        return *others, huffman[:_MOST_HUFFMAN_BYTES]
+
+    def keep_tables(self, tables: Tables) -> None:
+        self.literals = tables[-1] and bytes(_LITERALS_HEAD_BYTES[0]) + tables[-1]
+        self.sequence_tables = tuple((table[0], table[1:]) if table else None for table in tables[:-1])
 
 
 def zstd_frame(source: Input, buffers: Buffers, state: bytes | None = None) -> Iterator[Chunk]:
     """The content of the frame that comes next, or of the rest of the one that left `state`."""
     try:
         if state is not None:
-            saved = msgspec.msgpack.decode(state, type=_State | int)
+            saved = msgspec.msgpack.decode(state, type=_State | int | None)
+            if saved is None:  # The library has read the piece before, and its state can't be carried.
+                raise Declined
             if isinstance(saved, int):
                 _skip(source, saved, is_long=True)
             else:
-                yield from _SpanningFrame(source, buffers, saved).content()
+                yield from _Frame(source, buffers, saved).content()
         elif (start := _need(source, _SKIPPABLE_HEAD_BYTES))[:4] != _MAGIC:
             _skippable_frame(source, _skippable_size(start))
         else:
@@ -83,27 +88,19 @@ def _new_frame(source: Input, buffers: Buffers, header: Chunk) -> Iterator[Chunk
             f"offset {source.offset}: it was compressed with zstd dictionary {frame.dict_id}: "
             "decompress it with that dictionary, or compress it without one"
         )
-    if source.last:  # The library checks this frame itself, and decodes a small one without a copy.
-        reader = Blocks(source, CHECKSUM_BYTES * frame.has_checksum, Reach(frame.window_size), len(header))
-        decoder = Decoder(buffers, chain(reader.runs(), reader.rest()))
-        yield from buffers.fill(decoder.readinto)
-        yield from reader.withheld(lambda run, trailer: _decodes(decoder, buffers, b"".join((*run, trailer))))
-        if not reader.ended or reader.trailer_bytes:
-            raise reader.cut_short(decoder, bytes(header), lambda block: block)
-        return
-    if frame.window_size > MAX_CARRIED_WINDOW:
+    is_carriable = frame.window_size <= MAX_CARRIED_WINDOW
+    if not (is_carriable or source.last):
         raise NoHandOver(f"a zstd window over {MAX_CARRIED_WINDOW >> 20} MiB is too large to hand over")
-    source.take(len(header))
-    size = None if frame.content_size == zstandard.CONTENTSIZE_UNKNOWN else frame.content_size
-    state = _State(frame.window_size, size, Xxh64() if frame.has_checksum else None, header=bytes(header))
-    yield from _SpanningFrame(source, buffers, state).content()
-
-
-def _decodes(decoder: Decoder, buffers: Buffers, data: bytes) -> bool:
-    decoder.feed([data])
-    while decoder.readinto(buffers.scratch(BLOCK_BYTES)):
-        pass
-    return True
+    if is_carriable and source.may_decline:
+        source.take(len(header))
+        size = None if frame.content_size == zstandard.CONTENTSIZE_UNKNOWN else frame.content_size
+        state = _State(frame.window_size, size, Xxh64() if frame.has_checksum else None)
+        yield from _Frame(source, buffers, state).content()
+    else:
+        blocks = Blocks(source, CHECKSUM_BYTES * frame.has_checksum, len(header))
+        yield from blocks.by_library(buffers, frame.window_size)
+        if not blocks.is_whole:
+            raise _piece_end(None)
 
 
 def _need(source: Input, size: int) -> memoryview:
@@ -139,180 +136,80 @@ def _skip(source: Input, size: int, *, is_long: bool) -> None:
     source.zeros, source.offset = source.zeros - size, source.offset + size
 
 
-def _piece_end(state: _State | int) -> PieceEnd:
+def _piece_end(state: _State | int | None) -> PieceEnd:
     return PieceEnd(OpenMember("zstd", msgspec.msgpack.encode(state)))
 
 
-class _SpanningFrame:
-    """A frame that began in an earlier piece, or may end in a later one.
-
-    The decoder sees a header of our own, so the frame's size and checksum are checked here.
-    """
+class _Frame:
+    """A frame in our own decoder, from its first block or from a carry."""
 
     def __init__(self, source: Input, buffers: Buffers, state: _State) -> None:
-        self._source, self._buffers, self._state = source, buffers, state
-        reach = Reach(state.window_bytes, state.tables)
-        self._blocks = Blocks(source, CHECKSUM_BYTES if state.checksum else 0, reach)
+        self._source, self._buffers, self._state, self._tables = source, buffers, state, state.tables()
+        self._blocks = Blocks(source, CHECKSUM_BYTES if state.checksum else 0)
         self._blocks.ended = state.ended
-        self._decoder = Decoder(buffers)
-        self._literals: Chunk | None = None  # The last block to define a Huffman table.
-        self._sections: dict[int, Chunk] = {}  # For each sequence table, the last section to define it.
-        self._start = None if state.offsets or source.last else source.offset  # Of the frame's first block.
-        self._first_runs: list[Chunk] = []
-        self._lacks_tables = any(state.tables)
+        self._history = History(state.window_bytes, state.offsets[::-1] or FIRST_OFFSETS)
+        if state.window:
+            window = self._history.begin_with(min(state.size, state.window_bytes))
+            if window and buffers.zstd.stream_reader(state.window).readinto(window) < len(window):
+                raise NoHandOver("the decoder's carry is damaged")
 
     def content(self) -> Iterator[Chunk]:
-        source, state = self._source, self._state
-        if not state.ended:
-            self._restore()
-            self._decoder.feed(chain(self._input(), self._blocks.rest()))
-            try:
-                for chunk in self._buffers.fill(self._decoder.readinto):
-                    state.size += len(chunk)
-                    if state.checksum:
-                        state.checksum.update(chunk)
-                    if (new := state.size - state.given) > 0:
-                        yield chunk[-new:]
-            finally:  # Input that is left refers back to this, in a cycle that the library hides from `gc`.
-                self._decoder.feed(())
-            yield from self._blocks.withheld(self._ends_with)
-            state.ended = self._blocks.ended
-        missing = 0 if state.stated_size is None else state.stated_size - state.size
-        if missing < 0 or (missing and state.ended):
-            raise undecodable(source, "the frame is not of its stated size")
-        trailer_bytes = CHECKSUM_BYTES if state.checksum else 0
-        if not state.ended or not self._blocks.has_trailer():
+        source, state, blocks = self._source, self._state, self._blocks
+        for chunk in self._buffers.adopt(chain.from_iterable(map(self._history.follow, self._recipes()))):
+            state.size += len(chunk)
+            if state.stated_size is not None and state.size > state.stated_size:
+                raise Declined
+            if state.checksum:
+                state.checksum.update(chunk)
+            if (new := state.size - state.given) > 0:
+                yield chunk[-new:]
+        if blocks.ended and state.stated_size not in (None, state.size):
+            raise Declined
+        if not (blocks.ended and blocks.has_trailer()):
             if not source.last:
                 raise _piece_end(self._saved())
-            raise self._blocks.cut_short(
-                self._decoder, b"" if state.offsets else state.header, self._with_tables
-            )
-        trailer = int.from_bytes(source.take(trailer_bytes) if trailer_bytes else b"", "little")
-        if state.checksum and trailer != state.checksum.digest() % 2**32:
-            raise undecodable(source, "a wrong checksum")
+            raise Declined if blocks.is_cut_in_doubt() else blocks.cut_short()
+        if state.checksum:
+            stated = int.from_bytes(source.take(CHECKSUM_BYTES), "little")
+            if stated != state.checksum.digest() % 2**32:
+                raise Declined(is_content_wrong=True)
 
-    def _ends_with(self, run: list[bytes], trailer: bytes) -> bool:
-        checksum = self._state.checksum or Xxh64()
-        self._decoder.feed([*map(self._unfinished, run), EMPTY_BLOCK])
-        for chunk in self._buffers.fill(self._decoder.readinto):
-            checksum.update(chunk)
-        return int.from_bytes(trailer, "little") == checksum.digest() % 2**32
-
-    def _unfinished(self, block: bytes) -> bytes:
-        is_compressed = block[0] >> 1 & 3 == COMPRESSED
-        block = bytes([block[0] & ~1]) + block[1:]
-        if is_compressed and blocks.modes_at(block):
-            block, self._lacks_tables = self._with_tables(block), False
-        return block
-
-    def _restore(self) -> None:
-        state = self._state
-        # Reading the offsets out pushes the window back by as much again, and less than a block.
-        reach = state.window_bytes if self._source.last else 2 * state.window_bytes
-        parts: list[Chunk] = [blocks.frame_header(reach + BLOCK_BYTES)]
-        if state.literals:
-            parts.append(blocks.compressed(state.literals + b"\0"))
-        if state.offsets:
-            parts.append(blocks.zeros(max(state.offsets)))
-            parts += (blocks.match(offset + OLDEST_OFFSET, _PROBE_LENGTHS[0]) for offset in state.offsets)
-            window = self._buffers.scratch(min(state.size, state.window_bytes))
-            if window:
-                zstandard.ZstdDecompressor().stream_reader(state.window).readinto(window)
-            parts += blocks.raw(window)
-        self._decoder.run(parts, self._buffers.free)
-
-    def _input(self) -> Iterator[Chunk]:
-        """Runs of blocks. The first block with sequences gets the tables that this decoder hasn't seen."""
+    def _recipes(self) -> Iterator[Recipe]:
+        """The recipes of the frame's blocks in this piece. Those that weren't made ahead are made now."""
+        source, done = self._source, self._source.offset
         for run in self._blocks.runs():
-            if self._is_in_first_window():
-                self._first_runs.append(run)
-            starts = self._blocks.starts
-            spans = [
-                (start, end)
-                for start, end in zip(starts, [*starts[1:], len(run)], strict=True)
-                if run[start] >> 1 & 3 == COMPRESSED and end > start + HEAD_BYTES
-            ]
-            if not self._source.last:
-                self._note_tables(run[start:end] for start, end in reversed(spans))
-            for start, end in spans if self._lacks_tables else ():
-                if at := blocks.modes_at(run[start:end]):
-                    block = blocks.with_tables(run[start:end], at, self._state.tables)
-                    if len(block) > HEAD_BYTES + BLOCK_BYTES:
-                        raise NoHandOver("a zstd block has no room for the tables that it repeats")
-                    yield b"".join((run[:start], block))
-                    run, self._lacks_tables = run[end:], False
-                    break
-            if run:
-                yield run
+            start, end = source.offset - len(run), source.offset
+            while done < end:  # One that was made ahead may reach into the next runs.
+                ready = source.next_recipe("zstd", done - source.piece_start)
+                if ready and ready.start + source.piece_start == done and self._suits(ready):
+                    recipe = ready
+                else:
+                    ready = source.next_recipe("zstd", done - source.piece_start + 1)
+                    recipe = self._made(
+                        run[done - start :], ready and ready.start + source.piece_start - done
+                    )
+                done += recipe.end - recipe.start
+                self._tables = tuple(new or old for new, old in zip(recipe.tables, self._tables, strict=True))
+                yield recipe
+        if block := self._blocks.cut_block():
+            yield self._made(block)
 
-    def _with_tables(self, block: bytes) -> bytes:
-        at = blocks.modes_at(block) if self._lacks_tables else None
-        return blocks.with_tables(block, at, self._state.tables) if at else block
+    def _suits(self, recipe: Recipe) -> bool:
+        """A wrong guess may have led to a real block, with tables that it took from a false one."""
+        return all(assumed in (b"", real) for assumed, real in zip(recipe.assumed, self._tables, strict=True))
 
-    def _is_in_first_window(self) -> bool:
-        if self._start is None:
-            return False
-        return max(self._state.size, self._source.offset - self._start) <= self._state.window_bytes
-
-    def _note_tables(self, newest_first: Iterable[Chunk]) -> None:
-        literals: Chunk | None = None
-        sections: dict[int, Chunk] = {}
-        for block in newest_first:
-            if literals is None and block[HEAD_BYTES] & 3 == COMPRESSED:
-                literals = self._literals = block
-            if len(sections) < 3 and (at := blocks.modes_at(block)):
-                sections = dict.fromkeys(blocks.defined_tables(block[at]), block[at:]) | sections
-        self._sections |= sections
+    def _made(self, blocks: Chunk, stop: int | None = None) -> Recipe:
+        """A recipe of the first blocks. It ends by `stop`, unless that is a wrong guess within a block."""
+        for data in blocks[:stop], blocks:
+            if (recipe := zstd_recipe(data, 0, self._tables, self._buffers.recipe_room)).data:
+                return recipe
+        raise Declined
 
     def _saved(self) -> _State:
         state = self._state
-        if state.ended:
+        if self._blocks.ended:
             return _State(state.window_bytes, state.stated_size, state.checksum, state.size, ended=True)
-        if self._is_in_first_window():
-            self._source.unread(b"".join(self._first_runs))
-            checksum = state.checksum and Xxh64()
-            return _State(
-                state.window_bytes, state.stated_size, checksum, given=state.size, header=state.header
-            )
-        if self._literals:
-            state.literals = bytes(self._literals[HEAD_BYTES : blocks.literals_end(self._literals)])
-        for index, section in self._sections.items():
-            state.tables[index] = blocks.tables(section)[index]
-        state.offsets, added = self._read_offsets()
-        size = min(state.size, state.window_bytes)
-        copies = [blocks.match(added + size + OLDEST_OFFSET, BLOCK_BYTES)] * -(-size // BLOCK_BYTES)
-        window = self._decoder.run(copies, self._buffers.scratch(len(copies) * BLOCK_BYTES))[:size]
-        state.window = zstandard.compress(window, WINDOW_LEVEL)
+        state.keep_tables(self._tables)
+        state.offsets = self._history.offsets[::-1]
+        state.window = zstandard.compress(self._history.window(), WINDOW_LEVEL)
         return state
-
-    def _read_offsets(self) -> tuple[list[int], int]:
-        """Cover the window with a pattern, and see which part of it each offset copies.
-
-        Returns the offsets, and how much content that took. A copy's first occurrence is its source: no
-        earlier copy is long enough to hold it, and distinct bytes before it show the period of an overlap.
-        """
-        size = max(self._state.window_bytes, _LEAST_PATTERN_BYTES)
-        pattern, out = _pattern((size - 1).bit_length()), self._buffers.scratch(BLOCK_BYTES)
-        self._decoder.run(blocks.raw(memoryview(pattern)[:size]), out)
-        recent_at = size - _LEAST_PATTERN_BYTES
-        recent, offsets = pattern[recent_at:size], []
-        for length in _PROBE_LENGTHS:  # Using the oldest offset makes it the newest.
-            probe = [*blocks.raw(_distinct(length)), blocks.match(OLDEST_OFFSET, length, after_zero=True)]
-            recent += self._decoder.run(probe, out)
-            copy_at = recent_at + len(recent) - length
-            if (found := pattern.find(recent[-length:], 0, size)) < 0:
-                found = recent_at + recent.find(recent[-length:])
-            if not 0 < copy_at - found <= size:
-                raise NoHandOver("a zstd block reaches beyond its frame's window")
-            offsets.append(copy_at - found)
-        return offsets, recent_at + len(recent)
-
-
-@cache
-def _pattern(bits: int) -> bytes:
-    return random.Random(0).randbytes(1 << bits)
-
-
-@cache
-def _distinct(seed: int) -> bytes:
-    return bytes(random.Random(seed).sample(range(1, 256), 255))

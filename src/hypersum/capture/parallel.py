@@ -46,6 +46,7 @@ _SOUGHT_BYTES = 3  # Every codec's members start with as many fixed ones.
 class ParallelContent(Content):
     def __init__(self, stream: Stream, pool: Executor, threads: int) -> None:
         super().__init__(stream, _Ring(CHUNKS_AHEAD + RELAY_THREADS + 1))
+        self.source.may_decline = False
         self._pool = pool
         self._threads = threads
         self._relay = partial(relay, min(threads, RELAY_THREADS))

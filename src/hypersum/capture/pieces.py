@@ -65,7 +65,7 @@ def count_piece(
     *,
     last: bool,
     on_leaf: Callable[[Leaf], None],
-    on_carry: Callable[[bytes], None] = lambda carry: None,
+    on_carry: Callable[[bytes], None] | None = None,
     skip: int = 0,
     sample_stride: int,
     threads: int = 1,
@@ -85,7 +85,8 @@ def count_piece(
     def up_to_the_carry() -> Iterator[HourKeys]:
         yield from chain.from_iterable(map(cutter.cut, content))
         yield from cutter.end_window()
-        on_carry(cutter.hand_over(content.hand_over()).to_bytes())
+        if on_carry:
+            on_carry(cutter.hand_over(content.hand_over()).to_bytes())
 
     with ExitStack() as stack:
         spread: Callable[[Callable[[Any], Any], Iterable[Any]], Iterator[Any]] = map
@@ -100,8 +101,8 @@ def count_piece(
             windows: Iterable[HourKeys] = chain.from_iterable(takewhile(lambda p: p is not None, batches))
         else:
             content = Content(stream, carry=start.decoder, last=last, rule=start.rule)
-            to_the_end = chain.from_iterable(map(cutter.cut, chain(content, [b""])))
-            windows = map(tally.observe, to_the_end if last else _walked_ahead(up_to_the_carry()))
+            parts = chain.from_iterable(map(cutter.cut, chain(content, [b""]))) if last else up_to_the_carry()
+            windows = map(tally.observe, _walked_ahead(parts) if on_carry and not last else parts)
         make_leaf = partial(leaves.make_leaf, sample_stride=sample_stride)
         for leaf in spread(make_leaf, leaves.leaf_groups(windows)):
             on_leaf(leaf)

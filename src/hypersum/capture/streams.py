@@ -7,8 +7,10 @@ from typing import BinaryIO, Protocol, cast
 
 import zstandard
 
-from hypersum.errors import Refused
+from hypersum.capture.recipes import ROOM_BYTES, Recipe
+from hypersum.errors import Refused, Unavailable
 from hypersum.forks import cached
+from hypersum.native import _loops
 
 CHUNK_BYTES = 1 << 19  # A chunk is digested and walked while it is still in a core's own cache.
 READ_BYTES = 1 << 18
@@ -25,6 +27,18 @@ class Reader(Protocol):
 
 
 Stream = Reader | BinaryIO  # Every real binary file has `readinto`, though that type leaves it out.
+
+
+class StoredPiece:
+    """A piece that is read again. `file` runs from the file's first byte up to the piece's end."""
+
+    def __init__(self, piece: Stream, file: Stream | None) -> None:
+        self.read, self.readinto, self._file = piece.read, cast(Reader, piece).readinto, file
+
+    def from_start(self) -> Stream:
+        if not self._file:
+            raise Unavailable("the piece can be read only with its file's earlier pieces")
+        return self._file
 
 
 class CutShort(Exception):
@@ -44,6 +58,11 @@ class Input:
         self.last = last
         self.wary = False  # Whether its end is questioned.
         self.zeros = 0  # Held back, after all the rest.
+        self.may_decline = False  # Whether the library could still read the file from its start.
+        self.was_in_pieces = False  # Whether it is a stored file that has been counted so.
+        # Recipes that were made ahead, as `LoadedPiece` gives them, and the offset that they count from.
+        self.next_recipe: Callable[[str, int], Recipe | None] = lambda codec, position: None
+        self.piece_start = 0
         self._data = memoryview(held)
         self._at = 0
         self._ahead: Chunk = b""  # Read, but not yet in `_data`.
@@ -130,21 +149,36 @@ class Buffers:
 
     def __init__(self, memory: memoryview | None = None) -> None:
         self.free = memory or memoryview(mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE))
-        self._scratch = bytearray()
+        self._is_chosen = bool(memory)
 
     @cached
     def zstd(self) -> zstandard.ZstdDecompressor:
         """A decoder, kept for the sake of its window's pages."""
         return zstandard.ZstdDecompressor(max_window_size=MAX_WINDOW_BYTES)
 
-    def scratch(self, size: int) -> memoryview:
-        if len(self._scratch) < size:
-            self._scratch = bytearray(size)
-        return memoryview(self._scratch)[:size]
+    @cached
+    def recipe_room(self) -> bytearray:
+        """For a recipe that is followed at once."""
+        return _loops.blank(ROOM_BYTES)
 
     def fill(self, readinto: Callable[[memoryview], int]) -> Iterator[memoryview]:
         while size := readinto(self.free):
             yield self.use(size)
+
+    def adopt(self, chunks: Iterator[memoryview]) -> Iterator[memoryview]:
+        """Chunks from a decoder's own memory. They are copied only if the caller has chosen where to."""
+        rest = memoryview(b"")
+
+        def readinto(buffer: memoryview) -> int:
+            nonlocal rest
+            size = 0
+            while size < len(buffer) and (rest := rest or next(chunks, rest)):
+                part, rest = rest[: len(buffer) - size], rest[len(buffer) - size :]
+                buffer[size : size + len(part)] = part
+                size += len(part)
+            return size
+
+        return self.fill(readinto) if self._is_chosen else chunks
 
     def use(self, size: int) -> memoryview:
         return self.free[:size]

@@ -10,6 +10,7 @@ import numpy.typing as npt
 _Words = npt.NDArray[np.uint64]
 _Bytes = bytes | memoryview
 _Run = tuple[int, _Words, _Words]  # Words, keys, counts.
+_Tables = tuple[bytes, ...]
 _Records = npt.NDArray[np.void]
 
 def add(out: _Run, spare: _Run, /, *parts: _Run) -> int:
@@ -109,6 +110,47 @@ def xxh64_stripes(sums: tuple[int, ...], data: bytes | memoryview, /) -> tuple[i
 
 def fold_buckets(buckets: bytearray, /) -> bytes:
     """Return a sketch's forty sums, from the buckets that `scatter` has filled."""
+
+def blank(size: int, /) -> bytearray:
+    """Memory that hasn't been cleared, so that pages which are never used cost nothing."""
+
+def zstd_guess(data: _Bytes, at: int, end: int, /) -> int:
+    """The first offset from `at` to `end` where a compressed block seems to start, or -1."""
+
+def zstd_recipe(
+    data: _Bytes, at: int, tables: _Tables, out: bytearray, enough: int, /
+) -> tuple[int, int, int, _Tables]:
+    """Write the recipe of the whole blocks from `at` on, until it has `enough` bytes or `out` may lack room.
+
+    Returns a `capture.recipes.Status`, where the blocks end, the recipe's size, and the tables after it.
+    A first block that repeats an unknown table is passed over, and the recipe is then empty.
+    """
+
+def zstd_reach(
+    data: _Bytes, at: int, tables: _Tables, scratch: bytearray, window: int, /
+) -> tuple[int, int, int, _Tables]:
+    """The same, but it makes no recipe, and declines only a match from beyond the window."""
+
+def gzip_guess(data: _Bytes, at: int, end: int, /) -> int:
+    """The first bit from `at` to about `end` where a deflate block seems to start, or -1."""
+
+def gzip_recipe(data: _Bytes, at: int, out: bytearray, enough: int, /) -> tuple[int, int, int]:
+    """Like `zstd_recipe`, from bit `at`. It stops before a final block, and before one that it declines."""
+
+def follow_recipe(
+    recipe: memoryview,
+    done: int,
+    ring: memoryview,
+    window: int,
+    at: int,
+    lap: int,
+    recent: tuple[int, ...],
+    /,
+) -> tuple[int, int, tuple[int, ...]]:
+    """Write content at `at`, until the recipe ends or the ring is full. It trusts the recipe.
+
+    Returns the new `done`, `at` and `recent`. `done` is -1 after a match or a block that exceeds the window.
+    """
 
 def add_scaled(out: bytearray | memoryview, data: _Bytes, factor: int, /) -> None:
     """Add `factor` times `data` to the start of `out`, bytewise in GF(256)."""

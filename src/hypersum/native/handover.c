@@ -36,7 +36,7 @@ static PyObject *py_xxh64_stripes(PyObject *module, PyObject *args) {
     unsigned long long sums[4];
     Py_buffer data;
     if (!PyArg_ParseTuple(args, "(KKKK)y*", sums, sums + 1, sums + 2, sums + 3, &data)) return NULL;
-    Py_BEGIN_ALLOW_THREADS
+    PyThreadState *released = data.len > 4096 ? PyEval_SaveThread() : NULL;
     uint64_t own[4] = {sums[0], sums[1], sums[2], sums[3]}, word;
     for (const uint8_t *at = data.buf, *end = at + data.len / 32 * 32; at < end;)
         for (int i = 0; i < 4; i++, at += 8) {
@@ -46,7 +46,7 @@ static PyObject *py_xxh64_stripes(PyObject *module, PyObject *args) {
             own[i] = (word << 31 | word >> 33) * 0x9E3779B185EBCA87;
         }
     memcpy(sums, own, sizeof own);
-    Py_END_ALLOW_THREADS
+    if (released) PyEval_RestoreThread(released);
     PyBuffer_Release(&data);
     return Py_BuildValue("KKKK", sums[0], sums[1], sums[2], sums[3]);
 }

@@ -3,7 +3,7 @@
 #include <Python.h>
 
 extern PyMethodDef matrix_methods[], walk_methods[], repeats_methods[], text_methods[], handover_methods[];
-extern PyMethodDef parity_methods[], packets_methods[];
+extern PyMethodDef parity_methods[], packets_methods[], recipe_methods[], recipe_zstd_methods[], recipe_gzip_methods[];
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loops", NULL, -1, matrix_methods};
 
@@ -15,5 +15,8 @@ PyMODINIT_FUNC PyInit__loops(void) {
     if (module && PyModule_AddFunctions(module, handover_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, parity_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, packets_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, recipe_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, recipe_zstd_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, recipe_gzip_methods) < 0) Py_CLEAR(module);
     return module;
 }

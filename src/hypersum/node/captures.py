@@ -2,11 +2,12 @@
 
 import asyncio
 import io
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Sequence
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from functools import partial
 from typing import Any, BinaryIO, cast
 
+from hypersum.capture.loaded import LoadedPiece
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node.storage import Storage, receive
 from hypersum.plan.stored import Stored, Stripe
@@ -19,7 +20,6 @@ from hypersum.store.room import Purpose
 from hypersum.work.site import all_of
 
 EARLY_LOADS = 2  # Pieces that are in memory while they wait for their carries.
-VIEW_BYTES = 2**21  # A decoder's Python runs once for each.
 
 
 class Captures:
@@ -44,15 +44,22 @@ class Captures:
     async def piece_after(
         self, carry: Awaitable[bytes | None], blob: str, checksum: bytes, size: int
     ) -> tuple[BinaryIO, bytes | None]:
-        """Return a shard of this disk, and its carry. If few others wait, it is read while that comes."""
+        """Return a shard of this disk, and its carry. If few others wait, it is prepared while that comes."""
         load = partial(self._blobs.load, blob, checksum, size)
+        piece = LoadedPiece(load)
+
+        async def awaited() -> bytes | None:
+            try:
+                return await carry
+            finally:
+                piece.is_awaited = True
+
         if self._early >= EARLY_LOADS:
-            return _Loaded.stream(load), await carry
+            return cast(BinaryIO, piece), await carry
         self._early += 1
         try:
-            both: list[Any] = [asyncio.to_thread(load), carry]
-            data, came = await all_of(both)
-            return _Loaded.stream(lambda: data), came
+            both: list[Any] = [awaited(), asyncio.to_thread(piece.prepare)]
+            return cast(BinaryIO, piece), (await all_of(both))[0]
         finally:
             self._early -= 1
 
@@ -165,11 +172,14 @@ class Captures:
             return await asyncio.to_thread(payload.at, 0, payload.size)
 
     @asynccontextmanager
-    async def open(self, stored: Stored, offset: int, size: int) -> AsyncIterator[BinaryIO]:
+    async def open(
+        self, stored: Stored, offset: int, size: int, *, lazily: bool = False
+    ) -> AsyncIterator[BinaryIO]:
         """Yield a run of a file, for any thread but the event loop's. It holds one shard at a time."""
         run = _Run(self, list(stored.spans(offset, size)))
         try:
-            await run.advance()
+            if not lazily:
+                await run.advance()
             yield io.BufferedReader(run)
         finally:
             await run.abandon()
@@ -183,7 +193,7 @@ class Captures:
             async with self.open_shard(stripe, index, verified=False) as payload:
                 data = await asyncio.to_thread(whole_of, payload, _checksum(stripe, index), size)
         if data is not None:
-            yield _Loaded.stream(lambda: data)
+            yield cast(BinaryIO, LoadedPiece(lambda: data))
         else:
             async with self.open(stored, offset, size) as stream:
                 yield stream
@@ -191,31 +201,6 @@ class Captures:
 
 def _checksum(stripe: Stripe, index: int) -> bytes:
     return stripe.checksums[index if len(stripe.sizes) > 1 else 0]
-
-
-class _Loaded:
-    """Bytes in memory, as a stream that lends them without a copy. The first read calls `load`."""
-
-    def __init__(self, load: Callable[[], memoryview]) -> None:
-        self._load = load
-        self._rest: memoryview | None = None
-
-    @classmethod
-    def stream(cls, load: Callable[[], memoryview]) -> BinaryIO:
-        return cast(BinaryIO, cls(load))
-
-    def _take(self, size: int) -> memoryview:
-        rest = self._load() if self._rest is None else self._rest
-        self._rest = rest[size:]
-        return rest[:size]
-
-    def read(self, _: int) -> memoryview:
-        return self._take(VIEW_BYTES)
-
-    def readinto(self, buffer: memoryview) -> int:
-        data = self._take(len(buffer))
-        buffer[: len(data)] = data
-        return len(data)
 
 
 class _Run(io.RawIOBase):

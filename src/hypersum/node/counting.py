@@ -121,7 +121,7 @@ class Counting:
         *,
         last: bool,
         skip: int = 0,
-        on_carry: Callable[[bytes], object] = lambda _: None,
+        on_carry: Callable[[bytes], object] | None = None,
         walk: Walk | None = None,
         idly: bool = False,
     ) -> tuple[PieceCensus, tuple[LeafEntry, ...]]:
@@ -135,6 +135,7 @@ class Counting:
             with ExitStack() as turn:
 
                 def hand_over(carry: bytes) -> None:
+                    assert on_carry
                     loop.call_soon_threadsafe(on_carry, carry)
                     if walk:
                         loop.call_soon_threadsafe(walk.end)
@@ -147,7 +148,7 @@ class Counting:
                     carry,
                     last=last,
                     on_leaf=packer.on_leaf if prefix else lambda _: None,
-                    on_carry=hand_over,
+                    on_carry=hand_over if on_carry else None,
                     skip=skip,
                     sample_stride=self._sample_stride,
                 )

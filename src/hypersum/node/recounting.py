@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from time import monotonic
-from typing import BinaryIO, TypeVar
+from typing import BinaryIO, TypeVar, cast
 
 from msgspec.structs import replace
 
@@ -16,6 +16,7 @@ from hypersum.capture.carry import can_resume
 from hypersum.capture.pieces import identities
 from hypersum.capture.sample import Query
 from hypersum.capture.searching import search
+from hypersum.capture.streams import StoredPiece
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node.captures import Captures
 from hypersum.node.carries import is_carry
@@ -99,8 +100,12 @@ class NodePieces:
         carry = asyncio.ensure_future(self._carry(source))
         try:
             opening = self._captures.load if whole else self._captures.open
-            async with opening(source.stored, *source.stretches[-1][:2]) as stream:
-                yield stream, await carry
+            offset, size, _ = source.stretches[-1]
+            async with (
+                opening(source.stored, offset, size) as piece,
+                self._captures.open(source.stored, 0, offset + size, lazily=True) as file,
+            ):
+                yield cast(BinaryIO, StoredPiece(piece, file if source.from_start else None)), await carry
         finally:
             if not carry.cancel() and not carry.cancelled():
                 carry.exception()  # The piece's own failure is the one to report.

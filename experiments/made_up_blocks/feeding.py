@@ -8,9 +8,9 @@ from typing import Any
 
 import zstandard
 
-from hypersum.capture import handover_blocks as blocks
-from hypersum.capture.handover_blocks import BLOCK_BYTES, COMPRESSED, HEAD_BYTES, RAW, RLE
-from hypersum.capture.handover_reach import Reach
+from experiments.made_up_blocks import blocks
+from experiments.made_up_blocks.blocks import BLOCK_BYTES, COMPRESSED, HEAD_BYTES, RAW, RLE
+from experiments.made_up_blocks.reach import Reach
 from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, not_cut, other_sizes, undecodable
 
 CHECKSUM_BYTES = 4

@@ -10,8 +10,8 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache
 
-from hypersum.capture import handover_blocks as blocks
-from hypersum.capture.handover_blocks import DESCRIBED, OLDEST_OFFSET, ONE_SYMBOL, REPEATED, Table
+from experiments.made_up_blocks import blocks
+from experiments.made_up_blocks.blocks import DESCRIBED, OLDEST_OFFSET, ONE_SYMBOL, REPEATED, Table
 from hypersum.capture.streams import Chunk
 
 _LITERALS, _OFFSETS, _MATCHES = range(3)
