@@ -15,8 +15,9 @@ from typer.testing import CliRunner
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.query.taps import taps
 from hypersum.analysis.query.verify import verify
-from hypersum.analysis.selection import Selection, hours_text
+from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
+from hypersum.analysis.times import hours_text
 from hypersum.analysis.view import View
 from hypersum.build import build
 from hypersum.cli.main import make_app

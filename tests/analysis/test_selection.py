@@ -7,8 +7,13 @@ from hypothesis import strategies as st
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.notation import address_text
-from hypersum.analysis.selection import Rollup, Selection, days_text, hours_text, parse_days, parse_hours
+from hypersum.analysis.selection import Rollup, Selection
+from hypersum.analysis.times import days_text, hours_text, parse_hours, parse_time
 from hypersum.errors import HypersumError
+
+
+def parse_days(text, **options):
+    return tuple(parse_time(text, **options))
 
 
 def read(tmp_path, data):
@@ -32,13 +37,12 @@ def test_files_are_read_only_where_allowed(tmp_path):
     "options",
     [
         {"days": "2027-01-04..2027-01-03"},
-        {"days": "2020-01-01..2027-01-03"},
+        {"days": "2010-01-01..2027-01-03"},
         {"days": "2027-01-04.."},
         {"days": "0d"},
         {"days": "2027-01-03..2027-01-04", "version": 1},
         {"so_far": True, "version": 1},
         {"version": 0},
-        {"days": "2026-11-01..2027-01-04", "hour": "0-20"},
         *({"hour": hour} for hour in ("24", "14-9", "", "-1", "9-", "\u0663")),
         *({"rollup": rollup} for rollup in ("33", "24,129", "", "48,24")),
         {"min_packets": -1},

@@ -149,6 +149,7 @@ def test_the_reader_does_no_more_for_a_larger_day_on_more_nodes(stores, name, mo
     _, few, many = stores
     for fleet in few, many:
         fleet.reader.clear()
+        fleet.links.clear()
         assert SMALL_ANSWERS[name](fleet)
     assert many.reader["calls"] <= few.reader["calls"] + 2 * (name == "hunt") <= 12
     assert many.reader["bytes"] < 1.5 * few.reader["bytes"] + 2000

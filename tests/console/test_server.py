@@ -10,8 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from hypersum.client.cluster import Cluster
+from hypersum.console.calls import PARAMETERS
 from hypersum.console.filling import FollowedCluster
-from hypersum.console.panels import PANELS
 from hypersum.console.server import Recent
 from hypersum.periods import start_s
 from hypersum.protocol import api
@@ -19,7 +19,7 @@ from tests.analysis.stores import ARP, pcap, publish
 from tests.console.browsing import console
 from tests.exports.samples import DAY, hypersum
 
-NAMES = ["days", "filling", "pin", "changes", *PANELS]
+NAMES = list(PARAMETERS)
 CELLS = {("10.1.2.3", "255.0.0.1"): 5, ("10.1.2.4", "255.0.0.1"): 2, ("2001:db8::1", "fe80::1"): 3, ARP: 1}
 
 
@@ -34,9 +34,14 @@ def running(store):
         yield running
 
 
+def query_for(name, address):
+    query = {"day": DAY, "against_day": DAY, "address": address, "either": address, "by": "links"}
+    return {field: value for field, value in query.items() if field in PARAMETERS[name]}
+
+
 @pytest.mark.parametrize("name", NAMES)
 def test_no_data_without_the_token_even_once_it_is_cached(running, name):
-    query = {"day": DAY, "against_day": DAY, "address": "10.1.2.3", "by": "links"}
+    query = query_for(name, "10.1.2.3")
     assert running.get(name, **query)[0] == 200
     for token in ("", "wrong", running.token[:-1], "é"):
         status, body = running.get(name, token, **query)
@@ -171,20 +176,26 @@ def test_a_cluster_s_tokens_roles_and_revocations_apply(cluster):
             admin.call(api.CreateToken(role, secret, role))
         admin.upload("north", "a.pcap", pcap([(start_s(DAY), "10.0.0.1", "10.0.0.2", 3)]))
         admin.publish(DAY)
-        query = {"day": DAY, "against_day": DAY, "address": "10.0.0.1", "by": "links"}
-        assert running.get("host", tokens["read"], **query)[1]["total"]["sent"] == 3
-        filling = running.get("filling", tokens["read"], **query)[1]
+        assert running.get("host", tokens["read"], **query_for("host", "10.0.0.1"))[1]["total"]["sent"] == 3
+        filling = running.get("filling", tokens["read"], **query_for("filling", "10.0.0.1"))[1]
         assert filling["totals"]["included"] == {"files": 1, "windows": 1, "packets": 3}
         assert [node["state"] for node in filling["nodes"]] == ["in"] * 3
-        assert {running.get(name, tokens["read"], **query)[0] for name in NAMES} == {200}
+        assert {running.get(name, tokens["read"], **query_for(name, "10.0.0.1"))[0] for name in NAMES} == {
+            200
+        }
 
         admin.call(api.RevokeToken("read"))
         for token in (*tokens.values(), "wrong"):
-            assert {running.get(name, token, **query)[0] for name in NAMES} == {403}
+            assert {running.get(name, token, **query_for(name, "10.0.0.1"))[0] for name in NAMES} == {403}
 
         # A page keeps its snapshot while the day moves on.
         pinned = running.get("pin", day=DAY, version="so-far")[1]["snapshot"]
         admin.upload("north", "b.pcap", pcap([(start_s(DAY) + 9, "10.0.0.1", "10.0.0.2", 4)]))
         admin.publish(DAY)
-        assert running.get("host", version="so-far", snapshot=pinned, **query)[1]["total"]["sent"] == 3
-        assert running.get("host", version="so-far", **query)[1]["total"]["sent"] == 7
+        assert (
+            running.get("host", version="so-far", snapshot=pinned, **query_for("host", "10.0.0.1"))[1][
+                "total"
+            ]["sent"]
+            == 3
+        )
+        assert running.get("host", version="so-far", **query_for("host", "10.0.0.1"))[1]["total"]["sent"] == 7

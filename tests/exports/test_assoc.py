@@ -249,7 +249,9 @@ def test_sums_and_lists_of_days(tmp_path):
     assert list(store.day(days).manifests) == days
     with pytest.raises(hypersum.HypersumError, match="manifests"):
         _ = store.day(days).manifest
-    with pytest.raises(hypersum.HypersumError, match=r"lacks 2027-01-03,2027-01-05.*2027-01-02,2027-01-04$"):
+    with pytest.raises(
+        hypersum.HypersumError, match=r"lacks 2027-01-03,2027-01-05.*2027-01-02,2027-01-04: --skip"
+    ):
         store.day("2027-01-02..2027-01-05")
 
 

@@ -43,9 +43,10 @@ _SLICE_CELLS = 10_000  # What a narrow slice costs, about a block.
 def recipe_of(by: Selection, section: Section, reduction: Reduction[Any]) -> Recipe:
     # A long list goes to every node, so the other family's part stays here.
     sets = Filter(*(keys and keys.family(section.address_size) for keys in astuple(by.filter)))
+    only_new = by.new_since is not None
     if section is Section.UNADDRESSED:
-        sets = Filter() if by.filter.keeps_unaddressed else Filter(Addresses())
-    return Recipe(section, reduction, sets, by.rollup, by.min_packets)  # type: ignore[arg-type]
+        sets = Filter() if by.filter.keeps_unaddressed and not only_new else Filter(Addresses())
+    return Recipe(section, reduction, sets, by.rollup, by.min_packets, only_new)  # type: ignore[arg-type]
 
 
 def sweep(source: Source, layers: Pages, recipe: Recipe) -> Iterator[Any]:

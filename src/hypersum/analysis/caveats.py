@@ -18,7 +18,9 @@ from hypersum.plan.coverage import Coverage
 from hypersum.plan.manifest import Gap, Manifest, ReceiptList
 from hypersum.store.source import Source
 
-Kind = Literal["so_far", "early", "left_out", "doubtful", "unsigned", "gaps", "unchecked", "older_rule"]
+Kind = Literal[
+    "so_far", "early", "left_out", "doubtful", "unsigned", "gaps", "unchecked", "older_rule", "missing"
+]
 
 NAMES_SHOWN = 10
 GAPPED_TAPS_SHOWN = 3
@@ -74,7 +76,7 @@ def _of_day(source: Source, selection: Selection, manifest: Manifest) -> Iterato
         yield Caveat(day, "unsigned", text, unsigned)
     try:
         # A `build` folder often holds a part of a day on purpose.
-        gaps = gaps_of(source, manifest, selection.hours) if manifest.of_cluster else {}
+        gaps = gaps_of(source, manifest, selection.hours_of(day)) if manifest.of_cluster else {}
     except HypersumError as error:
         yield Caveat(day, "unchecked", f"{doubt}its receipts can't be read, to look for gaps: {error}")
     else:

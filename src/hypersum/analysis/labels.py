@@ -1,13 +1,13 @@
 """Names for addresses, from tables of prefixes and from MaxMind-format databases. Thread-safe."""
 
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from hypersum.analysis.lists.reader import Table
+from hypersum.analysis.lists.reader import Table, split_choice
 from hypersum.analysis.lists.text import SPACES
 from hypersum.analysis.notation import (
     V4,
@@ -23,6 +23,9 @@ from hypersum.errors import HypersumError
 # The fields of a report that hold an address, and those that their labels get.
 LABEL_FIELDS = {"address": "label", "src": "src_label", "dst": "dst_label", "peer": "peer_label"}
 
+NamedPrefix = tuple[int, int, int, str]  # Its family's width, its first address, its length and its name.
+
+_FIELDS = {None: slice(None), "asn": slice(2), "country": slice(3, None)}  # Of what `_describe` knows.
 _NAME_HEADING = re.compile(r"(?:name|label|descr?|description|org|organi[sz]ation|owner)\Z", re.IGNORECASE)
 _MAXMIND_MARK = b"\xab\xcd\xefMaxMind.com"
 _MAXMIND_TAIL_BYTES = 128 << 10  # The format puts its mark within this much of the end.
@@ -32,7 +35,8 @@ class Labels:
     """In each file the longest prefix wins. What several files say is joined."""
 
     def __init__(self, paths: Iterable[Path]) -> None:
-        self._files = [_Database(path) if _is_database(path) else _Prefixes(path) for path in paths]
+        self.paths = list(paths)
+        self._files = [_Database(path) if _is_database(path) else _Prefixes(path) for path in self.paths]
 
     def __bool__(self) -> bool:
         return bool(self._files)
@@ -77,6 +81,16 @@ class Labels:
         return walk(plain) if self else plain
 
 
+def named_prefixes(file: str) -> Iterator[NamedPrefix]:
+    """Yield all that a file names. After a database's name, `:asn` or `:country` keeps only that."""
+    name, field = split_choice(file)
+    if not _is_database(path := Path(name).expanduser()):
+        return _Prefixes(Path(file).expanduser()).entries()
+    if field not in _FIELDS:
+        raise HypersumError(f"{file}: a database is grouped by :asn, by :country, or by its whole labels")
+    return _Database(path).entries(field)
+
+
 class _Prefixes:
     def __init__(self, path: Path) -> None:
         table = Table.open(str(path), of_labels=True)
@@ -102,6 +116,10 @@ class _Prefixes:
                 f"{path}: labels need a prefix and a name on each line, as in 10.1.0.0/16,lab"
             )
         self._names = sorted(names.items(), reverse=True)
+
+    def entries(self) -> Iterator[NamedPrefix]:
+        for (width, bits), known in self._names:
+            yield from ((width, number << 8 * width - bits, bits, name) for number, name in known.items())
 
     def find(self, address: bytes, bits: int) -> str | None:
         number, size = int.from_bytes(address), len(address)
@@ -131,6 +149,18 @@ class _Database:
             raise HypersumError(f"{path}: {error}: download it again") from None
         self._only_ipv4 = self._reader.metadata().ip_version == 4
 
+    def entries(self, field: str | None) -> Iterator[NamedPrefix]:
+        is_named = False
+        try:
+            for network, record in self._reader:
+                if name := record and _describe(record, field):
+                    is_named = True
+                    yield network.max_prefixlen // 8, int(network.network_address), network.prefixlen, name
+        except self._damaged as error:
+            raise HypersumError(f"{self._path}: {error}: download it again") from None
+        if not is_named:
+            raise HypersumError(f"{self._path} gives no address {f'its {field}' if field else 'a name'}")
+
     def find(self, address: bytes, bits: int) -> str | None:
         if self._only_ipv4 and len(address) != V4:
             return None
@@ -141,10 +171,10 @@ class _Database:
         return _describe(record) if record and length <= bits else None
 
 
-def _describe(record: Any) -> str:
+def _describe(record: Any, only: str | None = None) -> str:
     """Name the network and the place in MaxMind's own layouts, and list the plain values of any other."""
     if not isinstance(record, Mapping):
-        return str(record)
+        return "" if only else str(record)
 
     def field(*path: str) -> object:
         value: Any = record
@@ -160,7 +190,7 @@ def _describe(record: Any) -> str:
         field("country", "iso_code") or field("registered_country", "iso_code"),
     ]
     plain = [value for value in record.values() if type(value) in (str, int)]
-    return " ".join(map(str, filter(None, known if any(known) else plain)))
+    return " ".join(map(str, filter(None, known[_FIELDS[only]] if only or any(known) else plain)))
 
 
 def _is_database(path: Path) -> bool:

@@ -16,6 +16,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.grouping import Regroup
 from hypersum.analysis.hunt.survey import Survey
 from hypersum.analysis.job import Job, pack, unpack
 from hypersum.analysis.recent import Recent
@@ -56,12 +57,14 @@ class Recipe(Struct, frozen=True):
     """What all scans of a sweep do: add each layer's tiles, select as `Selection` describes, and reduce."""
 
     section: Section
-    reduction: Take | Summarize | Tally | Tabulate | Bin | Compare | Peers | Survey
+    reduction: Take | Summarize | Tally | Tabulate | Bin | Compare | Peers | Regroup | Survey
     filter: Filter = Filter()
     rollup: Rollup = Rollup()
     min_packets: Count = 1
     only_new: bool = False  # The last layer is not reduced: its links are dropped from the others.
-    mirrored: bool = False  # The last layer is read in the other orientation, and added to the others.
+    # With this, the last layer is read in the other orientation, and added to the others. It picks the cells
+    # of either as they were sent, and `filter` then picks among the rows of the sum.
+    mirrored: Filter | None = None
 
     def __post_init__(self) -> None:
         for addresses in filter(None, msgspec.structs.astuple(self.filter)):
@@ -202,7 +205,8 @@ def evaluate(recipe: Recipe, scan: Scan, fetch: Slices) -> Answer:
 
     def total(refs: Sequence[Ref], own: Section) -> Cells:
         sums = (sum_tiles([slices[ref, lo, hi] for ref in refs], lo, hi) for lo, hi in spans[own])
-        chunks = [filtered(Cells(section, chunk.keys, chunk.counts), by) for chunk in chain(*sums)]
+        sent = (filtered(chunk, recipe.mirrored or Filter()) for chunk in chain(*sums))
+        chunks = [filtered(Cells(section, chunk.keys, chunk.counts), by) for chunk in sent]
         return concatenate(chunks or [Cells.allocate(section, 0)])
 
     with _computing:

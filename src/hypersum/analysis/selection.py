@@ -1,23 +1,24 @@
 """The one way that every reader says which cells it wants.
 
-A selection applies in this order: its periods are added, the address filter picks cells, addresses
-are rolled up to prefixes, and `min_packets` drops what is then too small.
+A selection applies in this order: its periods are added, the address filter picks cells, `new_since` drops
+the links that earlier hours have, addresses are rolled up to prefixes,
+and `min_packets` drops what is then too small.
 """
 
 import re
-from collections.abc import Sequence
-from datetime import date, timedelta
+from collections.abc import Mapping, Sequence
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.notation import V4, address_text, prefix_range
+from hypersum.analysis.times import Hours, parse_hours, parse_time, time_text
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section
-from hypersum.periods import HOURS, WHOLE_DAY, parse_day
+from hypersum.periods import HOURS, WHOLE_DAY
 
-MAX_DAYS = 366
 MAX_PERIODS = 500  # A scan reads a slice of each, and a diff of twice as many.
 Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 
@@ -50,6 +51,9 @@ class Filter(Struct, frozen=True):
 
     def within(self, *, src: Addresses | None = None, dst: Addresses | None = None) -> "Filter":
         return self & Filter(src, dst)
+
+    def outside(self, src: Addresses | None, dst: Addresses | None) -> "Filter":
+        return self & Filter(src and ~src, dst and ~dst)
 
 
 class Lengths(Struct, frozen=True, array_like=True):
@@ -107,14 +111,15 @@ class Selection(Struct, frozen=True):
     so_far: bool = False
     version: int | None = None
     taps: tuple[str, ...] = ()  # Only the packets credited to these, if any are given.
+    cut: tuple[tuple[str, Hours], ...] = ()  # The days that a range takes only some hours of, with those.
+    new_since: str | None = None  # See `times.parse_since`.
+    skip_missing: bool = False
 
     def __post_init__(self) -> None:
         if self.version is not None and (self.so_far or len(self.days) > 1):
             raise HypersumError("--version names one publication of one day: drop --so-far and the range")
         if self.version is not None and not 0 < self.version < 2**63:
             raise HypersumError(f"--version {self.version} can't exist: versions count from 1")
-        if len(self.days) * len(self.periods) > MAX_PERIODS:
-            raise HypersumError(f"a selection may add {MAX_PERIODS} separate hours at most: use whole days")
         if not 0 <= self.min_packets < 2**63:
             raise HypersumError(f"--min-packets {self.min_packets} is out of range: use 0 to 2^63 - 1")
 
@@ -128,6 +133,8 @@ class Selection(Struct, frozen=True):
         dst: Sequence[str] | None = None,
         either: Sequence[str] | None = None,
         exclude: Sequence[str] | None = None,
+        not_src: Sequence[str] | None = None,
+        not_dst: Sequence[str] | None = None,
         rollup: str | None = None,
         rollup_src: str | None = None,
         rollup_dst: str | None = None,
@@ -135,33 +142,56 @@ class Selection(Struct, frozen=True):
         so_far: bool = False,
         version: int | None = None,
         tap: Sequence[str] | None = None,
+        new_since: str | None = None,
+        skip_missing: bool = False,
         files: bool = False,
     ) -> "Selection":
         """Read a selection as users type it. `files` allows `@FILE`."""
         sets = [
-            Addresses.parse(items, files=files) if items else None for items in (src, dst, either, exclude)
+            Addresses.parse(items, files=files) if items else None
+            for items in (src, dst, either, exclude, not_src, not_dst)
         ]
         ends = (rollup if end is None else end for end in (rollup_src, rollup_dst))
         return cls(
-            days=parse_days(days, so_far=so_far),
+            days=(),
             hours=tuple(HOURS) if hour is None else parse_hours(hour),
-            filter=Filter(*sets),
+            filter=Filter(*sets[:4]).outside(*sets[4:]),
             rollup=Rollup(*(Lengths() if end is None else parse_lengths(end) for end in ends)),
             min_packets=min_packets,
             so_far=so_far,
             version=version,
             taps=tuple(sorted(set(tap or ()))),
-        )
+            new_since=new_since,
+            skip_missing=skip_missing,
+        ).during(parse_time(days, so_far=so_far))
+
+    def during(self, hours: Mapping[str, Hours]) -> "Selection":
+        """Return it for other days, each with the hours that a range takes of it."""
+        cut = tuple((day, own) for day, own in hours.items() if len(own) < len(HOURS))
+        (chosen := replace(self, days=tuple(hours), cut=cut)).__post_init__()
+        return chosen
+
+    def hours_of(self, day: str) -> Hours:
+        taken = next((own for other, own in self.cut if other == day), None)
+        return self.hours if taken is None else tuple(hour for hour in self.hours if hour in taken)
+
+    def periods_of(self, day: str) -> Hours:
+        """Return the fewest stored periods that add up to a day's selected hours."""
+        return (WHOLE_DAY,) if len(hours := self.hours_of(day)) == len(HOURS) else hours
 
     @property
-    def periods(self) -> tuple[int, ...]:
-        """The fewest stored periods of each day that add up to the hours."""
-        return (WHOLE_DAY,) if len(self.hours) == len(HOURS) else self.hours
+    def period_count(self) -> int:
+        return sum(len(self.periods_of(day)) for day in self.days)
+
+    @property
+    def range_text(self) -> str:
+        """Its days as they could be typed, without `hours`."""
+        return time_text({day: dict(self.cut).get(day, HOURS) for day in self.days})
 
     def keeps_all(self, section: Section) -> bool:
         """Whether the sum of the periods comes through unchanged in this section."""
         by, width = self.filter, section.address_size
-        if self.min_packets > 1:
+        if self.min_packets > 1 or self.new_since is not None:
             return False
         if section is Section.UNADDRESSED:
             return by.keeps_unaddressed
@@ -173,63 +203,6 @@ class Selection(Struct, frozen=True):
             )
             and (by.exclude is None or not by.exclude.count(width))
         )
-
-
-def parse_days(text: str, *, so_far: bool = False, before: str | None = None) -> tuple[str, ...]:
-    """Read `DAY`, `DAY..DAY` with both ends, `7d..DAY`, or several of those with commas between.
-
-    `7d` alone ends yesterday, or with `so_far` today, or on the eve of the day `before`.
-    """
-    latest = "today" if so_far else "yesterday"
-    if before:
-        latest = (date.fromisoformat(before) - timedelta(days=1)).isoformat()
-    days: set[str] = set()
-    for part in map(str.strip, text.split(",")):
-        start, dots, end = part.partition("..")
-        span = re.fullmatch(r"([0-9]{1,4})d", start)
-        if not dots:
-            end = latest if span else start
-        last = date.fromisoformat(parse_day(end))
-        count = int(span[1]) if span else (last - date.fromisoformat(parse_day(start))).days + 1
-        if not 0 < count <= min(MAX_DAYS, last.toordinal()):
-            raise HypersumError(f"{part!r}: a range has 1 to {MAX_DAYS} days, the earlier first")
-        days.update((last - timedelta(days=n)).isoformat() for n in range(count))
-        if len(days) > MAX_DAYS:
-            raise HypersumError(f"a selection has {MAX_DAYS} days at most")
-    return tuple(sorted(days))
-
-
-def days_text(days: Sequence[str]) -> str:
-    """Write sorted days as `parse_days` reads them."""
-    runs = _runs([date.fromisoformat(day).toordinal() for day in days])
-    return ",".join("..".join(str(date.fromordinal(end)) for end in run) for run in runs)
-
-
-def hour_text(day: str, hour: int) -> str:
-    return f"{day}T{hour:02}"
-
-
-def parse_hours(text: str) -> tuple[int, ...]:
-    """Read `14`, `9-14` (both ends included) or a list such as `0-5,22,23`."""
-    hours: set[int] = set()
-    for part in text.split(","):
-        found = re.fullmatch(r"([0-9]{1,2})(?:-([0-9]{1,2}))?", part.strip())
-        if not found or not int(found[1]) <= int(found[2] or found[1]) < len(HOURS):
-            raise HypersumError(f"--hour {text!r}: use hours 0 to 23, as in 14, 9-14 or 0-5,22-23")
-        hours.update(range(int(found[1]), int(found[2] or found[1]) + 1))
-    return tuple(sorted(hours))
-
-
-def hours_text(hours: Sequence[int]) -> str:
-    """Write sorted hours as `parse_hours` reads them."""
-    return ",".join("-".join(map(str, run)) for run in _runs(hours))
-
-
-def _runs(numbers: Sequence[int]) -> list[tuple[int, ...]]:
-    """Return the two ends of each run, or its only number."""
-    firsts = [number for number in numbers if number - 1 not in numbers]
-    lasts = [number for number in numbers if number + 1 not in numbers]
-    return [(a, b) if a < b else (a,) for a, b in zip(firsts, lasts, strict=True)]
 
 
 def parse_lengths(text: str) -> Lengths:

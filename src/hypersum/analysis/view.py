@@ -4,10 +4,12 @@ A view and everything derived from it read the manifests that were current when 
 a later publication never shows through. Views are immutable and thread-safe.
 """
 
+import dataclasses
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, Literal, TypeVar
+from operator import attrgetter
+from typing import Any, Literal, TypeVar, get_args
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -17,9 +19,10 @@ from hypersum.analysis.caveats import Caveat, caveats, is_unfinished
 from hypersum.analysis.outline import Outline, fetch_summaries
 from hypersum.analysis.reductions import Reduction, Summarize, Take, Tally
 from hypersum.analysis.rows import Rows, joined
-from hypersum.analysis.selection import Selection, days_text
+from hypersum.analysis.selection import MAX_PERIODS, Selection
 from hypersum.analysis.threads import READERS, each
-from hypersum.errors import NotFound
+from hypersum.analysis.times import days_text, parse_since
+from hypersum.errors import HypersumError, NotFound
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary, merge
@@ -29,6 +32,7 @@ from hypersum.plan.pages import shortened
 from hypersum.store.source import Source
 
 R = TypeVar("R")
+Each = Literal["hour", "day"]
 
 
 class Totals(Struct, frozen=True):
@@ -43,10 +47,15 @@ class View:
     selection: Selection
     manifests: dict[str, Manifest]
     _pages: dict[Part, Outline] = field(default_factory=dict, repr=False, compare=False)
+    earlier: "View | None" = None  # The hours of `new_since`, with all taps' packets.
+    skipped: tuple[Caveat, ...] = ()  # One for each day that `skip_missing` has passed over.
 
     @classmethod
-    def open(cls, source: Source, selection: Selection) -> "View":
-        """Raises NotFound if any day is missing, since a sum without it would pass for the whole."""
+    def open(cls, source: Source, selection: Selection, *, summed: bool = True) -> "View":
+        """Raises NotFound if a day is missing, and not skipped, since the rest would pass for the whole.
+
+        Only a reader that takes the days one by one, and not `summed`, may have over MAX_PERIODS.
+        """
 
         def find(day: str) -> Manifest | NotFound:
             try:
@@ -56,16 +65,47 @@ class View:
                     return NotFound(f"{day} has not ended, so it is not published: read it with --so-far")
                 return error
 
+        before = _earlier_selection(selection)
+        if (
+            summed
+            and (count := selection.period_count + (before.period_count if before else 0)) > MAX_PERIODS
+        ):
+            raise HypersumError(
+                f"a selection may add {MAX_PERIODS} days or separate hours at most, and this has {count:,}: "
+                "use whole days, or fewer"
+            )
         found = dict(zip(selection.days, each(find, selection.days), strict=True))
         manifests = {day: manifest for day, manifest in found.items() if isinstance(manifest, Manifest)}
-        if errors := {day: error for day, error in found.items() if isinstance(error, NotFound)}:
+        errors = {day: error for day, error in found.items() if isinstance(error, NotFound)}
+        if errors and not (selection.skip_missing and manifests):
             first = next(iter(errors.values()))
             if len(found) == 1:
                 raise first
-            rest = f". The other days are {days_text(list(manifests))}" if manifests else ""
+            rest = (
+                f". The other days are {days_text(list(manifests))}: --skip-missing reads them"
+                if manifests
+                else ""
+            )
             raise NotFound(f"the range lacks {days_text(list(errors))}: {first}{rest}")
-        view = cls(source, selection, manifests)
+        skipped = tuple(Caveat(day, "missing", f"{day} is left out: {why}") for day, why in errors.items())
+        view = cls(source, replace(selection, days=tuple(manifests)), manifests, skipped=skipped)._after(
+            before
+        )
         return view.of_taps(selection.taps) if selection.taps and not hasattr(source, "all_taps") else view
+
+    def new_since(self, since: str) -> "View":
+        """Keep only the links that some time before this view lacks. See `times.parse_since`."""
+        self.require_all_links("a second `since` can't be applied")
+        before = _earlier_selection((view := self.where(new_since=since)).selection)
+        return view._after(before)
+
+    def _after(self, before: Selection | None) -> "View":
+        source = getattr(self.source, "all_taps", self.source)
+        return dataclasses.replace(self, earlier=View.open(source, before) if before else None)
+
+    def require_all_links(self, what: str) -> None:
+        if self.earlier:
+            raise HypersumError(f"{what} for new links alone: select by address instead")
 
     @property
     def known_taps(self) -> set[str]:
@@ -85,23 +125,29 @@ class View:
             raise NotFound(f"{days} has no tap {name!r}: the taps are {', '.join(sorted(known)) or 'none'}")
         source = OfTaps(self.source, chosen)
         manifests = {day: source.narrowed(manifest) for day, manifest in self.manifests.items()}
-        return View(source, replace(self.selection, taps=chosen), manifests)
+        return View(source, replace(self.selection, taps=chosen), manifests, {}, self.earlier, self.skipped)
 
     def where(self, **changes: Any) -> "View":
         """Replace fields of the selection. `days` may only be narrowed."""
         selection = replace(self.selection, **changes)
-        return View(self.source, selection, {day: self.manifests[day] for day in selection.days}, self._pages)
+        manifests = {day: self.manifests[day] for day in selection.days}
+        skipped = () if "days" in changes else self.skipped
+        return View(self.source, selection, manifests, self._pages, self.earlier, skipped)
 
-    def split(self, each: Literal["hour", "day"]) -> dict[tuple[str, int | None], "View"]:
+    def split(self, each: Each) -> dict[tuple[str, int | None], "View"]:
         """Return a view of each day, or of each of its selected hours."""
-        days, hours = self.selection.days, self.selection.hours
+        if each not in get_args(Each):
+            raise HypersumError(f"{each!r} is no period: use hour or day")
+        days, hours = self.selection.days, self.selection.hours_of
         if each == "day":
             return {(day, None): self.where(days=(day,)) for day in days}
-        return {(day, hour): self.where(days=(day,), hours=(hour,)) for day in days for hour in hours}
+        return {(day, hour): self.where(days=(day,), hours=(hour,)) for day in days for hour in hours(day)}
 
     def notes(self) -> list[Caveat]:
         """Return all that a reader should know before trusting the selected hours and taps."""
-        return caveats(self.source, self.selection, self.manifests)
+        earlier = [note for note in self.earlier.notes() if note.kind != "so_far"] if self.earlier else []
+        own = [*self.skipped, *caveats(self.source, self.selection, self.manifests)]
+        return [note for note in earlier if note not in own] + sorted(own, key=attrgetter("day"))
 
     def caveats(self) -> list[str]:
         """The same, a line for each."""
@@ -132,8 +178,8 @@ class View:
 
     def totals(self) -> Totals:
         if self.is_stored:
-            (manifest,), (period,) = self.manifests.values(), self.selection.periods
-            held = manifest.periods.get(period)
+            ((day, manifest),) = self.manifests.items()
+            held = manifest.periods.get(self.selection.periods_of(day)[0])
             return Totals(held.packets, held.cells or 0, held.unaddressed) if held else Totals(0, 0, 0)
         # Either orientation has the same totals, so read the one whose rows are selected.
         by_destination = self.selection.filter.src is None and self.selection.filter.dst is not None
@@ -145,9 +191,9 @@ class View:
     def is_stored(self) -> bool:
         """Whether this is one period as it was published, which its page already summarizes."""
         chosen = self.selection
-        if not (len(chosen.days) == len(chosen.periods) == 1 and all(map(chosen.keeps_all, Section))):
+        if not (len(chosen.days) == chosen.period_count == 1 and all(map(chosen.keeps_all, Section))):
             return False
-        held = self.manifests[chosen.days[0]].periods.get(chosen.periods[0])
+        held = self.manifests[chosen.days[0]].periods.get(chosen.periods_of(chosen.days[0])[0])
         return not held or held.cells is not None
 
     def summary(self, sections: Iterable[Section] = Section) -> Summary:
@@ -169,16 +215,29 @@ class View:
 
     def reduce(self, section: Section, reduction: Reduction[R], layers: Sequence["View"] = ()) -> Iterator[R]:
         """Run a reduction beside the tiles. With `layers`, their periods replace this view's."""
-        return sweep(self.source, pages_of(layers or [self]), recipe_of(self.selection, section, reduction))
+        pages = pages_of([*(layers or [self]), *filter(None, [self.earlier])])
+        return sweep(self.source, pages, recipe_of(self.selection, section, reduction))
 
     def _outlines(self) -> list[Outline]:
-        periods = (m.periods.get(n) for m in self.manifests.values() for n in self.selection.periods)
+        periods = (
+            m.periods.get(n) for day, m in self.manifests.items() for n in self.selection.periods_of(day)
+        )
         return [self._pages.setdefault(one.summary_part, Outline(self.source, one)) for one in periods if one]
+
+
+def _earlier_selection(chosen: Selection) -> Selection | None:
+    if chosen.new_since is None:
+        return None
+    start = chosen.days[0], min(chosen.hours_of(chosen.days[0]), default=0)
+    before = Selection((), so_far=chosen.so_far, skip_missing=chosen.skip_missing)
+    return before.during(parse_since(chosen.new_since, start))
 
 
 def pages_of(views: Sequence[View]) -> list[list[Outline]]:
     """Return each view's pages."""
     if of_taps := [view for view in views if hasattr(view.source, "all_taps")]:  # Added up side by side.
-        periods = [(m, n) for v in of_taps for m in v.manifests.values() for n in v.selection.periods]
+        periods = [
+            (m, n) for v in of_taps for m in v.manifests.values() for n in v.selection.periods_of(m.day)
+        ]
         each(lambda period: period[0].periods.get(period[1]), periods, workers=len(HOURS))
     return [view._outlines() for view in views]

@@ -22,7 +22,7 @@ def register(app: typer.Typer) -> None:
         app.command()(command)
 
 
-@selects()
+@selects(new_since=True)
 def export(
     view: "View",
     out: Annotated[str, typer.Option(metavar="FILE|-", help="Where to write. - is standard output.")] = "-",

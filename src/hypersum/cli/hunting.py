@@ -7,7 +7,7 @@ import signal
 import sys
 from functools import cache, partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 from msgspec.structs import astuple, replace
@@ -23,6 +23,7 @@ from hypersum.cli.common import (
 from hypersum.cli.reading import print_cells
 from hypersum.cli.selection import (
     CELL_OPTIONS,
+    SET_OPTIONS,
     SUM_OPTIONS,
     Choice,
     LabelFiles,
@@ -54,11 +55,12 @@ def register(app: typer.Typer) -> None:
         app.command()(command)
 
 
-@selects()
+@selects(new_since=True)
 def host(
     address: Annotated[str, typer.Argument(metavar="ADDRESS", help="Or a prefix, as one host.")],
     view: "View",
     n: Length = 10,
+    each: Annotated[Literal["hour", "day"], typer.Option(help="One row for each of these.")] = "hour",
     labels: LabelFiles = None,
     as_json: Json = False,
 ) -> None:
@@ -66,7 +68,7 @@ def host(
     from hypersum.analysis.query.host import host as profile
 
     names = open_labels(labels)
-    found = profile(view, address, n)
+    found = profile(view, address, n, each)
     if as_json:
         print_json(names.added_to(found))
         return
@@ -117,7 +119,20 @@ def diff(
 
 
 @selects(without=SUM_OPTIONS)
-def seen(choice: Choice, labels: LabelFiles = None, as_json: Json = False) -> None:
+def seen(
+    choice: Choice,
+    links: Annotated[
+        bool, typer.Option("--links", help="One row for each peer, with both directions.")
+    ] = False,
+    n: Annotated[
+        int,
+        typer.Option(
+            "-n", metavar="N", min=0, max=2**62, help="With --links, an entry with more peers gets one row."
+        ),
+    ] = 1000,
+    labels: LabelFiles = None,
+    as_json: Json = False,
+) -> None:
     """Give the first and last hour of each address or prefix in --either, or else in --src or --dst."""
     from hypersum.analysis.addresses import ends_of
     from hypersum.analysis.lists.reader import entries
@@ -128,7 +143,16 @@ def seen(choice: Choice, labels: LabelFiles = None, as_json: Json = False) -> No
     if not (option := next((name for name in ends if getattr(choice, name)), None)):
         raise typer.BadParameter("give the addresses to look for, as in --either @FILE")
     names, listed = open_labels(labels), ends_of(entries(getattr(choice, option), files=True))
-    view = dataclasses.replace(choice, **{option: None}).open()  # type: ignore[arg-type]
+    view = dataclasses.replace(choice, **{option: None}).open(summed=False)  # type: ignore[arg-type]
+    if links:
+        from hypersum.analysis.query.contacts import Contact, contacts
+
+        rows = contacts(view, listed, ends[option], n)
+        if as_json:
+            return print_json_list(map(names.added_to, rows))
+        return print_rows(
+            [row for batch in rows for row in batch], Contact.__struct_fields__, names, as_json=False
+        )
     batches = search(view, listed, ends[option], unseen=as_json)
     if not as_json:
         found = [sighting for batch in batches for sighting in batch]
@@ -171,8 +195,8 @@ def hunt(
         raise typer.BadParameter("give a DAY, or --follow")
     choice = dataclasses.replace(choice, exclude=[*(choice.exclude or ()), *(ignore or ())])
     # A finding's command must work when pasted, and read the same cells.
-    sets = ("src", "dst", "either", "exclude")
-    options = [word for name in sets for item in getattr(choice, name) or () for word in (f"--{name}", item)]
+    sets = {f"--{name.replace('_', '-')}": getattr(choice, name) for name in SET_OPTIONS}
+    options = [word for option, items in sets.items() for item in items or () for word in (option, item)]
     named = any(word.startswith("--store") for word in sys.argv)
     ending = f" --store {shlex.quote(str(choice.store))}" if named else ""
     days, names = search.parse_baseline(baseline), open_labels(labels)
@@ -197,7 +221,7 @@ def hunt(
 
 
 def _print_findings(findings: list[dict[str, Any]]) -> None:
-    from hypersum.analysis.selection import hours_text
+    from hypersum.analysis.times import hours_text
 
     for rank, found in enumerate(findings, 1):
         again = ", as on earlier days" if found["recurring"] else ""
@@ -266,7 +290,7 @@ def taps(view: "View", as_json: Json = False) -> None:
     rows = ((r.day, r.tap, r.files, r.packets, r.skew_s, spans_text(r.gaps)) for r in reports)
     print_table(("day", "tap", "files", "packets", "skew (s)", "gaps"), rows)
     print()
-    hours = view.selection.hours
+    hours = sorted({hour for day in view.manifests for hour in view.selection.hours_of(day)})
     print_table(
         ("day", "tap", *map(str, hours)), ((r.day, r.tap, *(r.hours[h] for h in hours)) for r in reports)
     )

@@ -3,6 +3,7 @@
 import sys
 from contextlib import suppress
 from enum import StrEnum
+from itertools import chain, islice
 from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
@@ -19,7 +20,17 @@ from hypersum.cli.common import (
     print_table,
     printable,
 )
-from hypersum.cli.selection import CELL_OPTIONS, LabelFiles, Length, open_labels, print_rows, selects
+from hypersum.cli.selection import (
+    CELL_OPTIONS,
+    Group,
+    GroupDst,
+    GroupSrc,
+    LabelFiles,
+    Length,
+    open_labels,
+    print_rows,
+    selects,
+)
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.periods import parse_day
 
@@ -28,6 +39,7 @@ if TYPE_CHECKING:
 
     from hypersum.analysis.labels import Labels
     from hypersum.analysis.query.distributions import Distribution
+    from hypersum.analysis.query.groups import Grouped
     from hypersum.analysis.query.listing import Batch
     from hypersum.analysis.query.stats import Report
     from hypersum.analysis.view import View
@@ -111,18 +123,37 @@ def verify(
         raise Corrupt(f"{problems[0]} (1 of {len(problems)}): restore the copies, or rebuild the day")
 
 
-@selects()
+@selects(new_since=True)
 def query(
     view: "View",
     limit: Annotated[int | None, typer.Option(min=1, metavar="N", help="Stop after N cells.")] = None,
+    group: Group = None,
+    group_src: GroupSrc = None,
+    group_dst: GroupDst = None,
     labels: LabelFiles = None,
     as_json: Json = False,
 ) -> None:
     """Print the selected cells, in order of source and then destination."""
     from hypersum.analysis.query import listing
 
+    if group or group_src or group_dst:
+        from hypersum.analysis.query.groups import Grouped
+
+        grouped = Grouped.of(view, group, group_src, group_dst)
+        return _print_grouped(grouped, limit, open_labels(labels), as_json=as_json)
     chunks = view.cells() if limit is None else listing.first(view.cells(), limit)
     print_cells(listing.counted(chunks), view, ["packets"], open_labels(labels), as_json=as_json)
+
+
+def _print_grouped(grouped: "Grouped", limit: int | None, labels: "Labels", *, as_json: bool) -> None:
+    """A long table comes in parts, each with its own widths."""
+    fields = "src", "dst", "packets"
+    cells = islice(chain.from_iterable(zip(*batch, strict=True) for batch in grouped.batches()), limit)
+    batches = iter(lambda: [dict(zip(fields, cell, strict=True)) for cell in islice(cells, 100_000)], [])
+    if as_json:
+        return print_json_list(map(labels.added_to, batches))
+    for batch in chain([next(batches, [])], batches):
+        print_rows(batch, fields, labels, as_json=False)
 
 
 def print_cells(
@@ -139,11 +170,14 @@ def print_cells(
     print_json_chunks(chunks) if as_json else sys.stdout.buffer.writelines(chunks)
 
 
-@selects()
+@selects(new_since=True)
 def top(
     view: "View",
     by: Annotated[By, typer.Option(help="Fan-out and fan-in count distinct peers.")] = By.FAN_OUT,
     n: Length = 20,
+    group: Group = None,
+    group_src: GroupSrc = None,
+    group_dst: GroupDst = None,
     labels: LabelFiles = None,
     as_json: Json = False,
 ) -> None:
@@ -152,10 +186,15 @@ def top(
 
     headers = ("src", "dst", "packets") if by is By.LINKS else ("address", by.value)
     names = open_labels(labels)
+    if group or group_src or group_dst:
+        from hypersum.analysis.query.groups import Grouped
+
+        grouped = Grouped.of(view, group, group_src, group_dst)
+        return print_rows(grouped.top(by.value, n), headers, names, as_json=as_json)
     print_rows(rank(view, by.value, n), headers, names, as_json=as_json)
 
 
-@selects()
+@selects(new_since=True)
 def stats(
     view: "View",
     zone: Annotated[
@@ -173,8 +212,8 @@ def stats(
 ) -> None:
     """Print the Graph Challenge's nine quantities, over addressed packets."""
     from hypersum.analysis.query import stats as measures
-    from hypersum.analysis.selection import days_text, hour_text
     from hypersum.analysis.threads import each as in_parallel
+    from hypersum.analysis.times import hour_text
     from hypersum.analysis.view import pages_of
 
     if tsv and (as_json or degrees):
@@ -184,7 +223,7 @@ def stats(
     if window:
         return _print_windows(view, window, degrees=degrees, tsv=tsv, as_json=as_json)
     zones = measures.parse_zones(zone, files=True) if zone else {}
-    parts = view.split(each) if each else {(days_text(view.selection.days), None): view}
+    parts = view.split(each) if each else {(view.selection.range_text, None): view}
     pages_of(list(parts.values()))
     found = in_parallel(lambda part: measures.report(part, zones, degrees=degrees), list(parts.values()))
     names = [day if hour is None else hour_text(day, hour) for day, hour in parts]

@@ -18,8 +18,11 @@ if TYPE_CHECKING:
 
 Command = Callable[..., None]
 SUM_OPTIONS = ("rollup", "rollup_src", "rollup_dst", "min_packets")
-CELL_OPTIONS = ("src", "dst", "either", "exclude", *SUM_OPTIONS)
-DAYS_HELP = "YYYY-MM-DD in UTC, today or yesterday; DAY..DAY; 7d; or several with commas."
+SET_OPTIONS = ("src", "dst", "either", "exclude", "not_src", "not_dst")
+CELL_OPTIONS = (*SET_OPTIONS, *SUM_OPTIONS)
+DAYS_HELP = (
+    "YYYY-MM-DD in UTC, today or yesterday; DAY..DAY; DAYT22..DAYT01; 7d; 36h; or several with commas."
+)
 Length = Annotated[int, typer.Option("-n", metavar="N", help="How many to list.")]
 LabelFiles = Annotated[
     list[Path] | None,
@@ -34,6 +37,15 @@ LabelFiles = Annotated[
 
 def _addresses(meaning: str) -> Any:
     return typer.Option(metavar="ADDRESS|PREFIX|@FILE", help=f"{meaning} May be repeated.")
+
+
+def _groups(end: str) -> Any:
+    return typer.Option(metavar="FILE", help=f"Add {end} up by the names in a file that --labels takes.")
+
+
+Group = Annotated[str | None, _groups("both ends")]
+GroupSrc = Annotated[str | None, _groups("the sources")]
+GroupDst = Annotated[str | None, _groups("the destinations")]
 
 
 def _lengths(meaning: str) -> Any:
@@ -53,6 +65,11 @@ class Choice:
     dst: Annotated[list[str] | None, _addresses("Only these destinations.")] = None
     either: Annotated[list[str] | None, _addresses("Only cells with one of these at either end.")] = None
     exclude: Annotated[list[str] | None, _addresses("No cell with one of these at either end.")] = None
+    not_src: Annotated[list[str] | None, _addresses("Only other sources than these.")] = None
+    not_dst: Annotated[list[str] | None, _addresses("Only other destinations than these.")] = None
+    new_since: Annotated[
+        str | None, typer.Option(metavar="30d|48h|DAY", help="Only links that this time before lacks.")
+    ] = None
     rollup: Annotated[str | None, _lengths("Add up to prefixes of these lengths, as in 24,48.")] = None
     rollup_src: Annotated[str | None, _lengths("The same for sources alone.")] = None
     rollup_dst: Annotated[str | None, _lengths("The same for destinations alone.")] = None
@@ -63,6 +80,9 @@ class Choice:
     ] = None
     so_far: Annotated[bool, typer.Option("--so-far", help="Read the newest snapshot.")] = False
     version: Annotated[int | None, typer.Option(metavar="N", help="Read an older publication.")] = None
+    skip_missing: Annotated[
+        bool, typer.Option("--skip-missing", help="Pass over days that are missing, and name them.")
+    ] = False
 
     def selection(self) -> "Selection":
         from hypersum.analysis.addresses import Addresses
@@ -72,12 +92,15 @@ class Choice:
         selection = Selection.parse(**{k: v for k, v in options.items() if k != "store"}, files=True)
         for name in "src", "dst", "either":
             if getattr(selection.filter, name) == Addresses():
-                note(f"--{name}: the list has no address, so nothing is selected")
+                rest = f" outside --not-{name}" if getattr(self, f"not_{name}", None) else ""
+                note(f"--{name}: the list has no address{rest}, so nothing is selected")
         if selection.filter.exclude == Addresses():
             note("--exclude: the list has no address, so nothing is left out")
         return selection
 
-    def open(self, narrow: "Callable[[View, Sequence[str]], View] | None" = None) -> "View":
+    def open(
+        self, narrow: "Callable[[View, Sequence[str]], View] | None" = None, *, summed: bool = True
+    ) -> "View":
         """`narrow` stands in for `View.of_taps`."""
         from msgspec.structs import replace
 
@@ -87,7 +110,7 @@ class Choice:
 
         selection = self.selection()
         reuse_memory()
-        view = View.open(open_source(self.store), replace(selection, taps=()))
+        view = View.open(open_source(self.store), replace(selection, taps=()), summed=summed)
         return announced((narrow or View.of_taps)(view, selection.taps) if selection.taps else view)
 
 
@@ -103,11 +126,14 @@ def announced(view: "View") -> "View":
     return view
 
 
-def selects(*, without: tuple[str, ...] = (), needs_day: bool = True) -> Callable[[Command], Command]:
+def selects(
+    *, without: tuple[str, ...] = (), needs_day: bool = True, new_since: bool = False
+) -> Callable[[Command], Command]:
     """Replace a command's `view` parameter with the shared options, but for those in `without`.
 
     A command that opens its own view takes `choice` instead.
     """
+    without += () if new_since else ("new_since",)
     shared = {name: p for name, p in inspect.signature(Choice).parameters.items() if name not in without}
     if not needs_day:
         shared["days"] = shared["days"].replace(default="")

@@ -2,25 +2,32 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from typing import get_args
+from itertools import chain, islice
+from typing import cast, get_args
 
 import numpy as np
 from msgspec import to_builtins
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
+from hypersum.analysis.addresses import ends_of
 from hypersum.analysis.hunt import search as hunt
 from hypersum.analysis.hunt.site import Site
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.drill import drill, parse_fields
 from hypersum.analysis.labels import LABEL_FIELDS, Labels
+from hypersum.analysis.lists.reader import entries
 from hypersum.analysis.query import host, stats, top
+from hypersum.analysis.query.contacts import contacts
 from hypersum.analysis.query.diff import largest_changes
+from hypersum.analysis.query.groups import Grouped, Groups
+from hypersum.analysis.query.seen import End, seen
+from hypersum.analysis.query.series import series
 from hypersum.analysis.reductions import Tabulate
-from hypersum.analysis.selection import hours_text
 from hypersum.analysis.threads import each
-from hypersum.analysis.view import Totals, View
+from hypersum.analysis.times import hours_text
+from hypersum.analysis.view import Each, Totals, View
 from hypersum.console.heat import heat
-from hypersum.console.query import FieldError, Query, in_a_pages_words, narrowed, prefix_of, read
+from hypersum.console.query import FieldError, Query, in_a_pages_words, is_set, narrowed, prefix_of, read
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary
@@ -65,8 +72,20 @@ def hourly(view: View, _: Query) -> object:
     return each(View.totals, hours)
 
 
-def ranking(view: View, query: Query) -> object:
-    return {"entries": top.top(view, query.get("by", ""), _length(query))}
+def ranking(view: View, query: Query, groups: Callable[[str], Groups]) -> object:
+    both, src, dst = (read(query, field, groups) for field in ("group", "group_src", "group_dst"))
+    by, n = query.get("by", ""), _length(query)
+    grouped = Grouped(view, (src or both, dst or both))
+    return {"entries": grouped.top(by, n) if any(grouped.ends) else top.top(view, by, n)}
+
+
+def sightings(view: View, query: Query) -> object:
+    if not (listed := read(query, "either", lambda text: ends_of(entries([text], files=False)))):
+        raise FieldError("either", "give the addresses to look for")
+    view, ends = view.where(filter=replace(view.selection.filter, either=None)), get_args(End)
+    found = contacts(view, listed, ends) if is_set(query, "links") else seen(view, listed, ends, unseen=False)
+    shown = list(islice(rows := chain.from_iterable(found), _length(query)))
+    return {"entries": shown, "matched": len(shown) + sum(1 for _ in rows)}
 
 
 def findings(view: View, query: Query, site: Site | None = None) -> object:
@@ -84,7 +103,7 @@ def findings(view: View, query: Query, site: Site | None = None) -> object:
 
 
 def one_host(view: View, query: Query) -> object:
-    found = host.host(view, str(prefix_of(query.get("address", ""))), _length(query))
+    found = host.host(view, str(prefix_of(query.get("address", ""))), _length(query), _each(query))
     by = view.selection.filter
     selected = {"src": narrowed(by.src, found.address), "dst": narrowed(by.dst, found.address)}
     return asdict(found) | {"selected": selected}
@@ -108,8 +127,8 @@ def drilled(view: View, query: Query) -> object:
 
 def changes(view: View, against: View, query: Query) -> object:
     only = query.get("only")
-    entries, matched = largest_changes(view, against, _length(query), new=only == "new", gone=only == "gone")
-    return {"entries": entries, "matched": matched}
+    largest, matched = largest_changes(view, against, _length(query), new=only == "new", gone=only == "gone")
+    return {"entries": largest, "matched": matched}
 
 
 def labelled(answer: object, labels: Labels) -> object:
@@ -128,6 +147,10 @@ def _addresses(value: object) -> Iterator[str]:
         yield from _addresses(item)
 
 
+def _each(query: Query) -> Each:
+    return cast(Each, query.get("each") or "hour")  # `View.split` checks it.
+
+
 def _length(query: Query) -> int:
     if not 1 <= (n := read(query, "n", int) or TOP_SHOWN) <= MAX_SHOWN:
         raise HypersumError(f"a list has 1 to {MAX_SHOWN:,} rows here: use `hypersum export` for more")
@@ -138,7 +161,8 @@ PANELS: dict[str, Callable[[View, Query], object]] = {
     "overview": overview,
     "hourly": hourly,
     "heat": heat,
-    "top": ranking,
+    "series": lambda view, query: series(view, _each(query)),
+    "seen": sightings,
     "findings": findings,
     "host": one_host,
     "drill": drilled,

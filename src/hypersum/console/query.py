@@ -10,9 +10,10 @@ from typing import TypeVar
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.lists.reader import AmbiguousList
 from hypersum.analysis.notation import ONLY_IPV6, meanings, parse_range, range_text
-from hypersum.analysis.selection import Filter, Selection, parse_hours
+from hypersum.analysis.selection import Filter, Selection
+from hypersum.analysis.times import parse_hours, parse_since, parse_time
 from hypersum.errors import HypersumError, Unavailable
-from hypersum.periods import HOURS, parse_day
+from hypersum.periods import HOURS
 
 T = TypeVar("T")
 Query = Mapping[str, str]
@@ -44,7 +45,7 @@ def read(query: Query, field: str, parse: Callable[[str], T]) -> T | None:
 
 def in_a_pages_words(error: Exception) -> str:
     """Return a command's message without its options, which a page has fields for."""
-    message = re.sub(r"\A--[a-z]+ (?=['\"])", "", str(error))
+    message = re.sub(r"\A--[a-z-]+ (?=['\"])", "", str(error))
     return re.sub(r"(?<!\S)--(from|to|hour|proto|port|by)\b", lambda option: option[1].capitalize(), message)
 
 
@@ -53,14 +54,25 @@ def selection_of(query: Query, side: str = "") -> Selection:
     version = query.get(f"{side}version", "")
     if version not in ("", "so-far") and not (version.isdecimal() and len(version) < 19):
         raise HypersumError(f"{version[:40]!r} is not a version: use a number, or so-far")
-    ends = ("src", "dst", "either", "exclude")
+    ends, so_far = ("src", "dst", "either", "exclude", "not_src", "not_dst"), version == "so-far"
+    sets = [read(query, end, lambda text: Addresses.parse([text])) for end in ends]
+    days = parse_time(query.get(f"{side}day", ""), so_far=so_far)
+    read(query, "new_since", lambda text: parse_since(text, (max(days), HOURS[-1])))
     return Selection(
-        days=(parse_day(query.get(f"{side}day", "")),),
+        days=(),
         hours=read(query, "hour", parse_hours) or tuple(HOURS),
-        filter=Filter(**{end: read(query, end, lambda text: Addresses.parse([text])) for end in ends}),
-        so_far=version == "so-far",
+        filter=Filter(*sets[:4]).outside(*sets[4:]),
+        so_far=so_far,
         version=int(version) if version.isdecimal() else None,
-    )
+        new_since=read(query, "new_since", str),
+        skip_missing=is_set(query, "skip_missing"),
+    ).during(days)
+
+
+def is_set(query: Query, field: str) -> bool:
+    if (text := query.get(field, "")) not in ("", "0", "false", "1", "true"):
+        raise FieldError(field, f"{field} is true or false, and not {text[:40]!r}")
+    return text in ("1", "true")
 
 
 def taps_of(text: str, known: Collection[str]) -> tuple[str, ...]:

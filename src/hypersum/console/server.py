@@ -25,12 +25,14 @@ from msgspec import structs
 
 from hypersum.analysis.hunt.site import Site
 from hypersum.analysis.labels import Labels
+from hypersum.analysis.query.groups import Groups
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.console.access import OWN_REFUSED, Access
+from hypersum.console.calls import require_known
 from hypersum.console.days import Day, days
 from hypersum.console.filling import FollowedCluster, filling
-from hypersum.console.panels import PANELS, changes, findings, labelled
+from hypersum.console.panels import PANELS, changes, findings, labelled, ranking
 from hypersum.console.query import FieldError, Query, read, selection_of, taps_of
 from hypersum.errors import Denied, HypersumError, NotFound
 from hypersum.periods import parse_day
@@ -45,8 +47,9 @@ KEPT_ANSWER_BYTES = 2**19  # So at most 256 MiB in all.
 MAX_QUERY_BYTES = 2**20  # About 60,000 pasted addresses. A browser's link holds twice that.
 MAX_HEADER_BYTES = 2**16  # So that a wrong paste in place of a token is refused as any wrong token is.
 KEPT_TAP_SUMS = 4  # Each is scratch on the nodes, which all of a page's panels read.
-KEPT_SNAPSHOTS = 16  # With their pages, a few megabytes each.
+KEPT_SNAPSHOTS = 16
 KEPT_LOOKS = 16
+HOURLY_DAYS = 3  # A longer range is charted by the day.
 LOOK_AGE_S = 1
 THREADS = 32
 HEADERS = {
@@ -85,7 +88,11 @@ class Recent(Generic[T]):
 
 class Console:
     def __init__(self, store: Path, labels: Labels, site: Site | None = None) -> None:
-        self._panels = PANELS | {"findings": partial(findings, site=site)}
+        self._panels = PANELS | {
+            "findings": partial(findings, site=site),
+            "top": partial(ranking, groups=self._groups_of),
+        }
+        self._groups: Recent[Groups] = Recent(KEPT_LOOKS)
         self.access, self._labels = Access(store), labels
         self._followed = open_source(store) if store.is_dir() else FollowedCluster(store)
         self._days: Recent[list[Day]] = Recent(KEPT_LOOKS)
@@ -96,6 +103,7 @@ class Console:
 
     def answer(self, token: str, name: str, query: Query) -> bytes:
         source, published = self.access.admit(token)
+        require_known(name, query)
         # All who watch share one look at the cluster.
         moment = (tuple(published), time.monotonic() // LOOK_AGE_S)
 
@@ -112,14 +120,20 @@ class Console:
         ]
         views = [self._narrowed(whole, query) for whole in wholes]
         # A snapshot and its caveats are those of all taps, as a page's findings are.
-        manifests = [manifest for whole in wholes for manifest in whole.manifests.values()]
+        manifests, chosen = [*wholes[0].manifests.values()], wholes[0].selection
         if name == "pin":
-            shown = {"day": manifests[0].day, "version": manifests[0].version, "files": manifests[0].files}
+            is_range = len(chosen.days) > 1 or chosen.cut or wholes[0].skipped
+            shown = {
+                "day": selection_of(query).range_text if wholes[0].skipped else chosen.range_text,
+                "version": None if is_range else manifests[0].version,
+                "each": ("hour" if len(manifests) <= HOURLY_DAYS else "day") if is_range else None,
+                "files": sum(manifest.files for manifest in manifests),
+                "skipped": [caveat.day for caveat in wholes[0].skipped],
+                "groups": [path.name for path in self._labels.paths],
+            }
             return msgspec.json.encode(
-                shown | {"snapshot": _snapshot_id(manifests[0]), "caveats": wholes[0].caveats()}
+                shown | {"snapshot": _view_id(wholes[0]), "caveats": wholes[0].caveats()}
             )
-        if name not in PANELS and name != "changes":
-            raise NotFound(f"the console has no panel {name!r}")
 
         def work_out() -> bytes:
             found = (
@@ -131,10 +145,24 @@ class Console:
 
         baseline = []
         if name == "findings":  # They depend on earlier days too, and repeat those days' caveats.
-            earlier = [old for old in look_at_days() if old.day < manifests[0].day]
+            earlier = [old for old in look_at_days() if old.day < manifests[-1].day]
             baseline = [(old.day, old.version, old.life, old.marks) for old in earlier]
-        key = (name, [*map(_snapshot_id, manifests)], sorted(query.items()), baseline)
+        key = (
+            name,
+            [_view_id(one) for own in wholes for one in (own, own.earlier) if one],
+            sorted(query.items()),
+            chosen.range_text,
+            baseline,
+        )
         return self._answers.get(sha256(repr(key).encode()).digest(), work_out)
+
+    def _groups_of(self, name: str) -> Groups:
+        """Readers name only the console's own files of labels, and a database's field after a colon."""
+        for path in self._labels.paths:
+            if name in (path.name, f"{path.name}:asn", f"{path.name}:country"):
+                return self._groups.get(name, partial(Groups, str(path.with_name(name))))
+        known = ", ".join(path.name for path in self._labels.paths) or "none"
+        raise HypersumError(f"the console has no such file of labels: it was started with {known}")
 
     def _filling(self, day: str) -> bytes:
         try:
@@ -143,10 +171,8 @@ class Console:
             raise HypersumError(f"{OWN_REFUSED}: {error}") from None
 
     def _open(self, source: Source, query: Query, side: str) -> View:
-        selection = selection_of(query, side)
-        (day,) = selection.days
-        newest = View.open(source, selection)
-        newest_id = _snapshot_id(newest.manifests[day])
+        newest = View.open(source, selection_of(query, side))
+        day, newest_id = newest.selection.range_text, _view_id(newest)
         # A snapshot has no number to ask the store for, so a page's panels find theirs here.
         wanted = query.get(f"{side}snapshot", newest_id)
 
@@ -155,17 +181,13 @@ class Console:
                 raise NotFound(f"{day}: this page's snapshot has been replaced: reload the page")
             return newest
 
-        return replace(self._snapshots.get((day, wanted), first_seen), source=source, selection=selection)
+        return replace(newest, manifests=self._snapshots.get((day, wanted), first_seen).manifests)
 
     def _narrowed(self, view: View, query: Query) -> View:
-        (manifest,) = view.manifests.values()
-
         def of_taps(text: str) -> View:
             taps = taps_of(text, view.known_taps)
-            summed = self._of_taps.get(
-                (id(view.source), _snapshot_id(manifest), taps), lambda: view.of_taps(taps)
-            )
-            return replace(summed, selection=structs.replace(view.selection, taps=taps))
+            summed = self._of_taps.get((id(view.source), _view_id(view), taps), lambda: view.of_taps(taps))
+            return replace(summed, selection=structs.replace(view.selection, taps=taps), earlier=view.earlier)
 
         return read(query, "tap", of_taps) or view
 
@@ -199,6 +221,8 @@ def make_app(console: Console) -> web.Application:
 async def _query_of(request: web.Request) -> Query:
     """Pages post it, since a pasted list of addresses is too long for a URL."""
     if request.method != "POST":
+        if len(request.query) > len(set(request.query)):
+            raise HypersumError("a parameter is given twice: separate its values by commas")
         return request.query
     try:
         return msgspec.json.decode(await request.read(), type=dict[str, str])
@@ -239,6 +263,11 @@ def _shorten_bad_request(record: logging.LogRecord) -> bool:
         record.msg, record.args = "a malformed request was refused (%s)", (type(error).__name__,)
         record.exc_info = None
     return True
+
+
+def _view_id(view: View) -> str:
+    first, *others = map(_snapshot_id, view.manifests.values())
+    return sha256(repr((first, others)).encode()).hexdigest() if others else first
 
 
 def _snapshot_id(manifest: Manifest) -> str:

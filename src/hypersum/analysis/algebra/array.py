@@ -9,7 +9,7 @@ import html
 import operator
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
-from itertools import islice
+from itertools import chain, islice
 from numbers import Integral, Real
 from typing import TYPE_CHECKING, Any, ClassVar, Generic, Self, TypeVar
 
@@ -28,7 +28,6 @@ from hypersum.analysis.algebra.terms import (
     Term,
     Values,
     check_size,
-    extra,
     fitted,
     load,
     valued,
@@ -36,8 +35,10 @@ from hypersum.analysis.algebra.terms import (
 )
 from hypersum.analysis.export import text
 from hypersum.analysis.export.workers import batches
+from hypersum.analysis.records import extra
 from hypersum.analysis.rows import column_of, row_of
-from hypersum.analysis.selection import Lengths, Rollup, hours_text, parse_lengths
+from hypersum.analysis.selection import Lengths, Rollup, parse_lengths
+from hypersum.analysis.times import hours_text
 from hypersum.errors import HypersumError
 from hypersum.forks import Public
 from hypersum.matrix.cells import Cells
@@ -200,15 +201,27 @@ class Array(Public, Generic[A, K]):
         """As in an export, unaddressed packets have rows too, so the last column adds up to `sum()`."""
         import pyarrow as pa
 
+        return pa.Table.from_batches(self._arrow_batches(self._load(self._max_cells, unaddressed=True)))
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        """Stream the rows of `to_arrow` at any size, as DuckDB and Polars ask for them."""
+        import pyarrow as pa
+
+        parts = self._arrow_batches(cells for term in [self._term] for cells in term.chunks())
+        return pa.RecordBatchReader.from_batches(next(parts).schema, parts).__arrow_c_stream__(
+            requested_schema
+        )
+
+    def _arrow_batches(self, chunks: Iterable[Cells]) -> Iterator["pyarrow.RecordBatch"]:
+        """The first is empty, and reads nothing."""
+        import pyarrow as pa
+
         from hypersum.analysis.export.arrow import array, strings
 
-        def table(cells: Cells) -> pa.Table:
-            keys = map(strings, text.key_text(cells, self._term.rollup)[: len(self._axes)])
-            return pa.Table.from_arrays([*keys, array(values(cells))], names=[*self._axes, self._term.unit])
-
         empty = valued(Section.SRC4, np.empty((0, 1), np.uint64), np.empty(0, self._term.dtype))
-        parts = batches(self._load(self._max_cells, unaddressed=True), BATCH_WORDS)
-        return pa.concat_tables(map(table, [empty, *parts]))
+        for cells in chain([empty], batches(chunks, BATCH_WORDS)):
+            keys = map(strings, text.key_text(cells, self._term.rollup)[: len(self._axes)])
+            yield pa.record_batch([*keys, array(values(cells))], names=[*self._axes, self._term.unit])
 
     def to_pandas(self) -> "pandas.DataFrame":
         extra("pandas")
@@ -373,7 +386,7 @@ def _describe(leaf: Stored | Held) -> Iterator[str]:
     if isinstance(leaf, Held):
         yield leaf.name
         return
-    hours = leaf.view.selection.hours
-    when = f", hour {hours_text(hours)}" if len(hours) < len(HOURS) else ""
     for day, manifest in leaf.view.manifests.items():
+        hours = leaf.view.selection.hours_of(day)
+        when = f", hour {hours_text(hours)}" if len(hours) < len(HOURS) else ""
         yield f"{day} {f'version {manifest.version}' if manifest.version else 'so far'}{when}"

@@ -13,9 +13,10 @@ from hypersum.analysis.algebra.array import Array, Mismatch, Number
 from hypersum.analysis.algebra.keys import Key, Keys
 from hypersum.analysis.algebra.operators import Elementwise, RowFold
 from hypersum.analysis.algebra.product import Product
-from hypersum.analysis.algebra.terms import Stored, Term, extra, fitted, values
+from hypersum.analysis.algebra.terms import Stored, Term, fitted, values
 from hypersum.analysis.query import distributions, stats, top
 from hypersum.analysis.query.distributions import Distribution
+from hypersum.analysis.records import Records, extra
 from hypersum.analysis.reductions import Histogram
 from hypersum.analysis.selection import Filter, Rollup
 from hypersum.analysis.view import View
@@ -74,8 +75,8 @@ class Vector(Array["Vector", str]):
     def min(self) -> Number:
         return self._extreme(np.minimum)
 
-    def top(self, n: int = 20) -> list[top.Ranked]:
-        return [top.Ranked(*entry) for entry in self.largest(top.check_length(n))]
+    def top(self, n: int = 20) -> Records[top.Ranked]:
+        return Records((top.Ranked(*entry) for entry in self.largest(top.check_length(n))), top.Ranked)
 
     def distribution(self) -> Distribution:
         """Count the addresses by value, in bins of powers of two, and fit a law to them."""
@@ -212,12 +213,12 @@ class Assoc(Array["Assoc", tuple[str, str]]):
     def min(self, axis: Axis | None = None) -> Any:
         return self._extreme(np.minimum) if axis is None else self._fold(axis, np.minimum)
 
-    def top(self, by: top.Measure, n: int = 20) -> list[Any]:
+    def top(self, by: top.Measure, n: int = 20) -> Records[Any]:
         """Rank rows, columns or cells. The measures that name packets add up the values."""
         if view := self._packets():
-            return top.top(view, by, n)
+            return Records(top.top(view, by, n), top.Link if by == "links" else top.Ranked)
         if top.check_measure(by) == "links":
-            return [top.Link(*key, value) for key, value in self.largest(top.check_length(n))]
+            return Records((top.Link(*key, n) for key, n in self.largest(top.check_length(n))), top.Link)
         counted = self.logical() if by.startswith("fan") else self
         return counted.sum(axis=1 if by in ("fan-out", "src-packets") else 0).top(n)
 

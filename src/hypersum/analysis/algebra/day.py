@@ -1,10 +1,11 @@
 """What `hypersum.open` returns: a store, and its days as associative arrays."""
 
 import warnings
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from datetime import date, datetime
+from itertools import chain, islice
 from operator import index
-from os import PathLike
+from os import PathLike, fspath
 from pathlib import Path
 from typing import Any, Self, get_args
 
@@ -15,9 +16,10 @@ import numpy.strings  # noqa: F401
 import hypersum.protocol.placement
 import hypersum.store.originals
 import hypersum.work.pieces  # noqa: F401
+from hypersum.analysis.algebra.array import OBJECT_COST
 from hypersum.analysis.algebra.assoc import Assoc
-from hypersum.analysis.algebra.keys import Keys, written
-from hypersum.analysis.algebra.terms import Stored, Term
+from hypersum.analysis.algebra.keys import Keys, listed, written
+from hypersum.analysis.algebra.terms import Stored, Term, check_size
 from hypersum.analysis.hunt import search as hunt
 from hypersum.analysis.hunt.findings import Finding
 from hypersum.analysis.hunt.site import Known, Site
@@ -26,13 +28,21 @@ from hypersum.analysis.kept.drill import drill, parse_fields
 from hypersum.analysis.kept.groups import Sort
 from hypersum.analysis.kept.windows import Window, parse_sizes, windows
 from hypersum.analysis.query import host
-from hypersum.analysis.selection import Selection, days_text, parse_hours
+from hypersum.analysis.query.contacts import MAX_PEERS, Contact, contacts
+from hypersum.analysis.query.groups import Grouped
+from hypersum.analysis.query.seen import Sighting, seen
+from hypersum.analysis.query.series import Point, series
+from hypersum.analysis.query.top import Link, Measure, Ranked
+from hypersum.analysis.records import Records, extra
+from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.times import days_text, parse_hours
+from hypersum.analysis.view import Each, View
 from hypersum.errors import HypersumError
 from hypersum.forks import Public
 from hypersum.plan.manifest import DayInfo, Manifest
 
+File = str | PathLike[str]
 Days = str | date | DayInfo
 _CELLS_A_ROW = 8  # A row of a drill takes as much memory as so many cells.
 
@@ -74,12 +84,41 @@ class Day(Assoc):
         """Keep the packets of these taps, while their captures are kept."""
         return Day(self._view.of_taps(names), self._max_cells)
 
-    def windows(self, sizes: int | str | Iterable[int | str], *, degrees: bool = False) -> list[Window]:
+    def windows(self, sizes: int | str | Iterable[int | str], *, degrees: bool = False) -> Records[Window]:
         """Measure every so many consecutive addressed packets of each tap, as `stats --window` does."""
-        return list(windows(self._view, parse_sizes(sizes), degrees=degrees))
+        return Records(windows(self._view, parse_sizes(sizes), degrees=degrees), Window)
 
-    def host(self, address: str) -> host.Host:
-        return host.host(self._view, str(address))
+    def host(self, address: str, *, each: Each = "hour") -> host.Host:
+        return host.host(self._view, str(address), each=each)
+
+    def new(self, since: str | date) -> "Day":
+        """Keep the links that the time before lacks: `"30d"`, `"48h"`, or all from a day on."""
+        return Day(self._view.new_since(str(since)), self._max_cells)._announced()
+
+    def series(self, each: Each = "hour") -> Records[Point]:
+        """Return the totals of every hour or day, also of those with no packet."""
+        return Records(series(self._view, each), Point)
+
+    def seen(self, keys: Keys, *, links: bool = False, n: int = MAX_PEERS) -> Records[Any]:
+        """Say when each of these was at either end of a packet, or with `links` with whom, as `seen` does."""
+        asked: Any = self._view, listed(keys), ("src", "dst")
+        batches = contacts(*asked, most_peers=index(n)) if links else seen(*asked, unseen=False)  # type: ignore[misc]
+        return Records(chain.from_iterable(batches), Contact if links else Sighting)
+
+    def group(
+        self, both: File | None = None, *, src: File | None = None, dst: File | None = None
+    ) -> "ByGroup":
+        """Add up one end or both by the names in a file of labels."""
+        if not any(files := [fspath(file) if file else None for file in (both, src, dst)]):
+            raise HypersumError(
+                'give a file of groups, as in group("sites.csv") or group(dst="geo.mmdb:country")'
+            )
+        return ByGroup(Grouped.of(self._view, *files), self._max_cells)
+
+    def _announced(self) -> Self:
+        for caveat in () if self._view.selection.so_far else self._view.shortfalls():
+            warnings.warn(caveat, stacklevel=3)
+        return self
 
     def drill(
         self,
@@ -91,7 +130,7 @@ class Day(Assoc):
         port: Items = None,
         start: str | datetime | None = None,
         end: str | datetime | None = None,
-    ) -> list[dict[str, Any]]:
+    ) -> Records[dict[str, Any]]:
         """Count the kept captures again by these fields, as `hypersum drill` does."""
         if sort not in get_args(Sort):
             raise HypersumError(f"sort={sort!r}: sort by 'packets' or by 'bytes'")
@@ -101,7 +140,7 @@ class Day(Assoc):
                 raise HypersumError(
                     f"{found.count:,} rows are over the limit of {most:,}: give n, or max_cells"
                 )
-            return list(found.rows)
+            return Records(found.rows)
 
     def hunt(
         self,
@@ -111,7 +150,7 @@ class Day(Assoc):
         known: str | PathLike[str] | None = None,
         watch: Keys | None = None,
         recurring: bool = False,
-    ) -> list[Finding]:
+    ) -> Records[Finding]:
         """Find what is new, as `hypersum hunt` does, and with `recurring` what earlier days had too.
 
         Warns if findings may be missing, as when more stand out than are listed, and if it lacks
@@ -130,12 +169,30 @@ class Day(Assoc):
         )
         for note in notes:
             warnings.warn(note, stacklevel=2)
-        return found
+        return Records(found, Finding)
 
     def _narrowed(self, term: Term) -> Self:
         if isinstance(term, Stored):
             return type(self)(term.view, self._max_cells)
         return super()._narrowed(term)
+
+
+class ByGroup(Public):
+    """A matrix with the names of groups at one end or both. It is read anew for each result."""
+
+    def __init__(self, grouped: Grouped, max_cells: int) -> None:
+        self._grouped, self._max_cells = grouped, max_cells
+
+    def __iter__(self) -> Iterator[tuple[str, str, int]]:
+        return chain.from_iterable(zip(*batch, strict=True) for batch in self._grouped.batches())
+
+    def top(self, by: Measure, n: int = 20) -> Records[Any]:
+        return Records(self._grouped.top(by, n), Link if by == "links" else Ranked)
+
+    def to_pandas(self) -> Any:
+        rows = list(islice(self, self._max_cells // OBJECT_COST + 1))
+        check_size(len(rows), self._max_cells // OBJECT_COST)
+        return extra("pandas").DataFrame(rows, columns=["src", "dst", "packets"])
 
 
 class Store(Public):
@@ -158,14 +215,15 @@ class Store(Public):
         version: int | None = None,
         so_far: bool = False,
         tap: str | Iterable[str] | None = None,
+        skip_missing: bool = False,
     ) -> Day:
-        """Open `YYYY-MM-DD`, `today` or `yesterday`, or the sum of `DAY..DAY`, of `7d` or of a list."""
+        """Open `YYYY-MM-DD`, `today` or `yesterday`, or the sum of `DAY..DAY`, of `36h` or of a list."""
         many = [day] if isinstance(day, str) or not isinstance(day, Iterable) else day
         days = ",".join(each.day if isinstance(each, DayInfo) else str(each) for each in many)
-        selection = Selection.parse(days, version=version and index(version), so_far=bool(so_far))
+        selection = Selection.parse(
+            days, version=version and index(version), so_far=bool(so_far), skip_missing=bool(skip_missing)
+        )
         opened = Day(View.open(self._source, selection), self._max_cells)
         if tap is not None:
             opened = opened.tap(*[tap] if isinstance(tap, str) else tap)
-        for caveat in () if so_far else opened._view.shortfalls():
-            warnings.warn(caveat, stacklevel=2)
-        return opened
+        return opened._announced()

@@ -20,11 +20,12 @@ import pyarrow.parquet
 
 from hypersum.analysis.addresses import Words, words_of
 from hypersum.analysis.algebra.assoc import Assoc
-from hypersum.analysis.algebra.terms import Held, Values, check_size, collected, extra, in_range, valued
+from hypersum.analysis.algebra.terms import Held, Values, check_size, collected, in_range, valued
 from hypersum.analysis.export.notes import read_notes
 from hypersum.analysis.export.pairs import digest_of, find_rest, is_leftover, rest_of
 from hypersum.analysis.export.provenance import REST_SUFFIX, is_own, noted_digest, noted_rest, noted_rollup
 from hypersum.analysis.notation import V4, V6, parse_range, prefix_length
+from hypersum.analysis.records import extra
 from hypersum.analysis.rows import join
 from hypersum.analysis.selection import Lengths, Rollup, parse_lengths
 from hypersum.capture.formats import is_graphblas

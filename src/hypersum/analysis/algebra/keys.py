@@ -5,8 +5,9 @@ from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network
 from itertools import islice
 from pathlib import Path
 
-from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.addresses import Addresses, Ends, ends_of
 from hypersum.analysis.algebra.terms import Term, check_size
+from hypersum.analysis.lists.reader import entries
 from hypersum.analysis.notation import V4, V6
 from hypersum.analysis.rows import host_bits, prefix_ends, row_of
 from hypersum.analysis.selection import Lengths
@@ -15,14 +16,21 @@ from hypersum.errors import HypersumError
 MAX_KEYS = 10_000_000
 
 Key = str | IPv4Address | IPv6Address | IPv4Network | IPv6Network | Path
-Keys = Key | slice | Iterable[Key]  # A vector is an iterable of its addresses.
+Keys = Key | slice | Addresses | Iterable[Key]  # A vector is an iterable of its addresses.
 
 
 def written(keys: Keys) -> Addresses | None:
     """Return the addresses meant, or None for everything."""
+    if isinstance(keys, slice) and keys == slice(None):
+        return None
+    return keys if isinstance(keys, Addresses) else Addresses.covering(listed(keys))
+
+
+def listed(keys: Keys) -> list[Ends]:
+    """Return each family's entries as they are written."""
+    if isinstance(keys, Addresses):
+        return [keys.ends(V4), keys.ends(V6)]
     if isinstance(keys, slice):
-        if keys == slice(None):
-            return None
         if keys.start is None or keys.stop is None or keys.step is not None:
             raise HypersumError('a range of keys names both ends, as in A["192.0.2.1":"192.0.2.9", :]')
         keys = f"{keys.start}-{keys.stop}"
@@ -33,7 +41,7 @@ def written(keys: Keys) -> Addresses | None:
         raise HypersumError(f"an index may list {MAX_KEYS:,} keys: use prefixes, or a vector")
     words = (f"@{key}" if isinstance(key, Path) else str(key) for key in keys)
     try:  # A table has that word among its sources.
-        return Addresses.parse((word for word in words if word != "unaddressed"), files=True)
+        return ends_of(entries((word for word in words if word != "unaddressed"), files=True))
     except OSError as error:
         raise HypersumError(f"{error.filename}: {error.strerror}") from None
 

@@ -10,17 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.algebra.terms import (
-    Held,
-    Stored,
-    Term,
-    check_size,
-    extra,
-    in_range,
-    load,
-    valued,
-    values,
-)
+from hypersum.analysis.algebra.terms import Held, Stored, Term, check_size, in_range, load, valued, values
+from hypersum.analysis.records import extra
 from hypersum.analysis.rows import column_of, distinct, find, join, prefix_ends, row_of
 from hypersum.analysis.selection import Filter, Rollup
 from hypersum.matrix.cells import Cells, Words

@@ -10,7 +10,6 @@ zero. Unaddressed packets travel in front as a section of their own, but they ar
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
-from importlib import import_module
 from itertools import groupby
 from math import fsum
 from typing import Any
@@ -25,7 +24,6 @@ from hypersum.analysis.scan_plans import MAX_RANGES
 from hypersum.analysis.selection import MAX_PERIODS, Filter, Lengths, Rollup
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
-from hypersum.forks import Lock
 from hypersum.matrix.cells import Cells, Words, concatenate
 from hypersum.matrix.keys import Section
 
@@ -39,10 +37,6 @@ CHUNK_CELLS = 1 << 16
 
 class TooLarge(HypersumError, MemoryError):
     """The result won't fit in memory. Select less."""
-
-
-class MissingExtra(HypersumError, ImportError):
-    """An optional library isn't installed."""
 
 
 class Term(ABC):
@@ -151,7 +145,8 @@ class Stored(Term):
             or (self.transposed, self.links_only, chosen[0])
             != (other.transposed, other.links_only, chosen[1])
             or len(manifests) < len(mine.manifests) + len(theirs.manifests)
-            or len(manifests) * len(mine.selection.periods) > MAX_PERIODS
+            or mine.selection.period_count + theirs.selection.period_count > MAX_PERIODS
+            or any(view.earlier or view.skipped for view in (mine, theirs))
         ):
             return None
         both = View(mine.source, structs.replace(chosen[0], days=tuple(manifests)), manifests)
@@ -345,19 +340,3 @@ def in_range(numbers: Values) -> Values:
     if np.abs(numbers).max(initial=0) >= MAX_VALUE:
         raise HypersumError("a value would reach 2^62, where it can't be kept exact: use logical() first")
     return numbers
-
-
-_starting_graphblas = Lock()
-
-
-def extra(module: str) -> Any:
-    """Import one of the libraries of the `algebra` extra."""
-    try:
-        library = import_module(module)
-        if module == "graphblas":
-            with _starting_graphblas:  # It starts at its first use, which fails if two threads make it.
-                _ = library.Matrix, library.Vector, library.semiring
-        return library
-    except ModuleNotFoundError as error:
-        remedy = "run `pip install '.[algebra]'` in hypersum's folder"
-        raise MissingExtra(f"{error.name} is not installed: {remedy}") from None

@@ -21,7 +21,8 @@ from hypersum.analysis.export.pairs import rest_of, writing_pair
 from hypersum.analysis.export.provenance import REST_SUFFIX
 from hypersum.analysis.export.workers import batches, on_all_cores
 from hypersum.analysis.rows import column_of, row_of
-from hypersum.analysis.selection import Rollup, hour_text
+from hypersum.analysis.selection import Rollup
+from hypersum.analysis.times import hour_text
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError, InvariantError
 from hypersum.matrix.cells import Cells

@@ -8,7 +8,8 @@ from msgspec.structs import asdict
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.notation import range_text
-from hypersum.analysis.selection import Rollup, days_text, hours_text, parse_lengths
+from hypersum.analysis.selection import Rollup, parse_lengths
+from hypersum.analysis.times import hours_text
 from hypersum.analysis.view import View
 
 MAX_LISTED_RANGES = 1000
@@ -32,10 +33,11 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
         "min_packets": chosen.min_packets,
         "so_far": chosen.so_far,
         **({"tap": list(chosen.taps)} if chosen.taps else {}),
+        **({"new_since": view.earlier.selection.range_text} if view.earlier else {}),
     }
     gaps = {caveat.day: caveat.gaps for caveat in view.notes() if caveat.gaps}
     return {
-        "hypersum.day": days_text(chosen.days),
+        "hypersum.day": chosen.range_text,
         "hypersum.version": ",".join(str(manifest.version) for manifest in view.manifests.values()),
         "hypersum.selection": msgspec.json.encode(selection).decode(),
         "hypersum.anonymized": "true" if anonymized else "false",

@@ -12,7 +12,7 @@ from msgspec import Struct
 from hypersum.analysis.hunt.events import Event
 from hypersum.analysis.hunt.history import History
 from hypersum.analysis.notation import MAPPED, ONLY_IPV6, address_text, parse_range
-from hypersum.analysis.selection import hours_text
+from hypersum.analysis.times import hours_text
 from hypersum.periods import HOURS, WHOLE_DAY
 
 Kind = Literal["scan", "flood", "transfer", "beacon", "change", "quiet-tap", "contact"]

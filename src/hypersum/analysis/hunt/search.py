@@ -27,8 +27,9 @@ from hypersum.analysis.hunt.taps import quiet_taps
 from hypersum.analysis.hunt.transfers import transfers
 from hypersum.analysis.kept.tap import OfTaps
 from hypersum.analysis.notation import range_text
-from hypersum.analysis.selection import MAX_DAYS, Filter, Rollup, Selection, days_text, hours_text
+from hypersum.analysis.selection import Filter, Rollup, Selection
 from hypersum.analysis.threads import each
+from hypersum.analysis.times import days_text, hours_text
 from hypersum.analysis.view import View, pages_of
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section
@@ -37,6 +38,7 @@ from hypersum.plan.manifest import Manifest
 
 MAX_FINDINGS = 200  # Of each kind and address family, among the new and among the recurring.
 MAX_FOLLOWED = 2000  # A new finding must not rank below a list's worth that were reported long ago.
+MAX_BASELINE_DAYS = 366
 MAX_WRITTEN = 200  # Ranges of a set that is written out in each command.
 ARRIVAL_S = 900  # What an hour's last files get to arrive, before their absence means anything.
 
@@ -47,8 +49,8 @@ Ranked = tuple[int, Finding]
 
 def parse_baseline(text: str) -> int:
     found = re.fullmatch(r"([0-9]{1,3})d?", text)
-    if not found or int(found[1]) > MAX_DAYS:
-        raise HypersumError(f"--baseline {text!r}: give a number of days up to {MAX_DAYS}, as in 7d")
+    if not found or int(found[1]) > MAX_BASELINE_DAYS:
+        raise HypersumError(f"--baseline {text!r}: give a number of days up to {MAX_BASELINE_DAYS}, as in 7d")
     return int(found[1])
 
 
@@ -84,13 +86,14 @@ def hunt(
     be missing or wrong, `on_lack` what would make them better, and `on_baseline` what was compared
     and what was left out.
     """
-    hours, on_note, site = set(view.selection.hours), cache(on_note), site or Site()  # Each note once.
+    view.require_all_links("a hunt can't be run")
+    chosen, on_note, site = view.selection, cache(on_note), site or Site()  # Each note once.
     narrowed = _options_of(view.selection.filter, on_note) if narrowed is None else narrowed
-    view = view.where(hours=tuple(HOURS), rollup=Rollup(), min_packets=1)
+    view = view.where(hours=tuple(HOURS), cut=(), rollup=Rollup(), min_packets=1)
     published = [info.day for info in view.source.days()] if baseline_days else []
-    search = _Search(site, hours, recurring, most, on_note, on_lack, on_baseline)
     found: dict[str, Ranked] = {}
     for day in sorted(view.selection.days):
+        search = _Search(site, set(chosen.hours_of(day)), recurring, most, on_note, on_lack, on_baseline)
         earlier = _baseline(day, published, baseline_days)
         if len(earlier) > MAX_EARLIER_DAYS:
             on_note(f"only the latest {MAX_EARLIER_DAYS} earlier days are compared")

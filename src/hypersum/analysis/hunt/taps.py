@@ -19,7 +19,7 @@ from hypersum.analysis.hunt.ordinary import (
     tap_usual,
     without_strays,
 )
-from hypersum.analysis.selection import hours_text
+from hypersum.analysis.times import hours_text
 from hypersum.periods import HOURS, WHOLE_DAY
 from hypersum.plan.manifest import Manifest
 

@@ -71,7 +71,7 @@ class Kept:
         self.taps = sorted(known & set(chosen.taps or known))
         numbers, self._scopes = {tap: number for number, tap in enumerate(self.taps)}, list[Scope]()
         for day in manifests:
-            starts = (start_s(day) + 3600 * hour for hour in chosen.hours)
+            starts = (start_s(day) + 3600 * hour for hour in chosen.hours_of(day))
             hours = frozenset(at // 3600 for at in starts if self._conditions.overlaps(at, at + 3599))
             self._scopes.append(Scope(hours, numbers, self._conditions))
         self._plans: list[Plans] = []

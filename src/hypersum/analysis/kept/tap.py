@@ -203,7 +203,7 @@ class OfTaps:
         return self.all_taps.part(part) if part.ref.blob else self._pages[part.digest]
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
-        return self._slicers[ref](lo, hi)
+        return own(lo, hi) if (own := self._slicers.get(ref)) else self.all_taps.slice(ref, lo, hi)
 
     def perform(self, job: Job[T]) -> T:
         if is_cluster(self.all_taps) and not self._has_lost:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hypersum.analysis.query.top import best, check_length
 from hypersum.analysis.reductions import Changes, Compare
-from hypersum.analysis.selection import days_text, hours_text, parse_days, parse_hours
+from hypersum.analysis.times import days_text, hours_text, parse_hours, parse_time
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError, NotFound
 from hypersum.matrix.cells import Cells, Words
@@ -37,20 +37,23 @@ def open_against(
     The sides may share hours only as two versions of the same ones, since no link of those could be new.
     """
     own = view.selection
-    their_days = own.days if days is None else parse_days(days, before=own.days[0])
-    their_hours = own.hours if hours is None else parse_hours(hours)
-    is_same = (their_days, their_hours) == (own.days, own.hours)
+    theirs = own if hours is None else replace(own, hours=parse_hours(hours))
+    if days is not None:
+        start = own.days[0], min(own.hours_of(own.days[0]), default=0)
+        theirs = replace(theirs, version=None).during(parse_time(days, before=start))
+    is_same = (theirs.days, theirs.hours, theirs.cut) == (own.days, own.hours, own.cut)
     is_other_version = is_same and (own.so_far or own.version is not None or version is not None)
-    shared_days, shared_hours = sorted({*own.days} & {*their_days}), sorted({*own.hours} & {*their_hours})
-    if shared_days and shared_hours and not is_other_version:
+    shared = {day: {*own.hours_of(day)} & {*theirs.hours_of(day)} for day in own.days if day in theirs.days}
+    shared_days, shared_hours = [day for day in shared if shared[day]], sorted(set().union(*shared.values()))
+    if shared_days and not is_other_version:
         raise HypersumError(
             f"both sides have hours {hours_text(shared_hours)} of {days_text(shared_days)}, so no link of "
             "those could be new: give other days or hours, such as `--against 7d` for the week before"
         )
-    is_open = days is None or (set(their_days) <= view.manifests.keys() and own.version is None)
+    is_open = days is None or (set(theirs.days) <= view.manifests.keys() and own.version is None)
     if is_open and version is None and not is_same:
-        return announce(view.where(days=their_days, hours=their_hours))
-    chosen = replace(own, days=their_days, hours=their_hours, so_far=False, version=version)
+        return announce(view.where(days=theirs.days, hours=theirs.hours, cut=theirs.cut))
+    chosen = replace(theirs, so_far=False, version=version)
     try:
         return announce(View.open(view.source, chosen))
     except NotFound as error:
@@ -66,13 +69,15 @@ def scaling_note(view: View, against: View) -> str | None:
     wanted, had = (f"{minutes / 60:,.1f}".removesuffix(".0") for minutes in _lengths(view, against))
     if wanted == had:
         return None
-    days = days_text(against.selection.days)
+    days = against.selection.range_text
     return f"`against` is scaled from the {had} hours of {days} to the {wanted} selected"
 
 
 def _lengths(view: View, against: View) -> tuple[int, int]:
     """Return the minutes of each side. Sides that select as many hours are compared as they are."""
-    ours, theirs = (len(side.selection.days) * len(side.selection.hours) for side in (view, against))
+    ours, theirs = (
+        sum(len(side.selection.hours_of(day)) for day in side.manifests) for side in (view, against)
+    )
     return (1, 1) if ours == theirs else (_minutes(view), _minutes(against))
 
 
@@ -82,7 +87,7 @@ def _minutes(view: View) -> int:
     for day in view.selection.days:
         passed = int(view.manifests[day].created_s - start_s(day)) // 60
         passed = passed if passed > 0 else DAY_S // 60  # Captures from the future have no clock to go by.
-        minutes += sum(min(60, max(0, passed - 60 * hour)) for hour in view.selection.hours)
+        minutes += sum(min(60, max(0, passed - 60 * hour)) for hour in view.selection.hours_of(day))
     return max(minutes, 1)
 
 
@@ -112,6 +117,7 @@ def largest_changes(
 
 
 def _compare(view: View, against: View, new: bool, gone: bool, top: int | None) -> Iterator[Changes]:
+    view.require_all_links("two days can't be compared")
     # A threshold on each side alone would make a cell that merely grew past it look new.
     reduction = Compare(new, gone, view.selection.min_packets, top, _lengths(view, against))
     for section in addressed_sections(False):

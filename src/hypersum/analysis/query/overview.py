@@ -38,7 +38,8 @@ class Overview(Struct, frozen=True):
 def overview(view: View, day: str) -> Overview:
     manifest = view.manifests[day]
     views = {
-        n: view.where(days=(day,), hours=tuple(HOURS) if n == WHOLE_DAY else (n,)) for n in manifest.periods
+        n: view.where(days=(day,), cut=(), hours=tuple(HOURS) if n == WHOLE_DAY else (n,))
+        for n in manifest.periods
     }
     if view.selection.taps:  # Their hours are added up side by side.
         pages_of(list(views.values()))

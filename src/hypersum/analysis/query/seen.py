@@ -22,10 +22,12 @@ from hypersum.analysis.notation import range_text
 from hypersum.analysis.reductions import Peers, Reduction, Take, Tally
 from hypersum.analysis.rows import Indexes, column_of, distinct, join, row_of, rows_of, run_starts
 from hypersum.analysis.scan import Recipe
-from hypersum.analysis.selection import hour_text
+from hypersum.analysis.selection import MAX_PERIODS, Filter, Rollup
 from hypersum.analysis.spill import summed
 from hypersum.analysis.threads import each
+from hypersum.analysis.times import hour_text
 from hypersum.analysis.view import View, pages_of
+from hypersum.forks import cached
 from hypersum.matrix.cells import Cells, count_keys
 from hypersum.matrix.keys import addressed_sections
 from hypersum.periods import HOURS
@@ -50,19 +52,19 @@ def seen(
     view: View, entries: Iterable[Ends], ends: Sequence[End], *, unseen: bool
 ) -> Iterator[list[Sighting]]:
     """Yield batches in address order. `entries` has one item for each family, and repeats count once."""
-    pages_of(list(view.split("day").values()))
-    for firsts, lasts in entries:
-        if len(firsts):
-            search = _Search(view, firsts, lasts, ends)
-            search.read_days()
-            search.read_hours()
-            yield from search.sightings(unseen)
+    searches = [Search(view, firsts, lasts, ends) for firsts, lasts in entries if len(firsts)]
+    for step in Search.read_days, Search.read_hours:
+        each(step, searches)
+    for search in searches:
+        yield from search.sightings(unseen)
 
 
-class _Search:
+class Search:
     """One family's entries. A time counts the hours of the selected days, from zero."""
 
     def __init__(self, view: View, firsts: Words, lasts: Words, ends: Sequence[End]) -> None:
+        view.require_all_links("a list can't be looked for")
+        view = view.where(rollup=Rollup(), min_packets=1)
         order = np.lexsort([*lasts.T[::-1], *firsts.T[::-1]])
         order = order[run_starts(np.hstack([firsts[order], lasts[order]]))]
         self._view, self._firsts, self._lasts = view, firsts[order], lasts[order]
@@ -70,8 +72,8 @@ class _Search:
         self._bounds = comparable(self._firsts), comparable(self._lasts)
         self._layers = [(layer, self._bounds[0][layer]) for layer in _disjoint_layers(*self._bounds)]
         self._noting = Lock()
-        self._packets, self._peers = np.zeros((2, len(order)), np.uint64)
-        self._first, self._last = np.full(len(order), _NEVER, np.int32), np.full(len(order), -1, np.int32)
+        self._packets, self.peers = np.zeros((2, len(order)), np.uint64)
+        self.first, self.last = np.full(len(order), _NEVER, np.int32), np.full(len(order), -1, np.int32)
 
     def read_days(self) -> None:
         """Count packets and peers, and leave the number of a day in place of each time."""
@@ -94,8 +96,11 @@ class _Search:
             yield from (cells[~long.holds(row_of(cells.keys))] for cells in chain(first, chunks))
             is_wide = (self._firsts != self._lasts).any(axis=1)
             wide = Addresses.covering([(self._firsts[is_wide], self._lasts[is_wide])])
+            periods = [self._view]
+            if self._view.selection.period_count > MAX_PERIODS:  # Too many for a node to add.
+                periods, wide = days, everyone
             for end in self._ends:
-                for _, piece in self._sweep([self._view], end, long & wide, Take()):
+                for _, piece in self._sweep(periods, end, long & wide, Take()):
                     yield from piece.cells()
             self._count_on_nodes(long & ~wide)
 
@@ -103,51 +108,64 @@ class _Search:
             rows = rows_of(cells)
             at = rows.addresses[:, -1]
             self._packets[at] += rows.packets
-            self._peers[at] += rows.degree
+            self.peers[at] += rows.degree
 
     def _count_on_nodes(self, addresses: Addresses) -> None:
         """For entries of one address each."""
-        recipe = replace(self._recipe(self._ends[0], addresses, Tally()), mirrored=len(self._ends) > 1)
+        recipe = self._recipe(self._ends[0], addresses, Tally())
+        if len(self._ends) > 1:
+            recipe = replace(recipe, filter=Filter(src=addresses), mirrored=self._view.selection.filter)
         for rows in sweep(self._view.source, [self._view.pages()] * len(self._ends), recipe):
-            for found, at in self._holders(rows.addresses):
+            for found, at in self.holders(rows.addresses):
                 self._packets[at] += rows.packets[found]
-                self._peers[at] += rows.degree[found]
+                self.peers[at] += rows.degree[found]
 
     def read_hours(self) -> None:
-        first_day, last_day = self._first.copy(), self._last.copy()
-        self._first[:], self._last[:] = _NEVER, -1
-        days = list(self._view.split("day").values())
+        first_day, last_day = self.first.copy(), self.last.copy()
+        self.first[:], self.last[:] = _NEVER, -1
 
-        def read(number: int, end: End) -> None:
-            due = (first_day == number) | (last_day == number)
-            entries = Addresses.covering([(self._firsts[due], self._lasts[due])])
-            hours = list(days[number].split("hour").values())
-            for at, rows in self._sweep(hours, end, entries, Tally()):
-                self._note(rows.addresses, number * len(HOURS) + hours[at].selection.hours[0])
+        def read(day: int, end: End) -> None:
+            for time, rows in self.by_hour(day, end, (first_day == day) | (last_day == day), Tally()):
+                self._note(rows.addresses, time)
 
         numbers = np.union1d(first_day[last_day >= 0], last_day[last_day >= 0]).tolist()
         each(lambda pair: read(*pair), list(product(numbers, self._ends)))
 
+    def by_hour(
+        self, day: int, end: End, due: NDArray[np.bool_], reduction: Reduction[R]
+    ) -> Iterator[tuple[int, R]]:
+        """Reduce some entries' rows in each hour of a day, and yield each result with its time."""
+        entries = Addresses.covering([(self._firsts[due], self._lasts[due])])
+        hours = list(self._view.where(days=self._view.selection.days[day : day + 1]).split("hour").values())
+        for at, result in self._sweep(hours, end, entries, reduction):
+            yield day * len(HOURS) + hours[at].selection.hours[0], result
+
+    def names(self, at: Indexes) -> list[str]:
+        firsts, lasts = self._firsts[at], self._lasts[at]
+        addresses = text.to_list(text.prefix_text(firsts.astype(np.uint64), 128))
+        for n in np.flatnonzero((firsts != lasts).any(axis=1)).tolist():
+            addresses[n] = range_text(packed(firsts[n]), packed(lasts[n]))
+        return addresses
+
+    @cached
+    def hour_names(self) -> list[str]:
+        return [hour_text(day, hour) for day in self._view.selection.days for hour in HOURS]
+
     def sightings(self, unseen: bool) -> Iterator[list[Sighting]]:
-        names: list[str | None] = [
-            hour_text(day, hour) for day in self._view.selection.days for hour in HOURS
-        ]
-        names.append(None)  # For -1.
-        self._first[self._last < 0] = -1
+        names = [*self.hour_names, None]  # The last is for -1.
+        self.first[self.last < 0] = -1
         for start in range(0, len(self._firsts), _BATCH):
             at = np.arange(start, min(start + _BATCH, len(self._firsts)))
-            if not len(at := at if unseen else at[self._last[at] >= 0]):
+            if not len(at := at if unseen else at[self.last[at] >= 0]):
                 continue
-            firsts, lasts = self._firsts[at], self._lasts[at]
-            addresses = text.to_list(text.prefix_text(firsts.astype(np.uint64), 128))
-            for n in np.flatnonzero((firsts != lasts).any(axis=1)).tolist():
-                addresses[n] = range_text(packed(firsts[n]), packed(lasts[n]))
-            hours = (map(names.__getitem__, end[at].tolist()) for end in (self._first, self._last))
-            yield list(map(Sighting, addresses, *hours, self._packets[at].tolist(), self._peers[at].tolist()))
+            hours = (map(names.__getitem__, end[at].tolist()) for end in (self.first, self.last))
+            yield list(
+                map(Sighting, self.names(at), *hours, self._packets[at].tolist(), self.peers[at].tolist())
+            )
 
     def _by_entry(self, cells: Cells) -> Iterator[Cells]:
         """Yield every cell with its entry's number as the row."""
-        for found, at in self._holders(row_of(cells.keys)):
+        for found, at in self.holders(row_of(cells.keys)):
             peers, counts = column_of(cells.keys[found]), cells.counts[found]
             if cells.section.by_destination and "src" in self._ends:
                 inside = self._holds(at, comparable(peers))
@@ -158,10 +176,10 @@ class _Search:
             yield count_keys(addressed_sections(False)[self._is_ipv6], join(rows, peers), counts)
 
     def _note(self, addresses: Words, time: int) -> None:
-        for _, at in self._holders(addresses):
+        for _, at in self.holders(addresses):
             with self._noting:
-                self._first[at] = np.minimum(self._first[at], time)
-                self._last[at] = np.maximum(self._last[at], time)
+                self.first[at] = np.minimum(self.first[at], time)
+                self.last[at] = np.maximum(self.last[at], time)
 
     def _recipe(self, end: End, wanted: Addresses, reduction: Reduction[Any]) -> Recipe:
         chosen = replace(self._view.selection, filter=self._view.selection.filter.within(**{end: wanted}))
@@ -174,7 +192,7 @@ class _Search:
         for at, found in sweep_apart(self._view.source, pages_of(periods), recipe):
             yield from ((at, result) for result in results(recipe, [found]))
 
-    def _holders(self, addresses: Words) -> Iterator[tuple[Indexes, Indexes]]:
+    def holders(self, addresses: Words) -> Iterator[tuple[Indexes, Indexes]]:
         """For each layer: which of these addresses it holds, and in which entries."""
         values = comparable(addresses).astype(self._bounds[0].dtype)
         for layer, firsts in self._layers:

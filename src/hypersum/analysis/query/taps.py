@@ -50,7 +50,7 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
             # The promptest file bounds the clock best: the others may have waited in a queue.
             delay = receipt.segment.received_s - max(count.last_s for count in counts)
             delays[receipt.tap] = min(delay, delays.get(receipt.tap, delay))
-    gaps = gaps_of(view.source, manifest, view.selection.hours, reached_s=reached_s)
+    gaps = gaps_of(view.source, manifest, view.selection.hours_of(manifest.day), reached_s=reached_s)
     reports = []
     for tap in sorted({*manifest.taps, *manifest.unsigned_taps, *manifest.signed_off}):
         seen = manifest.taps.get(tap)
@@ -60,7 +60,7 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
                 day=manifest.day,
                 tap=tap,
                 files=seen.files if seen else 0,
-                packets=sum(hours[hour] for hour in view.selection.hours),
+                packets=sum(hours[hour] for hour in view.selection.hours_of(manifest.day)),
                 hours=hours,
                 gaps=[(gap.start_s, gap.end_s) for gap in gaps.get(tap, ())],
                 skew_s=round(median(delays.values()) - delays[tap]) if tap in delays else None,

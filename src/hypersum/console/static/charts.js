@@ -29,10 +29,13 @@ export function chosenHours(text) {
 
 // One bar an hour. `link` gives the address that a bar leads to, `chosen` the bars to keep bright, and
 // `most` the top of the scale.
-export function hourBars(values, unit, { link, chosen = () => true, height = 146, most = 1 } = {}) {
+export function hourBars(values, unit, { link, chosen = () => true, height = 146, most = 1, periods } = {}) {
   const [left, right, top, bottom] = [44, 480, 22, height - 18];
   most = Math.max(...values, most, 1);
   const step = (right - left) / values.length;
+  const gap = Math.min(2, step / 4);
+  const periodName = ({ day, hour }) => (hour === null ? day : `${day} ${twoDigits(hour)}:00`);
+  const tick = ({ day, hour }) => (hour === null ? day.slice(5) : twoDigits(hour));
   const y = (value) => bottom - ((bottom - top) * value) / most;
   return svg("svg", { viewBox: `0 0 ${right} ${height}`, class: "chart", role: "img", "aria-label": `${unit} by hour` },
     label(left, 11, "start", unit),
@@ -43,10 +46,10 @@ export function hourBars(values, unit, { link, chosen = () => true, height = 146
       // The page's state may have changed since, as when a kind of finding is chosen.
       const onclick = ({ currentTarget: bar }) => bar.hasAttribute("href") && bar.setAttribute("href", link(hour));
       return svg("a", { href: link?.(hour), onclick, class: chosen(hour) ? "bar" : "bar faded" },
-        svg("title", {}, `${twoDigits(hour)}:00 UTC: ${exact(value)} ${unit}`),
+        svg("title", {}, `${periods ? periodName(periods[hour]) : `${twoDigits(hour)}:00`} UTC: ${exact(value)} ${unit}`),
         svg("rect", { class: "target", x, y: top, width: step, height: bottom - top }),
-        svg("rect", { x: x + 2, y: bottom - size, width: step - 4, height: size, rx: 1.5 }),
-        hour % 3 === 0 && label(x + step / 2, height - 4, "middle", twoDigits(hour)));
+        svg("rect", { x: x + gap, y: bottom - size, width: step - 2 * gap, height: size, rx: 1.5 }),
+        hour % Math.ceil(values.length / 8) === 0 && label(x + step / 2, height - 4, "middle", tick(periods?.[hour] ?? { hour })));
     }));
 }
 

@@ -5,6 +5,7 @@ import { fitField } from "./fitting.js";
 import { FILTERS, go, href } from "./link.js";
 
 const LINES_SHOWN = 4;
+const SHORT_FIELDS = { hour: "0-23", new_since: "30d" };
 
 const common = (name, error) => ({ name, spellcheck: "false", "aria-invalid": error?.field === name && "true" });
 
@@ -58,8 +59,8 @@ export function filterForm(state, error) {
   const clear = (event) => event.target.closest(".content").querySelectorAll("form").forEach((form) => form.reset());
   return h("form", { class: "filters", onsubmit: submitTo(state) },
     Object.entries(FILTERS).map(([name, label]) => h("label", {}, label,
-      name === "hour"
-        ? field(name, state[name], error, { placeholder: "0-23" })
+      name in SHORT_FIELDS
+        ? field(name, state[name], error, { placeholder: SHORT_FIELDS[name] })
         : listField(name, state[name], error, name === "tap" ? "all" : "addresses"),
       error?.field === name && !error.offers && mistake(error))),
     h("button", { class: "primary" }, "Apply"),

@@ -2,7 +2,7 @@
 
 import { h } from "./dom.js";
 import { edits } from "./filters.js";
-import { addressState, go, href, scope } from "./link.js";
+import { addressState, go, href, isRange, scope } from "./link.js";
 
 const TABS = { hunt: "Hunt", drill: "Drill", compare: "Compare", filling: "Filling" };
 
@@ -11,7 +11,7 @@ const brand = () => [h("img", { src: "static/icon.svg", alt: "" }), "hypersum"];
 // `missing` is said of a chosen day that is not among the days.
 export function dayOptions(days, chosen, missing = " (no data)") {
   const known = days.map(({ day, version }) => [day, version ? day : `${day} (filling)`]);
-  if (chosen && !days.some(({ day }) => day === chosen)) known.push([chosen, chosen + missing]);
+  if (chosen && !days.some(({ day }) => day === chosen)) known.push([chosen, isRange(chosen) ? chosen : chosen + missing]);
   return known.sort().reverse().map(([day, text]) => h("option", { value: day, selected: day === chosen }, text));
 }
 
@@ -32,9 +32,18 @@ export class Frame {
       event.preventDefault();
       go(addressState({ ...this.#state, ...edits(this.#content) }, event.target.address.value.trim()));
     };
+    const chooseRange = (event) => {
+      event.preventDefault();
+      const view = this.#state.view === "filling" ? "hunt" : this.#state.view;
+      go({ ...this.#state, ...edits(this.#content), view, day: event.target.range.value.trim(), version: null });
+      event.target.reset();
+    };
     document.body.replaceChildren(
       h("header", {},
-        h("a", { class: "brand", href: "#" }, brand()), this.#nav, this.#picker, this.#badge,
+        h("a", { class: "brand", href: "#" }, brand()), this.#nav, this.#picker,
+        h("form", { onsubmit: chooseRange, class: "range" },
+          h("input", { name: "range", placeholder: "7d, 36h, A..B", "aria-label": "A range of days or hours", required: true })),
+        this.#badge,
         h("form", { onsubmit: search, role: "search" },
           h("input", { name: "address", placeholder: "Go to an address or prefix", "aria-label": "Address", required: true })),
         h("button", { onclick: signOut }, "Sign out")),
@@ -71,7 +80,7 @@ export class Frame {
     document.title = ["hypersum", state.day, state.address].filter(Boolean).join(" · ");
     this.#picker.replaceChildren(...dayOptions(days, state.day, missing));
     this.#nav.replaceChildren(...Object.entries(TABS).map(([view, label]) =>
-      h("a", { href: href({ view, ...scope(state), ...(view === "filling" && { version: null }) }), "aria-current": state.view === view && "page" }, label)));
+      h("a", { href: href({ view, ...scope(state), ...(view === "filling" && { version: null, day: isRange(state.day) ? null : state.day }) }), "aria-current": state.view === view && "page" }, label)));
     this.#notices.replaceChildren(...notices.flatMap((each) => noticesOf(state, each)));
   }
 }

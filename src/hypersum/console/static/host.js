@@ -4,17 +4,18 @@ import { labels } from "./api.js";
 import { chosenHours, hourBars } from "./charts.js";
 import { card, figures, h, later } from "./dom.js";
 import { breakable } from "./fitting.js";
+import { periodOptions } from "./hunt.js";
 import { href, scope } from "./link.js";
 import { list } from "./lists.js";
 
-export function hostView(state, { panel }) {
-  const ask = (more) => panel("host", { address: state.address, ...more });
+export function hostView(state, { panel, each }) {
+  const ask = (more) => panel("host", { address: state.address, each, ...more });
   const chosen = ask();
   // The charts keep the hours that the filter leaves out, faded.
-  return later(Promise.all([chosen, state.hour ? ask({ hour: null }) : chosen]).then(([host, { hours }]) => {
+  return later(Promise.all([chosen, state.hour && !each ? ask({ hour: null }) : chosen]).then(([host, { hours }]) => {
     const hunt = (end, more) => host.selected[end] && href({ view: "hunt", ...scope(state), [end]: host.selected[end], ...more });
     const series = (field, unit, end) => hourBars(hours.map((hour) => hour[field]), unit,
-      { height: 110, link: (hour) => hunt(end, { hour }) || null, chosen: chosenHours(state.hour) });
+      { height: 110, ...(each ? periodOptions(state, hours) : { link: (hour) => hunt(end, { hour }) || null, chosen: chosenHours(state.hour) }) });
     const explore = (text, end) => hunt(end) ? h("a", { class: "button", href: hunt(end) }, text) : null;
     const drill = (end, fields) => hunt(end) && h("footer", {}, h("a", { class: "button", href: hunt(end, { view: "drill", fields }) }, "Ports and bytes"));
     const peers = (key, end) => list(state, `${host.address}-${key}`, { address: end, value: "packets" },
@@ -25,8 +26,8 @@ export function hostView(state, { panel }) {
         explore("Hunt in its row", "src"), explore("Hunt in its column", "dst")),
       figures(["Packets sent", sent], ["Destinations", destinations], ["Packets received", received], ["Sources", sources]),
       h("div", { class: "sides" },
-        card("hours", "Packets sent, and destinations, by hour", series("sent", "packets", "src"), series("destinations", "destinations", "src")),
-        card("hours", "Packets received, and sources, by hour", series("received", "packets", "dst"), series("sources", "sources", "dst")),
+        card("hours", `Packets sent, and destinations, by ${each ?? "hour"}`, series("sent", "packets", "src"), series("destinations", "destinations", "src")),
+        card("hours", `Packets received, and sources, by ${each ?? "hour"}`, series("received", "packets", "dst"), series("sources", "sources", "dst")),
         card("peers", "Sent most to", peers("top_destinations", "dst"), drill("src", "dst,proto,dport") || null),
         card("peers", "Received most from", peers("top_sources", "src"), drill("dst", "src,proto,dport") || null)),
     ];

@@ -4,7 +4,7 @@ import { chosenHours, degreePlot, hourBars } from "./charts.js";
 import { card, figures, h, later } from "./dom.js";
 import { findingList } from "./findings.js";
 import { heatMap, windowForm } from "./heat.js";
-import { href } from "./link.js";
+import { filtersOf, href } from "./link.js";
 import { list } from "./lists.js";
 
 const LISTS = {
@@ -21,7 +21,7 @@ export const headline = ({ totals, stats }) => [
   ["Largest fan-in", stats.max_fan_in], ["Unaddressed", totals.unaddressed],
 ];
 
-export function huntView(state, { panel }) {
+export function huntView(state, { panel, each, groups }) {
   const overview = panel("overview");
   const part = (draw) => later(overview.then(draw));
   const map = panel("heat", { rows: state.rows, columns: state.columns })
@@ -31,15 +31,34 @@ export function huntView(state, { panel }) {
     h("div", { class: "columns" },
       card("heat", "Packets from sources (down) to destinations (across)", later(map)),
       h("div", { class: "stack" },
-        card("hours", "Packets and links by hour", later(panel("hourly", { hour: null }).then((hours) => hourly(state, hours)))),
+        card("hours", `Packets and links by ${each ?? "hour"}`, later(each
+          ? panel("series", { each }).then((periods) =>
+            ["packets", "links"].map((unit) => hourBars(periods.map((period) => period[unit]), unit, periodOptions(state, periods))))
+          : panel("hourly", { hour: null }).then((hours) => hourly(state, hours)))),
         card("degrees", "Degrees", part(({ degrees }) =>
           [degreePlot(degrees.fan_out, "sources"), degreePlot(degrees.fan_in, "destinations")]))),
-      card("findings", "Findings of the whole day",
-        later(panel("findings", { hour: null, src: null, dst: null, either: null, tap: null, all: state.all }).then((found) => findingList(state, found))))),
+      card("findings", each ? "Findings of these days" : "Findings of the whole day",
+        later(panel("findings", { ...filtersOf({ exclude: state.exclude }), all: state.all }).then((found) => findingList(state, found))))),
     h("div", { class: "lists" }, Object.entries(LISTS).map(([by, [title, columns]]) =>
       card(by, title, list(state, by, columns, (n) => panel("top", { by, n }), overview.then(({ top }) => ({ entries: top[by] })))))),
+    state.either && !state.new_since?.trim() && onRequest("seen", "Peers of the addresses at either end", () => list(state, "seen",
+      { address: "address", peer: "peer", first: "first", last: "last", peers: "peers", sent: "sent", received: "received" },
+      (n) => panel("seen", { links: 1, n }))),
+    groups.map((group) => onRequest("groups", `Packets between the groups of ${group}`, () => list(state, "groups",
+      { from: "from", to: "to", value: "packets" }, (n) => panel("top", { by: "links", group, n })
+        .then(({ entries }) => ({ entries: entries.map(({ src, dst, value }) => ({ from: src, to: dst, value })) }))))),
   ];
 }
+
+// A card that costs a pass of its own, and so is filled only when it is opened.
+const onRequest = (name, title, draw) =>
+  h("details", { class: `card ${name}`, ontoggle: ({ target }) => target.children.length < 2 && target.append(draw()) }, h("summary", {}, title));
+
+// A bar of a range leads to its own hour or day.
+export const periodOptions = (state, periods) => ({
+  periods,
+  link: (at) => href({ ...state, day: periods[at].day, hour: periods[at].hour ?? state.hour }),
+});
 
 export const hourOptions = (state) => ({
   link: (hour) => href({ ...state, hour: state.hour === String(hour) ? null : hour }),

@@ -1,6 +1,12 @@
 // All of a view's state is in the URL's fragment, so every view can be shared. The token never is.
 
-export const FILTERS = { hour: "Hours", src: "Sources", dst: "Destinations", either: "Either end", exclude: "Exclude", tap: "Taps" };
+export const FILTERS = {
+  hour: "Hours", src: "Sources", dst: "Destinations", either: "Either end", exclude: "Exclude", tap: "Taps",
+  not_src: "Not from", not_dst: "Not to", new_since: "New since",
+};
+
+// Whether a link's `day` names several days, or some hours.
+export const isRange = (day) => /\.\.|,|\dT|^\d+[dh]$/.test(day);
 
 export const current = () => ({ view: "hunt", ...Object.fromEntries(new URLSearchParams(location.hash.slice(1))) });
 

@@ -7,7 +7,7 @@ import { addressState, href } from "./link.js";
 
 export const [FIRST_ROWS, MAX_ROWS] = [10, 10_000];
 const HEADINGS = { src: "source", dst: "destination" };
-const ADDRESSES = ["address", "src", "dst"];
+const ADDRESSES = ["address", "src", "dst", "peer"];
 
 // Lists keep their lengths when a page is drawn again, until the reader leaves it.
 const lengths = new Map();

@@ -8,7 +8,7 @@
 
 import { get } from "./api.js";
 import { caveats, h } from "./dom.js";
-import { filtersOf } from "./link.js";
+import { filtersOf, isRange } from "./link.js";
 
 const find = (days, day) => days.find((each) => each.day === day);
 
@@ -35,10 +35,17 @@ export async function pinDay(day, version, state, days, signal) {
   const known = find(days, day);
   if (known?.version === 0) version ||= "so-far";
   else if (version === "so-far" && isWhole(known)) version = null;
-  const pin = await get("pin", { day, version, ...filtersOf(state) }, signal);
+  // A page shows its caveats, so it passes over missing days. A range reads those that still fill too.
+  const filters = { ...filtersOf(state), skip_missing: 1 };
+  const ask = () => get("pin", { day, version, ...filters }, signal);
+  let pin = await ask();
+  if (isRange(day) && !version && pin.skipped.some((name) => find(days, name))) {
+    [day, version] = [pin.day, "so-far"];
+    pin = await ask();
+  }
   const soFar = version === "so-far";
-  const query = { day: pin.day, version: soFar ? version : String(pin.version), snapshot: pin.snapshot };
-  const name = soFar ? `so far · ${pin.files} file${pin.files === 1 ? "" : "s"}` : `version ${pin.version}`;
+  const query = { day: pin.day, version: soFar ? version : pin.version?.toString(), snapshot: pin.snapshot };
+  const name = soFar ? `so far · ${pin.files} file${pin.files === 1 ? "" : "s"}` : pin.each ? "newest versions" : `version ${pin.version}`;
   const badge = h("span", { class: "badge" });
   const then = find(days, pin.day);
   const notes = h("div", {}, caveats(pin.caveats));
@@ -48,7 +55,7 @@ export async function pinDay(day, version, state, days, signal) {
 
   // A page that is in use isn't drawn again, but a new caveat can't wait. The first of "so far" names a snapshot.
   const addCaveats = async () => {
-    const again = await get("pin", { day: pin.day, version: query.version, ...filtersOf(state) }, signal);
+    const again = await get("pin", { day: pin.day, version: query.version, ...filters }, signal);
     const fresh = again.caveats.slice(Number(soFar));
     notes.append(...caveats(fresh.filter((text) => ![...notes.children].some((shown) => shown.textContent === text))));
   };
@@ -61,7 +68,7 @@ export async function pinDay(day, version, state, days, signal) {
     query,
     badge,
     notes,
-    panel: (panel, more = {}) => get(panel, { ...query, ...filtersOf(state), ...more }, signal).catch((error) => {
+    panel: (panel, more = {}) => get(panel, { ...query, ...filters, ...more }, signal).catch((error) => {
       failed ||= error.status !== 400; // Only a mistake in the question is sure to fail again.
       throw error;
     }),
@@ -79,6 +86,6 @@ export async function pinDay(day, version, state, days, signal) {
       isReborn = old?.day === pin.day && Boolean(old.check(all).deleted);
     },
     isWrong,
-    isBehind: (all) => failed || isWrong(all) || (soFar && differ(find(all, pin.day), then)),
+    isBehind: (all) => failed || isWrong(all) || (pin.each ? differ(all, days) : soFar && differ(find(all, pin.day), then)),
   };
 }

@@ -1,0 +1,79 @@
+"""The reduction behind `--group`, which puts a group's number in the place of each of its addresses."""
+
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import numpy as np
+import zstandard
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from hypersum.analysis.addresses import MAX_SENT_BYTES, Words, comparable
+from hypersum.analysis.reductions import TILE_BYTES, Piece, Reduction
+from hypersum.analysis.rows import column_of, join, row_of, run_starts
+from hypersum.errors import HypersumError
+from hypersum.forks import cached
+from hypersum.matrix.add import sum_tiles
+from hypersum.matrix.cells import Cells, count_keys
+from hypersum.matrix.keys import FIRST, LAST, Section
+from hypersum.matrix.tile import encode
+
+FEW_CELLS = 1 << 18  # A matrix of no more fits a reply many times over.
+
+
+class GroupTable(Struct, frozen=True, array_like=True, dict=True):
+    """The group of every address of one family."""
+
+    count: int  # Of groups.
+    data: (
+        bytes  # Compressed rows of words: where a run of addresses begins, and its group. The first is at 0.
+    )
+
+    @classmethod
+    def of(cls, count: int, starts: Words, numbers: Sequence[int]) -> "GroupTable":
+        rows = np.column_stack([starts, np.array(numbers, np.uint64)])
+        return cls(count, zstandard.compress(rows.tobytes(), 1))
+
+    def numbers(self, addresses: Words) -> Words:
+        """Return each address's group, as an address of the same family."""
+        rows = self._words.reshape(-1, addresses.shape[1] + 1)
+        firsts = run_starts(addresses)  # A row's address comes once for each of its cells.
+        at = comparable(rows[:, :-1]).searchsorted(comparable(addresses[firsts]), "right") - 1
+        found = np.zeros_like(addresses)
+        found[:, -1] = np.repeat(rows[at, -1], np.diff(firsts, append=len(addresses)))
+        return found
+
+    @cached
+    def _words(self) -> NDArray[Any]:
+        if zstandard.frame_content_size(self.data) > MAX_SENT_BYTES:  # The library allocates what it claims.
+            raise HypersumError("a table of groups has too many ranges: use a shorter file")
+        return np.frombuffer(zstandard.decompress(self.data), np.uint64)
+
+
+class Regroup(Reduction[Piece], frozen=True):
+    """Unlike other results, those of different ranges may share keys."""
+
+    rows: GroupTable | None
+    columns: GroupTable | None
+
+    @property
+    def is_bounded(self) -> bool:
+        return bool(self.rows and self.columns and self.rows.count * self.columns.count <= FEW_CELLS)
+
+    @property
+    def answer_bytes(self) -> int:
+        return 1 << 18 if self.is_bounded else TILE_BYTES
+
+    def apply(self, layers: Sequence[Cells]) -> Piece:
+        cells = layers[0]
+        ends = (self.rows, row_of(cells.keys)), (self.columns, column_of(cells.keys))
+        keys = join(*(table.numbers(own) if table else own for table, own in ends))
+        starts = run_starts(
+            keys
+        )  # Neighbours often fall together, and adding them first leaves less to sort.
+        return Piece(
+            (encode([count_keys(cells.section, keys[starts], np.add.reduceat(cells.counts, starts))]),)
+        )
+
+    def merge(self, results: Iterable[Piece], section: Section) -> Piece:
+        return Piece((encode(sum_tiles([tile for piece in results for tile in piece.tiles], FIRST, LAST)),))
