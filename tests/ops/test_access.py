@@ -26,7 +26,7 @@ TAP = {
     *(f"POST /v1/{name}" for name in ("await-ready", "count-piece", "protect", "end-upload", "send-bundle")),
 }
 READ = {
-    *("GET /v1/blobs/x/x", "GET /v1/metrics"),
+    *("GET /v1/blobs/x/x", "GET /v1/whole-blobs/x/x", "GET /v1/metrics", "POST /v1/list-versions"),
     *(f"POST /v1/{name}" for name in ("get-roster", "get-status", "list-days", "get-day", "find-manifest")),
     "POST /v1/get-stamp",
     *(f"POST /v1/{name}" for name in ("list-receipts", "list-taps", "recount", "captures", "jobs/x")),

@@ -19,7 +19,16 @@ from hypersum.plan.manifest import Gap, Manifest, ReceiptList
 from hypersum.store.source import Source
 
 Kind = Literal[
-    "so_far", "early", "left_out", "doubtful", "unsigned", "gaps", "unchecked", "older_rule", "missing"
+    "so_far",
+    "early",
+    "left_out",
+    "doubtful",
+    "unsigned",
+    "gaps",
+    "unchecked",
+    "other_life",
+    "older_rule",
+    "missing",
 ]
 
 NAMES_SHOWN = 10
@@ -70,6 +79,9 @@ def _of_day(source: Source, selection: Selection, manifest: Manifest) -> Iterato
     doubt = f"{day} may be incomplete: "
     if manifest.doubtful:
         yield Caveat(day, "doubtful", f"{doubt}records of its captures may have been lost with some disks")
+    for address, packets in manifest.other_lives.items():
+        text = f"another cluster, or the day before or after a deletion, has {packets:,} packets in {address}"
+        yield Caveat(day, "other_life", doubt + text)
     if unsigned := manifest.unsigned_taps:
         more = f" and {len(unsigned) - NAMES_SHOWN:,} more" * (len(unsigned) > NAMES_SHOWN)
         text = f"{doubt}no sign-off from {', '.join(unsigned[:NAMES_SHOWN])}{more}"

@@ -14,7 +14,7 @@ import weakref
 from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import msgspec
 
@@ -25,7 +25,8 @@ from hypersum.errors import HypersumError, from_status
 from hypersum.forks import per_process
 from hypersum.matrix.cells import reuse_memory
 from hypersum.paths import absolute
-from hypersum.store.folder import Folder
+from hypersum.store.folder import CATALOG_FILE, Folder
+from hypersum.store.source import Source
 
 R = TypeVar("R")
 
@@ -58,13 +59,13 @@ class _Worker:
         return msgspec.msgpack.decode(self._connection.recv_bytes(), type=tuple[int, bytes])
 
 
-class ParallelFolder(Folder):
+class Parallel:
     """Scans run one at a time in this process, until they begin to queue."""
 
-    def __init__(self, path: Path) -> None:
-        super().__init__(absolute(path))
-        self._root = absolute(path)
-        per_process(self, ParallelFolder._start_pool)
+    def __init__(self, root: Path) -> None:
+        """It is mixed into a `Source`, which workers open again from `root`."""
+        self._root = root
+        per_process(self, Parallel._start_pool)
 
     def _start_pool(self) -> None:
         self._here, self._patience_s = threading.Lock(), START_S
@@ -73,10 +74,10 @@ class ParallelFolder(Folder):
 
     def perform(self, job: Job[R]) -> R:
         if type(job) not in (Scans, Check):
-            return perform_here(self, job)
+            return perform_here(cast(Source, self), job)
         if self._here.acquire(timeout=self._patience_s):
             try:
-                return job.perform(Here(self))
+                return job.perform(Here(cast(Source, self)))
             finally:
                 self._here.release()
         self._patience_s = HANDOVER_S
@@ -97,6 +98,20 @@ class ParallelFolder(Folder):
         return job.decoded(reply)
 
 
+class ParallelFolder(Folder, Parallel):
+    def __init__(self, path: Path) -> None:
+        super().__init__(absolute(path))
+        Parallel.__init__(self, absolute(path))
+
+
+def _open(root: Path) -> Source:
+    if (root / CATALOG_FILE).exists():
+        return Folder(root)
+    from hypersum.archive.reading import Archive
+
+    return Archive(root)
+
+
 def _stop(worker: int, parent: int) -> None:
     if os.getpid() == parent:  # A forked child drops its copy, and leaves the worker to its owner.
         with suppress(ChildProcessError):  # The program may have reaped it, and its id is then another's.
@@ -107,7 +122,7 @@ def _stop(worker: int, parent: int) -> None:
 
 def _serve(root: Path) -> None:
     reuse_memory()
-    connection, site = Connection(sys.stdin.fileno()), Here(Folder(root))
+    connection, site = Connection(sys.stdin.fileno()), Here(_open(root))
     jobs = msgspec.msgpack.Decoder(Scans | Check)
     with suppress(EOFError, ConnectionError):
         while True:

@@ -154,7 +154,7 @@ def revoke(host: Annotated[str, typer.Argument(help="As it was enrolled.")], sto
     nodes = " ".join(connect(store).call(api.RevokeMachine(host, int(time.time()))))
     time.sleep(1)  # Keys are dated in whole seconds, and one that is made next must count as a later one.
     note(f"{host} is shut out. `hypersum cluster drain {nodes}` has its copies made again at once.")
-    note("Replace the tap and read tokens that it may have seen.")
+    note("Replace the tokens that it may have seen.")
 
 
 def found(

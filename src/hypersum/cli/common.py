@@ -21,7 +21,8 @@ if TYPE_CHECKING:
 STORE_VARIABLE = "HYPERSUM_STORE"
 
 Store = Annotated[
-    Path, typer.Option("--store", envvar=STORE_VARIABLE, help="A `build` folder, or a cluster's client file.")
+    Path,
+    typer.Option("--store", envvar=STORE_VARIABLE, help="A client file, a `build` folder or an archive."),
 ]
 DayOrRange = Annotated[str, typer.Argument(metavar="DAY[..DAY]", help="A day, or every day in a range.")]
 Json = Annotated[bool, typer.Option("--json", help="Print JSON.")]

@@ -27,6 +27,7 @@ COMMANDS = {
     "console": "console",
     "status": "status health usage",
     "operating": "delete salvage discard tap token",
+    "archive": "archive",
     "cluster": "cluster",
     "node": "node",
 }
@@ -63,7 +64,7 @@ def _print_version(wanted: bool) -> None:
 
 
 def _options(
-    store: Annotated[Path | None, typer.Option(help="A `build` folder, or a cluster's client file.")] = None,
+    store: Annotated[Path | None, typer.Option(help="A client file, a `build` folder or an archive.")] = None,
     version: Annotated[
         bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Print the version.")
     ] = False,

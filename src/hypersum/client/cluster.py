@@ -85,7 +85,7 @@ class Cluster:
     ) -> None:
         """Read a client file, without connecting yet. A `token` replaces the file's."""
         path = Path(client_file)
-        if path.is_dir():
+        if path.is_dir() or str(path).startswith("s3:/"):
             raise HypersumError(f"{path} is a folder: this needs a cluster's client file, client.toml")
         self.config = load(path, ClientConfig)
         if token is not None:
@@ -264,6 +264,23 @@ class Cluster:
         """Return the cores of each team's nodes that are up, and that do bulk work."""
         layout, down = self._get_map(fresh)
         return layout.working_teams(down)
+
+    def whole_blob(self, ref: Ref, checked: Callable[[bytes], bytes]) -> bytes:
+        """Return a day's blob and its checksum, from the first holder whose copy passes `checked`."""
+        fetch = self._asker(f"/v1/whole-blobs/{ref.blob}", None)
+        return self._read(ref, lambda *attempt: checked(fetch(*attempt)), SLOW_SILENCE_S)
+
+    def put_blob(self, blob: str, data: bytes, place: int) -> Ref:
+        """Have a node store a blob in all its copies. Equal numbers for `place` choose the same node."""
+
+        def nodes(again: bool) -> list[str]:
+            layout, down = self._get_map(again)
+            up = [member.address for member in layout.ring if member.id not in down] or self._addresses
+            return up[place % len(up) :] + up[: place % len(up)]
+
+        race = Race(blob, self._asker(f"/v1/whole-blobs/{blob}", data), self._suspects)
+        reply = race.run(nodes, silence_s=PATIENCE_S, handshake_s=SLOW_SILENCE_S, patience_s=4 * PATIENCE_S)
+        return _decode(reply, Ref)
 
     def node_of(self, holder: str) -> str:
         member = self._get_map(False).layout.member(holder)

@@ -94,7 +94,7 @@ class Console:
         }
         self._groups: Recent[Groups] = Recent(KEPT_LOOKS)
         self.access, self._labels = Access(store), labels
-        self._followed = open_source(store) if store.is_dir() else FollowedCluster(store)
+        self._followed = FollowedCluster(store) if store.is_file() else open_source(store)
         self._days: Recent[list[Day]] = Recent(KEPT_LOOKS)
         self._fillings: Recent[bytes] = Recent(KEPT_LOOKS)
         self._answers: Recent[bytes] = Recent(KEPT_ANSWERS, lambda answer: len(answer) <= KEPT_ANSWER_BYTES)

@@ -12,6 +12,7 @@ from time import monotonic
 from typing import Any, Protocol, TypeVar, cast
 
 from hypersum.control.calls.admin import Admin
+from hypersum.control.calls.archiving import Archiving
 from hypersum.control.calls.days import Days
 from hypersum.control.calls.delete_and_salvage import Losses
 from hypersum.control.nodes.heartbeat import Heartbeats
@@ -28,7 +29,7 @@ from hypersum.control.state.machine import LINEAGE, MIGRATING
 from hypersum.control.state.term import Term
 from hypersum.control.upkeep.janitor import Janitor
 from hypersum.control.uploads.stripe_placement import Slots
-from hypersum.errors import Busy, HypersumError, NotFound, Stale
+from hypersum.errors import Busy, HypersumError, NotFound, Refused, Stale
 from hypersum.node.follower import first_digest
 from hypersum.node.storage import Storage
 from hypersum.node.transport import outcome
@@ -71,6 +72,7 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
     *(Admit, api.SignOff, api.WithdrawSignOff, api.ListDays, api.GetDay, api.FindManifest, api.ListReceipts),
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
     *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard, api.RevokeMachine),
+    *(api.ListVersions, api.Expire, api.HoldBlobs, api.TakeBack),
 )
 
 
@@ -128,6 +130,7 @@ class Coordinator:
         self._decisions, self._holders = decisions, JournalHolders(term, journal.notes)
         self._days = days = Days(term, index, self.rounds, doubts)
         losses = Losses(term.state, index, self.rounds, self.janitor.redundancy)
+        archiving = Archiving(term, index, self.rounds, self.janitor.redundancy, doubts)
         self._migration = new_migration(term, self.heartbeats, index, journal, pieces)
         self._opening = Opening(term, self.heartbeats, doubts)
         orphans = Orphans(term, index, pieces)
@@ -162,6 +165,10 @@ class Coordinator:
             api.ListTokens: admin.list_tokens,
             api.RevokeToken: admin.revoke_token,
             api.RevokeMachine: admin.revoke_machine,
+            api.ListVersions: archiving.list_versions,
+            api.Expire: archiving.expire,
+            api.HoldBlobs: archiving.hold_blobs,
+            api.TakeBack: archiving.take_back,
             api.Drain: self._drain,
             api.Delete: losses.delete,
             api.Salvage: losses.salvage,
@@ -305,6 +312,9 @@ class Coordinator:
             if self.state.watermark.is_aborted(segment.upload):
                 raise Busy("the upload was given up on while its nodes were silent: send the file again")
             self._admin.require_grant(call.grant)
+            for day in map(self.index.day, segment.days):
+                if day.off_site:  # Without its receipts, nothing could tell whether this has been counted.
+                    raise Refused(day.off_site_text)
             # A sender that is still there starts afresh. One that has gone may have been long overtaken.
             began, refusal = (epoch_of(segment.upload), Busy) if call.began is None else (call.began, Stale)
             if any(self.index.day(day).was_deleted_after(began) for day in segment.days):

@@ -70,6 +70,7 @@ class Follower:
         self.journal_blobs: Callable[[], Iterable[str]] = list  # Those on its disk.
         self.is_hung: Callable[[], bool] = lambda: False  # Its disk.
         self.control_count, self.quorum = len(config.control), config.quorum
+        self.cluster_name = config.name
         self.control_addresses = [control.address for control in config.control]
         self.voice, self.way = Voice(peers, self._audience), Way(peers, self._listeners)
         self.links = Links(peers)

@@ -79,6 +79,9 @@ class Day(Struct, frozen=True, omit_defaults=True):
     lost: dict[str, tuple[int, int]] | None = None
     neighbours: tuple[str, ...] = ()  # The other days of the files that its deletions took.
     wrong_version: int = 0  # The migration found that its captures hold other cells, and rebuilds it.
+    off_site: str = ""  # The archive's entry that has had it since `keep_days` ended. It takes no uploads.
+    taken_from: str = ""  # The entry that it was taken back from, and the number that that version got.
+    taken_version: int = 0
 
     @property
     def newest(self) -> Snapshot | None:
@@ -136,6 +139,13 @@ class Day(Struct, frozen=True, omit_defaults=True):
                 break
         return found
 
+    @property
+    def off_site_text(self) -> str:
+        remedy = (
+            f"read it there with --store, or take it back with `hypersum archive {self.day} --from ARCHIVE`"
+        )
+        return f"{self.day} has expired into an archive: {remedy}"
+
     def was_deleted_after(self, commit: int) -> bool:
         """A tombstone is two above the last commit before its deletion."""
         return self.deleted > commit + 1
@@ -152,6 +162,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
         return DayInfo(self.day, found.version, found.packets) if found else None
 
     def find(self, *, version: int | None, so_far: bool) -> Snapshot:
+        if self.off_site:
+            raise NotFound(self.off_site_text)
         if version is not None:
             for snapshot in self.snapshots:
                 if snapshot.version == version > 0:

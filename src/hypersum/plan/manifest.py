@@ -160,6 +160,7 @@ class Manifest(Struct, frozen=True):
     gaps: dict[str, tuple[Gap, ...]] | None = None  # Of the taps that have some. None before release 0.7.0.
     of_cluster: bool = False  # Never stored: a cluster's reader sets it. Its days are meant to be whole.
     silences: dict[str, int] = {}  # Never stored either: the seconds of each `tap add --silence`.
+    other_lives: dict[str, int] = {}  # Nor this: where an archive has the day too, with how many packets.
 
     def tile_lists(self) -> list[Part]:
         """Return the records that name its tiles. `pages.tiles_of` decodes each."""

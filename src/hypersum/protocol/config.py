@@ -48,6 +48,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
     data_stripes: int = 4  # 1 keeps three copies, as clusters under six nodes do. Any other means 4+2.
     tile_cells: int = 2_000_000
     fan_in: int = 32
+    # Lets `hypersum archive` remove days so long after their end. 0 keeps all: see journal/archive.md.
+    keep_days: float = 0
 
     def __post_init__(self) -> None:
         least = {"data_stripes": 1, "tile_cells": 1, "fan_in": 2}

@@ -27,6 +27,7 @@ DECODED, UNPACKED = 2, 4  # So many times its size is taken by a call, and by a 
 CALL_BYTES, PEER_CALL_BYTES = MIB // 4, 1024 * MIB
 WITH_LISTS = ("/v1/jobs/{query}",)  # Of addresses.
 LARGE_CALL_BYTES = {
+    "/v1/whole-blobs/{day}/{name}": PEER_CALL_BYTES,
     uploads.CountPiece.route(): CALL_BYTES + MAX_FRAMING_BYTES,
     uploads.EndUpload.route(): 64 * MIB,  # Three times what the largest file needs.
     uploads.SendBundle.route(): 2 * uploads.BUNDLE_FILES * uploads.TINY_BYTES,

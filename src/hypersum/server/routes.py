@@ -43,6 +43,7 @@ from hypersum.server.replies import ReadAt, Replies
 from hypersum.server.requests import decode_call, require_whole, unless_stripped
 from hypersum.server.rights import Rights
 from hypersum.store.blob_names import folder_of
+from hypersum.store.payload import TRAILER_BYTES, trailer
 from hypersum.work.gathering import recounts_of, require_same
 from hypersum.work.pieces import Uncounted
 
@@ -111,6 +112,8 @@ class Routes:
         add("POST", api.Recount.route(), "read", self._recount)
         # aiohttp's own pattern for a part of a path leaves out braces.
         add("PUT", "/v1/captures/{tap:[^/]+}/{file:[^/]+}", "tap", self._upload)
+        add("GET", "/v1/whole-blobs/{day}/{name}", "read", self._get_days_blob)
+        add("POST", "/v1/whole-blobs/{day}/{name}", "admin", self._take_blob_back)
         add("POST", "/v1/captures", "read", self._download)
         add("GET", "/v1/blobs/{day}/{name}", "read", self._read)
         add("POST", "/v1/jobs/{query}", "read", self._job)
@@ -248,6 +251,20 @@ class Routes:
                 await response.write(chunk)
             await response.write_eof(trailer)
         return response
+
+    async def _get_days_blob(self, request: web.Request) -> web.StreamResponse:
+        parse_day(request.match_info["day"])
+        return await self._get_blob(request)
+
+    async def _take_blob_back(self, request: web.Request) -> web.Response:
+        """Store a blob from an archive, which comes with its checksum, in all its copies."""
+        parse_day(request.match_info["day"])
+        body, storage = await self._body(request), self._node.storage
+        payload, end = body[:-TRAILER_BYTES], body[-TRAILER_BYTES:]
+        if f".{api.TAKEN_BACK}" not in _blob(request) or end != trailer(records.digest(payload)):
+            raise HypersumError("the blob is misnamed, or fails its checksum")
+        storage.require_room(len(payload))
+        return unpooled_if_large(request, _json(await storage.save(_blob(request), payload, durable=True)))
 
     def _check_tap(self, request: web.Request, tap: str) -> None:
         if (token := request[_TOKEN]).tap not in (None, tap):

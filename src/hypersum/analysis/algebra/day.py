@@ -7,7 +7,7 @@ from itertools import chain, islice
 from operator import index
 from os import PathLike, fspath
 from pathlib import Path
-from typing import Any, Self, get_args
+from typing import TYPE_CHECKING, Any, Self, get_args
 
 # These would otherwise be imported at their first use, perhaps by a thread and during a fork.
 import numpy.ma
@@ -41,6 +41,9 @@ from hypersum.analysis.view import Each, View
 from hypersum.errors import HypersumError
 from hypersum.forks import Public
 from hypersum.plan.manifest import DayInfo, Manifest
+
+if TYPE_CHECKING:
+    from hypersum.archive.copying import Outcome
 
 File = str | PathLike[str]
 Days = str | date | DayInfo
@@ -195,6 +198,10 @@ class ByGroup(Public):
         return extra("pandas").DataFrame(rows, columns=["src", "dst", "packets"])
 
 
+def _name(days: Days) -> str:
+    return days.day if isinstance(days, DayInfo) else str(days)
+
+
 class Store(Public):
     def __init__(self, path: str | PathLike[str], max_cells: int) -> None:
         self._path = Path(path).expanduser()
@@ -208,6 +215,26 @@ class Store(Public):
         """Return the published days, in order."""
         return self._source.days()
 
+    def archive(self, days: Days, *, to: str | PathLike[str], check: bool = False) -> "list[Outcome]":
+        """Copy a cluster's days, as `hypersum archive DAYS --to` does. Raises at the end if one failed."""
+        from hypersum.archive import copying, reading
+        from hypersum.client.cluster import Cluster
+
+        with Cluster(self._path) as cluster:
+            return copying.all_sound(
+                copying.copy_days(cluster, _name(days), reading.Archive(str(to)), check=check)
+            )
+
+    def take_back(self, days: Days, *, source: str | PathLike[str]) -> "list[Outcome]":
+        """Give a cluster days from an archive, as `hypersum archive DAYS --from` does."""
+        from hypersum.archive import copying, reading, taking_back
+        from hypersum.client.cluster import Cluster
+
+        with Cluster(self._path) as cluster:
+            return copying.all_sound(
+                taking_back.take_days_back(cluster, _name(days), reading.Archive(str(source)))
+            )
+
     def day(
         self,
         day: Days | Iterable[Days],
@@ -219,7 +246,7 @@ class Store(Public):
     ) -> Day:
         """Open `YYYY-MM-DD`, `today` or `yesterday`, or the sum of `DAY..DAY`, of `36h` or of a list."""
         many = [day] if isinstance(day, str) or not isinstance(day, Iterable) else day
-        days = ",".join(each.day if isinstance(each, DayInfo) else str(each) for each in many)
+        days = ",".join(map(_name, many))
         selection = Selection.parse(
             days, version=version and index(version), so_far=bool(so_far), skip_missing=bool(skip_missing)
         )

@@ -34,7 +34,9 @@ class Losses:
         self._state, self._index, self._rounds, self._redundancy = state, index, rounds, redundancy
 
     def _day(self, name: str) -> Day:
-        if not (day := self._index.day(name)).receipts:
+        if (day := self._index.day(name)).off_site:
+            raise NotFound(day.off_site_text)
+        if not day.receipts:
             raise NotFound(f"{name} has no captures and no matrix: see `hypersum days`")
         return day
 
@@ -74,6 +76,9 @@ class Losses:
         return api.Salvaged(day.publication.version if day.publication else 0, included, lost)
 
     async def delete(self, call: api.Delete) -> api.Deletion:
+        if (day := self._index.day(call.day)).off_site and call.give_up:  # Its archive is lost.
+            self._index.put(day if call.dry_run else replace(day, off_site=""))
+            return api.Deletion(0, 0, 0)
         day = self._day(call.day)
         if call.give_up and call.captures_only:
             raise HypersumError("a day is given up whole: leave out --captures")

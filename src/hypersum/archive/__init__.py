@@ -1,0 +1,1 @@
+"""Copies of published days in a folder or an S3 bucket. docs/archive.md has the layout."""

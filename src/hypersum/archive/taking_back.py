@@ -1,0 +1,145 @@
+"""Gives a cluster days from an archive, with their receipts, so that their files count no second time.
+
+A blob's name is never used twice, and its holders are new. So the records that name blobs are written anew,
+from the tiles up. One commit then makes the day appear, and what a failed try has stored is swept away.
+"""
+
+import threading
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor
+from contextlib import contextmanager, suppress
+from itertools import count
+
+from msgspec.structs import replace
+
+from hypersum.archive.copying import Outcome, for_each_day, parse_range
+from hypersum.archive.reading import Archive, Entry, mapped, with_checksum, without_captures
+from hypersum.client.cluster import Cluster
+from hypersum.errors import HypersumError, NotFound
+from hypersum.plan import pages, records
+from hypersum.plan.day import Snapshot
+from hypersum.plan.manifest import Page, Part
+from hypersum.plan.receipt import VOID
+from hypersum.plan.stored import Ref
+from hypersum.protocol import api
+from hypersum.protocol.uploads import RESUMABLE_LEASE_S
+from hypersum.store.blob_names import epoch_of
+
+
+def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Outcome]:
+    (first, last), entries = parse_range(days), archive.entries()
+    if not (asked := [day for day in entries if first <= day <= last]):
+        raise NotFound(
+            f"no day in {archive.address} matches {days}: check the address, and see `hypersum days`"
+        )
+    held = {one.day: one for one in cluster.call(api.ListVersions())}
+
+    def work(outcome: Outcome, pool: Executor) -> None:
+        day = held.get(outcome.day) or api.HeldDay(outcome.day)
+        version = archive.version(entry := _chosen(archive, day, entries[day.day]))
+        if day.version and (day.version.life == entry.life or day.version.taken_from == entry.name):
+            outcome.version = day.last_version
+            return
+        if day.has_captures:
+            raise HypersumError(api.NOT_EMPTY)
+        # No number may name two matrices.
+        number = day.last_version if day.off_site else max(entry.version, day.last_version + 1)
+        with _leased(cluster) as owner:
+            writer = _Writer(cluster, archive, pool, day.day, owner)
+            snapshot = writer.snapshot(replace(version.snapshot, version=number))
+            version = replace(version, snapshot=snapshot, taken_from=entry.name)
+            cluster.call(api.TakeBack(day.day, version), busy_s=120)
+        outcome.version, outcome.copied_bytes = number, sum(writer.sizes)
+
+    return for_each_day(asked, work)
+
+
+def _chosen(archive: Archive, day: api.HeldDay, entries: list[Entry]) -> Entry:
+    if gone := Entry.parse(day.off_site):
+        if not (own := [e for e in entries if (e.life, e.version) == (gone.life, gone.version)]):
+            raise NotFound(f"it has expired into an archive as {day.off_site}, which {archive.address} lacks")
+        return own[-1]
+    if len(newest := archive.newest(day.day)) > 1:
+        choices = " or ".join(f"{archive.address}#{e.life} ({e.packets:,} packets)" for e in newest)
+        raise HypersumError(f"the archive has it from several clusters or lives: take it from {choices}")
+    return newest[0]
+
+
+@contextmanager
+def _leased(cluster: Cluster) -> Iterator[str]:
+    """Yield an id under which blobs are kept, though no day names them yet."""
+
+    def renew() -> None:
+        while not ended.wait(RESUMABLE_LEASE_S / 6):
+            with suppress(HypersumError):  # If the lease runs out, the commit is refused.
+                cluster.call(api.HoldBlobs(owner))
+
+    owner, ended = cluster.call(api.HoldBlobs(), busy_s=120), threading.Event()
+    threading.Thread(target=renew, daemon=True).start()
+    try:
+        yield owner
+    finally:
+        ended.set()
+
+
+class _Writer:
+    """Stores one day's blobs in the cluster, under new names."""
+
+    def __init__(self, cluster: Cluster, archive: Archive, pool: Executor, day: str, owner: str) -> None:
+        self._cluster, self._archive, self._pool, self._day, self._owner = cluster, archive, pool, day, owner
+        self._numbers, self.sizes = count(), list[int]()
+
+    def _put(self, old: Ref, data: bytes) -> Ref:
+        """Blobs that one node wrote go to one node again, so that a tile's additions lie beside it."""
+        blob = f"{self._day}/{self._owner}.{api.TAKEN_BACK}{next(self._numbers)}"
+        self.sizes.append(len(data))
+        return self._cluster.put_blob(blob, data, place=hash((self._day, old.holders[:1])))
+
+    def _put_records(self, contents: dict[Part, bytes]) -> dict[Part, Part]:
+        ref, offset, parts = (
+            self._put(next(iter(contents)).ref, with_checksum(b"".join(contents.values()))),
+            0,
+            {},
+        )
+        for old, data in contents.items():
+            parts[old] = Part(replace(ref, offset=offset, size=len(data)), records.digest(data))
+            offset += len(data)
+        return parts
+
+    def snapshot(self, snapshot: Snapshot) -> Snapshot:
+        return replace(mapped(snapshot, Part, lambda root: self._manifest(root, snapshot)), withdrawn=())
+
+    def _manifest(self, root: Part, snapshot: Snapshot) -> Part:
+        """Store all that a manifest names and then itself, and return where it now is."""
+        archive, each = self._archive, self._pool.map
+        manifest = records.decode_manifest(archive.part(root), root.ref)
+        contents = dict(zip(manifest.parts(), each(archive.part, manifest.parts()), strict=True))
+        move = self._copy_tiles([contents[part] for part in manifest.tile_lists()])
+        whole_pages = {period.page for period in manifest.periods.values()}
+        whole_pages |= {
+            b.tiles for period in manifest.periods.values() for b in period.bands if not b.summary
+        }
+        for part in set(manifest.tile_lists()):
+            page = records.unpack(contents[part], Page if part in whole_pages else pages.TileList)
+            contents[part] = records.pack(mapped(page, Ref, move))
+        epoch = epoch_of(self._owner) + 1  # No earlier deletion of the day ends a receipt with this one.
+        for run in manifest.lists:
+            receipts = (
+                r if r is VOID else replace(r, epoch=epoch) for r in without_captures(contents[run.part])
+            )
+            contents[run.part] = records.encode_receipts(receipts)
+        by_blob = defaultdict[str, dict[Part, bytes]](dict)
+        for part in sorted(contents, key=lambda part: part.ref.offset):
+            by_blob[part.ref.blob][part] = contents[part]
+        parts = {old: new for some in each(self._put_records, by_blob.values()) for old, new in some.items()}
+        if root == snapshot.manifest:
+            manifest = replace(manifest.without_sign_offs(snapshot.withdrawn), version=snapshot.version)
+        return self._put_records({root: records.pack(mapped(manifest, Part, parts.__getitem__))})[root]
+
+    def _copy_tiles(self, lists: list[bytes]) -> Callable[[Ref], Ref]:
+        """Copy the blobs of the tiles in these lists, and return what turns an old `Ref` into the new."""
+        old = {ref.blob: ref for data in lists for tile in pages.tiles_of(data) for ref in tile.refs}
+        copies = self._pool.map(lambda ref: self._put(ref, self._archive.blob(ref.blob)), old.values())
+        new = dict(zip(old, copies, strict=True))
+        return lambda ref: replace(new[ref.blob], offset=ref.offset, size=ref.size)

@@ -1,0 +1,237 @@
+"""Copying days to a folder and to a real S3 server, reading them there, and taking them back."""
+
+import os
+import socket
+import time
+
+import pytest
+
+import hypersum
+from hypersum.analysis.query.verify import verify
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.store import open_source
+from hypersum.analysis.view import View
+from hypersum.archive import objects
+from hypersum.archive.objects import ArchiveFailure
+from hypersum.archive.reading import Archive
+from hypersum.deploy import local
+from hypersum.deploy.local_processes import free_ports
+from hypersum.errors import HypersumError, NotFound, Refused
+from hypersum.plan.pages import tiles_of
+from hypersum.protocol import api
+from tests.client.commands import Traffic, cells_of, json_lines, run
+from tests.ops.days import connect, wait_for_all_copies
+from tests.site.programs import needs, serving
+
+
+@pytest.fixture(scope="module")
+def old(start_module_cluster):
+    return start_module_cluster(3, tile_cells=100, keep_days=1, audit_every_s=0.5)
+
+
+@pytest.fixture(scope="module")
+def new(start_module_cluster):
+    return start_module_cluster(4, tile_cells=100)
+
+
+@pytest.fixture(scope="module")
+def s3_port(tmp_path_factory):
+    (folder := tmp_path_factory.mktemp("s3")).joinpath("data/traffic").mkdir(parents=True)
+    [port] = free_ports(1)
+    settings = {"ROOT_USER": "tester", "ROOT_PASSWORD": "test-secret", "UPDATE": "off", "BROWSER": "off"}
+    env = {"PATH": os.environ["PATH"], "HOME": str(folder)} | {f"MINIO_{k}": v for k, v in settings.items()}
+    with serving(
+        ["minio", "server", "--quiet", "--address", f"127.0.0.1:{port}", folder / "data"], port, env=env
+    ):
+        yield port
+
+
+@pytest.fixture
+def s3_settings(monkeypatch):
+    """The library's metadata address is a socket of the test's, which nothing may call."""
+    with socket.create_server(("127.0.0.1", 0)) as metadata:
+        for name in [
+            name for name in os.environ if name.startswith("AWS_") or name.lower().endswith("_proxy")
+        ]:
+            monkeypatch.delenv(name)
+        monkeypatch.setenv("AWS_METADATA_ENDPOINT", f"http://127.0.0.1:{metadata.getsockname()[1]}")
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{free_ports(1)[0]}")
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "tester")
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
+        yield monkeypatch
+        metadata.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            metadata.accept()
+
+
+def send(cluster, day, *seeds, size=300):
+    """Publish a file for each seed, and return their cells."""
+    files = [Traffic(day, size, seed) for seed in seeds]
+    with connect(cluster) as client:
+        for seed, traffic in zip(seeds, files, strict=True):
+            client.upload(f"tap{seed}", "file", traffic.pcap())
+        client.publish(day)
+    return sum((traffic.cells() for traffic in files[1:]), files[0].cells())
+
+
+def store(cluster):
+    return hypersum.open(cluster.client_file)
+
+
+def view(place, day, **options):
+    return View.open(open_source(place), Selection.parse(day, **options))
+
+
+def is_sound(place, day):
+    return verify(view(place, day), day, deep=True).problems == []
+
+
+def files_in(folder):
+    return {
+        path: (path.stat().st_mtime_ns, path.read_bytes()) for path in folder.rglob("*") if path.is_file()
+    }
+
+
+@needs("minio")
+@pytest.mark.slow
+def test_a_bucket_answers_as_the_cluster_does_and_gives_its_days_back(old, new, s3_port, s3_settings):
+    day, url, at_old = "2026-01-01", "s3://traffic/site 1", ("--store", old.client_file)
+    cells = send(old, day, 1, 2)
+    s3_settings.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{s3_port}")
+    assert "copied" in run("archive", day, "--to", url, *at_old).out
+    assert "copied" not in run("archive", day, "--to", url, *at_old).out
+    for question in ("top", day, "--json"), ("export", day, "--out", "-", "--format", "csv"):
+        ours, theirs = run(*question, "--store", url), run(*question, *at_old)
+        assert (ours.out, ours.err) == (theirs.out, theirs.err)
+    assert is_sound(url, day)
+    [outcome] = json_lines(run("archive", "all", "--from", url, "--json", "--store", new.client_file))
+    assert outcome["copied_bytes"] and cells_of(new.client_file, day) == cells
+
+    bucket = Archive(url).objects
+    for data in b"first", b"second":
+        bucket.create("note", data)
+    assert bucket.read("note") == b"first"
+    with pytest.raises(ArchiveFailure, match="bucket does not exist"):
+        store(old).archive(day, to="s3://misspelt/x")
+    with pytest.raises(NotFound, match="check the address"):
+        hypersum.open("s3://traffic/misspelt")
+    s3_settings.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+    with pytest.raises(ArchiveFailure, match="signature"):
+        store(old).archive(day, to=url)
+
+
+def test_a_wrong_address_or_no_credentials_is_refused_before_any_request(s3_settings, tmp_path):
+    s3_settings.delenv("AWS_SECRET_ACCESS_KEY")
+    for address, words in (
+        ("s3://traffic", "set AWS_ACCESS_KEY_ID"),
+        ("gs://traffic", "a folder, or s3"),
+        (tmp_path / "unmounted/archive", "existing folder"),
+        ("", "existing folder"),
+    ):
+        with pytest.raises(ArchiveFailure, match=words):
+            Archive(address)
+
+
+def test_a_run_that_fails_shows_nothing_and_later_runs_copy_only_what_is_new(old, tmp_path, monkeypatch):
+    day, create, room = "2026-01-02", objects.FolderObjects.create, iter(range(2))
+    cells = send(old, day, 1, 2, size=3000)
+
+    def fill_up(*arguments):
+        if next(room, None) is None:
+            raise ArchiveFailure("full")
+        create(*arguments)
+
+    with monkeypatch.context() as patch, pytest.raises(ArchiveFailure):
+        patch.setattr(objects.FolderObjects, "create", fill_up)
+        store(old).archive(day, to=tmp_path)
+    assert not Archive(tmp_path).entries()
+    [first] = store(old).archive(day, to=tmp_path)
+    assert first.checked_bytes and cells_of(tmp_path, day) == cells
+    before = files_in(tmp_path)
+    assert store(old).archive(day, to=tmp_path)[0].copied_bytes == 0 and files_in(tmp_path) == before
+    cells += send(old, day, 3, size=10)
+    [second] = store(old).archive(day, to=tmp_path)
+    assert 0 < second.copied_bytes < first.copied_bytes + first.checked_bytes and not second.checked_bytes
+    assert files_in(tmp_path).items() > before.items() and cells_of(tmp_path, day) == cells
+    assert view(tmp_path, day, version=1).manifests[day].cutoff == 2
+
+
+def test_damage_in_the_archive_is_found_and_mended_without_overwriting(old, tmp_path):
+    cells = send(old, day := "2026-01-03", 1)
+    store(old).archive(day, to=tmp_path)
+    archive = Archive(tmp_path)
+    tile = tmp_path / "days" / tiles_of(archive.part(archive.manifest(day).tile_lists()[0]))[0].ref.blob
+    tile.write_bytes(spoiled := bytes(tile.stat().st_size))
+    assert not is_sound(tmp_path, day)
+    next(tmp_path.rglob("*.receipts-0")).unlink()
+    assert store(old).archive(day, to=tmp_path, check=True)[0].copied_bytes
+    assert is_sound(tmp_path, day) and cells_of(tmp_path, day) == cells and tile.read_bytes() == spoiled
+
+
+def test_a_day_comes_back_with_its_receipts_and_caveats(old, new, tmp_path):
+    day = "2026-01-04"
+    connect(old).call(api.SignOff("tap1", day))
+    cells = send(old, day, 1) + send(old, day, 2)
+    store(old).archive(day, to=tmp_path)
+    connect(old).call(api.WithdrawSignOff("tap1", day))
+    store(old).archive(day, to=tmp_path)
+    assert store(new).take_back(day, source=tmp_path)[0].version == 2
+    assert store(new).take_back(day, source=tmp_path)[0].copied_bytes == 0
+    told = [view(place, day).shortfalls() for place in (old.client_file, tmp_path, new.client_file)]
+    assert told[0] == told[1] == told[2] and "no sign-off from tap1" in told[0][0]
+    assert store(new).archive(day, to=tmp_path)[0].copied_bytes == 0
+    with connect(new) as client:
+        assert client.upload("tap1", "again", Traffic(day, seed=1).pcap()).duplicate
+    cells += send(new, day, 3)
+    assert cells_of(new.client_file, day) == cells and is_sound(new.client_file, day)
+    store(new).archive(day, to=tmp_path)
+    assert cells_of(tmp_path, day) == cells and not Archive(tmp_path).manifest(day).other_lives
+
+
+def test_a_small_late_day_hides_no_whole_one(old, new, tmp_path):
+    whole = send(old, day := "2026-01-05", 1, 2)
+    small = send(new, day, 3, size=10) + send(new, day, 4, size=10)
+    for cluster in old, new:
+        store(cluster).archive(day, to=tmp_path)
+    [other] = Archive(tmp_path).manifest(day).other_lives
+    assert (cells_of(tmp_path, day), cells_of(other, day)) == (whole, small)
+    assert any(other in line for line in view(tmp_path, day).shortfalls())
+    with pytest.raises(HypersumError, match="several clusters or lives"):
+        store(new).take_back(day, source=tmp_path)
+    chosen = f"{tmp_path}#{Archive(tmp_path).newest(day)[0].life}"
+    with pytest.raises(HypersumError, match="has other captures"):
+        store(new).take_back(day, source=chosen)
+    connect(new).call(api.Delete(day))
+    assert store(new).take_back(day, source=chosen)[0].version == 3
+    assert cells_of(new.client_file, day) == whole
+
+
+@pytest.mark.slow
+def test_an_old_day_expires_only_into_an_archive_and_refuses_uploads_until_it_is_back(old, tmp_path):
+    day, today, client = "2026-01-06", time.strftime("%F", time.gmtime()), connect(old)
+    cells = send(old, day, 1)
+    send(old, today, 1)
+    assert "captures are still kept" in store(old).archive(day, to=tmp_path)[0].stays
+    [stale] = (held.version for held in client.call(api.ListVersions()) if held.day == day)
+    cells += send(old, day, 2)
+    for name in day, today:
+        client.call(api.Delete(name, captures_only=True), busy_s=60)
+    with pytest.raises(HypersumError, match="has changed"):
+        client.call(api.Expire(day, stale, "entry"))
+    assert {one.day: one.expired for one in store(old).archive(today, to=tmp_path)} == {
+        day: True,
+        today: False,
+    }
+    assert cells_of(tmp_path, day) == cells
+
+    local.down(old.directory)
+    local.up(old.directory)
+    with pytest.raises(Refused, match="take it back"):
+        send(old, day, 1)
+    with pytest.raises(NotFound, match="expired into an archive"):
+        client.manifest(day)
+    store(old).take_back(day, source=tmp_path)
+    assert not store(old).archive(day, to=tmp_path)[0].expired
+    send(old, day, 1)
+    wait_for_all_copies(client)
+    assert cells_of(old.client_file, day) == cells and client.manifest(day).version == 2
