@@ -6,11 +6,13 @@ import re
 import shutil
 import sqlite3
 import struct
+import threading
 import time
 from collections import Counter
 from contextlib import closing, suppress
 
 import pytest
+import zstandard
 from msgspec import msgpack
 from msgspec.structs import replace
 
@@ -239,6 +241,54 @@ def test_hours_of_backlog_in_an_open_file_go_in_bounded_appends(tap, monkeypatch
     tap.wait(steps=10)
     assert len(tap.link.sent) > 4 and all(end - first < 300 for _, first, end in tap.link.sent)
     assert tap.cells() == capture.cells()
+
+
+@pytest.mark.parametrize("change", ["none", "grows", "another end"])
+def test_the_next_append_is_cut_while_one_is_sent(tap, monkeypatch, change):
+    monkeypatch.setattr(appends, "READ_BYTES", 1000)
+    monkeypatch.setattr(appends, "APPEND_CONTENT_BYTES", 15_000)
+    old, new = Capture(tap.noon_s, 1200), Capture(tap.noon_s + (change == "another end"), 1200)
+    upload, fill, cuts, has_cut_ahead = tap.link.upload, appends._Cut.fill, set(), threading.Event()
+
+    def noted_fill(cut, chunks):
+        fill(cut, chunks)
+        cuts.add(cut)
+        if cut.start:
+            has_cut_ahead.set()
+
+    def slow_upload(*arguments, **options):
+        assert has_cut_ahead.wait(60)
+        ack = upload(*arguments, **options)
+        if len(tap.link.sent) == 1 and change != "none":
+            new.packets[: ack.packets], new.keys[: ack.packets] = (
+                old.packets[: ack.packets],
+                old.keys[: ack.packets],
+            )
+            tap.file.seek(0)
+            tap.file.write(new.data())
+        return ack
+
+    monkeypatch.setattr(appends._Cut, "fill", noted_fill)
+    monkeypatch.setattr(tap.link, "upload", slow_upload)
+    tap.follow(old, [250 if change == "grows" else 1200])
+    tap.wait(steps=12)
+    assert tap.cells() == new.cells()
+    starts = [cut.start for cut in cuts if cut.fed > cut.start]
+    assert len(starts) - len(set(starts)) == (change == "another end")  # No other bytes were read twice.
+
+
+@pytest.mark.parametrize("ending", [b"", b"\0\1\2", b"\xff" * 99], ids=["sound", "cut", "damaged"])
+def test_a_closed_plain_file_is_sent_compressed(tap, ending):
+    capture = Capture(tap.noon_s, 3000)
+    write(tap.folder / "a.pcap", data := capture.data() + ending)
+    tap.wait()
+    if len(ending) > 16:  # Damage refuses all of it, as it does for a file that is sent as it is.
+        assert not tap.link.receipts(tap.day) and tap.names() == ["a.pcap"]
+        return
+    (receipt,) = tap.link.receipts(tap.day)
+    kept = tap.link.capture(receipt).read()
+    assert len(kept) < len(data) / 2 and zstandard.decompress(kept) == data
+    assert tap.cells() == capture.cells() and tap.link.upload("east", "a.pcap", data).duplicate
 
 
 @pytest.mark.parametrize("restart", [False, True])

@@ -114,6 +114,9 @@ def send(
     ] = False,
     separate: Separate = False,
     jobs: Annotated[int, typer.Option(min=1, max=256, help="The most files to send at once.")] = 8,
+    max_mbit: Annotated[
+        int | None, typer.Option(metavar="N", min=1, max=10**6, help="The most megabits to send in a second.")
+    ] = None,
     timeout_s: Timeout = 600,
     as_json: Json = False,
 ) -> None:
@@ -138,6 +141,8 @@ def send(
         skips_unfit=watch,
         separate=separate,
     )
+    if max_mbit:
+        sender.cluster.limit_uploads(max_mbit)
     if watch and paths:
         from hypersum.cli.unblocked import unblocked_output
         from hypersum.client.send.watch import Watcher

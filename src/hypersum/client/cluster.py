@@ -23,7 +23,7 @@ from hypersum.client.net.download import Download
 from hypersum.client.net.hedged_call import HANDSHAKE_SILENCE_S, Ask, Race, Sign, Suspects
 from hypersum.client.net.link import MAX_STRETCH
 from hypersum.client.net.transport import Failure, Transport
-from hypersum.client.upload.bodies import Body, FileSource
+from hypersum.client.upload.bodies import Body, FileSource, InMemory
 from hypersum.client.upload.bundles import send_bundle
 from hypersum.client.upload.driver import Upload
 from hypersum.errors import (
@@ -348,8 +348,12 @@ class Cluster:
             with body.open("rb") as file:
                 return upload.run(tap, name, FileSource(file), parent)
         if isinstance(body, bytes):
-            body = Body([body].copy, len(body), memory_bytes=len(body))
+            return upload.run(tap, name, InMemory(body), parent)
         return upload.run(tap, name, Body(body) if callable(body) else body, parent)
+
+    def limit_uploads(self, mbit_per_s: float) -> None:
+        """Keep all of this process's uploads together below a rate."""
+        self._transport.link.max_bytes_per_s = mbit_per_s * 1e6 / 8
 
     def upload_tiny(
         self, tap: str, files: Sequence[tuple[str, bytes]], timeout_s: float = UPLOAD_PATIENCE_S

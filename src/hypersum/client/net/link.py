@@ -1,5 +1,6 @@
 """What all the uploads of one sender share: its link, and what they have learnt of the cluster's pace."""
 
+import threading
 from collections.abc import Collection
 from dataclasses import dataclass, field
 from math import exp, inf
@@ -14,6 +15,7 @@ SILENCE_S, MAX_SILENCE_S = 1.25, 15.0  # A node that is at work says so twice a 
 PROMPT_LEASE_S, MAX_STRETCH, FORGET_STRETCH = 0.25, 4.0, 0.9
 LOSS_ROUND_TRIPS = 16  # A full link loses packets, and TCP doubles its wait each time.
 LOCAL_S = 0.001
+BURST_S = 0.05  # A limited sender makes up for so much lost time.
 IDLE_WEIGHT = 0.2
 MAX_CHUNKS_IN_ONE, CHUNK_S = 8, 0.5
 GAP_FACTOR, FORGET_GAP_S = 2.0, 20.0
@@ -32,6 +34,9 @@ class Link:
     ended_at: str = ""  # The address of the node that last gave an acknowledgement.
     heard_s: float = 0  # When any node last sent anything.
     lease_stretch: float = 1  # Of the waits for those. If they are busy, asking others too makes all busier.
+    max_bytes_per_s: float = inf  # An operator's limit on all that its uploads send.
+    _paid_until_s: float = 0  # When that limit allows the next byte.
+    _pacing: threading.Lock = field(default_factory=threading.Lock)
     _gap: tuple[float, float] = 0, 0  # The longest recent silence, and when it was.
 
     def streams(self) -> int:
@@ -42,7 +47,13 @@ class Link:
     @property
     def is_fast(self) -> bool:
         """Whether it has several cores, and is on the nodes' own network."""
-        return self.cores > 1 and self.round_trip_s < LOCAL_S
+        return self.cores > 1 and self.round_trip_s < LOCAL_S and self.max_bytes_per_s == inf
+
+    def pause_s(self, sent_bytes: int, now_s: float) -> float:
+        """Return how long a request that has just sent so much must wait, to keep to the limit."""
+        with self._pacing:
+            self._paid_until_s = max(self._paid_until_s, now_s - BURST_S) + sent_bytes / self.max_bytes_per_s
+            return max(0, self._paid_until_s - now_s)
 
     def chunk_bytes(self, usual: int) -> int:
         """Threads on several cores queue for the interpreter at each chunk, so a fast link gets larger."""

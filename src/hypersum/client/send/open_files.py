@@ -224,12 +224,13 @@ class Following:
             raise outage
 
     def _append(self, track: _Track) -> HypersumError | OSError | None:
-        chain = track.chain
+        chain, cores = track.chain, len(os.sched_getaffinity(0)) / len(self._tracks)
         try:
             again = bool(track.unanswered)
-            append = track.unanswered or chain.cut(closed=track.closed)
+            append = track.unanswered or chain.cut(closed=track.closed, cores=cores)
             if append and (again or self._is_worth_sending(track, append)):
                 track.unanswered, version = append, append.records.position.identity
+                chain.cut_ahead(append, closed=track.closed, cores=cores)
                 ack = self._sender.upload_body(
                     track.path, track.tap, append.body, version, parent=append.parent
                 )

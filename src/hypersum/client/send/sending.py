@@ -11,12 +11,12 @@ import stat
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, suppress
+from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from dataclasses import dataclass, field
 from functools import cache, partial
 from io import FileIO
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 import msgspec
 
@@ -85,6 +85,8 @@ class Sender:
     skips_unfit: bool = False  # A file for which no room is made fails at once, and holds up no other.
     separate: bool = False  # Files that share packets with others are counted all the same.
     pipes: Pipes = field(default_factory=Pipes)
+    # Gives what is to be sent of a regular file.
+    source_of: Callable[[BinaryIO], AbstractContextManager[FileSource]] = lambda f: nullcontext(FileSource(f))
 
     def __post_init__(self) -> None:
         require_tap_name(self.tap)
@@ -227,7 +229,7 @@ class Sender:
                 # Unbuffered, since Python can't exit while a thread waits in a buffered read.
                 file = stack.enter_context(FileIO(0, closefd=False) if path == STDIN else FileIO(path))
                 if stat.S_ISREG(os.fstat(file.fileno()).st_mode) and file.tell() == 0:
-                    body: FileSource | Body = (source := FileSource(file))
+                    body: FileSource | Body = (source := stack.enter_context(self.source_of(file)))
                     if not _names_a_descriptor(path):
                         stamp, was_open = Stamp.of(source.status), source.state.is_open
                 else:

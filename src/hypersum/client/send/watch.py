@@ -20,6 +20,7 @@ from typing import TypeVar
 from hypersum.capture.files import find_captures, uncompressed_name
 from hypersum.capture.writers import Past, is_written_from
 from hypersum.client.net.transport import Untrusted
+from hypersum.client.send.compressed import Compressing
 from hypersum.client.send.open_files import Following, Unsent
 from hypersum.client.send.removal import Removal
 from hypersum.client.send.sending import Outcome, Sender, Vanished
@@ -71,7 +72,7 @@ class Watcher:
                 raise HypersumError(f"{folder}: --watch needs a folder")
         on_note = _heedless(sender.on_note, lambda _: None)
         on_file = _heedless(sender.on_file, lambda error: on_note(f"its output is being lost: {error}"))
-        sender = replace(sender, on_file=on_file, on_note=on_note)
+        sender = replace(sender, on_file=on_file, on_note=on_note, source_of=Compressing())
         self._sender, self._folders, self._remove_sent, self._clock = sender, folders, remove_sent, clock
         self._log = SentLog(NotesFile(sender.cluster.config, sender.tap, folders), day_at(clock()), on_note)
         self._moving, self._owed = MovingOn(clock()), Owed(self._log)
@@ -102,7 +103,8 @@ class Watcher:
                     self._sender.on_note(f"{failure}; will keep trying")
                     time.sleep(PAUSE_S)
                 # A folder of many thousand files is scanned less often, rather than all the time.
-                time.sleep(rest_s := min(max(BUSY_SCAN_S, 10 * self._scan_cost_s), 10 * SCAN_S))
+                least_s = 0 if self._following.is_busy and not self._finished else BUSY_SCAN_S
+                time.sleep(rest_s := min(max(least_s, 10 * self._scan_cost_s), 10 * SCAN_S))
                 if not (self._following.is_busy or self._finished):
                     self._wait_for_rotation(min(self._following.due_s - self._clock(), SCAN_S - rest_s))
 
@@ -120,9 +122,9 @@ class Watcher:
         self._mind_clock()
         denied_s, self._denied_s = self._denied_s, None
         try:
-            started_s = time.process_time()
+            started_s = time.thread_time()
             self._scan()
-            self._scan_cost_s = time.process_time() - started_s
+            self._scan_cost_s = time.thread_time() - started_s
             self._follow()
             self._remove()
             self._sign_off()

@@ -4,11 +4,12 @@ An append is a run of the file's own bytes, compressed by itself. So joined agai
 """
 
 import os
+import threading
 from collections import Counter, deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
-from io import FileIO
+from io import BytesIO, FileIO
 from itertools import chain
 from pathlib import Path
 
@@ -26,8 +27,12 @@ from hypersum.errors import Corrupt, InvariantError, Refused
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.work.pieces import first_carry
 
-READ_BYTES = 2**17
-APPEND_BYTES = 12 * 2**20  # Compressed. It is held in memory, and one node counts it.
+READ_BYTES = 2**19
+# Compressed, for a file that has a core to itself. Two are held in memory. Each waits for the acknowledgement
+# of the one before, so a fast tap needs them large: this is one stripe, which four nodes count.
+APPEND_BYTES = 48 * 2**20
+LEAST_SHARE = 1 / 10  # Of that, however many files share a core. A smaller one would go as three copies.
+THREAD_BYTES = 2**22  # Of content, for each thread that helps to compress it.
 APPEND_CONTENT_BYTES = 2**27  # However well it compresses.
 NO_RECORDS = zstandard.compress(b"")  # As an append, it asks whether the cluster holds its parent.
 
@@ -41,6 +46,45 @@ class Append:
     edges: tuple[bytes, bytes]
 
 
+class _Cut:
+    """An append in the making."""
+
+    def __init__(
+        self, parent: Parent | None, digest: xxh3_128, size: int, cores: float, closed: bool
+    ) -> None:
+        self.parent, self.closed, self.digest = parent, closed, digest.copy()
+        self.records = WholeRecords(first_carry(parent), closed=closed)
+        self.start = self.fed = self.records.offset
+        self._most_bytes = APPEND_BYTES * min(1, max(LEAST_SHARE, cores))
+        threads = min(int(cores), (size - self.start) // THREAD_BYTES)
+        compressor = zstandard.ZstdCompressor(1, write_checksum=True, threads=threads if threads > 1 else 0)
+        self._packer, self._body = compressor.compressobj(), BytesIO()
+
+    @property
+    def is_full(self) -> bool:
+        records, before = self.records, self.parent.packets if self.parent else 0
+        is_large = (
+            self._body.tell() >= self._most_bytes or records.offset - self.start >= APPEND_CONTENT_BYTES
+        )
+        return is_large and records.position.packets >= before + SHARED_START
+
+    def fill(self, chunks: Iterator[bytes]) -> None:
+        while not self.is_full and (chunk := next(chunks, b"")):
+            self.records.feed(chunk)
+            self.fed += len(chunk)
+            self._pack()
+
+    def _pack(self) -> None:
+        for data in self.records.take():
+            self.digest.update(data)
+            self._body.write(self._packer.compress(data))
+
+    def finish(self) -> bytes:
+        self._pack()
+        self._body.write(self._packer.flush())
+        return self._body.getvalue()
+
+
 class Chain:
     """It reads the file that it opened, even once a compressor has removed that."""
 
@@ -48,9 +92,11 @@ class Chain:
         self._file = FileIO(path)
         self._progress = Progress(self._file.fileno(), past)
         self.inode = os.fstat(self._file.fileno()).st_ino
+        self._ahead: Callable[[], _Cut | None] | None = None  # Waits for what `cut_ahead` has begun.
         self.restart()
 
     def close(self) -> None:
+        self._take_ahead()
         self._file.close()
 
     @property
@@ -66,13 +112,14 @@ class Chain:
         return has_any_writer(self._file.fileno())
 
     def restart(self) -> None:
+        self._take_ahead()
         self.mark: Mark | None = None  # A file of under SHARED_START packets has none, and is sent whole.
         self.ack: Ack | None = None  # From this process, and not from its notes.
         self.is_behind = False  # The last `cut` left some of the file for the next.
         self.days: tuple[str, ...] = ()  # Of the acknowledged packets.
         self.latest_s = 0  # The last one's time.
         self._digest, self._edges, self._left_over = xxh3_128(), (b"", b""), 0
-        self.size, self.cut_short = 0, False  # As the last `cut` found the file.
+        self.size, self._seen, self.cut_short = 0, self._edges, False  # As the last `cut` found the file.
         self.is_blocked = False  # The last `cut` couldn't tell how far the writer had got.
 
     def resume(self, mark: Mark) -> None:
@@ -111,8 +158,11 @@ class Chain:
         size = min(offset, HEAD_BYTES)
         return os.pread(self._file.fileno(), size, 0), os.pread(self._file.fileno(), size, offset - size)
 
-    def cut(self, *, closed: bool) -> Append | None:
-        """Return the next whole records, if there are new packets. Raises Refused or Overwritten."""
+    def cut(self, *, closed: bool, cores: float = 1) -> Append | None:
+        """Return the next whole records, if there are new packets. Raises Refused or Overwritten.
+
+        `cores` is this file's share of the tap's.
+        """
         parent, start = (self.mark.parent, self.mark.offset) if self.mark else (None, 0)
         head, size = self._edges_at(HEAD_BYTES)[0], os.fstat(self._file.fileno()).st_size
         if codec_of(head):
@@ -126,37 +176,54 @@ class Chain:
             size = max(start, min(size, final))
         if not head.startswith((seen := self._edges_at(size))[0][: len(head)]):
             raise Overwritten
-        records, digest = WholeRecords(first_carry(parent), closed=closed), self._digest.copy()
-        packer, body = zstandard.ZstdCompressor(1, write_checksum=True).compressobj(), bytearray()
-
-        def pack() -> None:
-            for data in records.take():
-                digest.update(data)
-                body.extend(packer.compress(data))
-
+        cut = self._take_ahead()
+        if not cut or (cut.start, cut.closed) != (start, closed) or cut.fed > size:
+            cut = _Cut(parent, self._digest, size, cores, closed)
+        records = cut.records
         try:
-            for chunk in self._chunks(start, size):
-                records.feed(chunk)
-                pack()
-                is_full = len(body) >= APPEND_BYTES or records.offset - start >= APPEND_CONTENT_BYTES
-                if is_full and records.position.packets >= SHARED_START + (parent.packets if parent else 0):
-                    self.is_behind = True
-                    break
-            else:
+            cut.fill(self._chunks(cut.fed, size))
+            self.is_behind = cut.is_full
+            if not self.is_behind:
                 with suppress(*() if closed else (Refused,)):  # A half-written record may look damaged.
                     records.feed(b"")
-                pack()
+            body = cut.finish()
             edges = self._edges_at(records.offset)
         finally:
             # tcpdump reuses a name by truncating, and one capture's end mustn't follow another's beginning.
             if (self._edges_at(start), self._edges_at(size)) != (self._edges, seen):
                 raise Overwritten
         self.size, self.cut_short, self._left_over = size, records.cut_short, records.left_over
+        self._seen = seen
         if records.position.packets == (parent.packets if parent else 0):
             return None
         if self.ack and self.ack.receipt == records.position.identity.hex():
             return None
-        return Append(bytes(body + packer.flush()), parent, records, digest, edges)
+        return Append(body, parent, records, cut.digest, edges)
+
+    def cut_ahead(self, append: Append, *, closed: bool, cores: float) -> None:
+        """While an append is sent, begin the next on another thread, from the bytes that its `cut` left."""
+        if self._ahead or not self.is_behind:
+            return
+        parent, size, seen = _parent_after(append.records, append.parent, ()), self.size, self._seen
+        cut, is_sound = _Cut(parent, append.digest, size, cores, closed), threading.Event()
+
+        def fill() -> None:
+            with suppress(Refused, OSError):  # The next `cut` starts again, and meets that itself.
+                cut.fill(self._chunks(cut.fed, size))
+                is_sound.set()
+
+        def result() -> _Cut | None:
+            thread.join()
+            with suppress(OSError):
+                return cut if is_sound.is_set() and self._edges_at(size) == seen else None
+            return None
+
+        (thread := threading.Thread(target=fill, daemon=True)).start()
+        self._ahead = result
+
+    def _take_ahead(self) -> _Cut | None:
+        ahead, self._ahead = self._ahead, None
+        return ahead() if ahead else None
 
     def advance(self, append: Append, ack: Ack) -> None:
         records, before = append.records, append.parent

@@ -26,9 +26,20 @@ class Source(Protocol):
 class FileSource:
     """The bytes that a regular file's writer has got past, however it grows."""
 
+    form = ""  # How they are sent, if not as they are.
+
     def __init__(self, file: BinaryIO) -> None:
         self._file, self.state = file, State.of(file.fileno())
         self.status, self.size, self.head = self.state.status, self.state.size, self.state.head
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether `size` is final."""
+        return True
+
+    def reach(self, end: int) -> int:
+        """Make so many bytes readable, if there are that many, and return `size`."""
+        return self.size
 
     def read_into(self, offset: int, buffer: memoryview) -> None:
         if os.preadv(self._file.fileno(), [buffer], offset) < len(buffer):
@@ -36,11 +47,19 @@ class FileSource:
         self.state.require(self._file.fileno())  # tcpdump reuses a name by truncating.
 
 
+class InMemory:
+    def __init__(self, data: bytes) -> None:
+        self._data, self.size = memoryview(data), len(data)
+
+    def read_into(self, offset: int, buffer: memoryview) -> None:
+        buffer[:] = self._data[offset : offset + len(buffer)]
+
+
 class Spool:
     """Keeps bytes that can't be asked for twice, in a file without a name once they are many."""
 
-    def __init__(self, folder: str | None = None, memory_bytes: int = SPOOL_MEMORY_BYTES) -> None:
-        self._file = tempfile.SpooledTemporaryFile(memory_bytes, dir=folder)  # noqa: SIM115
+    def __init__(self, folder: str | None = None) -> None:
+        self._file = tempfile.SpooledTemporaryFile(SPOOL_MEMORY_BYTES, dir=folder)  # noqa: SIM115
         self._lock, self.size = threading.Lock(), 0
 
     def __enter__(self) -> Self:
@@ -71,7 +90,6 @@ class Body:
 
     chunks: Callable[[], Iterable[bytes]]
     size: int | None = None
-    memory_bytes: int = SPOOL_MEMORY_BYTES  # More go to a temporary file.
     on_failure: Callable[[Source], None] = lambda _: None  # It is given those that came, before they go.
 
 

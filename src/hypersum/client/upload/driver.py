@@ -85,11 +85,11 @@ class Upload:
         self._advanced_s, self._settled, self._told = monotonic(), 0, 0
         self._reaching = threading.Lock()
 
-    def run(self, tap: str, name: str, body: Body | FileSource, parent: Parent | None) -> Ack:
+    def run(self, tap: str, name: str, body: Body | Source, parent: Parent | None) -> Ack:
         if not isinstance(body, Body):
             self._source: Source = body
             return self._send(tap, name, body, parent)
-        with Spool(memory_bytes=body.memory_bytes) as spool:
+        with Spool() as spool:
             self._source, self._chunks = spool, iter(body.chunks())
             try:
                 return self._send(tap, name, body, parent)
@@ -97,7 +97,7 @@ class Upload:
                 body.on_failure(spool)
                 raise
 
-    def _send(self, tap: str, name: str, body: Body | FileSource, parent: Parent | None) -> Ack:
+    def _send(self, tap: str, name: str, body: Body | Source, parent: Parent | None) -> Ack:
         small = body.size is not None and body.size < WHOLE_BYTES
         if small and (ack := self._send_whole(PutFile(tap, name, body.size or 0, parent, self.separate))):
             self.on_sent(self._source.size)
@@ -112,27 +112,20 @@ class Upload:
         self.on_sent(self._source.size)
         return ack
 
-    def _spread(self, tap: str, name: str, body: Body | FileSource, parent: Parent | None) -> Ack | None:
+    def _spread(self, tap: str, name: str, body: Body | Source, parent: Parent | None) -> Ack | None:
         """Return None if it began and ran out of room. What it has stored is then given up."""
-        if isinstance(body, Body):
-            # What is in memory anyway gets its places with its lease, in one call.
-            arrived = self._reach(body.size + 1) if body.size and body.size <= body.memory_bytes else 0
-            whole = arrived if arrived == body.size else 0
-            bookmark, spreading = (
-                None,
-                Spreading(tap, name, body.size, arrived=whole, parent=parent, separate=self.separate),
-            )
-        else:
-            bookmark = Bookmark(self.transport.cluster, tap, body)
-            spreading = Spreading(
-                tap,
-                name,
-                body.size,
-                arrived=body.size,
-                parent=parent,
-                progress=bookmark.load(),
-                separate=self.separate,
-            )
+        bookmark = Bookmark(self.transport.cluster, tap, body) if isinstance(body, FileSource) else None
+        is_being_made = isinstance(body, FileSource) and not body.is_whole
+        spreading = Spreading(
+            tap,
+            name,
+            None if is_being_made else body.size,
+            arrived=0 if isinstance(body, Body) else body.size,
+            parent=parent,
+            progress=bookmark.load() if bookmark else None,
+            separate=self.separate,
+        )
+        spreading.reads_ahead = not is_being_made
         self._spreading, spreading.link = spreading, self.transport.link
         try:
             ack = self._drive(bookmark)
@@ -185,6 +178,8 @@ class Upload:
             return None
 
     def _reach(self, end: int) -> int:
+        if isinstance(self._source, FileSource):
+            return self._source.reach(end)
         with self._reaching:  # The job of an earlier try may still be waiting for a chunk.
             while isinstance(self._source, Spool) and self._source.size < end:
                 if (chunk := next(self._chunks, None)) is None:

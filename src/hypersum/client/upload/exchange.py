@@ -12,7 +12,7 @@ import termios
 from collections.abc import Iterable
 from contextlib import suppress
 from http.client import HTTPSConnection
-from time import monotonic
+from time import monotonic, sleep
 
 import msgspec
 
@@ -87,7 +87,9 @@ class Exchange:
         self._turn.wait()
         while view:
             try:
-                view = view[link.send(view) :]
+                view = view[(sent := link.send(view)) :]
+                if pause_s := self._transport.link.pause_s(sent, monotonic()):
+                    sleep(pause_s)
             except (ssl.SSLWantWriteError, ssl.SSLWantReadError):
                 self._turn.stand_aside()
                 self._await_room(link)

@@ -21,7 +21,7 @@ from hypersum.client.upload.stragglers import Kind, Stragglers
 from hypersum.client.upload.zones import Zones
 from hypersum.errors import Busy, Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.receipt import Ack, Parent
-from hypersum.protocol import uploads
+from hypersum.protocol import cutting, uploads
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS, shard_size
 from hypersum.protocol.uploads import AwaitReady, CountPiece, EndUpload, OpenUpload, Protect, PutShard, Target
 
@@ -88,6 +88,7 @@ class Spreading:
         self.link = Link()  # A driver of several uploads gives them the same.
         self.own_node = ""  # The sender, if it is a node.
         self.resumable = progress is not None  # Its driver has saved the progress.
+        self.reads_ahead = True  # Otherwise it asks for bytes only when it will soon send them.
         self.setbacks = 0  # Failures since a shard was last stored.
         self.moved: dict[Put, int] = {}  # The driver notes here how many of a shard's bytes have left.
         self._tap, self._name, self._size, self._arrived, self._parent = tap, name, size, arrived, parent
@@ -119,7 +120,8 @@ class Spreading:
             self._overtake(job, now_s)
         if zone := self._zones.gone(self.link.heard_s, self.silence_s("") / 2, now_s):
             progress.leave(zone, sure=False)
-        if needed := progress.cut_more(self._size, self._arrived, awaited=self._awaited):
+        needed = progress.cut_more(self._size, self._arrived, awaited=self._awaited)
+        if needed and (self.reads_ahead or progress.bytes_to_send() <= SHARDS * cutting.PIECE_BYTES):
             # To cancel one would lose bytes. The last reads past the end, where a stream may yet fail.
             self._reaching = self._reaching or Reach(needed + (needed == self._size))
         progress.settle()

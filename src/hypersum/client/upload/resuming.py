@@ -20,8 +20,8 @@ KEEP_S = 86400
 
 class Bookmark:
     def __init__(self, cluster: str, tap: str, file: FileSource) -> None:
-        status = file.status
-        key = cluster, tap, status.st_dev, status.st_ino, file.size, status.st_ctime_ns, file.head
+        status, size = file.status, file.state.size
+        key = cluster, tap, status.st_dev, status.st_ino, size, status.st_ctime_ns, file.head, file.form
         cache = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")  # noqa: PTH111
         self._path = Path(cache, "hypersum", "uploads", sha256(repr(key).encode()).hexdigest())
         self._due_s, self.exists = time.monotonic() + SAVE_S, False
