@@ -32,6 +32,7 @@ READ_BYTES = 2**19
 # of the one before, so a fast tap needs them large: this is one stripe, which four nodes count.
 APPEND_BYTES = 48 * 2**20
 LEAST_SHARE = 1 / 10  # Of that, however many files share a core. A smaller one would go as three copies.
+AHEAD_CORES = 1 / 4  # With less, other files' appends keep the cores busy while this one's is sent.
 THREAD_BYTES = 2**22  # Of content, for each thread that helps to compress it.
 APPEND_CONTENT_BYTES = 2**27  # However well it compresses.
 NO_RECORDS = zstandard.compress(b"")  # As an append, it asks whether the cluster holds its parent.
@@ -202,7 +203,7 @@ class Chain:
 
     def cut_ahead(self, append: Append, *, closed: bool, cores: float) -> None:
         """While an append is sent, begin the next on another thread, from the bytes that its `cut` left."""
-        if self._ahead or not self.is_behind:
+        if self._ahead or not self.is_behind or cores < AHEAD_CORES:
             return
         parent, size, seen = _parent_after(append.records, append.parent, ()), self.size, self._seen
         cut, is_sound = _Cut(parent, append.digest, size, cores, closed), threading.Event()
