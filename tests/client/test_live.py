@@ -277,12 +277,12 @@ def test_the_next_append_is_cut_while_one_is_sent(tap, monkeypatch, change):
     assert len(starts) - len(set(starts)) == (change == "another end")  # No other bytes were read twice.
 
 
-@pytest.mark.parametrize("ending", [b"", b"\0\1\2", b"\xff" * 99], ids=["sound", "cut", "damaged"])
+@pytest.mark.parametrize("ending", [b"", b"\0\1\2", b"\xff" * 16], ids=["sound", "cut", "damaged"])
 def test_a_closed_plain_file_is_sent_compressed(tap, ending):
     capture = Capture(tap.noon_s, 3000)
-    write(tap.folder / "a.pcap", data := capture.data() + ending)
+    write(tap.folder / "a.pcap", data := capture.data() + ending + capture.data()[24:] * (len(ending) > 3))
     tap.wait()
-    if len(ending) > 16:  # Damage refuses all of it, as it does for a file that is sent as it is.
+    if len(ending) > 3:  # Damage refuses all of it, as it does for a file that is sent as it is.
         assert not tap.link.receipts(tap.day) and tap.names() == ["a.pcap"]
         return
     (receipt,) = tap.link.receipts(tap.day)

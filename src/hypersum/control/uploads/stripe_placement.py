@@ -5,6 +5,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterator
 from itertools import count
 from math import inf
+from statistics import median
 from time import monotonic
 from typing import NamedTuple
 
@@ -15,13 +16,14 @@ from hypersum.control.state.term import Term
 from hypersum.control.uploads.append_placement import Lasting
 from hypersum.control.uploads.room_gate import Starts
 from hypersum.errors import Busy, DiskFull
+from hypersum.protocol import cutting
 from hypersum.protocol.api import Member
 from hypersum.protocol.cutting import is_small
 from hypersum.protocol.messages import Place
 from hypersum.protocol.placement import COPIES, Layout
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
 from hypersum.protocol.uploads import COMPACTION, Lease, OpenUpload, Placement, Target
-from hypersum.protocol.volumes import spare_shares
+from hypersum.protocol.volumes import Reports, spare_shares
 
 STEP_S = 0.6  # About how long a tap takes to send four pieces.
 CHOICES = 8  # Groups to compare, unless all are busy. Looking at all would cost nodes times stripes.
@@ -29,6 +31,11 @@ CHOICES = 8  # Groups to compare, unless all are busy. Looking at all would cost
 Load = Callable[[Member], float]
 PIECE_WORK, CONTROL_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 0.5, 10.0, 100.0
 SLOW = 2.5  # Times the median. A sender that finds such a node idle still passes it over.
+# In a backlog, a node's work counts double for each so much that its disk is fuller than the median one.
+# Otherwise the fastest machines fill first, and moving their data afterwards slows every round.
+FULLER, LEAST_WEIGHT, MOST_WEIGHT = 0.04, 0.5, 4.0
+CHANCE_PIECES = 16  # Disks count as holding so many more, since nearly empty ones differ by chance.
+BACKLOG_S = 10.0  # No close keeps most nodes busy for so long.
 
 
 _Rank = tuple[bool, float, float]  # Whether it is avoided, its load, and a draw.
@@ -52,6 +59,7 @@ class Slots:
         self._term, self._state = term, term.state
         self._loads, self._step = Loads(), 0
         self._slowness, self._timed_s = dict[str, float](), -inf
+        self._weights: dict[str, float] = {}  # By node: see FULLER.
         self._starts, self._room = Starts(), 0
         self.lasting = Lasting(term.state)
         self._missed, self._absent_zones = (0, 0, 0, 0, 0), frozenset[str]()
@@ -120,7 +128,9 @@ class Slots:
         if monotonic() - self._timed_s > STEP_S:
             self._slowness, self._timed_s = slowness(state.reports), monotonic()
             self._loads.forget_before(step)
-            self._room = int(sum(spare_shares(ring_reports(state)).values()))
+            self._room = int(sum(spare_shares(reports := ring_reports(state)).values()))
+            is_backlog = self._term.leases.backlog or self._term.saturation.has_lasted(BACKLOG_S, monotonic())
+            self._weights = _weights_by_fullness(reports) if is_backlog else {}
         self._step = step
         return step
 
@@ -131,7 +141,7 @@ class Slots:
         return len(self._state.reports[member.id].uploads) / member.cores
 
     def _standing(self, member: Member) -> tuple[float, float] | None:
-        """Return the work that a usable node has besides what is planned, and how slow it is."""
+        """Return the work that a usable node has besides what is planned, and a factor for all its work."""
         if not self._is_usable(member):
             return None
         slowness = self._slowness.get(member.id, 1)
@@ -139,7 +149,7 @@ class Slots:
         overdue = self._loads.overdue(member.id, self._state.reports[member.id], self._step)
         busy = max(overdue, self._uploads(member)) + member.control * CONTROL_WORK + suspect * SUSPECT_WORK
         # A whole file waits for each piece's walk, so slow machines are better given the parity.
-        return busy + PIECE_WORK, slowness
+        return busy + PIECE_WORK, slowness * self._weights.get(member.id, 1)
 
     def _ranks(self, slots: dict[str, Member], step: int, avoid: Collection[str]) -> dict[str, _Rank]:
         ranks, standings, planned = {}, self._standings, self._loads.planned(step)
@@ -184,6 +194,11 @@ class Slots:
                     avoided, work, _ = map(sum, zip(*map(ranks.__getitem__, chosen), strict=True))
                     doubled = max(0, apart - len({self._turns[-1][slot].machine for slot in chosen}))
                     rank = avoided, doubled, not striped, work / shards, random.random()
+                    if self._weights and not load:  # A piece takes no more room than parity, but more time.
+                        nodes = self._turns[-1]
+                        chosen.sort(
+                            key=lambda s: (ranks[s][0], ranks[s][1] / self._weights.get(nodes[s].id, 1))
+                        )
                     choices.append(_Choice(*rank, chosen, usable, self._turns[-1]))
                     if not avoided:
                         break
@@ -213,13 +228,24 @@ class Slots:
                 machines.add(machine)
         limit = layout.zone_limit(len(chosen), striped=not choice.copied)
         for slot, member in members.items():
-            slow = self._slowness.get(member.id, 1) > SLOW
+            slow = max(self._slowness.get(member.id, 1), self._weights.get(member.id, 1)) > SLOW
             if slot not in self._targets or self._targets[slot].slow != slow:
                 self._targets[slot] = Target(slot, member.id, member.endpoint, member.zone, slow)
         targets, others = (tuple(map(self._targets.__getitem__, some)) for some in (chosen, spares))
         yield Placement(held, targets, others, limit)
         for _ in range(pieces - held):
             yield from self._place(1, step, avoid)
+
+
+def _weights_by_fullness(reports: Reports) -> dict[str, float]:
+    sizes = {node: max(1, report.used_bytes + report.free_bytes) for node, report in reports.items()}
+    usual, weights = median([reports[node].used_bytes / size for node, size in sizes.items()] or [0]), {}
+    for node, size in sizes.items():
+        excess = (reports[node].used_bytes - usual * size) / (
+            usual * size + CHANCE_PIECES * cutting.PIECE_BYTES
+        )
+        weights[node] = max(LEAST_WEIGHT, min(MOST_WEIGHT, 2 ** (min(1, excess) / FULLER)))
+    return weights
 
 
 def _absent_zones(layout: Layout, missed: Collection[str]) -> frozenset[str]:

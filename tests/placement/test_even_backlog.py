@@ -1,0 +1,49 @@
+"""A backlog fills the disks evenly, though some machines are faster than others."""
+
+import asyncio
+from collections import Counter
+from statistics import mean
+from unittest.mock import patch
+
+from msgspec.structs import replace
+
+from hypersum.control.state.leases import Leases
+from hypersum.control.state.slot_plans import UNEVEN
+from hypersum.control.uploads import stripe_placement
+from hypersum.control.uploads.stripe_placement import Slots
+from hypersum.protocol import cutting
+from hypersum.protocol.uploads import OpenUpload
+from tests.placement.site import run
+
+
+def test_fast_machines_get_more_pieces_but_no_more_bytes(tmp_path):
+    slowness, pieces, shards = {str(n): (0.8, 1, 1.25)[n // 3 % 3] for n in range(18)}, Counter(), Counter()
+
+    def place_and_store(slots):
+        reports = slots._state.reports
+        for (placement,) in slots._place_runs(OpenUpload("tap", (4, 4, 4))):
+            pieces.update(target.node for target in placement.targets[:4])
+            for node in (target.node for target in placement.targets):
+                shards[node] += 1
+                used = shards[node] * cutting.PIECE_BYTES
+                reports[node] = replace(
+                    reports[node], used_bytes=used, free_bytes=2**30 - used, shards=shards[node]
+                )
+
+    async def scenario(site):
+        with patch.object(Slots, "__init__", autospec=True, side_effect=Slots.__init__) as made:
+            await site.found("abc" * 6)
+            await asyncio.sleep(10)
+        clock = [asyncio.get_running_loop().time()]
+        with (
+            patch.multiple(stripe_placement, slowness=lambda _: slowness, monotonic=lambda: clock[0]),
+            patch.object(Leases, "backlog", True),
+        ):
+            for _ in range(400):
+                place_and_store(made.call_args.args[0])
+                clock[0] += 0.5
+
+    run(scenario, tmp_path)
+    assert all(abs(shards[node] / mean(shards.values()) - 1) < UNEVEN for node in slowness)
+    fast, slow = (sum(pieces[n] for n in slowness if slowness[n] == one) for one in (0.8, 1.25))
+    assert fast > 1.2 * slow
