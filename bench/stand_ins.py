@@ -387,9 +387,10 @@ class Fleet:
             )
             for tile, kept in zip(order.old, order.kept, strict=False)
         )
+        tiles = tuple(grown) or (TileEntry(order.lo, order.hi, ref, size),)
         result = Result(
-            tiles=tuple(grown) or (TileEntry(order.lo, order.hi, ref, size),),
-            summary=Summary({Section.SRC4: _SECTION}) if order.final else None,
+            tiles=tiles,
+            summaries=(Summary({Section.SRC4: _SECTION}),) * len(tiles) * order.final,
             marks=tuple((key, order.sample_stride) for key in marks(lo, hi, 0 if order.final else size)),
         )
         return records.encode(result)

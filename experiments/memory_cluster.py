@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass
 from unittest.mock import patch
@@ -17,7 +17,6 @@ from hypersum.plan.task import Order, Result
 from hypersum.work.adding import perform_together
 from hypersum.work.band import drive
 from hypersum.work.batching import Batching
-from hypersum.work.summaries import Summaries
 
 
 @dataclass
@@ -54,7 +53,6 @@ class Machine(Memory):
 class MemoryCluster:
     def __init__(self, site: Memory, machines: int, shape: Shape) -> None:
         self.site, self.machines, self.shape, self.contents = site, machines, shape, Contents()
-        self._known = defaultdict[str, Summaries](Summaries)
 
     def add(self, receipts: Sequence[Counted], *, merge: bool = False) -> list[Call]:
         """Run a round that covers the receipts, with no second attempts."""
@@ -65,9 +63,7 @@ class MemoryCluster:
                 async with turn:  # A task that ran beside others would be charged for them.
                     calls.append(call := Call(worker, band, orders))
                     started_s = time.thread_time()
-                    results = await perform_together(
-                        Machine(self.site.blobs, call), orders, self._known[worker]
-                    )
+                    results = await perform_together(Machine(self.site.blobs, call), orders)
                     call.cpu_s = time.thread_time() - started_s
                     call.inputs = [await input_cells(self.site, order) for order in orders]
                     return results

@@ -18,6 +18,7 @@ from hypersum.generate.flows import Network
 from hypersum.generate.records import Compression, stream
 from hypersum.generate.traffic import File, Traffic
 from hypersum.matrix.cells import reuse_memory
+from hypersum.matrix.summary import merge
 from hypersum.matrix.tile import block_index, slice_tile
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.bands import Band, Plan, Shape, Worker
@@ -164,8 +165,8 @@ def run_round(
             for task, one in zip(tasks, list(ran), strict=True):
                 done.append(one)
                 results[task.id] = one.result
-                if task.period is not None and one.result.summary:
-                    pages.append((task.period, Page(one.result.summary, one.result.tiles)))
+                if task.period is not None and one.result.summaries:
+                    pages.append((task.period, Page(merge(one.result.summaries), one.result.tiles)))
         return BandResult(join_pages(pages))
 
     with ThreadPoolExecutor(jobs) as pool:

@@ -17,6 +17,7 @@ from hypersum.cli.common import print_table
 from hypersum.errors import InvariantError
 from hypersum.generate.traffic import Traffic, plan_files
 from hypersum.matrix.keys import FIRST, LAST
+from hypersum.matrix.summary import merge
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.stored import Ref
 from hypersum.plan.task import Input, Order
@@ -62,7 +63,7 @@ def measure(packets: int, jobs: int) -> list[list[object]]:
         (leaf for receipt in receipts for leaf in receipt.leaves), key=lambda leaf: leaf.epoch_hour
     )
     done = one_tree(site, [leaf.ref for leaf in entries], jobs)
-    if done[-1].result.summary != contents.pages[WHOLE_DAY].summary:
+    if merge(done[-1].result.summaries) != contents.pages[WHOLE_DAY].summary:
         raise InvariantError("the two trees disagree")
     return rows + [[packets, "one tree", *largest(site, tasks)] for tasks in by_level(done).values()]
 

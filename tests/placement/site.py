@@ -121,6 +121,7 @@ class Site:
             if one.host:
                 blobs = one.host.node.blobs
                 used += blobs.used_bytes + blobs.claims.held_bytes - blobs.claims.unwritten_bytes
+                used += blobs.claims.cached_bytes
         return machine.capacity, used, machine.capacity - used
 
     def machine(self, zone, *, copy_of=None, **details):

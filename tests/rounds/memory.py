@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections import Counter, defaultdict
+from collections import Counter
 
 import numpy as np
 
@@ -18,10 +18,13 @@ from hypersum.plan.manifest import Page, Period
 from hypersum.plan.merging import HARD
 from hypersum.plan.pages import read_tiles, summary_of
 from hypersum.plan.stored import LeafEntry, Ref
+from hypersum.store.cache import Cache
+from hypersum.store.calls import Calls
+from hypersum.store.room import Claims
 from hypersum.work.adding import perform_together
 from hypersum.work.band import lead
 from hypersum.work.batching import Batching
-from hypersum.work.summaries import Summaries
+from hypersum.work.indexes import Indexes
 from tests.matrix.oracle import summed
 
 SHAPE = Shape(tile_cells=4000, fan_in=3)
@@ -55,9 +58,10 @@ class Site:
 class Day:
     """Six workers in two teams, which add cells with a few busy rows to one hour."""
 
-    def __init__(self, seed=0, held_bytes=200_000):
+    def __init__(self, seed=0, folder=None):
+        """With a `folder`, the workers keep indexes there."""
         self.blobs, self.periods, self.truth, self.orders = {}, {}, Counter(), []
-        self.calls, self.summaries = 0, defaultdict(lambda: Summaries(held_bytes))
+        self.calls, self.indexes = 0, folder and Indexes(Cache(folder, Claims(), Calls()))
         self._random = random.Random(seed)
 
     def part(self, part):
@@ -99,7 +103,7 @@ class Day:
     def send(self, worker, orders):
         self.orders += orders
         self.calls += 1
-        return perform_together(Site(self.blobs, worker), orders, self.summaries[worker])
+        return perform_together(Site(self.blobs, worker), orders, self.indexes)
 
     def run(self, bands, wrap=lambda band, dispatch: dispatch):
         """Return the inputs that were lost. With none, the day has the bands' result."""
@@ -112,6 +116,8 @@ class Day:
             return await asyncio.gather(*map(run, bands))
 
         results = asyncio.run(drive_all())
+        if self.indexes:
+            asyncio.run(self.indexes.catch_up(Site(self.blobs, "a"), 60))
         if not (lost := {result.lost for result in results if result.lost}):
             for number in results[0].stored:
                 self.periods[number] = Period(0, 0, 0, bands=tuple(one.stored[number] for one in results))

@@ -106,18 +106,12 @@ def old_layers_read(day, monkeypatch, packets):
     return len(read & old)
 
 
-def test_only_the_tiles_that_gain_cells_are_read(monkeypatch):
-    (day := Day(held_bytes=0)).add(60_000, merge=False)
-    assert old_layers_read(day, monkeypatch, 1) == 2  # One of the hour, and one of the day.
-
-
-def test_tiles_are_read_again_only_where_a_worker_cannot_hold_their_cells(monkeypatch):
-    read = []
-    for held_bytes in 0, 100_000, 10**7:
-        (day := Day(held_bytes=held_bytes)).add(30_000, merge=False)
-        day.add(3000, merge=False)
-        read.append(old_layers_read(day, monkeypatch, 3000))
-    assert read[0] > read[1] > read[2] == 0
+def test_no_tile_that_has_an_index_is_read(monkeypatch, tmp_path):
+    (day := Day(folder=tmp_path)).add(30_000, merge=False)
+    for _ in range(3):
+        assert old_layers_read(day, monkeypatch, 500) == 0
+        for _ in range(4):  # These merge additions, and write tiles again.
+            day.add(1500, merge=True)
 
 
 def test_the_hour_and_the_day_store_their_new_cells_once():

@@ -2,8 +2,13 @@
 
 import asyncio
 import io
+import itertools
+import tempfile
+from collections import defaultdict
 from contextlib import ExitStack, asynccontextmanager, contextmanager
 from functools import partial
+from math import inf
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -13,6 +18,7 @@ from hypersum.node.receiving import read_blocks
 from hypersum.plan import records
 from hypersum.protocol.uploads import PutShard
 from hypersum.server import node
+from hypersum.store.cache import Cache
 from tests.simulation import disks
 from tests.simulation.loop import Process
 from tests.simulation.network import Host, MemoryCatalog, MemoryPeers
@@ -46,6 +52,7 @@ def on_network(network, stored, piece_bytes):
         stack.enter_context(patch.multiple(node, **parts))
         stack.enter_context(patch.object(Captures, "open", _read_ahead))
         stack.enter_context(patch("hypersum.node.storage.volume_of", lambda folder, machine: str(folder)))
+        stack.enter_context(patch("hypersum.store.cache.COLD_S", inf))  # Files have the real clock's times.
         stack.enter_context(patch("fcntl.flock", lambda *_: None))
         stack.enter_context(patch("hypersum.protocol.cutting.PIECE_BYTES", piece_bytes))
         yield
@@ -55,6 +62,12 @@ def on_network(network, stored, piece_bytes):
 def in_memory():
     usage = SimpleNamespace(ru_maxrss=0, ru_utime=0.0, ru_stime=0.0)
     with ExitStack() as stack:
+        # Indexes are mapped, so each disk has a real folder for them.
+        root, numbers = Path(stack.enter_context(tempfile.TemporaryDirectory())), itertools.count()
+        folders = defaultdict(lambda: root / str(next(numbers)))
+        stack.enter_context(
+            patch("hypersum.node.storage.Cache", lambda disk, *rest: Cache(folders[disk], *rest))
+        )
         stack.enter_context(patch.object(label, "durable", disks.durable))
         stack.enter_context(patch("resource.getrusage", lambda _: usage))
         stack.enter_context(patch("shutil.disk_usage", lambda _: (2**40, 0, 2**40)))

@@ -16,7 +16,7 @@ from hypersum.matrix.block import BLOCK_CELLS, MAX_INPUTS, Addends, Block, Store
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import FIRST
 from hypersum.matrix.summarize import Outlines
-from hypersum.matrix.summary import Summary
+from hypersum.matrix.summary import NO_FLOORS, Floors, Summary
 from hypersum.matrix.tile import TileWriter, encode, stored_blocks
 
 # A span is added in one native call. The block of each input that lies across its end is decoded twice.
@@ -37,7 +37,14 @@ class Tile(Struct, frozen=True):
 
 
 def add_tiles(
-    inputs: Sequence[bytes], lo: bytes, hi: bytes, *, max_cells: int, summarize: bool, slices: int = 1
+    inputs: Sequence[bytes],
+    lo: bytes,
+    hi: bytes,
+    *,
+    max_cells: int,
+    summarize: bool,
+    slices: int = 1,
+    floors: Floors = NO_FLOORS,
 ) -> Iterator[Tile]:
     """Yield the sum as one or more tiles of at most `max_cells`, which together cover [lo, hi).
 
@@ -45,7 +52,7 @@ def add_tiles(
     """
     if max_cells < 1:
         raise ValueError("a tile must have room for a cell")
-    writer, outlines, tile_lo = TileWriter(), Outlines(), lo
+    writer, outlines, tile_lo = TileWriter(), Outlines(floors), lo
 
     def finish(tile_hi: bytes) -> Tile:
         return Tile(
@@ -73,7 +80,7 @@ def add_tiles(
             writer.extend(blocks)
             if start is not None and writer.cells == max_cells:
                 yield finish(start)
-                writer, outlines, tile_lo = TileWriter(), Outlines(), start
+                writer, outlines, tile_lo = TileWriter(), Outlines(floors), start
     yield finish(hi)
 
 
@@ -93,9 +100,9 @@ def add_apart(inputs: Sequence[bytes], cuts: Sequence[bytes]) -> list[StoredBloc
     return writer.blocks
 
 
-def summarize_sum(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Summary:
+def summarize_sum(inputs: Sequence[bytes], lo: bytes, hi: bytes, floors: Floors = NO_FLOORS) -> Summary:
     """Summarize the sum over [lo, hi) without writing it."""
-    outlines = Outlines()
+    outlines = Outlines(floors)
     for span in _spans(inputs, lo, hi, ENCODED_SPAN_BLOCKS):
         addends = Addends(span.inputs)
         addends.outline_sum(span.lo, span.hi, outlines[addends.section])

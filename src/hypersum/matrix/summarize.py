@@ -7,25 +7,32 @@ import numpy as np
 from hypersum.errors import InvariantError
 from hypersum.matrix.cells import Cells, Records, Words, check_sums
 from hypersum.matrix.keys import Section
-from hypersum.matrix.summary import TOP, Ranking, Row, Rows, SectionSummary, Summary
+from hypersum.matrix.summary import NO_FLOORS, TOP, Floors, Ranking, Row, Rows, SectionSummary, Summary
 from hypersum.native import _loops
 
 # What the native loops have found in a section so far. `first` is set when that row ends.
 _ROW = np.dtype([("packets", "u8"), ("degree", "u8"), ("key", "u8", 4)])
-_TOP = np.dtype([("to_beat", "u8"), ("size", "u8"), ("entries", [("value", "u8"), ("key", "u8", 4)], TOP)])
+_RANKED = np.dtype([("value", "u8"), ("turn", "u8"), ("key", "u8", 4)])
+_TOP = np.dtype([("to_beat", "u8"), ("size", "u8"), ("entries", _RANKED, TOP)])
+_LISTS = "by_count", "by_packets", "by_degree"
 OUTLINE = np.dtype(
     [(name, "u8") for name in ("transposed", "cells", "packets", "fingerprint")]
     + [("histogram", "u8", 64), ("first", _ROW), ("last", _ROW)]
-    + [(name, _TOP) for name in ("by_count", "by_packets", "by_degree")]
+    + [(name, _TOP) for name in _LISTS]
 )
 
 
 class Outlines(dict[Section, Records]):
     """A summary in the making. Each section's cells must come in key order."""
 
+    def __init__(self, floors: Floors = NO_FLOORS) -> None:
+        self._floors = floors
+
     def __missing__(self, section: Section) -> Records:
         self[section] = outline = np.zeros(1, OUTLINE)
         outline["transposed"] = section.by_destination
+        for name, floor in zip(_LISTS, self._floors.get(section, ()), strict=False):
+            outline[name]["to_beat"] = max(0, floor - 1)
         return outline
 
     def take(self, cells: Cells) -> None:
@@ -40,7 +47,9 @@ class Outlines(dict[Section, Records]):
 
     def summary(self) -> Summary:
         found = {section: outline[0] for section, outline in sorted(self.items())}
-        return Summary({section: _section(section, it) for section, it in found.items() if it["cells"]})
+        return Summary(
+            {section: section_summary(section, it) for section, it in found.items() if it["cells"]}
+        )
 
 
 def summarize(chunks: Iterable[Cells]) -> Summary:
@@ -59,7 +68,7 @@ def fold_rows(cells: Cells) -> tuple[Words, Words, Words]:
     return ends[1 : rows + 1] - 1, totals[1 : rows + 1] - totals[:rows], ends[1 : rows + 1] - ends[:rows]
 
 
-def _section(section: Section, outline: np.void) -> SectionSummary:
+def section_summary(section: Section, outline: np.void) -> SectionSummary:
     size, histogram = section.address_size, outline["histogram"].tolist()
     while histogram and not histogram[-1]:
         histogram.pop()
@@ -81,7 +90,9 @@ def _section(section: Section, outline: np.void) -> SectionSummary:
 
 
 def _ranking(top: np.void, key_bytes: int) -> Ranking:
+    if not top["size"]:
+        return ()
     entries = top["entries"][: top["size"]]
-    data = entries["key"].astype(">u8").tobytes()
-    keys = [data[start : start + key_bytes] for start in range(0, len(data), 32)]
-    return tuple(zip(keys, entries["value"].tolist(), strict=True))
+    order = np.lexsort((entries["turn"], ~entries["value"]))
+    keys = entries["key"][order].astype(">u8").view(f"V{key_bytes}")[:, 0]
+    return tuple(zip(keys.tolist(), entries["value"][order].tolist(), strict=True))

@@ -5,11 +5,13 @@ cuts fall. A cut can fall inside a row, so a range's first and last rows are kep
 ranking until their neighbours are known.
 """
 
-from collections.abc import Iterable, Sequence
+from bisect import bisect_right
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain, zip_longest
 from operator import itemgetter
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.errors import InvariantError
 from hypersum.matrix.keys import Section, addressed_sections
@@ -18,6 +20,10 @@ TOP = 100
 
 # (a row's address, or a cell's row and column; its value). Largest value first, then smallest key.
 Ranking = tuple[tuple[bytes, int], ...]
+# The least value that can still enter each of a section's `lists`. Values only grow, so once a range has a
+# full list, no part of that range needs to report a value below the list's last.
+Floors = Mapping[Section, tuple[int, ...]]
+NO_FLOORS: Floors = {}
 
 
 class Row(Struct, frozen=True, array_like=True):
@@ -50,11 +56,32 @@ class SectionSummary(Struct, frozen=True, array_like=True):
     inner: Rows
     last: Row | None  # None if `first` is the only row.
 
+    @property
+    def lists(self) -> tuple[Ranking, Ranking, Ranking]:
+        return self.top_cells, self.inner.by_packets, self.inner.by_degree
+
+    def floors(self) -> tuple[int, ...]:
+        return tuple(ranking[-1][1] if len(ranking) == TOP else 0 for ranking in self.lists)
+
+    def above(self, floors: Sequence[int]) -> "SectionSummary":
+        top_cells, by_packets, by_degree = (
+            ranking[: bisect_right(ranking, -floor, key=lambda entry: -entry[1])]
+            for ranking, floor in zip(self.lists, floors, strict=True)
+        )
+        return replace(self, top_cells=top_cells, inner=Rows(by_packets, by_degree, self.inner.histogram))
+
 
 class Summary(Struct, frozen=True, array_like=True):
     """Readers take the range as whole. Addresses are 4 or 16 bytes, and IPv4 wins a tie."""
 
     sections: dict[Section, SectionSummary] = {}
+
+    def floors(self) -> Floors:
+        return {section: part.floors() for section, part in self.sections.items()}
+
+    def above(self, floors: Floors) -> "Summary":
+        """Return it without the entries of its top lists that are below the floors."""
+        return Summary({at: it.above(floors[at]) if at in floors else it for at, it in self.sections.items()})
 
     def total(self, by_destination: bool) -> tuple[int, int]:
         """Packets and fingerprint of one orientation, with the unaddressed packets."""

@@ -11,6 +11,8 @@ _Words = npt.NDArray[np.uint64]
 _Bytes = bytes | memoryview
 _Run = tuple[int, _Words, _Words]  # Words, keys, counts.
 _Tables = tuple[bytes, ...]
+_Map = tuple[memoryview, int, int]  # A `matrix.index.Map`.
+_Room = npt.NDArray[np.uint8]
 _Records = npt.NDArray[np.void]
 
 def add(out: _Run, spare: _Run, /, *parts: _Run) -> int:
@@ -43,6 +45,27 @@ def fold_rows(words: int, keys: _Words, counts: _Words, ends: _Words, totals: _W
 
 def outline(words: int, keys: _Words, counts: _Words, out: _Records, /) -> int:
     """Take cells into one `matrix.summarize.OUTLINE`, after those that it has."""
+
+def map_room(words: int, entries: int, /) -> int:
+    """The most bytes that a map of so many entries can take."""
+
+def grow_index(
+    words: int,
+    keys: _Words,
+    counts: _Words,
+    changes: _Records,
+    runs: tuple[tuple[_Map, _Map], ...],
+    seed: int,
+    /,
+    *rooms: _Room,
+) -> tuple[int, tuple[int, int], tuple[int, int]]:
+    """Write the maps of the new totals of these cells and of their rows, and outline what that changes.
+
+    Return 0 or a `Stop`, and each map's bytes and entries.
+    """
+
+def overlay_maps(words: int, old: _Map, new: _Map, seed: int, room: _Room, /) -> tuple[int, tuple[int, int]]:
+    """Write a map with the keys of both, in which the newer values win. Return as `grow_index` does."""
 
 def pack(words: int, keys: _Words, counts: _Words, plan: _Records, room: npt.NDArray[np.uint8], /) -> int:
     """Write each planned block's tags, widths and bits to `room`, and fill in its `matrix.block.PLAN`.

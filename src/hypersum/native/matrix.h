@@ -44,12 +44,14 @@ typedef struct {
 enum { BLOCK_CELLS = 8192, TOP = 100, MAX_INPUTS = 64, SLACK = 32 };
 enum { OVERFLOWED = -1, TOTAL_OVERFLOWED = -2, MALFORMED = -3, MORE = -4 }; /* matrix.cells.Stop */
 
-/* The largest values, largest first, with their keys. Later keys lose ties. */
+typedef struct {
+    u64 value, turn, key[4]; /* A later turn loses a tie. */
+} Ranked;
+
+/* The largest values, of `size` that have entered. Once it is full, it is a heap with the weakest first. */
 typedef struct {
     u64 to_beat, size;
-    struct {
-        u64 value, key[4];
-    } entries[TOP];
+    Ranked entries[TOP];
 } Top;
 
 typedef struct {
@@ -102,6 +104,7 @@ size_t fetch_rows(Run rows, Run out);
 size_t locate(int words, const u64 *keys, size_t size, Bytes bound);
 u64 fingerprint(int words, bool transposed, Run cells);
 int64_t fold_rows(int words, Run cells, u64 *ends, u64 *totals);
+void enter(int words, Top *top, const u64 *key, u64 value); /* The value must be above `to_beat`. */
 bool outline(int words, Run cells, Outline *out);
 size_t pack_block(int words, Run cells, Streams out);
 bool unpack_block(int words, Streams in, size_t bit_bytes, Run out);
@@ -134,6 +137,10 @@ GENERIC bool less(int words, const u64 *a, const u64 *b) {
     bool below = false;
     for (int i = words - 1; i >= 0; i--) below = (a[i] < b[i]) | ((a[i] == b[i]) & below);
     return below;
+}
+
+GENERIC bool rows_differ(int words, const u64 *a, const u64 *b) {
+    return words == 1 ? (a[0] ^ b[0]) >> 32 : (a[0] ^ b[0]) | (a[1] ^ b[1]);
 }
 
 GENERIC Run slice(int words, Run run, size_t from, size_t to) {

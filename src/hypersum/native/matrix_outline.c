@@ -29,10 +29,6 @@ CLONED u64 fingerprint(int words, bool transposed, Run cells) {
     return transposed ? FOR_WIDTH(sum_hashes, words, true, cells) : FOR_WIDTH(sum_hashes, words, false, cells);
 }
 
-GENERIC bool rows_differ(int words, const u64 *a, const u64 *b) {
-    return words == 1 ? (a[0] ^ b[0]) >> 32 : (a[0] ^ b[0]) | (a[1] ^ b[1]);
-}
-
 GENERIC int64_t fold(int words, Run cells, u64 *ends, u64 *totals) {
     size_t row = 0;
     u64 total = 0;
@@ -48,12 +44,28 @@ GENERIC int64_t fold(int words, Run cells, u64 *ends, u64 *totals) {
 
 int64_t fold_rows(int words, Run cells, u64 *ends, u64 *totals) { return FOR_WIDTH(fold, words, cells, ends, totals); }
 
-static void enter(int words, Top *top, const u64 *key, u64 value) {
-    size_t end = top->size < TOP ? top->size++ : TOP - 1, at = end;
-    while (at && top->entries[at - 1].value < value) at--;
-    memmove(top->entries + at + 1, top->entries + at, (end - at) * sizeof *top->entries);
-    top->entries[at].value = value, memcpy(top->entries[at].key, key, 8 * words);
-    if (top->size == TOP) top->to_beat = top->entries[TOP - 1].value;
+GENERIC bool is_weaker(const Ranked *a, const Ranked *b) {
+    return (a->value < b->value) | ((a->value == b->value) & (a->turn > b->turn));
+}
+
+/* Puts an entry at or below a free place of the heap. */
+static void sink(Top *top, size_t at, Ranked entry) {
+    Ranked *heap = top->entries;
+    for (size_t child; (child = 2 * at + 1) < TOP; heap[at] = heap[child], at = child) {
+        child += child + 1 < TOP && is_weaker(heap + child + 1, heap + child);
+        if (!is_weaker(heap + child, &entry)) break;
+    }
+    heap[at] = entry;
+}
+
+void enter(int words, Top *top, const u64 *key, u64 value) {
+    bool is_full = top->size >= TOP;
+    Ranked entry = {value, top->size++};
+    memcpy(entry.key, key, 8 * words);
+    if (is_full) sink(top, 0, entry);
+    else top->entries[entry.turn] = entry;
+    for (size_t at = top->size == TOP ? TOP / 2 : 0; at--;) sink(top, at, top->entries[at]);
+    if (top->size >= TOP) top->to_beat = top->entries[0].value;
 }
 
 /* Take in up to RANKED_ROWS whole rows. Row i starts at cell `ends[i]`, after `totals[i]` packets.

@@ -30,6 +30,7 @@ from hypersum.protocol.messages import Read
 from hypersum.protocol.placement import GROUP_SLOTS, Layout
 from hypersum.store.blob_names import JOURNAL, folder_of, purpose_of
 from hypersum.store.blobs import Blobs, Draft
+from hypersum.store.cache import Cache
 from hypersum.store.payload import TRAILER_BYTES, trailer
 from hypersum.store.room import Purpose, volume_of
 
@@ -43,6 +44,7 @@ TINY_CLUSTER = 4  # It has too few nodes left for all copies after the loss of t
 RESERVE_SHARE, MAX_RESERVE_BYTES = 0.15, 2**32
 # The share of the reserve that each purpose must leave. An upload also needs all of it free to start.
 RESERVE_LEFT: dict[Purpose, float] = {
+    "cache": 2,
     "spare": 1,
     "upload": 0.5,
     "spool": 0.5,
@@ -53,6 +55,7 @@ RESERVE_LEFT: dict[Purpose, float] = {
     "round": 0.05,
     "journal": 0,
 }
+CACHE_YIELDS_AT = 1.5  # Reserves. Below that the cache shrinks, so that a writer seldom has to wait for it.
 CATALOG_RESERVE = 0.25  # Of a control node's, which is kept free: its catalog stops on a full disk.
 
 
@@ -81,6 +84,7 @@ class Storage:
     def __init__(self, blobs: Blobs, follower: Follower, settings: Settings) -> None:
         self.blobs, self.follower, self.settings = blobs, follower, settings
         blobs.claims.check = self._check_claim
+        self.cache = Cache(blobs.root / "indexes", blobs.claims, blobs.calls)
         self.boot = os.urandom(8).hex()  # New at each start of the node.
         self.precedence = Precedence()
         self._ranked: dict[str, tuple[Layout, list[str]]] = {}  # By folder.
@@ -96,10 +100,11 @@ class Storage:
         """Return the bytes that may yet be taken, with or without those `claimed`.
 
         Nothing is deleted until the journal is written. So it passes a quota, and shares the catalog's room.
+        What the cache takes counts as free, since it goes as soon as a claim needs it.
         """
         (total, _, free), claims = shutil.disk_usage(self.blobs.root), self.blobs.claims
         is_journal = purpose == "journal"
-        free += claims.held_bytes * (not claimed) - claims.unwritten_bytes
+        free += claims.held_bytes * (not claimed) - claims.unwritten_bytes + claims.cached_bytes
         if self.follower.me.control:
             free -= int(CATALOG_RESERVE * reserve_bytes(total) / (1 + is_journal))
         if (quota := self.settings.disk_bytes) and not is_journal:
@@ -131,6 +136,14 @@ class Storage:
         is_full = free + size + self.blobs.claims.spooled_bytes <= reserve
         if free <= reserve * RESERVE_LEFT[purpose] or (purpose == "upload" and is_full):
             raise self._full()
+        if self.blobs.claims.cached_bytes > free - reserve * RESERVE_LEFT[purpose]:
+            if purpose == "cache":
+                raise self._full()
+            self.cache.shrink(free - reserve * CACHE_YIELDS_AT)
+
+    def tidy_cache(self) -> None:
+        free, reserve = self._space(claimed=True)
+        self.cache.tidy(free - reserve * CACHE_YIELDS_AT)
 
     def require_room(self, size: int = 0, purpose: Purpose = "spare") -> None:
         """Refuse early what could not be claimed later. This takes no room."""

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from hypersum.errors import InvariantError
-from hypersum.matrix.summary import Summary
+from hypersum.matrix.summary import Floors, Summary
 from hypersum.plan.cuts import Mark
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.stored import Ref
@@ -42,12 +42,15 @@ class Order(Struct, frozen=True):
     # For each old tile, how many of its layers stay. Without it they are all written again, as new tiles.
     kept: tuple[int, ...] = ()
     readers: int = 1  # About how many tasks will each read a slice of a partial.
-    quick: bool = False  # Its tiles get their sums, and no summary.
+    floors: Floors = {}  # The top lists of its tiles' summaries end at these.
+    is_open: bool = (
+        True  # Its period is expected to gain more cells, so the tiles that it writes get indexes.
+    )
 
 
 class Result(Struct, frozen=True):
     tiles: tuple[TileEntry, ...] = ()
-    summary: Summary | None = None
+    summaries: tuple[Summary, ...] = ()  # One for each tile, unless they are partials.
     marks: tuple[Mark, ...] = ()
     lost: Ref | None = None  # Instead of all that: an input of which no copy answered.
     silent: bool = False  # Some holder of it didn't answer at all, and may only be busy.

@@ -53,6 +53,7 @@ class Task:
             self.old,
             self.kept,
             1 if final else len(band.team),
+            is_open=self.period in (WHOLE_DAY, max(band.old.keys() - {WHOLE_DAY}, default=WHOLE_DAY)),
         )
 
 

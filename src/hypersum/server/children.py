@@ -114,6 +114,7 @@ async def _serve(node: Node, front: ProcessLink, child: Child, children: Sequenc
         loop.add_reader(child.dealt, take)
         group.create_task(node.peers.watch())
         group.create_task(front.watch())
+        group.create_task(node.keep_indexes())
         group.create_task(memory.give_back())
         while True:
             await asyncio.sleep(ROUTINE_S)

@@ -64,7 +64,7 @@ from hypersum.store.payload import PROCESS_ERRORS
 from hypersum.work.adding import perform_together
 from hypersum.work.band import lead, with_stand_ins
 from hypersum.work.batching import Batching
-from hypersum.work.summaries import HELD_BYTES, Summaries
+from hypersum.work.indexes import Indexes
 
 log = logging.getLogger(__name__)
 
@@ -135,7 +135,7 @@ class Node:
         self._readiness = Readiness(self.counting.load)
         self.pushing = Pushing(self.storage, shape_of(config.settings))
         self.counting.on_leaves = self.pushing.push
-        self._summaries = Summaries(HELD_BYTES)
+        self._indexes = Indexes(self.storage.cache)
         self.pieces = NodePieces(self.storage, self.captures, self.counting)
         self.ingest = Ingest(self.storage, self.captures, self.counting, self.pieces, config.secret)
         self._usage = Usage()
@@ -265,7 +265,16 @@ class Node:
         if call.urgent:
             self.storage.precedence.hold_for(call.orders[0].round_id)
         with self.storage.precedence.adding(ahead_of_uploads=call.is_backlog):
-            return await perform_together(self.pushing, call.orders, self._summaries)
+            return await perform_together(self.pushing, call.orders, self._indexes)
+
+    async def keep_indexes(self) -> None:
+        async def give_way() -> None:
+            # A backlog's steps write most tiles again, so their indexes would be made in vain.
+            while (beat := self.follower.heartbeat) and (beat.closing or beat.strained):
+                await asyncio.sleep(0.1)
+            await self.storage.precedence.after_round()
+
+        await self._indexes.keep_up(self.storage, give_way)
 
     async def _on_lead(self, call: messages.Lead) -> bytes:
         band = records.unpack(call.band, Band)
@@ -307,6 +316,7 @@ class Node:
 
     def _tidy(self) -> None:
         self._scratch_bytes = sum((scratch := self.blobs.inventory(SCRATCH)).values())
+        self.storage.tidy_cache()
         self.blobs.empty_quarantine(time.time() - KEEP_QUARANTINE_S)
         if self.storage.scratch_room() < 0:  # A reader can ask again, and uploads have stopped.
             self.blobs.delete_all(scratch)
@@ -344,7 +354,7 @@ class Node:
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         own = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._routine()]
         own += self.repairer.run(), self.repairer.scrub(lambda: self.report().damaged)
-        own.append(self.repairer.read_condemned())
+        own += self.repairer.read_condemned(), self.keep_indexes()
         return [*own, self.election.run()] if self.election else own
 
     async def run(

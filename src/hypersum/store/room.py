@@ -12,8 +12,10 @@ from typing import Literal, Self
 from xxhash import xxh3_64_hexdigest
 
 # What bytes are for, which decides how much of a disk they may take: see `node.storage.RESERVE_LEFT`.
-Purpose = Literal["spare", "upload", "spool", "read", "repair", "matrix", "count", "round", "journal"]
-SUMS = 3  # For each process: the bytes held, those unwritten, and those held for spools.
+Purpose = Literal[
+    "cache", "spare", "upload", "spool", "read", "repair", "matrix", "count", "round", "journal"
+]
+SUMS = 4  # For each process: the bytes held, those unwritten, those held for spools, and those cached.
 
 
 def volume_of(folder: Path, machine: str) -> str:
@@ -64,6 +66,15 @@ class Claims:
     @property
     def spooled_bytes(self) -> int:
         return sum(self._sums[2::SUMS])
+
+    @property
+    def cached_bytes(self) -> int:
+        """Those of the files in `store.cache`, which are not among the held ones."""
+        return sum(self._sums[3::SUMS])
+
+    def add_cached(self, size: int) -> None:
+        with self._lock:
+            self._sums[self._at + 3] += size
 
     def add(self, held: int, unwritten: int, purpose: Purpose) -> None:
         with self._lock:

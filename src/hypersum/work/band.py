@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Collection
 from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.matrix.summary import merge
 from hypersum.plan.bands import Band, Worker
 from hypersum.plan.manifest import SHORT_TOP, Page
 from hypersum.plan.pages import shortened
@@ -119,8 +120,8 @@ async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[st
         for left in running:
             left.cancel()
     pages = join_pages(
-        (task.period, Page(result.summary, result.tiles))
+        (task.period, Page(merge(result.summaries), result.tiles))
         for task_id, task in sorted(schedule.tasks.items())
-        if task.period is not None and (result := schedule.results[task_id]).summary
+        if task.period is not None and (result := schedule.results[task_id]).summaries
     )
     return BandResult(pages, tuple(done_levels), attempts)

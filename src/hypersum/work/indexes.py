@@ -1,0 +1,243 @@
+"""The indexes of a node's open tiles, from which a round gets a tile's summary without reading the tile.
+
+Each base has a folder in the cache. A file there is named after some layers of that tile. It has their
+summary, a run for each section, and the name of the file with the runs before. So a round adds one small file
+and changes none, and an attempt that is repeated or never committed does no harm.
+
+An index that is missing or damaged costs one reading of the tile, and is made again after the round.
+"""
+
+import asyncio
+import mmap
+import os
+import struct
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
+from functools import partial, reduce
+from itertools import accumulate, groupby
+from operator import attrgetter
+from pathlib import Path
+from time import monotonic
+from typing import NamedTuple
+
+import msgspec
+from xxhash import xxh3_64_intdigest, xxh3_128_hexdigest
+
+from hypersum.errors import Corrupt, DiskFull, HypersumError
+from hypersum.matrix.add import sum_tiles
+from hypersum.matrix.block import Addends, StoredBlock
+from hypersum.matrix.cells import Cells, concatenate
+from hypersum.matrix.index import Map, Run, grow, overlay
+from hypersum.matrix.keys import Section
+from hypersum.matrix.summary import Floors, Summary
+from hypersum.plan import records
+from hypersum.plan.manifest import TileEntry
+from hypersum.plan.stored import Ref
+from hypersum.store.cache import Cache
+from hypersum.store.room import Claim
+from hypersum.work.site import Site, all_of
+
+FORMAT_VERSION = 1  # It is part of every name, so files of another format are never opened.
+RATIO = 4  # Files are merged until each is this many times as large as all later ones.
+MOST_FILES = 12  # With more for one tile, a round merges them itself.
+SIZE_RATIO = 3  # An index takes about twice the bytes of its tile.
+_PREFIX = struct.Struct("<QI4x")  # The head's checksum and size.
+
+
+class _Head(msgspec.Struct, array_like=True, gc=False):
+    before: str
+    packets: int  # Over all sections, so each round's file has more than the last one's.
+    maps: list[tuple[Section, int, int, int]]  # Size, entries and seed: for the cells, and then for the rows.
+    floors: Floors  # Its summary's top lists end at these.
+    summary: msgspec.Raw
+
+
+class _File(NamedTuple):
+    path: Path
+    size: int
+    head: _Head
+    runs: dict[Section, Run]
+
+
+class Growth(NamedTuple):
+    """A tile before and after a round, and the blocks that it gained."""
+
+    old: TileEntry
+    new: TileEntry
+    blocks: Sequence[StoredBlock]
+    floors: Floors
+
+
+class Indexes:
+    """One for each process. All that it remembers is what it has yet to do."""
+
+    def __init__(self, cache: Cache) -> None:
+        self._cache = cache
+        self._due: dict[Path, tuple[TileEntry, Floors]] = {}  # By folder.
+        self._has_work = asyncio.Event()
+
+    def summary(self, growth: Growth) -> Summary | None:
+        """Return the new tile's summary and extend the index, or None without a sound one. It blocks."""
+        old, new, summary = self._path(growth.old), self._path(growth.new), None
+        sections = groupby(growth.blocks, lambda stored: stored[0].first[0])
+        # They are decoded from what is stored, so that the round's check covers their encoding.
+        cells = [Addends([list(own)]).sum(growth.old.lo, growth.old.hi) for _, own in sections]
+        with suppress(OSError, Corrupt, DiskFull), self._cache.calls:
+            newest = next(chain := _chain(old))
+            if _highest(newest.head.floors, growth.floors) != _highest(growth.floors):
+                self._cache.remove(old)  # Its lists are too short, as when its band has become much smaller.
+            elif old == new:
+                summary = _summary_of(newest)
+                os.utime(old.parent)
+            else:
+                if len(files := [newest, *chain]) > MOST_FILES:
+                    files = self._merge(files, least=MOST_FILES // 2)
+                floors = _highest(newest.head.floors, _halved(growth.floors))
+                summary, runs = _grown(files, cells, floors)
+                self._write(new, old.name, summary, floors, runs)
+        return summary and summary.above(growth.floors)
+
+    async def note(self, tiles: Sequence[tuple[TileEntry, Floors]], replaced: Sequence[TileEntry]) -> None:
+        """Have the indexes of tiles made or tidied after the round, and let those of the `replaced` go."""
+
+        def mark() -> None:
+            with suppress(OSError), self._cache.calls:
+                for tile in replaced:
+                    self._cache.retire(self._path(tile).parent)
+                for folder in due:
+                    folder.mkdir(parents=True, exist_ok=True)
+
+        if (due := {self._path(tile).parent: (tile, floors) for tile, floors in tiles}) or replaced:
+            for tile in replaced:
+                self._due.pop(self._path(tile).parent, None)
+            await asyncio.to_thread(mark)
+            self._due |= due
+            self._has_work.set()
+
+    async def keep_up(self, site: Site, give_way: Callable[[], Awaitable[None]]) -> None:
+        """Work between rounds for ever. Rounds without a pause still leave it a fifth of the time."""
+        while await self._has_work.wait():
+            asked_s = monotonic()
+            await give_way()
+            await self.catch_up(site, min(1, 0.01 + (monotonic() - asked_s) / 4))
+
+    async def catch_up(self, site: Site, most_s: float) -> None:
+        until_s = monotonic() + most_s
+        while self._due and monotonic() < until_s:
+            tile, floors = self._due.pop(next(iter(self._due)))
+            with suppress(OSError, HypersumError):  # The tile's next round asks again.
+                if await site.compute(partial(self._tidy, tile)):
+                    layers = await all_of(site.slice(ref, tile.lo, tile.hi) for ref in tile.refs)
+                    await site.compute(partial(self._make, tile, layers, _halved(floors)))
+        if not self._due:
+            self._has_work.clear()
+
+    def _tidy(self, tile: TileEntry) -> bool:
+        """Merge an index's files, and remove those that are outdated. Return whether it has to be made."""
+        path = self._path(tile)
+        with self._cache.calls:
+            try:
+                # The newest stays apart, since the next round starts from the one before if this one fails.
+                newest, *older = _chain(path)
+                needed = {path, *(file.path for file in self._merge(older))}
+            except (FileNotFoundError, Corrupt):
+                Claim(self._cache.claims, "cache", SIZE_RATIO * tile.size).release()
+                return path.parent.is_dir()  # Or else the tile has been replaced since.
+            for other in set(path.parent.iterdir()) - needed:
+                with suppress(FileNotFoundError, Corrupt):
+                    if _open(other).head.packets >= newest.head.packets:  # Another process is further on.
+                        continue
+                self._cache.remove(other)
+        return False
+
+    def _make(self, tile: TileEntry, layers: Sequence[bytes], floors: Floors) -> None:
+        sections = groupby(sum_tiles(layers, tile.lo, tile.hi), attrgetter("section"))
+        summary, runs = _grown([], (concatenate(list(chunks)) for _, chunks in sections), floors)
+        with self._cache.calls:
+            self._write(self._path(tile), "", summary, floors, runs)
+        self._tidy(tile)
+
+    def _merge(self, files: list[_File], least: int = 0) -> list[_File]:
+        """Return them once the first has taken in those that are due, which keeps it right for any reader."""
+        later = accumulate(file.size for file in files)
+        due = [
+            at for at, size in zip(range(1, len(files)), later, strict=False) if RATIO * size > files[at].size
+        ]
+        if not (last := max([least, *due])):
+            return files
+        runs = {}
+        for section in {section for file in files[: last + 1] for section in file.runs}:
+            own = (file.runs[section] for file in files[: last + 1] if section in file.runs)
+            runs[section] = reduce(partial(overlay, section), own)
+        self._write(files[0].path, files[last].head.before, _summary_of(files[0]), files[0].head.floors, runs)
+        return [_open(files[0].path), *files[last + 1 :]]
+
+    def _write(
+        self, path: Path, before: str, summary: Summary, floors: Floors, runs: dict[Section, Run]
+    ) -> None:
+        maps = [(section, one) for section, run in runs.items() for one in run]
+        places = [(section, len(one.data), one.entries, one.seed) for section, one in maps]
+        packets = min(sum(part.packets for part in summary.sections.values()), 2**64 - 1)
+        head = records.encode(_Head(before, packets, places, floors, msgspec.Raw(records.encode(summary))))
+        prefix = _PREFIX.pack(xxh3_64_intdigest(path.name.encode() + head), len(head))
+        self._cache.write(path, [prefix, head, bytes(-len(head) % 8), *(one.data for _, one in maps)])
+
+    def _path(self, tile: TileEntry) -> Path:
+        def name(refs: Sequence[Ref]) -> str:
+            layers = [(ref.blob, ref.offset, ref.size) for ref in refs]
+            return xxh3_128_hexdigest(records.encode((FORMAT_VERSION, tile.lo, tile.hi, layers)))
+
+        return self._cache.root / f"{name([tile.ref])}/{name(tile.refs)}"
+
+
+def _grown(
+    files: Sequence[_File], new: Iterable[Cells], floors: Floors
+) -> tuple[Summary, dict[Section, Run]]:
+    sections, runs = _summary_of(files[0]).sections if files else {}, {}
+    for cells in new:
+        at = cells.section
+        older = [file.runs[at] for file in files if at in file.runs]
+        sections[at], runs[at] = grow(sections.get(at), older, cells, floors.get(at, (0, 0, 0)))
+    return Summary(dict(sorted(sections.items()))).above(floors), runs
+
+
+def _summary_of(file: _File) -> Summary:
+    return records.decode(bytes(file.head.summary), Summary)
+
+
+def _halved(floors: Floors) -> Floors:
+    """An index keeps longer lists than a round asks for, since a band's floors fall when it shrinks."""
+    return {section: tuple(floor // 2 for floor in own) for section, own in floors.items()}
+
+
+def _highest(*several: Floors) -> Floors:
+    found = dict[Section, tuple[int, ...]]()
+    for section, own in (item for floors in several for item in floors.items() if any(item[1])):
+        found[section] = tuple(map(max, own, found.get(section, own)))
+    return found
+
+
+def _chain(path: Path) -> Iterator[_File]:
+    """Yield a file and those before it."""
+    yield (file := _open(path))
+    while file.head.before:
+        yield (file := _open(path.with_name(file.head.before)))
+
+
+def _open(path: Path) -> _File:
+    """It stays mapped only while its runs are held, so the kernel decides how much of it is in memory."""
+    with path.open("rb") as file:
+        checksum, size = _PREFIX.unpack(file.read(_PREFIX.size).ljust(_PREFIX.size))
+        encoded = file.read(min(size, 1 << 20))
+        if xxh3_64_intdigest(path.name.encode() + encoded) != checksum:
+            raise Corrupt(f"{path} is damaged")
+        data = memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+    head, start = records.decode(encoded, _Head), _PREFIX.size + size + -size % 8
+    maps, at = dict[Section, list[Map]](), start
+    for section, size, entries, seed in head.maps:
+        maps.setdefault(section, []).append(Map(data[at : (at := at + size)], entries, seed))
+    if at != len(data):
+        raise Corrupt(f"{path} is damaged")
+    return _File(
+        path, mmap.PAGESIZE + at - start, head, {section: Run(*own) for section, own in maps.items()}
+    )

@@ -1,0 +1,86 @@
+"""The files of tiles' indexes: losing them costs only time, and they take only room that nothing wants."""
+
+import asyncio
+import random
+import time
+
+from hypersum.store.cache import COLD_S, RETIRED_S, Cache
+from hypersum.store.calls import Calls
+from hypersum.store.room import Claims
+from hypersum.work import indexes
+from hypersum.work.indexes import Indexes
+from tests.placement.site import run
+from tests.rounds.memory import Day
+from tests.rounds.test_additions import old_layers_read
+
+
+def test_summaries_stay_right_whatever_happens_to_the_files(monkeypatch, tmp_path):
+    rng = random.Random(0)
+    (day := Day(folder=tmp_path)).add(5000, merge=False)
+    for _ in range(12):
+        for path in rng.sample(sorted(tmp_path.glob("*/*")), 6):
+            data = path.read_bytes()
+            at, other = rng.randrange(len(data) or 1), rng.choice(sorted(tmp_path.glob("*/*"))).read_bytes()
+            overwritten = data[:at] + rng.randbytes(1) + data[at + 1 :]
+            path.write_bytes(rng.choice([b"", data[:at], bytes(len(data)), other, overwritten, overwritten]))
+            if rng.random() < 0.1:
+                path.unlink()
+        day.add(400, merge=True)
+        day.check()
+    day.add(3000, merge=True)
+    assert old_layers_read(day, monkeypatch, 10) == 0
+
+
+def test_a_round_that_is_never_committed_leaves_the_index_of_the_one_before(monkeypatch, tmp_path):
+    (day := Day(folder=tmp_path)).add(10_000, merge=False)
+    for _ in range(6):
+        periods, truth = day.periods.copy(), day.truth.copy()
+        day.add(3000, merge=True)
+        day.periods, day.truth = periods, truth
+        assert old_layers_read(day, monkeypatch, 100) == 0
+
+
+def test_another_process_goes_on_from_the_same_files(monkeypatch, tmp_path):
+    (day := Day(folder=tmp_path)).add(10_000, merge=False)
+    for _ in range(3):
+        day.indexes = Indexes(Cache(tmp_path, Claims(), Calls()))
+        assert old_layers_read(day, monkeypatch, 300) == 0
+
+
+def test_a_tile_has_few_files_and_those_of_replaced_or_cold_tiles_go(monkeypatch, tmp_path):
+    (day := Day(folder=tmp_path)).add(5000, merge=False)
+    for _ in range(25):
+        day.add(300, merge=True)
+    assert max(len(list(folder.iterdir())) for folder in tmp_path.iterdir()) <= 4
+    cache, now_s = Cache(tmp_path, Claims(), Calls()), time.time()
+    tiles = sum(len(page.tiles) for page in day.pages.values())
+    assert len(list(tmp_path.iterdir())) > tiles
+    for later_s, left in (RETIRED_S + 1, tiles), (COLD_S + 1, 0):
+        monkeypatch.setattr(time, "time", lambda later_s=later_s: now_s + later_s)
+        cache.shrink(2**40)
+        assert len(list(tmp_path.iterdir())) == left
+    assert cache.claims.cached_bytes == 0
+
+
+def test_rounds_without_a_pause_merge_the_files_themselves(monkeypatch, tmp_path):
+    (day := Day(folder=tmp_path)).add(5000, merge=False)
+    monkeypatch.setattr(Indexes, "catch_up", lambda *_: asyncio.sleep(0))
+    monkeypatch.setattr(indexes, "MOST_FILES", 4)
+    for _ in range(10):
+        assert old_layers_read(day, monkeypatch, 100) == 0
+    assert max(len(list(indexes._chain(path))) for path in tmp_path.glob("*/*")) <= 5
+
+
+def test_indexes_give_their_room_to_any_writer(tmp_path):
+    async def scenario(site):
+        machines = await site.found("abc")
+        await site.fill([0])
+        await asyncio.sleep(5)
+        node = max((machine.host.node for machine in machines), key=lambda it: it.blobs.claims.cached_bytes)
+        assert list(node.storage.cache.root.glob("*/*"))
+        _, spare = node.storage.room()
+        with node.blobs.claim("spare", spare - 1):
+            assert not list(node.storage.cache.root.glob("*/*"))
+        assert node.storage.room()[1] == spare
+
+    run(scenario, tmp_path, disk_bytes=2_000_000)
