@@ -7,7 +7,6 @@ import tempfile
 from collections import defaultdict
 from contextlib import ExitStack, asynccontextmanager, contextmanager
 from functools import partial
-from math import inf
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -52,7 +51,7 @@ def on_network(network, stored, piece_bytes):
         stack.enter_context(patch.multiple(node, **parts))
         stack.enter_context(patch.object(Captures, "open", _read_ahead))
         stack.enter_context(patch("hypersum.node.storage.volume_of", lambda folder, machine: str(folder)))
-        stack.enter_context(patch("hypersum.store.cache.COLD_S", inf))  # Files have the real clock's times.
+        stack.enter_context(patch("hypersum.store.cache.COLD_S", 1e9))  # Files have the real clock's times.
         stack.enter_context(patch("fcntl.flock", lambda *_: None))
         stack.enter_context(patch("hypersum.protocol.cutting.PIECE_BYTES", piece_bytes))
         yield
