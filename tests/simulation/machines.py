@@ -24,8 +24,11 @@ from tests.simulation.network import Host, MemoryCatalog, MemoryPeers
 
 
 @asynccontextmanager
-async def _read_ahead(captures, stored, offset, size):
-    """A simulated thread can't wait for the next shard."""
+async def _read_ahead(captures, stored, offset, size, lazily=False):
+    """A simulated thread can't wait for the next shard, so nothing can be read `lazily`."""
+    if lazily:
+        yield None
+        return
     parts = []
     for stripe, index, start, length in stored.spans(offset, size):
         async with captures.open_shard(stripe, index) as payload:
