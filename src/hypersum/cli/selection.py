@@ -1,6 +1,7 @@
 """The options by which every reading command selects cells, written once."""
 
 import functools
+import gc
 import inspect
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -23,6 +24,7 @@ CELL_OPTIONS = (*SET_OPTIONS, *SUM_OPTIONS)
 DAYS_HELP = (
     "YYYY-MM-DD in UTC, today or yesterday; DAY..DAY; DAYT22..DAYT01; 7d; 36h; or several with commas."
 )
+YOUNG_OBJECTS = 100_000  # Between collections. With Python's 700, they take a tenth of a command's start.
 Length = Annotated[int, typer.Option("-n", metavar="N", help="How many to list.")]
 LabelFiles = Annotated[
     list[Path] | None,
@@ -143,6 +145,7 @@ def selects(
 
         @functools.wraps(command)
         def run(**options: Any) -> None:
+            gc.set_threshold(YOUNG_OBJECTS)
             choice = Choice(**{name: options.pop(name) for name in shared})
             try:
                 command(**{"view": choice.open()} if "view" in own else {"choice": choice}, **options)

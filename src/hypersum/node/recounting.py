@@ -28,7 +28,6 @@ from hypersum.plan import records
 from hypersum.plan.receipt import Recount, Segment
 from hypersum.plan.stored import CAPTURES, Piece, Ref, Stored
 from hypersum.protocol.api import Call, Member
-from hypersum.protocol.jobs import source_of
 from hypersum.protocol.messages import (
     Counted,
     CountPieces,
@@ -42,6 +41,7 @@ from hypersum.protocol.messages import (
     RemakeCarry,
     SearchPiece,
 )
+from hypersum.protocol.piece_sources import source_of
 from hypersum.store.blob_names import PARTIAL, owner_of
 from hypersum.store.pacing import paced
 from hypersum.work.pieces import Uncounted, first_carry

@@ -10,15 +10,16 @@ to fetch. `<query>` is 16 hexadecimal digits, which name all the scratch of one 
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import AbstractContextManager
-from typing import BinaryIO, Literal, Protocol, TypeVar
+from typing import TYPE_CHECKING, BinaryIO, Literal, Protocol, TypeVar
 
-from hypersum.errors import HypersumError, NotFound
+from hypersum.errors import HypersumError
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
-from hypersum.plan.receipt import Segment
-from hypersum.plan.stored import Ref, Stored
-from hypersum.protocol.messages import PieceSource
+from hypersum.plan.stored import Ref
 from hypersum.protocol.uploads import unwrap
+
+if TYPE_CHECKING:  # It brings the decompressors, which are a tenth of a command's start.
+    from hypersum.protocol.messages import PieceSource
 
 R = TypeVar("R")
 R_co = TypeVar("R_co", covariant=True)
@@ -50,7 +51,7 @@ class JobSite(Protocol):
     def turn(self, queue: Queue) -> AbstractContextManager[object]:
         """Wait for a turn. A job that only waits for others, and holds little, takes none."""
 
-    def open(self, source: PieceSource | bytes) -> AbstractContextManager[tuple[BinaryIO, bytes | None]]:
+    def open(self, source: "PieceSource | bytes") -> AbstractContextManager[tuple[BinaryIO, bytes | None]]:
         """Open a piece, with its carry. A folder's file goes by its encoded segment."""
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
@@ -90,26 +91,3 @@ def result_of(job: Runnable[R], reply: bytes) -> R | HypersumError:
         return job.decoded(records.decode(unwrap(reply), bytes))
     except HypersumError as error:
         return error
-
-
-def source_of(segment: Segment, index: int, *, with_earlier: bool = True) -> PieceSource:
-    """Return what a node needs to read one piece. With the earlier ones, it can make a lost carry again."""
-    if segment.stored is None:
-        raise NotFound(f"{segment.origin} is no longer kept")
-    every, final = segment.pieces, segment.stored.stripes[-1:]
-    piece, last = every[index], index == len(every) - 1
-    pieces = every[: index + 1] if with_earlier else (piece,)
-    stripes, start, offset = [], 0, 0
-    for stripe in segment.stored.stripes:
-        if (end := offset + sum(stripe.sizes)) <= pieces[0].offset and stripe is not final[0]:
-            start = end
-        elif offset <= piece.offset + piece.size:
-            stripes.append(stripe)
-        else:
-            break
-        offset = end
-    stretches = tuple((p.offset - start, p.size, p.carry) for p in pieces)
-    from_start = with_earlier or not index
-    return PieceSource(
-        Stored(tuple(stripes)), stretches, from_start, last, segment.parent, segment.census.rule
-    )

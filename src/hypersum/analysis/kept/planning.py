@@ -34,8 +34,9 @@ from hypersum.plan import records
 from hypersum.plan.manifest import ReceiptList
 from hypersum.plan.receipt import VOID, Receipt, Segment
 from hypersum.plan.stored import LeafEntry
-from hypersum.protocol.jobs import JOBS_PER_CORE, JobSite, source_of
+from hypersum.protocol.jobs import JOBS_PER_CORE, JobSite
 from hypersum.protocol.messages import PieceSource
+from hypersum.protocol.piece_sources import source_of
 
 JOB_PACKETS = 1 << 22  # About a second's work, which is how long another reader's job may wait.
 
