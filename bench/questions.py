@@ -10,6 +10,7 @@ no system can remember an answer. The three must agree.
 
 import argparse
 import os
+import re
 import time
 from collections.abc import Callable, Iterator
 from ipaddress import IPv4Address
@@ -56,16 +57,19 @@ def questions(seed: int) -> Iterator[Question]:
 
     def by_hour(found: Any) -> Any:
         sides = ((row.hour, *astuple(row)[at : at + 2]) for at in (2, 4) for row in found.hours)
-        return [row for row in sides if row[1]]
+        total, best = astuple(found.total), (*found.top_destinations, *found.top_sources)
+        return [*(row for row in sides if row[1]), total[2:4], total[4:], *([one.value] for one in best)]
 
     def hours_of(address: int) -> list[str]:
         text = (
             "SELECT hour, sum(packets), count(*) FROM hours_{0} WHERE {0} = {1} GROUP BY hour ORDER BY hour"
         )
-        return [text.format(end, address) for end in ("src", "dst")]
+        day = "SELECT coalesce(sum(packets), 0), count(*) FROM day_{0} WHERE {0} = {1}"
+        best = "SELECT packets FROM day_{0} WHERE {0} = {1} ORDER BY packets DESC LIMIT 10"
+        return [own.format(end, address) for own in (text, day, best) for end in ("src", "dst")]
 
     cells = "SELECT src, dst, packets FROM day_{0} WHERE {0} = {1} ORDER BY src, dst"
-    peers = "SELECT {0} a, {1} peer, packets FROM day_{0} WHERE {0} IN ({2})"
+    peers = "SELECT {0} a, {1} peer, packets, hour FROM hours_{0} WHERE {0} IN ({2})"
     both = " AND src != dst UNION ALL ".join(
         peers.format(*ends, numbers) for ends in permutations(("src", "dst"))
     )
@@ -89,8 +93,14 @@ def questions(seed: int) -> Iterator[Question]:
     )
     yield Question(
         "seen of 5,000",
-        lambda day: [(one.address, one.packets, one.peers) for one in day.seen(names)],
-        [f"SELECT a, sum(packets), count(DISTINCT peer) FROM ({both}) GROUP BY a ORDER BY a"],
+        lambda day: [
+            (one.address, one.packets, one.peers, int(one.first[-2:]), int(one.last[-2:]))
+            for one in day.seen(names)
+        ],
+        [
+            f"SELECT a, sum(packets), count(DISTINCT peer), min(hour), max(hour) "
+            f"FROM ({both}) GROUP BY a ORDER BY a"
+        ],
     )
     yield Question(
         "top of six hours",
@@ -102,6 +112,11 @@ def questions(seed: int) -> Iterator[Question]:
         lambda day: map(astuple, day.hour(18 + seed % 6).new("12h").top("fan-out")),
         fan_out(f"({links.format(6 + seed % 6, 18 + seed % 6)} HAVING min(hour) = {18 + seed % 6})", 20),
     )
+
+
+def as_joins(sql: str) -> str:
+    """DuckDB compares each row with every item of a written list, but hashes a subquery."""
+    return re.sub(r"IN \(([0-9,]+)\)", r"IN (SELECT unnest('[\1]'::UINTEGER[]))", sql)
 
 
 def connect_clickhouse(folder: Path, threads: int) -> Callable[[str], Rows]:
@@ -133,7 +148,7 @@ def main() -> None:
     try:
         store = hypersum.open(prepare(options.dir, options.cells, options.nodes, min(cores, 8)))
         duck = connect_duckdb(options.dir / "parquet", options.cells, cores)
-        peers = [lambda sql: duck.execute(sql).fetchall(), connect_clickhouse(options.dir, cores)]
+        peers = [lambda sql: duck.execute(as_joins(sql)).fetchall(), connect_clickhouse(options.dir, cores)]
         for seed in range(options.repeats + 1):  # The first warms all three up.
             for name, ours, sql in questions(seed):
                 answers = []

@@ -23,6 +23,7 @@ Ends = tuple[NDArray[Any], NDArray[Any]]
 PLAIN_BYTES = 1 << 16  # A family with more is packed.
 MAX_SENT_BYTES = 1 << 27  # Of one family, unpacked.
 _SIEVE_BITS, _SIEVED_VALUES = 22, 1 << 12
+_SCATTER, _SCATTERED_ADDRESSES = np.uint32(0x9E3779B1), 1 << 17
 _STEP_RANGES = 1 << 12
 
 
@@ -167,16 +168,40 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
             return np.asarray((values >= firsts[0]) & (values <= lasts[0]))
         held, at = np.ones(len(values), bool), slice(None)
         if addresses.shape[1] == 1 and len(values) > _SIEVED_VALUES:  # A search takes ten times as long.
-            held = self._sieve.take(values >> 33 - len(self._sieve).bit_length())
+            sieve, factor = self._sieve
+            places = values.astype(np.uint32)
+            places *= factor
+            places >>= 33 - len(sieve).bit_length()
+            held = sieve.take(places)
             at = np.flatnonzero(held)  # type: ignore[assignment]
         after = np.searchsorted(firsts, values[at].astype(firsts.dtype), "right")
         held[at] = (after > 0) & (values[at] <= lasts[after - 1])
         return held
 
-    @cached
-    def _sieve(self) -> NDArray[np.bool_]:
-        """Say which IPv4 prefixes of some length have an address of the set."""
+    def holds_rows(self, keys: Words) -> NDArray[np.bool_]:
+        """`holds` for the rows of sorted IPv4 keys. It looks the ranges up in them, and not each of them."""
         firsts, lasts = self._bounds[V4]
+        low, high = (keys[[0, -1], 0] >> 32).astype(firsts.dtype)
+        near = slice(lasts.searchsorted(low), firsts.searchsorted(high, "right"))
+        starts = keys[:, 0].searchsorted(firsts[near].astype(np.uint64) << 32)
+        ends = keys[:, 0].searchsorted(lasts[near].astype(np.uint64) << 32 | 0xFFFFFFFF, "right")
+        lengths = np.diff(np.column_stack([starts, ends]).ravel(), prepend=0, append=len(keys))
+        return np.repeat(np.arange(len(lengths)) % 2 == 1, lengths)
+
+    @cached
+    def _sieve(self) -> tuple[NDArray[np.bool_], np.uint32]:
+        """Return a mark for each leading bits that an IPv4 address of the set has, times a factor.
+
+        A few addresses are scattered by that, since busy ones share their prefixes with many others.
+        """
+        firsts, lasts = self._bounds[V4]
+        sizes = (lasts - firsts).astype(np.int64) + 1
+        if (count := int(sizes.sum())) <= _SCATTERED_ADDRESSES:
+            bits = count.bit_length() + 5
+            addresses = np.arange(count) + np.repeat(firsts - (sizes.cumsum() - sizes), sizes)
+            marks = np.zeros(1 << bits, bool)
+            marks[addresses.astype(np.uint32) * _SCATTER >> 32 - bits] = True
+            return marks, _SCATTER
         bits = min(len(firsts).bit_length() + 8, _SIEVE_BITS)
         marks = np.zeros(1 << bits, bool)
         for first in range(0, len(firsts), 16 * _STEP_RANGES):
@@ -184,7 +209,7 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
             marks[starts] = marks[ends] = True
             for at in np.flatnonzero(ends - starts > 1).tolist():
                 marks[starts[at] : ends[at]] = True
-        return marks
+        return marks, np.uint32(1)
 
     @cached
     def _ends(self) -> dict[int, Ends]:

@@ -14,6 +14,7 @@ import weakref
 from contextlib import suppress
 from multiprocessing.connection import Connection
 from pathlib import Path
+from time import monotonic
 from typing import TypeVar, cast
 
 import msgspec
@@ -30,8 +31,7 @@ from hypersum.store.source import Source
 
 R = TypeVar("R")
 
-START_S = 0.2  # What starting a worker costs. A scan that would wait longer for this process goes to one.
-HANDOVER_S = 0.02  # The same, once workers run.
+START_S = 0.2  # What starting a worker costs. They start once large scans have taken that long in all.
 
 
 class _Worker:
@@ -68,19 +68,21 @@ class Parallel:
         per_process(self, Parallel._start_pool)
 
     def _start_pool(self) -> None:
-        self._here, self._patience_s = threading.Lock(), START_S
+        self._here, self._worked_s = threading.Lock(), 0.0
         self._room = threading.Semaphore(LOCAL_WORKERS)
         self._idle: list[_Worker] = []
 
     def perform(self, job: Job[R]) -> R:
         if type(job) not in (Scans, Check):
             return perform_here(cast(Source, self), job)
-        if self._here.acquire(timeout=self._patience_s):
+        is_light = isinstance(asked := cast(object, job), Scans) and all(one.is_light for one in asked.scans)
+        if self._here.acquire(timeout=START_S if is_light or self._worked_s < START_S else 0):
+            began_s = monotonic()
             try:
                 return job.perform(Here(cast(Source, self)))
             finally:
+                self._worked_s += (monotonic() - began_s) * (not is_light)
                 self._here.release()
-        self._patience_s = HANDOVER_S
         with self._room:
             try:
                 worker = self._idle.pop()

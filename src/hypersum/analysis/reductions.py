@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from hypersum.analysis import rows as row_ops
 from hypersum.analysis.addresses import Words
-from hypersum.analysis.rows import Rows, largest, prefixes_of, rows_of, table
+from hypersum.analysis.rows import Rows, largest, rows_of, table
 from hypersum.analysis.selection import Count, Lengths
 from hypersum.matrix.add import sum_tiles
 from hypersum.matrix.cells import Cells, add, concatenate
@@ -150,7 +150,7 @@ class Peers(Reduction[tuple[Piece, Rows]], frozen=True):
     def apply(self, layers: Sequence[Cells]) -> tuple[Piece, Rows]:
         rows = rows_of(layers[0])
         is_long = rows.degree > self.longest
-        short = layers[0][np.repeat(~is_long, rows.degree.astype(np.intp))]
+        short = row_ops.taken(layers[0], np.repeat(~is_long, rows.degree.astype(np.intp)))
         return Piece((encode(filter(len, [short])),)), rows[is_long]
 
     def merge(self, results: Iterable[tuple[Piece, Rows]], section: Section) -> tuple[Piece, Rows]:
@@ -165,7 +165,11 @@ class Tabulate(Reduction[Rows], frozen=True):
 
     def apply(self, layers: Sequence[Cells]) -> Rows:
         bits = self.prefixes.bits(layers[0].section.address_size)
-        return table([prefixes_of(np.concatenate([layer.keys for layer in layers]), bits)], bits, layers)
+        rows = list(map(rows_of, layers))
+        if len(rows) == 1 and self.prefixes == Lengths():
+            return Rows(rows[0].addresses, rows[0].packets[:, None], rows[0].degree[:, None])
+        mask = row_ops.mask_of(rows[0].addresses.shape[1], bits)
+        return table([own.addresses & mask for own in rows], bits, layers)
 
     def merge(self, results: Iterable[Rows], section: Section) -> Rows:
         return Tally().merge(results, section)

@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from hypersum.analysis.addresses import Ends, Words, comparable
+from hypersum.analysis.addresses import Addresses, Ends, Words, comparable
 from hypersum.analysis.notation import V4, V6
 from hypersum.analysis.selection import Filter, Lengths
 from hypersum.errors import HypersumError
@@ -16,6 +16,7 @@ from hypersum.matrix.summarize import fold_rows
 
 Indexes = NDArray[np.intp]
 
+_FEW_KEYS = 4096
 MAX_TABLE = 8_000_000  # Rows times layers: 128 MB.
 
 
@@ -49,13 +50,6 @@ def join(rows: Words, columns: Words) -> Words:
 def rows_of(cells: Cells) -> Rows:
     last_cells, packets, degree = fold_rows(cells)
     return Rows(row_of(cells.keys.take(last_cells.view(np.int64), axis=0)), packets, degree)
-
-
-def prefixes_of(keys: Words, bits: int) -> Words:
-    """Return the prefixes of the keys' rows, once for each run."""
-    rows = row_of(keys)
-    rows = rows & mask_of(rows.shape[1], bits)
-    return rows[run_starts(rows)]
 
 
 def prefix_ends(firsts: Words, lengths: Lengths) -> Ends:
@@ -139,34 +133,49 @@ def largest(values: Words, count: int) -> Indexes:
     """Return the positions of the largest values, in order of position. The earlier wins a tie."""
     if len(values) <= count:
         return np.arange(len(values))
-    least = np.partition(values, -count)[-count]
-    above = np.flatnonzero(values > least)
+    # Partitioning is slow when most values are equal, as a scanner's are. The first few rule most others out.
+    least = np.partition(values[: count + _FEW_KEYS], -count)[-count]
+    if len(above := np.flatnonzero(values > least)) >= count:
+        least = np.partition(values[above], -count)[-count]
+        above = above[values[above] > least]
     return np.sort(np.concatenate([above, np.flatnonzero(values == least)[: count - len(above)]]))
 
 
 def filtered(cells: Cells, by: Filter) -> Cells:
     if by == Filter():
         return cells
-    keep = passing(cells.section, cells.keys, by)
-    return cells if keep.all() else cells[keep]
+    keep = passing(cells.section, cells.keys, by, are_sorted=True)
+    return taken(cells, keep)
 
 
-def passing(section: Section, keys: Words, by: Filter) -> NDArray[np.bool_]:
-    """Say which keys, in any order, meet the filter."""
+def taken(cells: Cells, marks: NDArray[np.bool_]) -> Cells:
+    if marks.all():
+        return cells
+    at = np.flatnonzero(marks)  # Several times faster than indexing with the marks.
+    return Cells(cells.section, cells.keys.take(at, axis=0), cells.counts.take(at))
+
+
+def passing(section: Section, keys: Words, by: Filter, *, are_sorted: bool = False) -> NDArray[np.bool_]:
+    """Say which keys meet the filter."""
     if section is Section.UNADDRESSED:
         return np.full(len(keys), by.keeps_unaddressed)
-    src, dst = row_of(keys), column_of(keys)
-    if section.by_destination:
-        src, dst = dst, src
-    keep = np.ones(len(keys), bool)
-    if by.src is not None:
-        keep &= by.src.holds(src)
-    if by.dst is not None:
-        keep &= by.dst.holds(dst)
-    if by.either is not None:
-        keep &= by.either.holds(src) | by.either.holds(dst)
-    if by.exclude is not None:
-        keep &= ~(by.exclude.holds(src) | by.exclude.holds(dst))
+
+    def in_rows(chosen: Addresses) -> NDArray[np.bool_]:
+        is_quick = are_sorted and keys.shape[1] == 1 and len(keys) > _FEW_KEYS
+        return chosen.holds_rows(keys) if is_quick else chosen.holds(row_of(keys))
+
+    def in_columns(chosen: Addresses) -> NDArray[np.bool_]:
+        return chosen.holds(keys.astype(np.uint32) if keys.shape[1] == 1 else column_of(keys))
+
+    own, keep = by.transposed if section.by_destination else by, np.ones(len(keys), bool)
+    if own.src is not None:
+        keep &= in_rows(own.src)
+    if own.dst is not None:
+        keep &= in_columns(own.dst)
+    if own.either is not None:
+        keep &= in_rows(own.either) | in_columns(own.either)
+    if own.exclude is not None:
+        keep &= ~(in_rows(own.exclude) | in_columns(own.exclude))
     return keep
 
 
@@ -174,7 +183,7 @@ def lacked_by(cells: Cells, others: Cells) -> Cells:
     """Keep the cells whose keys the others don't have."""
     keep = np.ones(len(cells), bool)
     keep[find(cells.keys, others.keys)[0]] = False
-    return cells[keep]
+    return taken(cells, keep)
 
 
 def both_ways(sent: Cells, received: Cells) -> Cells:

@@ -44,6 +44,7 @@ SCAN_CELLS = 4_000_000  # Two tiles: 64 MB of IPv4, or 160 MB of IPv6.
 MAX_SLICES = 1024  # Each may add a block to SCAN_CELLS.
 MAX_LAYERS = 1 + HARD.additions  # Of one tile, whose additions don't count towards MAX_SLICES.
 MAX_SCANS = 4096  # In one job.
+LIGHT_BYTES = 1 << 18
 FETCHED_TOGETHER = 8  # Slices.
 REMEMBER_BYTES = 16 << 20
 REMEMBER_CPU_S = 0.01
@@ -92,6 +93,11 @@ class Scan(Struct, frozen=True, array_like=True):
     @property
     def is_narrow(self) -> bool:
         return all(is_narrow(*span) for span in self.spans)
+
+    @property
+    def is_light(self) -> bool:
+        """Whether it takes less than handing it to another process would."""
+        return self.is_narrow or sum(ref.size for ref in chain(*self.layers)) < LIGHT_BYTES
 
 
 class Edge(Struct, frozen=True, array_like=True, tag=True):

@@ -128,7 +128,7 @@ class Sweep(Job[list[Item]], frozen=True):
         return [[*items] for items in run_errands(site, errands)]
 
     def _scan(self, site: JobSite, steps: Sequence[_Step], room: int) -> list[list[Entry]]:
-        """Send each core one job. A folder's jobs cost nothing to send, so there each scan is one."""
+        """Send each core one job. A folder's jobs cost nothing to send, so it has one for each scan."""
         cores = {node: count for team in site.teams for node, count in team.items()}
         team = next((team for team in site.teams if site.me in team), {})
         scans: list[Scan] = [step.plan for step in steps]
@@ -139,7 +139,8 @@ class Sweep(Job[list[Item]], frozen=True):
         by = replace(self.recipe.filter, **{row_end(self.recipe.section): None})
         recipe, shares, errands = replace(self.recipe, filter=by), [], []
         for node, places in by_node.items():
-            ways = min(cores.get(node, 1), len(places)) if node else len(places)
+            heavy = sum(not scans[at].is_light for at in places)
+            ways = min(cores.get(node, 1), len(places)) if node else max(heavy, 1)
             for way in range(ways):
                 shares.append(share := places[way::ways])
                 is_free = room >= REPLY_BYTES and len(share) == 1

@@ -10,8 +10,7 @@ import numpy as np
 from msgspec import Struct
 
 from hypersum.analysis.addresses import Addresses, Words, comparable
-from hypersum.analysis.hunt.events import Marks
-from hypersum.analysis.rows import Indexes, Rows, column_of, host_bits, join, rows_of
+from hypersum.analysis.rows import Indexes, Rows, column_of, host_bits, join, rows_of, taken
 from hypersum.analysis.selection import Lengths
 from hypersum.matrix.cells import Cells, add
 from hypersum.periods import WHOLE_DAY
@@ -81,9 +80,9 @@ class Layers:
         tags = union.counts & np.uint64(2**_PACKETS_SHIFT - 1)
         union = Cells(self.section, union.keys, union.counts >> np.uint64(_PACKETS_SHIFT))
         self.rows = rows_of(union)  # Over all the days.
-        self._new = [_taken(union, tags == (1 << _DAYS_SHIFT) + at) for at in range(len(self.days))]
-        self._new_inside = [_taken(new, inside.holds(column_of(new.keys))) for new in self._new]
-        self._probes = [_taken(new, new.counts <= PROBE_PACKETS) for new in self._new]
+        self._new = [taken(union, tags == (1 << _DAYS_SHIFT) + at) for at in range(len(self.days))]
+        self._new_inside = [taken(new, inside.holds(column_of(new.keys))) for new in self._new]
+        self._probes = [taken(new, new.counts <= PROBE_PACKETS) for new in self._new]
 
     def table(self, addresses: Words, bits: int, periods: Sequence[int]) -> Table:
         """Tabulate these periods for distinct prefixes of one length, which are in order."""
@@ -144,8 +143,3 @@ def _fill_prefixes(out: Words, hosts: Rows, ends: tuple[Words, Words]) -> None:
 def _tagged(cells: Cells, day: int) -> Cells:
     packets = np.minimum(cells.counts, np.uint64(_MOST_PACKETS)) << np.uint64(_PACKETS_SHIFT)
     return Cells(cells.section, cells.keys, packets + np.uint64((1 << _DAYS_SHIFT) + day))
-
-
-def _taken(cells: Cells, marks: Marks) -> Cells:
-    at = np.flatnonzero(marks)  # Several times faster than indexing with the marks.
-    return Cells(cells.section, cells.keys.take(at, axis=0), cells.counts.take(at))
