@@ -20,7 +20,7 @@ from hypersum.control import coordinator
 from hypersum.control.election import Election
 from hypersum.format1.migration import Migration
 from hypersum.matrix.keys import FIRST, LAST, Section
-from hypersum.matrix.summary import TOP, Row, Rows, SectionSummary, Summary
+from hypersum.matrix.summary import Row, Rows, SectionSummary, Summary
 from hypersum.node import reach
 from hypersum.node.follower import Follower
 from hypersum.node.funnel import Funnel
@@ -54,7 +54,7 @@ CELLS_A_SECOND = 10**7
 DISK_BYTES = 2**39
 MANY_LEAVES = 10_000  # With more, only the first band reads each by itself. All would take an hour.
 REPORT = api.NodeReport("", "0" * 16, 0, DISK_BYTES, False, (), 0, 2e9, 2**29, 100.0, spare_bytes=DISK_BYTES)
-_RANKING = tuple((rank.to_bytes(4), 10**6 - rank) for rank in range(TOP))
+_RANKING = tuple((rank.to_bytes(4), 10**6 - rank) for rank in range(100))
 _ROW = Row(bytes(4), 1, 1)
 _SECTION = SectionSummary(0, 0, 0, _RANKING, _ROW, Rows(_RANKING, _RANKING, (1,) * 24), _ROW)
 

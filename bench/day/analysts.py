@@ -30,7 +30,7 @@ from hypersum.generate.truth import Truth, sampled_hosts
 
 READER_PAUSE_S = 0.25
 READER_ERRORS = 5  # One is enough to fail the run.
-LONG_TOP = 1000  # Longer than the lists that tiles keep, so it reads every cell of the day.
+LONG_TOP = 1000  # The longest list that is stored. One more entry needs every cell of the day.
 LISTED_RANKS = range(1_000_000, 1_250_000, 100)  # 2,500 ordinary hosts, as sources and as destinations.
 FILTER_BITS = 20
 
@@ -50,7 +50,10 @@ def reading(machine: Machine, *, is_heavy: bool) -> Iterator[reports.Queried]:
         view, answers = ask(cluster, traffic)
         report.latencies_ms.append(round((time.time() - started_s) * 1000))
         report.seen.setdefault(view.manifests[traffic.day].version, set()).add(reports.in_brief(answers))
-        if is_heavy and (first := astuple(check.top(view, "fan-out", LONG_TOP)[0])) != answers.top_fan_out:
+        if (
+            is_heavy
+            and (first := astuple(check.top(view, "fan-out", LONG_TOP + 1)[0])) != answers.top_fan_out
+        ):
             raise HypersumError(f"a scan ranks {first} first, and the summaries {answers.top_fan_out}")
 
     def read() -> None:

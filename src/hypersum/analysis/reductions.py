@@ -101,7 +101,7 @@ class Summarize(Reduction[Summary], frozen=True):
     top: Top = SHORT_TOP  # Longer top lists take longer to merge than a tile does to scan.
 
     def apply(self, layers: Sequence[Cells]) -> Summary:
-        return shortened(summarize(layers[:1]), self.top)
+        return summarize(layers[:1], self.top)
 
     @property
     def is_bounded(self) -> bool:

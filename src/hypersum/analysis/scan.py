@@ -30,11 +30,11 @@ from hypersum.matrix.add import sum_tiles, summarize_sum
 from hypersum.matrix.block import Block
 from hypersum.matrix.cells import Cells, concatenate
 from hypersum.matrix.keys import FIRST, LAST, Section, is_narrow
-from hypersum.matrix.summary import Summary, merge
+from hypersum.matrix.summary import Floors, Summary, merge
 from hypersum.matrix.tile import block_index, encode
 from hypersum.plan.manifest import Part, TileEntry
 from hypersum.plan.merging import HARD
-from hypersum.plan.pages import shortened, summary_of
+from hypersum.plan.pages import summary_of
 from hypersum.plan.stored import Ref
 from hypersum.protocol.jobs import JobSite, Queue, Slices
 
@@ -217,8 +217,8 @@ def evaluate(recipe: Recipe, scan: Scan, fetch: Slices) -> Answer:
 
     with _computing:
         if is_plain_sum and isinstance(reduction, Summarize):  # Its cells need never be held.
-            summary = summarize_sum([slices[one] for one in wanted], *scan.spans[0])
-            return Answer((pack(shortened(summary, reduction.top)),) if summary.sections else ())
+            summary = summarize_sum([slices[one] for one in wanted], *scan.spans[0], top=reduction.top)
+            return Answer((pack(summary),) if summary.sections else ())
         layers = list(map(total, scan.layers, sections))
         if recipe.only_new or recipe.mirrored:
             *layers, last = layers
@@ -274,6 +274,7 @@ class Check(Job[Summary], frozen=True):
     """Read a whole tile, and answer with the summary of what it really holds."""
 
     tile: TileEntry
+    floors: Floors = {}
 
     def run(self, site: JobSite) -> Summary:
         def name(ref: Ref) -> str:
@@ -286,7 +287,7 @@ class Check(Job[Summary], frozen=True):
             if blocks and not entry.lo <= blocks[0].first <= blocks[-1].last < entry.hi:
                 raise Corrupt(f"{name(ref)} holds keys outside its range")
         with _computing:
-            summary = summarize_sum(layers, FIRST, LAST)  # Decoding checks each block's keys.
+            summary = summarize_sum(layers, FIRST, LAST, self.floors)  # Decoding checks each block's keys.
         if (held := summary.stored_cells) > entry.cells or (held < entry.cells and entry.sums is None):
             raise Corrupt(f"{name(entry.ref)} holds {held} cells, and its page says {entry.cells}")
         return summary

@@ -16,7 +16,7 @@ from hypersum.matrix.block import BLOCK_CELLS, MAX_INPUTS, Addends, Block, Store
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import FIRST
 from hypersum.matrix.summarize import Outlines
-from hypersum.matrix.summary import NO_FLOORS, Floors, Summary
+from hypersum.matrix.summary import NO_FLOORS, TOP, Floors, Summary
 from hypersum.matrix.tile import TileWriter, encode, stored_blocks
 
 # A span is added in one native call. The block of each input that lies across its end is decoded twice.
@@ -100,9 +100,11 @@ def add_apart(inputs: Sequence[bytes], cuts: Sequence[bytes]) -> list[StoredBloc
     return writer.blocks
 
 
-def summarize_sum(inputs: Sequence[bytes], lo: bytes, hi: bytes, floors: Floors = NO_FLOORS) -> Summary:
+def summarize_sum(
+    inputs: Sequence[bytes], lo: bytes, hi: bytes, floors: Floors = NO_FLOORS, top: int = TOP
+) -> Summary:
     """Summarize the sum over [lo, hi) without writing it."""
-    outlines = Outlines(floors)
+    outlines = Outlines(floors, top)
     for span in _spans(inputs, lo, hi, ENCODED_SPAN_BLOCKS):
         addends = Addends(span.inputs)
         addends.outline_sum(span.lo, span.hi, outlines[addends.section])

@@ -13,7 +13,7 @@ from hypersum.native import _loops
 # What the native loops have found in a section so far. `first` is set when that row ends.
 _ROW = np.dtype([("packets", "u8"), ("degree", "u8"), ("key", "u8", 4)])
 _RANKED = np.dtype([("value", "u8"), ("turn", "u8"), ("key", "u8", 4)])
-_TOP = np.dtype([("to_beat", "u8"), ("size", "u8"), ("entries", _RANKED, TOP)])
+_TOP = np.dtype([("length", "u8"), ("to_beat", "u8"), ("size", "u8"), ("entries", _RANKED, TOP)])
 _LISTS = "by_count", "by_packets", "by_degree"
 OUTLINE = np.dtype(
     [(name, "u8") for name in ("transposed", "cells", "packets", "fingerprint")]
@@ -25,14 +25,14 @@ OUTLINE = np.dtype(
 class Outlines(dict[Section, Records]):
     """A summary in the making. Each section's cells must come in key order."""
 
-    def __init__(self, floors: Floors = NO_FLOORS) -> None:
-        self._floors = floors
+    def __init__(self, floors: Floors = NO_FLOORS, top: int = TOP) -> None:
+        self._floors, self._top = floors, top
 
     def __missing__(self, section: Section) -> Records:
         self[section] = outline = np.zeros(1, OUTLINE)
         outline["transposed"] = section.by_destination
-        for name, floor in zip(_LISTS, self._floors.get(section, ()), strict=False):
-            outline[name]["to_beat"] = max(0, floor - 1)
+        for name, floor in zip(_LISTS, self._floors.get(section, (0, 0, 0)), strict=True):
+            outline[name]["length"], outline[name]["to_beat"] = self._top, max(0, floor - 1)
         return outline
 
     def take(self, cells: Cells) -> None:
@@ -52,9 +52,9 @@ class Outlines(dict[Section, Records]):
         )
 
 
-def summarize(chunks: Iterable[Cells]) -> Summary:
+def summarize(chunks: Iterable[Cells], top: int = TOP) -> Summary:
     """Summarize chunks in key order."""
-    outlines = Outlines()
+    outlines = Outlines(top=top)
     for cells in chunks:
         outlines.take(cells)
     return outlines.summary()

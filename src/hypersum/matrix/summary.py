@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from hypersum.errors import InvariantError
 from hypersum.matrix.keys import Section, addressed_sections
 
-TOP = 100
+TOP = 1000  # The entries of a top list. `native/matrix.h` has the same number.
 
 # (a row's address, or a cell's row and column; its value). Largest value first, then smallest key.
 Ranking = tuple[tuple[bytes, int], ...]

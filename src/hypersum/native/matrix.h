@@ -41,16 +41,16 @@ typedef struct {
     size_t size;
 } Bytes;
 
-enum { BLOCK_CELLS = 8192, TOP = 100, MAX_INPUTS = 64, SLACK = 32 };
+enum { BLOCK_CELLS = 8192, TOP = 1000, MAX_INPUTS = 64, SLACK = 32 };
 enum { OVERFLOWED = -1, TOTAL_OVERFLOWED = -2, MALFORMED = -3, MORE = -4 }; /* matrix.cells.Stop */
 
 typedef struct {
     u64 value, turn, key[4]; /* A later turn loses a tie. */
 } Ranked;
 
-/* The largest values, of `size` that have entered. Once it is full, it is a heap with the weakest first. */
+/* The `length` largest values, of `size` that have entered. Once it is full, it is a heap with the weakest first. */
 typedef struct {
-    u64 to_beat, size;
+    u64 length, to_beat, size;
     Ranked entries[TOP];
 } Top;
 

@@ -49,23 +49,22 @@ GENERIC bool is_weaker(const Ranked *a, const Ranked *b) {
 }
 
 /* Puts an entry at or below a free place of the heap. */
-static void sink(Top *top, size_t at, Ranked entry) {
-    Ranked *heap = top->entries;
-    for (size_t child; (child = 2 * at + 1) < TOP; heap[at] = heap[child], at = child) {
-        child += child + 1 < TOP && is_weaker(heap + child + 1, heap + child);
+static void sink(Ranked *heap, size_t length, size_t at, Ranked entry) {
+    for (size_t child; (child = 2 * at + 1) < length; heap[at] = heap[child], at = child) {
+        child += child + 1 < length && is_weaker(heap + child + 1, heap + child);
         if (!is_weaker(heap + child, &entry)) break;
     }
     heap[at] = entry;
 }
 
 void enter(int words, Top *top, const u64 *key, u64 value) {
-    bool is_full = top->size >= TOP;
-    Ranked entry = {value, top->size++};
+    size_t length = 1 + least(top->length - 1, TOP - 1);
+    Ranked entry = {value, top->size++}, *heap = top->entries;
     memcpy(entry.key, key, 8 * words);
-    if (is_full) sink(top, 0, entry);
-    else top->entries[entry.turn] = entry;
-    for (size_t at = top->size == TOP ? TOP / 2 : 0; at--;) sink(top, at, top->entries[at]);
-    if (top->size >= TOP) top->to_beat = top->entries[0].value;
+    if (entry.turn >= length) sink(heap, length, 0, entry);
+    else heap[entry.turn] = entry;
+    for (size_t at = top->size == length ? length / 2 : 0; at--;) sink(heap, length, at, heap[at]);
+    if (top->size >= length) top->to_beat = heap->value;
 }
 
 /* Take in up to RANKED_ROWS whole rows. Row i starts at cell `ends[i]`, after `totals[i]` packets.

@@ -18,7 +18,7 @@ from hypersum.matrix.summary import Summary, merge
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import snapshot
 from hypersum.plan.manifest import Manifest, Page, TileEntry
-from hypersum.plan.pages import read_page
+from hypersum.plan.pages import read_page, shortened, summary_of
 from hypersum.plan.receipt import Receipt
 from hypersum.store.source import Source
 
@@ -78,20 +78,26 @@ def _require_kept(source: Source, manifest: Manifest) -> None:
 
 
 def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> list[str]:
-    def read(batch: Sequence[TileEntry]) -> list[Summary | str]:
+    def read(periods: Sequence[int], batch: Sequence[TileEntry]) -> list[Summary | str]:
         with closing(open_site(source)) as site:
             holders = ([n for n in map(site.node_of, tile.ref.holders) if n in site.cores] for tile in batch)
-            jobs = [(Check(tile), next(iter(own), None)) for tile, own in zip(batch, holders, strict=True)]
+            checks = map(Check, batch, (longest[n].floors() for n in periods))
+            jobs = [(check, next(iter(own), None)) for check, own in zip(checks, holders, strict=True)]
             found = site.everyone.try_all(jobs)
         return [str(one) if isinstance(one, _FAULTS) else unless_failed(one) for one in found]
 
     names = {n: manifest.day if n == WHOLE_DAY else f"{manifest.day} hour {n}" for n in pages}
     tiles = [(n, tile) for n, page in pages.items() for tile in page.tiles]
+    longest = {n: page.summary for n, page in pages.items()}
+    tops = {n: min((band.top for band in manifest.periods[n].bands), default=0) for n in pages}
+    for n in filter(tops.get, pages):
+        parts = [band.summary for band in manifest.periods[n].bands if band.summary]
+        longest[n] = merge(map(summary_of, each(source.part, parts)))
     found = dict.fromkeys(pages, Summary())
     problems = []
     for start in range(0, len(tiles), _BATCH_TILES):
         periods, batch = zip(*tiles[start : start + _BATCH_TILES], strict=True)
-        for n, outcome in zip(periods, read(batch), strict=True):
+        for n, outcome in zip(periods, read(periods, batch), strict=True):
             if isinstance(outcome, str):
                 problems.append(f"{names[n]}: {outcome}")
                 found.pop(n, None)
@@ -100,7 +106,9 @@ def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> 
     for n, summary in found.items():
         stated = manifest.periods[n]
         totals = all(summary.total(way) == pages[n].summary.total(way) for way in (False, True))
-        if not (totals if stated.cells is None else summary == pages[n].summary):
+        stored = (pages[n].summary, stated.top), (longest[n], tops[n])
+        is_same = all(shortened(summary, top) == shortened(own, top) for own, top in stored)
+        if not (totals if stated.cells is None else is_same):
             problems.append(f"{names[n]}: its tiles don't add up to its page's summary")
         if (summary.packets, None if stated.cells is None else summary.cells, summary.unaddressed) != (
             stated.packets,
