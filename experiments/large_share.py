@@ -28,7 +28,7 @@ from hypersum.store.blob_names import new_owner
 from hypersum.store.blobs import Blobs
 from hypersum.store.cache import Cache
 from hypersum.work.adding import perform_together
-from hypersum.work.indexes import Growth, Indexes
+from hypersum.work.indexes import Due, Growth, Indexes
 
 OWNER = new_owner(0)
 
@@ -94,11 +94,12 @@ async def main(folder: Path, cells: float, ipv6: bool, tile_cells: int) -> None:
         disk, [Order(drawn.DAY, OWNER, FIRST, LAST, hours, tile_cells, 1 << 15, True)]
     )
     stored = sum(tile.cells for tile in day.tiles)
+    floors = merge(day.summaries).floors()
     ways = {"reading": None, "decoded": Decoded(disk)}
     for name in "index", "uncached":
         ways[name] = indexes = Indexes(Cache(folder / name, disk.blobs.claims, disk.blobs.calls))
         started_s = time.process_time()
-        await indexes.note([(tile, {}) for tile in day.tiles], ())
+        await indexes.note([Due(tile, floors, 0) for tile in day.tiles], ())
         await indexes.catch_up(disk, inf)
     size = disk.blobs.claims.cached_bytes / 2
     print(

@@ -2,7 +2,9 @@
 
 import asyncio
 import random
+import time
 from collections import Counter
+from unittest.mock import patch
 
 import numpy as np
 
@@ -62,6 +64,7 @@ class Day:
         """With a `folder`, the workers keep indexes there."""
         self.blobs, self.periods, self.truth, self.orders = {}, {}, Counter(), []
         self.calls, self.indexes = 0, folder and Indexes(Cache(folder, Claims(), Calls()))
+        self.pause_s = 60  # Between rounds.
         self._random = random.Random(seed)
 
     def part(self, part):
@@ -117,7 +120,8 @@ class Day:
 
         results = asyncio.run(drive_all())
         if self.indexes:
-            asyncio.run(self.indexes.catch_up(Site(self.blobs, "a"), 60))
+            with patch("hypersum.work.indexes.monotonic", lambda: time.monotonic() + self.pause_s):
+                asyncio.run(self.indexes.catch_up(Site(self.blobs, "a"), 60))
         if not (lost := {result.lost for result in results if result.lost}):
             for number in results[0].stored:
                 self.periods[number] = Period(0, 0, 0, bands=tuple(one.stored[number] for one in results))

@@ -4,10 +4,14 @@ import asyncio
 import random
 import time
 
+import pytest
+
+from hypersum.errors import InvariantError
+from hypersum.matrix.add import add_apart
 from hypersum.store.cache import COLD_S, RETIRED_S, Cache
 from hypersum.store.calls import Calls
 from hypersum.store.room import Claims
-from hypersum.work import indexes
+from hypersum.work import adding, indexes
 from hypersum.work.indexes import Indexes
 from tests.placement.site import run
 from tests.rounds.memory import Day
@@ -71,11 +75,28 @@ def test_rounds_without_a_pause_merge_the_files_themselves(monkeypatch, tmp_path
     assert max(len(list(indexes._chain(path))) for path in tmp_path.glob("*/*")) <= 5
 
 
+def test_a_backlog_makes_no_index_until_a_round_adds_little(tmp_path):
+    (day := Day(folder=tmp_path)).pause_s = -60
+    for _ in range(3):
+        day.add(10_000, merge=True)
+    assert not list(tmp_path.glob("*/*"))
+    day.add(300, merge=False)
+    assert len(list(tmp_path.glob("*/*"))) > len(day.tiles)
+
+
+def test_a_merge_that_loses_cells_fails_its_round(monkeypatch, tmp_path):
+    (day := Day(folder=tmp_path)).add(10_000, merge=False)
+    monkeypatch.setattr(adding, "add_apart", lambda inputs, cuts: add_apart(inputs[-1:], cuts))
+    with pytest.raises(InvariantError, match="in a merge"):
+        for _ in range(10):
+            day.add(100, merge=True)
+
+
 def test_indexes_give_their_room_to_any_writer(tmp_path):
     async def scenario(site):
         machines = await site.found("abc")
         await site.fill([0])
-        await asyncio.sleep(5)
+        await asyncio.sleep(2 * indexes.PAUSE_S)
         node = max((machine.host.node for machine in machines), key=lambda it: it.blobs.claims.cached_bytes)
         assert list(node.storage.cache.root.glob("*/*"))
         _, spare = node.storage.room()

@@ -274,7 +274,7 @@ class Check(Job[Summary], frozen=True):
     """Read a whole tile, and answer with the summary of what it really holds."""
 
     tile: TileEntry
-    floors: Floors = {}
+    floors: Floors
 
     def run(self, site: JobSite) -> Summary:
         def name(ref: Ref) -> str:

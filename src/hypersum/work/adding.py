@@ -10,11 +10,12 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
 from hypersum.matrix.add import Tile, add_apart, add_tiles, summarize_sum
 from hypersum.matrix.block import StoredBlock
+from hypersum.matrix.cells import fingerprint
 from hypersum.matrix.summary import Summary
-from hypersum.matrix.tile import assemble, block_index, interleave
+from hypersum.matrix.tile import assemble, block_index, decode, interleave
 from hypersum.plan.cuts import Mark, block_mark, thin
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.merging import HARD, layers_kept
@@ -22,7 +23,7 @@ from hypersum.plan.schedule import InputLost
 from hypersum.plan.stored import Ref
 from hypersum.plan.task import OLD, Input, Order, Result, refuse_overlap
 from hypersum.store.blob_names import PARTIAL
-from hypersum.work.indexes import Growth, Indexes
+from hypersum.work.indexes import Due, Growth, Indexes
 from hypersum.work.site import Site, all_of
 
 
@@ -43,27 +44,33 @@ async def perform_together(
         inputs = await _fetch(site, [one.ref for one in new], lo, hi)
         if len(orders) == 1 and not orders[0].kept:
             steps, done = [[*orders]], [await _write(site, orders[0], inputs)]
+            sizes = [sum(map(len, inputs))]
         else:
             steps = [_steps(order) for order in orders]
             cuts = sorted({key for own in steps for step in own for key in (step.lo, step.hi)})
             blocks = await site.compute(partial(add_apart, inputs, cuts))
             del inputs
             done = await _extend(site, list(chain.from_iterable(steps)), blocks, indexes)
+            runs = (_run_of(blocks, step) for step in chain.from_iterable(steps))
+            sizes = [sum(blocks[at][0].size for at in run) for run in runs]
     except InputLost as error:
         return [Result(lost=error.ref, silent=isinstance(error.__cause__, Unavailable))] * len(orders)
     if indexes:
-        await _note(indexes, chain.from_iterable(steps), done)
+        await _note(indexes, chain.from_iterable(steps), done, sizes)
     results = iter(done)
     return [_joined(list(islice(results, len(own)))) for own in steps]
 
 
-async def _note(indexes: Indexes, steps: Iterable[Order], results: Sequence[Result]) -> None:
+async def _note(
+    indexes: Indexes, steps: Iterable[Order], results: Sequence[Result], new_bytes: Sequence[int]
+) -> None:
     """A tile gets an index if it has just gained an addition, or is new and likely to gain one."""
     growing, replaced = [], list[TileEntry]()
-    for step, result in zip(steps, results, strict=True):
+    for step, result, size in zip(steps, results, new_bytes, strict=True):
         is_kept = bool(step.old) and step.old[0].ref == result.tiles[0].ref
         if is_kept or (step.final and step.is_open):
-            growing += [(tile, step.floors) for tile in result.tiles]
+            gain = size / sum(tile.size for tile in result.tiles)
+            growing += [Due(tile, step.floors, gain) for tile in result.tiles]
         replaced += () if is_kept else step.old
     await indexes.note(growing, replaced)
 
@@ -112,14 +119,14 @@ async def _extend(
     site: Site, steps: Sequence[Order], new: Sequence[StoredBlock], indexes: Indexes | None
 ) -> list[Result]:
     """Add the new blocks in each step. The additions share one blob, and the blocks that they both have."""
-    blocks, firsts = list(new), [block.first for block, _ in new]
+    blocks = list(new)
     results: dict[int, Result] = {}  # By step.
     written: deque[tuple[int, Order]] = deque()
     grown: dict[int, tuple[TileEntry, range]] = {}  # The layers that stay, and the blocks of the next.
     merged: dict[int, Sequence[Ref]] = {}
     gained: list[Sequence[StoredBlock]] = []
     for at, step in enumerate(steps):
-        run = range(bisect_left(firsts, step.lo), bisect_left(firsts, step.hi))
+        run = _run_of(new, step)
         gained.append(new[run.start : run.stop])
         if (step := _within_limits(step, gained[at])).kept:
             [tile], [kept] = step.old, step.kept
@@ -160,11 +167,27 @@ async def _extend(
     return [results[at] for at in range(len(steps))]
 
 
+def _run_of(blocks: Sequence[StoredBlock], step: Order) -> range:
+    return range(
+        *(bisect_left(blocks, key, key=lambda stored: stored[0].first) for key in (step.lo, step.hi))
+    )
+
+
 async def _merged(
     site: Site, tile: TileEntry, additions: Sequence[Ref], new: Sequence[StoredBlock]
 ) -> list[StoredBlock]:
-    layers = await _fetch(site, additions, tile.lo, tile.hi)
-    return await site.compute(lambda: add_apart([*layers, assemble(new)], (tile.lo, tile.hi)))
+    """Return the sum of some additions and the new blocks. It is checked, since no summary reads it."""
+    layers = [*await _fetch(site, additions, tile.lo, tile.hi), assemble(new)]
+
+    def mark(tiles: Iterable[bytes]) -> int:
+        return sum(fingerprint(cells) for data in tiles for cells in decode(data, tile.lo, tile.hi)) % 2**64
+
+    def add() -> list[StoredBlock]:
+        if mark([assemble(blocks := add_apart(layers, (tile.lo, tile.hi)))]) != mark(layers):
+            raise InvariantError(f"the additions of {tile.ref.blob} changed their fingerprint in a merge")
+        return blocks
+
+    return await site.compute(add)
 
 
 def _within_limits(step: Order, new: Sequence[StoredBlock]) -> Order:

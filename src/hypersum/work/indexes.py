@@ -14,7 +14,7 @@ import struct
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial, reduce
-from itertools import accumulate, groupby
+from itertools import accumulate, groupby, takewhile
 from operator import attrgetter
 from pathlib import Path
 from time import monotonic
@@ -37,9 +37,12 @@ from hypersum.store.cache import Cache
 from hypersum.store.room import Claim
 from hypersum.work.site import Site, all_of
 
-FORMAT_VERSION = 1  # It is part of every name, so files of another format are never opened.
+FORMAT_VERSION = 2  # It is part of every name, so files of another format are never opened.
 RATIO = 4  # Files are merged until each is this many times as large as all later ones.
 MOST_FILES = 12  # With more for one tile, a round merges them itself.
+# Reading an old cell costs about this share of looking a new one up. A tile that has just gained more
+# is in a backlog, and would be written again before an index paid. So it waits until such rounds pause.
+LARGE_GAIN, PAUSE_S = 1 / 16, 5.0
 SIZE_RATIO = 3  # An index takes about twice the bytes of its tile.
 _PREFIX = struct.Struct("<QI4x")  # The head's checksum and size.
 
@@ -68,12 +71,21 @@ class Growth(NamedTuple):
     floors: Floors
 
 
+class Due(NamedTuple):
+    """A tile whose index is to be made or tidied."""
+
+    tile: TileEntry
+    floors: Floors
+    gain: float  # The share of its bytes that its last round brought.
+
+
 class Indexes:
     """One for each process. All that it remembers is what it has yet to do."""
 
     def __init__(self, cache: Cache) -> None:
         self._cache = cache
-        self._due: dict[Path, tuple[TileEntry, Floors]] = {}  # By folder.
+        self._due: dict[Path, Due] = {}  # By folder.
+        self._paused_at_s = 0.0
         self._has_work = asyncio.Event()
 
     def summary(self, growth: Growth) -> Summary | None:
@@ -97,40 +109,46 @@ class Indexes:
                 self._write(new, old.name, summary, floors, runs)
         return summary and summary.above(growth.floors)
 
-    async def note(self, tiles: Sequence[tuple[TileEntry, Floors]], replaced: Sequence[TileEntry]) -> None:
+    async def note(self, tiles: Sequence[Due], replaced: Sequence[TileEntry]) -> None:
         """Have the indexes of tiles made or tidied after the round, and let those of the `replaced` go."""
 
         def mark() -> None:
             with suppress(OSError), self._cache.calls:
                 for tile in replaced:
-                    self._cache.retire(self._path(tile).parent)
+                    self._cache.retire(self._folder(tile))
                 for folder in due:
                     folder.mkdir(parents=True, exist_ok=True)
 
-        if (due := {self._path(tile).parent: (tile, floors) for tile, floors in tiles}) or replaced:
+        if (due := {self._folder(one.tile): one for one in tiles}) or replaced:
             for tile in replaced:
-                self._due.pop(self._path(tile).parent, None)
+                self._due.pop(self._folder(tile), None)
             await asyncio.to_thread(mark)
             self._due |= due
             self._has_work.set()
+            if any(one.gain > LARGE_GAIN for one in tiles):
+                self._paused_at_s = monotonic() + PAUSE_S
 
     async def keep_up(self, site: Site, give_way: Callable[[], Awaitable[None]]) -> None:
         """Work between rounds for ever. Rounds without a pause still leave it a fifth of the time."""
         while await self._has_work.wait():
             asked_s = monotonic()
             await give_way()
-            await self.catch_up(site, min(1, 0.01 + (monotonic() - asked_s) / 4))
+            if not await self.catch_up(site, min(1, 0.01 + (monotonic() - asked_s) / 4)):
+                self._has_work.clear()
+                if self._due:
+                    asyncio.get_running_loop().call_later(PAUSE_S / 5, self._has_work.set)
 
-    async def catch_up(self, site: Site, most_s: float) -> None:
-        until_s = monotonic() + most_s
-        while self._due and monotonic() < until_s:
-            tile, floors = self._due.pop(next(iter(self._due)))
+    async def catch_up(self, site: Site, most_s: float) -> bool:
+        """Do what is due, for about so long at most. Return whether there was anything."""
+        until_s, is_paused = monotonic() + most_s, monotonic() >= self._paused_at_s
+        ready = [folder for folder, due in self._due.items() if is_paused or due.gain <= LARGE_GAIN]
+        for folder in takewhile(lambda _: monotonic() < until_s, filter(self._due.__contains__, ready)):
+            tile, floors, _ = self._due.pop(folder)
             with suppress(OSError, HypersumError):  # The tile's next round asks again.
                 if await site.compute(partial(self._tidy, tile)):
                     layers = await all_of(site.slice(ref, tile.lo, tile.hi) for ref in tile.refs)
                     await site.compute(partial(self._make, tile, layers, _halved(floors)))
-        if not self._due:
-            self._has_work.clear()
+        return bool(ready)
 
     def _tidy(self, tile: TileEntry) -> bool:
         """Merge an index's files, and remove those that are outdated. Return whether it has to be made."""
@@ -182,12 +200,16 @@ class Indexes:
         prefix = _PREFIX.pack(xxh3_64_intdigest(path.name.encode() + head), len(head))
         self._cache.write(path, [prefix, head, bytes(-len(head) % 8), *(one.data for _, one in maps)])
 
-    def _path(self, tile: TileEntry) -> Path:
-        def name(refs: Sequence[Ref]) -> str:
-            layers = [(ref.blob, ref.offset, ref.size) for ref in refs]
-            return xxh3_128_hexdigest(records.encode((FORMAT_VERSION, tile.lo, tile.hi, layers)))
+    def _folder(self, tile: TileEntry) -> Path:
+        return self._cache.root / _name(tile, [tile.ref])
 
-        return self._cache.root / f"{name([tile.ref])}/{name(tile.refs)}"
+    def _path(self, tile: TileEntry) -> Path:
+        return self._folder(tile) / _name(tile, tile.refs)
+
+
+def _name(tile: TileEntry, layers: Sequence[Ref]) -> str:
+    places = [(ref.blob, ref.offset, ref.size) for ref in layers]
+    return xxh3_128_hexdigest(records.encode((FORMAT_VERSION, tile.lo, tile.hi, places)))
 
 
 def _grown(
