@@ -226,7 +226,7 @@ def test_a_node_remembers_costly_scans_within_its_bound_and_never_a_check(hours,
     requests = [pack(((b"\x01", b"\x01\0\0\0" + bytes([n])),), REFS, Take(1)) for n in range(99)]
     assert [reads_for(request) for request in (*requests, requests[-1], requests[0])] == [1] * 99 + [0, 1]
     monkeypatch.setattr(scan, "_answers", Recent(2**30))
-    check = scan.Check(view_of(store).pages()[0].tiles[0]).encoded()
+    check = scan.Check(view_of(store).pages()[0].tiles[0], {}).encoded()
     assert [reads_for(check), reads_for(check)] == [1, 1]
 
 
