@@ -107,7 +107,8 @@ def are_found(search: Search, probes: Sequence[Mark], own: Sequence[Mark], found
         return True
     if len(same) < search.least_beginning:
         return False
-    rare = sorted(filter(is_rare, probes), key=lambda probe: probe.number)
+    later = (probe for probe in probes if probe.number >= SHARED_START)  # Unrelated files may start alike.
+    rare = sorted(filter(is_rare, later), key=lambda probe: probe.number)
     totals = enumerate(accumulate(int(probe in same) for probe in rare), 1)
     return any(so_far >= max(search.least_beginning, SHARE * count) for count, so_far in totals)
 
