@@ -12,16 +12,16 @@ from aiohttp import web
 from xxhash import xxh3_128_digest, xxh3_128_hexdigest
 
 from hypersum.errors import Corrupt, Unavailable
-from hypersum.node.receiving import WRITE_BYTES
 from hypersum.node.storage import receive
 from hypersum.protocol.tls_issue import Authority
 from hypersum.server import bodies
+from hypersum.server.bodies import BLOCK_BYTES
 from hypersum.server.node import start
 from hypersum.store.blob_names import new_owner
 from hypersum.store.blobs import Blobs
 from hypersum.store.payload import TRAILER_BYTES, trailer
 
-DATA = random.Random(0).randbytes(5 * WRITE_BYTES)
+DATA = random.Random(0).randbytes(5 * BLOCK_BYTES)
 
 
 @asynccontextmanager
@@ -73,13 +73,13 @@ async def reply(reader):
 
 @pytest.mark.parametrize("path", ["/prompt", "/late", "/refused"])
 def test_bodies_of_any_size_follow_each_other_on_one_connection(tmp_path, path):
-    sizes = [blocks * WRITE_BYTES + extra for blocks in (2, 1, 4) for extra in (0, 1, -1)]
+    sizes = [blocks * BLOCK_BYTES + extra for blocks in (2, 1, 4) for extra in (0, 1, -1)]
 
     async def scenario():
         async with connected(tmp_path, asyncio.Queue()) as (reader, writer):
             for size in sizes:
                 writer.write(request(path, size) + request("/prompt", 5))
-                refused = path == "/refused" and size >= WRITE_BYTES
+                refused = path == "/refused" and size >= BLOCK_BYTES
                 assert await reply(reader) == (32 * "-" if refused else xxh3_128_hexdigest(DATA[:size]))
                 assert await reply(reader) == xxh3_128_hexdigest(DATA[:5])
 
@@ -92,7 +92,7 @@ def test_a_body_that_stops_ends_its_handler(tmp_path, monkeypatch, cut, outcome)
 
     async def scenario():
         async with connected(tmp_path, outcomes := asyncio.Queue()) as (_, writer):
-            writer.write(request("/prompt", len(DATA))[: 3 * WRITE_BYTES])
+            writer.write(request("/prompt", len(DATA))[: 3 * BLOCK_BYTES])
             await asyncio.sleep(0.1)
             if cut:
                 writer.close()
@@ -104,7 +104,7 @@ def test_a_body_that_stops_ends_its_handler(tmp_path, monkeypatch, cut, outcome)
 @pytest.mark.parametrize("extra", [-TRAILER_BYTES - 1, -TRAILER_BYTES, -1, 0, 1, 5000])
 def test_a_copy_is_kept_and_loaded_whole_wherever_its_trailer_falls(tmp_path, extra):
     (blobs := Blobs(tmp_path)).prepare()
-    name, data = f"captures/{new_owner(0)}.stripe", DATA[: 2 * WRITE_BYTES + extra]
+    name, data = f"captures/{new_owner(0)}.stripe", DATA[: 2 * BLOCK_BYTES + extra]
 
     async def copy(sent):
         async def chunks():

@@ -18,7 +18,7 @@ from hypersum.work.pieces import Packer
 
 T = TypeVar("T")
 MOVERS = 2  # Shards that are read at once. With twenty, a turn of the event loop took over a second.
-MOVING_S = 0.12  # A shard that has moved no megabyte for this long is no load.
+MOVING_S = 0.24  # A shard that has moved no block of 2 MiB for this long is no load.
 WALK_S = 0.6  # A longer one, of a flood that compresses well, mustn't hold up shards or other walks.
 PASS_S = 0.05  # How long the sorting waits for the carry to leave.
 COUNTS_PER_CORE = 3  # Each may hold 150 MB.

@@ -11,15 +11,16 @@ from typing import cast
 
 from aiohttp import web
 
-from hypersum.node.receiving import SENDER_SILENCE_S, WRITE_BYTES, OnBlock, read_blocks
+from hypersum.node.receiving import SENDER_SILENCE_S, OnBlock, read_blocks
 from hypersum.store.direct import aligned
 
+BLOCK_BYTES = 2**21  # Each goes to a thread. With half as much, a file cost its nodes 7% more.
 _FILLER = bytes(2**18)  # Too little to make aiohttp pause the connection.
 
 
 async def read_body(request: web.Request, on_block: OnBlock) -> memoryview:
     """A `BlockReader`, given its request."""
-    if not request.transport or (request.content_length or 0) < 2 * WRITE_BYTES:
+    if not request.transport or (request.content_length or 0) < BLOCK_BYTES:
         return await read_blocks(request.content.iter_any(), on_block)
     body = _Body(request, request.transport, request.content_length or 0)
     try:
@@ -34,7 +35,7 @@ class _Body(asyncio.BufferedProtocol):
     def __init__(self, request: web.Request, transport: asyncio.Transport, size: int) -> None:
         self._content, self._transport, self._left = request.content, transport, size
         self._http = cast(asyncio.Protocol, transport.get_protocol())
-        self._block, self._filled = aligned(WRITE_BYTES), 0
+        self._block, self._filled = aligned(BLOCK_BYTES), 0
         self._full: deque[memoryview] = deque()
         self._changed, self._heard_s = asyncio.Event(), monotonic()
         while early := memoryview(self._content.read_nowait()):
@@ -52,9 +53,9 @@ class _Body(asyncio.BufferedProtocol):
 
     def _advance(self, size: int) -> None:
         self._filled, self._left, self._heard_s = self._filled + size, self._left - size, monotonic()
-        if self._filled == WRITE_BYTES:
+        if self._filled == BLOCK_BYTES:
             self._full.append(self._block)
-            self._block, self._filled = aligned(WRITE_BYTES), 0
+            self._block, self._filled = aligned(BLOCK_BYTES), 0
 
     def buffer_updated(self, nbytes: int) -> None:
         self._advance(nbytes)

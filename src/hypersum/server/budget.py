@@ -21,7 +21,7 @@ RESERVED_FILES = 40
 RESERVED_CONNECTIONS = 8  # One in so many.
 LARGEST_BYTES = BUDGET_BYTES // 2  # No request counts for more, so that even a large restore gets its turn.
 # What a stream takes in buffers. A whole file also has some for each shard that it sends on, here and there.
-SHARD_BYTES, FILE_BYTES = 3 * MIB, 7 * MIB
+SHARD_BYTES, FILE_BYTES = 5 * MIB, 7 * MIB
 DECODED, UNPACKED = 2, 4  # So many times its size is taken by a call, and by a receipt's list of pieces.
 
 CALL_BYTES, PEER_CALL_BYTES = MIB // 4, 1024 * MIB

@@ -51,6 +51,8 @@ class Link:
 
     def pause_s(self, sent_bytes: int, now_s: float) -> float:
         """Return how long a request that has just sent so much must wait, to keep to the limit."""
+        if self.max_bytes_per_s == inf:
+            return 0
         with self._pacing:
             self._paid_until_s = max(self._paid_until_s, now_s - BURST_S) + sent_bytes / self.max_bytes_per_s
             return max(0, self._paid_until_s - now_s)
