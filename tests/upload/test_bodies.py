@@ -12,6 +12,7 @@ from aiohttp import web
 from xxhash import xxh3_128_digest, xxh3_128_hexdigest
 
 from hypersum.errors import Corrupt, Unavailable
+from hypersum.node.receiving import WRITE_BYTES
 from hypersum.node.storage import receive
 from hypersum.protocol.tls_issue import Authority
 from hypersum.server import bodies
@@ -79,7 +80,7 @@ def test_bodies_of_any_size_follow_each_other_on_one_connection(tmp_path, path):
         async with connected(tmp_path, asyncio.Queue()) as (reader, writer):
             for size in sizes:
                 writer.write(request(path, size) + request("/prompt", 5))
-                refused = path == "/refused" and size >= BLOCK_BYTES
+                refused = path == "/refused" and size >= WRITE_BYTES
                 assert await reply(reader) == (32 * "-" if refused else xxh3_128_hexdigest(DATA[:size]))
                 assert await reply(reader) == xxh3_128_hexdigest(DATA[:5])
 
