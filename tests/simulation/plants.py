@@ -84,7 +84,9 @@ def _both_attempts_count():
         won = self.results.get(attempt.task.id)
         on_result(self, attempt, result, now_s)
         if won:
-            self.results[attempt.task.id] = replace(won, tiles=won.tiles + result.tiles)
+            self.results[attempt.task.id] = replace(
+                won, tiles=won.tiles + result.tiles, summaries=won.summaries + result.summaries
+            )
 
     checks = patch.object(snapshot, "check"), patch("hypersum.plan.pages.require_neighbours")
     return [patch.object(Schedule, "on_result", careless), *checks]

@@ -5,7 +5,7 @@ A band needs nothing from any other, so its lead plans and drives the rest alone
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import cached_property
 from itertools import pairwise
 from math import isqrt
@@ -16,17 +16,20 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from hypersum.matrix.keys import LAST
+from hypersum.matrix.summary import Floors
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
 from hypersum.plan.cuts import overlapping, weight
 from hypersum.plan.edges import are_kept, choose_helpers, choose_starts
 from hypersum.plan.manifest import BandPage, Period, TileEntry
+from hypersum.plan.pages import BandSummary
 from hypersum.plan.stored import LeafEntry, Ref
 
 T = TypeVar("T")
 MAX_SAMPLES = 50_000  # Hundreds for each band. Sorting all of a full day's would take seconds.
 TEAM = 32
 SMALL_TEAM = 8
+LATE_SHARE = 1 / 64  # Of an hour. A close brings several times as much.
 
 
 class Shape(Struct, frozen=True):
@@ -39,6 +42,11 @@ class Shape(Struct, frozen=True):
     def sample_stride(self) -> int:
         """About 32 samples then decide each cut, which keeps the busiest task under twice the mean."""
         return max(1, self.tile_cells // 64)
+
+    @property
+    def carried_weight(self) -> int:
+        """For each worker of a team. It is about 400 kB, with which a call still keeps its connection."""
+        return self.tile_cells // 20
 
     @property
     def least_task_weight(self) -> int:
@@ -73,7 +81,8 @@ class Band(Struct, frozen=True, dict=True):
     alone: bool  # No other band reads these leaves.
     seats: tuple[str, ...]  # The whole team, with those who take no work.
     origins: bytes  # For each leaf, how far round the cluster it lies, in 256ths.
-    # The lead fills in the next three, by `with_tiles`.
+    # The lead fills in the next four.
+    known: dict[int, BandSummary] = {}  # Of the periods whose last page had these very bounds.
     old: dict[int, tuple[TileEntry, ...]] = {}
     guests: tuple[Worker, ...] = ()  # Outside the team. They only take tasks that are near them.
     homes: dict[str, str] = {}  # The node of each holder of an old tile, where their names differ.
@@ -97,6 +106,21 @@ class Band(Struct, frozen=True, dict=True):
     def is_backlog(self) -> bool:
         """Whether it is of a background round in which every core gathers at least a full task."""
         return self.merge and self.gather_weight == self.shape.most_task_weight
+
+    @property
+    def is_light(self) -> bool:
+        """Whether it adds so little to its tiles that the lead can carry the partials to their owners."""
+        most = self.shape.carried_weight * len(self.team)
+        return any(self.pages.values()) and len(self.samples) * self.shape.sample_stride <= most
+
+    @cached_property
+    def floors(self) -> dict[int | None, Floors]:
+        return {period: known.summary.floors() for period, known in self.known.items()}
+
+    @cached_property
+    def edges(self) -> list[bytes]:
+        """Where its old tiles begin."""
+        return sorted({tile.lo for run in self.old.values() for tile in run})
 
     @cached_property
     def leaves(self) -> list[LeafEntry]:
@@ -166,11 +190,13 @@ class Plan:
         shape: Shape,
         *,
         merge: bool = False,
+        only: Collection[int] = (),
     ) -> None:
+        """Given `only` some periods, it leaves the others to another plan."""
         self._leaves, self._workers, self._shape, self._merge = leaves, workers, shape, merge
         touched = {leaf.period for leaf in leaves} | {n for n in old if old[n].cells is None}
-        self._pages = {n: old[n].bands if n in old else () for n in (*sorted(touched), WHOLE_DAY)}
-        self.is_empty, self.day_pages = not touched, self._pages[WHOLE_DAY]
+        self._pages = {n: old[n].bands if n in old else () for n in sorted(only or {*touched, WHOLE_DAY})}
+        self.is_empty, self.day_pages = not touched, self._pages.get(WHOLE_DAY, ())
         # The first sample taken differs from leaf to leaf, or leaves of one size would all offer the same few
         # quantiles.
         step = 1 + sum(len(leaf.samples) for leaf in leaves) // MAX_SAMPLES
@@ -187,6 +213,19 @@ class Plan:
         """Return where the day's bands begin, or nothing if they must be cut again."""
         keeps = are_kept(self._kept, self._new, self._count, may_move=self._merge)
         return tuple(page.lo for page in self._kept if keeps)
+
+    def by_bands(self, starts: tuple[bytes, ...]) -> dict[tuple[bytes, ...], list[int]]:
+        """Group its periods by where their bands begin, if the day keeps those `starts`.
+
+        An hour that ended under other bands keeps them while it gains little, or each of its tiles that lies
+        across one of the day's edges would be written again for a late file.
+        """
+        groups = defaultdict[tuple[bytes, ...], list[int]](list)
+        for period, pages in self._pages.items():
+            gain = sum(leaf.cells for leaf in self._leaves if leaf.period == period)
+            is_slight = gain < LATE_SHARE * sum(page.weight for page in pages)
+            groups[tuple(page.lo for page in pages) if is_slight else starts].append(period)
+        return groups
 
     def new_starts(self, tiles: Sequence[TileEntry]) -> tuple[bytes, ...]:
         """Cut them again, given the tiles of `day_pages`."""

@@ -20,7 +20,9 @@ from hypersum.plan.manifest import BandPage, TileEntry
 Ranged = TypeVar("Ranged", TileEntry, BandPage)
 Mark = tuple[bytes, int]  # A key, and about what the cells weigh from there to the next mark.
 WORD_BYTES = 4  # About what a tile stores for each word of its keys.
-READ_SHARE = 6  # Reading a kept tile for its summary costs about a sixth of adding and storing as much.
+READ_SHARE = (
+    24  # Reading a kept tile that lacks its index costs about that share of adding and storing as much.
+)
 SLACK = 0.25  # The part of a share that a range may have too much. At a half, a task had twice the mean.
 _WORDS = [section.words for section in Section]
 

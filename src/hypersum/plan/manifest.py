@@ -39,6 +39,7 @@ class Page(Struct, frozen=True):
 
     summary: Summary
     tiles: tuple[TileEntry, ...]
+    outlines: tuple[Summary, ...] = ()  # Of each tile, without top lists. Only a band's lead has them.
 
     def total(self, by_destination: bool) -> tuple[int, int]:
         return self.summary.total(by_destination)

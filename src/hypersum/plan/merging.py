@@ -19,7 +19,7 @@ class Limits(NamedTuple):
 
 
 SOFT = Limits(additions=4, share=0.25)
-ROOMY = Limits(additions=7, share=0.4)  # For quick rounds, which are many and small, and read no layers.
+ROOMY = Limits(additions=7, share=0.4)  # For very small rounds, whose pace could not keep within SOFT.
 HARD = Limits(additions=16, share=32.0)
 # A round may merge this many bytes for each new one. Keeping within SOFT takes about half of it.
 PACE = 12

@@ -2,14 +2,15 @@
 
 from collections.abc import Callable, Sequence
 from itertools import pairwise
+from operator import itemgetter
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.errors import InvariantError
-from hypersum.matrix.summary import SectionSummary, Summary
+from hypersum.matrix.summary import TOP, Rows, SectionSummary, Summary, merge
 from hypersum.plan import records
-from hypersum.plan.cuts import stored_weight, tile_weight
+from hypersum.plan.cuts import overlapping, stored_weight, tile_weight
 from hypersum.plan.manifest import BandPage, Page, Part, Period, TileEntry
 
 ReadPart = Callable[[Part], bytes]
@@ -22,8 +23,13 @@ class TileList(Struct, frozen=True):
 
 
 class BandSummary(Struct, frozen=True):
-    """What `BandPage.summary` names."""
+    """What `BandPage.summary` names. With the `outlines`, a round skips the tiles that gain nothing."""
 
+    summary: Summary
+    outlines: tuple[Summary, ...] = ()
+
+
+class _Summarized(Struct, frozen=True):
     summary: Summary
 
 
@@ -34,7 +40,7 @@ def tiles_of(data: bytes) -> tuple[TileEntry, ...]:
 
 def summary_of(data: bytes) -> Summary:
     """Decode the summary of a band, of a period, or of a whole page."""
-    return records.unpack(data, BandSummary).summary
+    return records.unpack(data, _Summarized).summary
 
 
 def read_tiles(read: ReadPart, period: Period) -> tuple[TileEntry, ...]:
@@ -55,6 +61,33 @@ def shortened(summary: Summary, top: int) -> Summary:
         return replace(part, top_cells=part.top_cells[:top], inner=rows)
 
     return Summary({section: cut(part) for section, part in summary.sections.items()})
+
+
+def next_page(
+    old: Sequence[TileEntry], known: BandSummary | None, made: Sequence[tuple[TileEntry, Summary]]
+) -> Page:
+    """Return a band's page, given the tiles that its tasks `made`, in order. Other `old` ones are unchanged.
+
+    Values only grow. So each entry of a new top list is in a tile that was made, or else in the old list.
+    """
+    new, outlines = [tile for tile, _ in made], known.outlines if known else ()
+    same = [pair for pair in zip(old, outlines, strict=False) if not overlapping(new, pair[0].lo, pair[0].hi)]
+    every = [
+        *((tile, one, shortened(one, 0)) for tile, one in made),
+        *((tile, one, one) for tile, one in same),
+    ]
+    tiles, summaries, outlines = zip(*sorted(every, key=lambda one: one[0].lo), strict=True)
+    sections = merge(summaries).sections
+    for section, before in known.summary.sections.items() if known and same else ():
+        part = sections[section]
+        top_cells, by_packets, by_degree = (
+            tuple(sorted(sorted(dict([*earlier, *later]).items()), key=itemgetter(1), reverse=True)[:TOP])
+            for earlier, later in zip(before.lists, part.lists, strict=True)
+        )
+        sections[section] = replace(
+            part, top_cells=top_cells, inner=Rows(by_packets, by_degree, part.inner.histogram)
+        )
+    return Page(Summary(sections), tiles, outlines)
 
 
 def require_neighbours(tiles: Sequence[TileEntry]) -> None:

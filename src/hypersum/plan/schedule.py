@@ -18,7 +18,7 @@ from hypersum.plan.tree import Task
 
 TASKS_PER_CORE = 4  # Some compute while others wait, and those that start together share their inputs.
 # Of those places. A worker's pinned tasks are neighbours, and should all start together.
-PINNED_SHARE, KEPT_SHARE = 1 / 2, 1 / 32
+PINNED_SHARE, KEPT_SHARE = 1 / 2, 1 / 256
 SLOW_S = 0.7  # No attempt is slow before this,
 SLOW_FACTOR = 3  # nor before this many times the median of its level,
 SLOW_S_EACH = 6e-7  # nor before this for each unit of its weight, unless its worker is down.
@@ -76,6 +76,7 @@ class Schedule:
         self._progressed_s: dict[str, float] = {}
         self._rests_until_s: dict[str, float] = {}
         self._silent_since_s: dict[int, float] = {}  # When each task first found a stored input silent.
+        self._shares: dict[int, int] = {}  # The weight of the whole call in which a task goes to its owner.
         self._makers: dict[int, str] = {}  # The worker whose result was taken.
         self._producers: dict[str, int] = {}  # Of every new tile that was ever a result.
 
@@ -96,6 +97,10 @@ class Schedule:
             load[worker] += (task.stretch.weight + 1) / self._cores[worker]
             self.tasks[task.id] = task
             self._queues[worker].append(task)
+        for worker, queue in self._queues.items():
+            kept = [task for task in queue if task.kept]
+            share = sum(task.stretch.weight for task in kept) // self._cores[worker]
+            self._shares |= {task.id: share for task in kept}
 
     def start(self, now_s: float, down: Collection[str]) -> list[Attempt]:
         """Return the attempts to start now."""
@@ -202,7 +207,7 @@ class Schedule:
     def _limit_s(self, task: Task) -> float:
         took = self._took_s.get(task.level)
         usual_s = SLOW_FACTOR * took[len(took) // 2] if took else 2 * SLOW_S
-        limit_s = max(SLOW_S, usual_s, SLOW_S_EACH * task.stretch.weight)
+        limit_s = max(SLOW_S, usual_s, SLOW_S_EACH * max(task.stretch.weight, self._shares.get(task.id, 0)))
         return max(limit_s, PINNED_SLOWNESS * SLOW_S) * self._patience if task.pinned else limit_s
 
     def _is_slow(self, attempts: Sequence[Attempt], now_s: float) -> bool:

@@ -25,6 +25,7 @@ class Input(Struct, frozen=True, array_like=True):
     hi: bytes
     ref: Ref
     covers: Coverage
+    data: bytes = b""  # A *carried* partial has its cells here, and is stored nowhere.
 
 
 class Order(Struct, frozen=True):
@@ -46,6 +47,7 @@ class Order(Struct, frozen=True):
     is_open: bool = (
         True  # Its period is expected to gain more cells, so the tiles that it writes get indexes.
     )
+    cuts: tuple[bytes, ...] = ()  # A partial with these is carried, and none of its blocks lies across one.
 
 
 class Result(Struct, frozen=True):
@@ -54,6 +56,7 @@ class Result(Struct, frozen=True):
     marks: tuple[Mark, ...] = ()
     lost: Ref | None = None  # Instead of all that: an input of which no copy answered.
     silent: bool = False  # Some holder of it didn't answer at all, and may only be busy.
+    data: bytes = b""  # Of a carried partial, whose `marks` are then those of all its blocks.
 
 
 def refuse_overlap(inputs: Sequence[Input]) -> None:

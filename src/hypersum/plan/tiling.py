@@ -27,9 +27,10 @@ from hypersum.plan.cuts import (
     weight,
 )
 from hypersum.plan.manifest import TileEntry
-from hypersum.plan.merging import HARD, SOFT, paced_merges
+from hypersum.plan.merging import HARD, ROOMY, SOFT, paced_merges
 
 FULL_SHARE = 0.8  # Of a tile's cells. A background round splits a fuller tile, so that a close needn't.
+SMALL_SHARE = 1 / 512  # Of a period. Rounds of live taps add less than this, and five-minute files more.
 TILES_EACH = 3  # Of the day, for each worker. Whole tiles are shared out, so one may get a tile too many.
 
 
@@ -123,7 +124,7 @@ class Tiling:
                 old,
                 new_bytes,
                 [far or tile_weight(t) > most for t, far in zip(old, due, strict=True)],
-                SOFT,
+                ROOMY if self._gain < SMALL_SHARE * self._total else SOFT,
             )
         return [0 if self._must_be_cut(tile) else layers for tile, layers in zip(old, kept, strict=True)]
 

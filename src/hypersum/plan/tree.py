@@ -11,7 +11,7 @@ from itertools import count, groupby
 
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.bands import Band, seat_of
-from hypersum.plan.cuts import Mark, Stretch, overlapping, recut
+from hypersum.plan.cuts import Mark, Stretch, marks_within, overlapping, recut
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.task import OLD, Coverage, Input, Order, Result
 from hypersum.plan.tiling import Cut, Tiling
@@ -39,7 +39,8 @@ class Task:
         lo, hi, _ = self.stretch
         inputs = list(self.stored)
         for task_id, covers in self.computed:
-            inputs += [Input(t.lo, t.hi, t.ref, covers) for t in overlapping(results[task_id].tiles, lo, hi)]
+            done = results[task_id]
+            inputs += [Input(t.lo, t.hi, t.ref, covers, done.data) for t in overlapping(done.tiles, lo, hi)]
         shape, final = band.shape, self.period is not None
         return Order(
             band.day,
@@ -53,6 +54,10 @@ class Task:
             self.old,
             self.kept,
             1 if final else len(band.team),
+            floors=band.floors.get(self.period, {}),
+            cuts=(lo, *(key for key in band.edges if lo < key < hi), hi)
+            if band.is_light and not final
+            else (),
             is_open=self.period in (WHOLE_DAY, max(band.old.keys() - {WHOLE_DAY}, default=WHOLE_DAY)),
         )
 
@@ -84,8 +89,8 @@ def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], N
     # Left alone, every tile's task would ask every leaf's holder for a sliver. Gathering the
     # leaves first costs a level, but a holder then answers a few tasks of each band.
     for hour, runs in hours.items():
-        shared = not band.alone or (len(band.team) > 1 and len(runs) > 2 and bool(band.old[hour]))
-        if shared or len(runs) > band.shape.fan_in:
+        shared = not band.alone or (len(band.team) > 1 and len(runs) > 2 and bool(band.old.get(hour)))
+        if band.is_light or shared or len(runs) > band.shape.fan_in:
             hours[hour] = tree.gather_leaves(runs)
     yield from tree.flush()
     while many := [hour for hour, runs in hours.items() if tree.is_too_many(runs, hour)]:
@@ -94,20 +99,24 @@ def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], N
 
     for hour in sorted(band.old.keys() - hours.keys() - {WHOLE_DAY}):  # It only lacks its summary.
         tree.add([], period=hour)
-    day = hours.pop(WHOLE_DAY, [])
+    day: list[_Run] = []
     day_waits = False
     for hour, runs in hours.items():
+        if hour == WHOLE_DAY or hour not in band.old:
+            day += runs
+            continue
         tiles = tree.add(runs, period=hour)
         # A new hour's tiles are exactly the sum of its runs, and smaller.
-        reuse = len(runs) > 1 and not band.old[hour]
+        reuse = len(runs) > 1 and not (band.old[hour] or band.is_light)
         day += [tiles] if reuse else runs
         day_waits |= reuse
     if day_waits:
         yield from tree.flush()
-    while len(day) > band.shape.fan_in:
+    while len(day) > tree.fan_in and WHOLE_DAY in band.old:
         day = tree.gather(day)
         yield from tree.flush()
-    tree.add(day, period=WHOLE_DAY)
+    if WHOLE_DAY in band.old:
+        tree.add(day, period=WHOLE_DAY)
     yield from tree.flush()
 
 
@@ -117,6 +126,7 @@ class _Tree:
         self.ids, self.level = count(), 1
         self.planned: list[Task] = []
         self.team = [worker.id for worker in band.team]
+        self.fan_in = band.shape.fan_in * (1 + band.is_light)  # A carried input costs no call.
         self.last_hour = max({leaf.period for leaf in band.leaves} - {WHOLE_DAY}, default=0)
 
     def flush(self) -> Generator[list[Task], None, None]:
@@ -126,9 +136,10 @@ class _Tree:
 
     def is_too_many(self, runs: list[_Run], hour: int) -> bool:
         """Whether an hour's runs are better added up before they go into its tiles and the day's."""
-        if len(runs) > self.band.shape.fan_in:
+        if len(runs) > self.fan_in:
             return True
-        if len(runs) <= 2 or len(self.team) == 1 or not self.band.old[hour]:
+        is_old = self.band.old.get(hour) and WHOLE_DAY in self.band.old
+        if len(runs) <= 2 or len(self.team) == 1 or self.band.is_light or not is_old:
             return False
         # Neighbours on one worker fetch together.
         owners = (cut.near[:1] for period in (hour, WHOLE_DAY) for cut in self._cuts(runs, period))
@@ -161,12 +172,20 @@ class _Tree:
         return totals
 
     def add(self, runs: list[_Run], *, period: int) -> _Run:
-        return self._plan(runs, period, self._cuts(runs, period))
+        cuts, known = self._cuts(runs, period), self.band.known.get(period)
+        is_carried = all(
+            run.tasks and all(self.results.get(t.id, Result()).data for t in run.tasks) for run in runs
+        )
+        if known and known.outlines and is_carried:
+            marks = self._marks(runs)
+            cuts = [busy for cut in cuts if (busy := _without_idle_tiles(cut, marks))]
+        return self._plan(runs, period, cuts)
 
     def _cuts(self, runs: list[_Run], period: int) -> list[Cut]:
         """The hour that is growing follows the day, so that a worker adds the same new cells to both."""
         marks = self._marks(runs)
-        day = Tiling(self.band, WHOLE_DAY, marks).cuts() if period == self.last_hour else ()
+        follows = period == self.last_hour and WHOLE_DAY in self.band.old
+        day = Tiling(self.band, WHOLE_DAY, marks).cuts() if follows else ()
         return Tiling(self.band, period, marks, day).cuts()
 
     def _marks(self, runs: list[_Run]) -> list[Mark]:
@@ -193,6 +212,21 @@ class _Tree:
         ]
         self.planned += tasks
         return _Run((runs[0].covers[0], runs[-1].covers[1]) if runs else OLD, tasks=tasks)
+
+
+def _without_idle_tiles(cut: Cut, marks: Sequence[Mark]) -> Cut | None:
+    """Leave out the tiles that neither gain nor merge anything. Every tile that gains has some of `marks`."""
+    if not cut.kept:
+        return cut
+    pairs = zip(cut.old, cut.kept, strict=True)
+    busy = [
+        (tile, kept) for tile, kept in pairs if kept < len(tile.refs) or marks_within(marks, tile.lo, tile.hi)
+    ]
+    return (
+        cut._replace(old=tuple(tile for tile, _ in busy), kept=tuple(kept for _, kept in busy))
+        if busy
+        else None
+    )
 
 
 def _feeding(run: _Run, stretch: Stretch) -> Sequence[Task]:

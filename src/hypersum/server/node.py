@@ -296,8 +296,8 @@ class Node:
         def down() -> frozenset[str]:
             return self.follower.down | self.follower.quiet
 
-        working = {member.id for member in self.follower.layout.ring}
-        dispatch = with_stand_ins(band, Batching(send), find, down)
+        working = {member.id: member.cores for member in self.follower.layout.ring}
+        dispatch = with_stand_ins(band, Batching(send, lambda worker: working.get(worker, 1)), find, down)
         return records.pack(await lead(self.storage, band, dispatch, down, worker_of))
 
     async def _routine(self) -> None:

@@ -41,7 +41,10 @@ async def perform_together(
     refuse_overlap(new)
     lo, hi = min(order.lo for order in orders), max(order.hi for order in orders)
     try:
-        inputs = await _fetch(site, [one.ref for one in new], lo, hi)
+        inputs = await _fetch(site, [one.ref for one in new if not one.data], lo, hi)
+        inputs += (one.data for one in new if one.data)
+        if orders[0].cuts:
+            return [await site.compute(partial(_carried, orders[0], inputs))]
         if len(orders) == 1 and not orders[0].kept:
             steps, done = [[*orders]], [await _write(site, orders[0], inputs)]
             sizes = [sum(map(len, inputs))]
@@ -88,6 +91,12 @@ def _joined(parts: Sequence[Result]) -> Result:
         return parts[0]
     tiles = tuple(tile for part in parts for tile in part.tiles)
     return Result(tiles, tuple(summary for part in parts for summary in part.summaries))
+
+
+def _carried(order: Order, inputs: Sequence[bytes]) -> Result:
+    data = assemble(blocks := add_apart(inputs, order.cuts))
+    tile = TileEntry(order.lo, order.hi, Ref(_name(order), (), 0, len(data)), sum(b.cells for b, _ in blocks))
+    return Result((tile,), marks=tuple(block_mark(block) for block, _ in blocks), data=data)
 
 
 async def _write(site: Site, order: Order, new: Sequence[bytes]) -> Result:

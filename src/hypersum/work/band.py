@@ -3,24 +3,26 @@
 import asyncio
 import os
 from collections import deque
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Sequence
+from itertools import starmap
 
 from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, NotFound, Unavailable
-from hypersum.matrix.summary import merge
+from hypersum.matrix.summary import TOP, Summary
+from hypersum.plan import records
 from hypersum.plan.bands import Band, Worker
-from hypersum.plan.manifest import SHORT_TOP, Page
-from hypersum.plan.pages import shortened
+from hypersum.plan.manifest import SHORT_TOP, BandPage, Page, TileEntry
+from hypersum.plan.pages import BandSummary, next_page, shortened
 from hypersum.plan.schedule import Attempt, InputLost, Schedule
-from hypersum.plan.snapshot import BandResult, Level, join_pages
+from hypersum.plan.snapshot import BandResult, Level
 from hypersum.plan.stored import Ref
 from hypersum.plan.task import Order, Result
 from hypersum.plan.tree import levels
 from hypersum.store.blob_names import owner_of
 from hypersum.store.waiting import wait_at_most
 from hypersum.work.pages import read_tiles, save_pages
-from hypersum.work.site import Site
+from hypersum.work.site import Site, all_of
 
 TICK_S = 0.1  # How often to look for slow attempts when nothing ends.
 Dispatch = Callable[[str, Order], Awaitable[Result]]
@@ -62,13 +64,23 @@ async def lead(
     worker_of: Callable[[str], Worker | None] = lambda _: None,
 ) -> BandResult:
     """Read the band's pages, have its team add the new cells, and store the next pages."""
-    tiles = {}
-    for period, pages in band.pages.items():
+    tiles, known = {}, {}
+
+    async def read(period: int, pages: Sequence[BandPage]) -> None:
         try:
             tiles[period] = await read_tiles(site, (page.tiles for page in pages))
-        except (Corrupt, NotFound, Unavailable):
-            return BandResult(lost=pages[0].tiles.ref)
-    return await store(site, band, await drive(band.with_tiles(tiles, worker_of), dispatch, down))
+            for page in pages:
+                if page.summary and (page.lo, page.hi, page.top) == (band.lo, band.hi, TOP):
+                    known[period] = records.unpack(await site.part(page.summary), BandSummary)
+        except (Corrupt, NotFound, Unavailable) as error:
+            raise InputLost(pages[0].tiles.ref) from error
+
+    try:
+        await all_of(starmap(read, band.pages.items()))
+    except InputLost as error:
+        return BandResult(lost=error.ref)
+    band = replace(band, known=known).with_tiles(tiles, worker_of)
+    return await store(site, band, await drive(band, dispatch, down))
 
 
 async def store(site: Site, band: Band, result: BandResult) -> BandResult:
@@ -119,9 +131,10 @@ async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[st
     finally:
         for left in running:
             left.cancel()
-    pages = join_pages(
-        (task.period, Page(merge(result.summaries), result.tiles))
-        for task_id, task in sorted(schedule.tasks.items())
-        if task.period is not None and (result := schedule.results[task_id]).summaries
-    )
+    made = {period: list[tuple[TileEntry, Summary]]() for period in sorted(band.old)}
+    for task_id, task in sorted(schedule.tasks.items()):
+        if task.period is not None:
+            result = schedule.results[task_id]
+            made[task.period] += zip(result.tiles, result.summaries, strict=True)
+    pages = {period: next_page(band.old[period], band.known.get(period), own) for period, own in made.items()}
     return BandResult(pages, tuple(done_levels), attempts)

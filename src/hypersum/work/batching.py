@@ -1,53 +1,83 @@
-"""Send a worker its orders for the hour and for the day together, so that it fetches their new cells once."""
+"""Send a worker its orders together, so that it gets and stores the new cells of all its tiles once."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Hashable, Sequence
+from collections.abc import Awaitable, Callable, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from hypersum.plan.task import Order, Result
+from msgspec.structs import replace
+
+from hypersum.matrix.tile import assemble, stored_blocks
+from hypersum.plan.task import Input, Order, Result
 
 Send = Callable[[str, Sequence[Order]], Awaitable[list[Result]]]
+KEPT_EACH = 4  # With fewer orders that only add to tiles, another core's call and blob aren't worth it.
 
 
 @dataclass(eq=False)
-class _Batch:
+class _Turn:
+    """A worker's orders that came in one turn of the event loop, and add the same sums."""
+
     orders: list[Order] = field(default_factory=list)
-    callers: int = 0
-    reply: asyncio.Future[list[Result]] = field(init=False)
-
-
-def _go_together(one: Order, other: Order) -> bool:
-    """Neighbours do if each would otherwise ask every input's holder for a sliver."""
-    if one.final and (len(one.inputs) > 1 or (one.kept and other.kept)):
-        return one.lo <= other.hi and other.lo <= one.hi
-    return one.lo < other.hi and other.lo < one.hi
+    calls: dict[int, tuple[asyncio.Future[list[Result]], int]] = field(default_factory=dict)  # By order.
 
 
 class Batching:
-    """A `Dispatch`. It joins the orders that come in one turn of the event loop, if they share new cells."""
+    """A `Dispatch`. It makes a call for each run of neighbouring orders, and for each core."""
 
-    def __init__(self, send: Send) -> None:
-        self._send = send
-        self._open: dict[Hashable, list[_Batch]] = {}
+    def __init__(self, send: Send, cores_of: Callable[[str], int] = lambda _: 1) -> None:
+        self._send, self._cores_of = send, cores_of
+        self._open: dict[Hashable, _Turn] = {}
 
     async def __call__(self, worker: str, order: Order) -> Result:
-        # Equal coverage means the same sums, in whichever tiles.
-        key = worker, order.final, frozenset(one.covers for one in order.inputs)
-        batches = self._open.setdefault(key, [])
-        if not (batch := next((b for b in batches if any(_go_together(order, o) for o in b.orders)), None)):
-            batches.append(batch := _Batch())
-            batch.reply = asyncio.ensure_future(self._send_soon(key, worker, batch))
-        at = len(batch.orders)
-        batch.orders.append(order)
-        batch.callers += 1
-        try:
-            return (await asyncio.shield(batch.reply))[at]
-        finally:
-            batch.callers -= 1
-            if not batch.callers:
-                self._open.pop(key, None)
-                batch.reply.cancel()
+        if not order.final:
+            return (await self._send(worker, _packed([order])))[0]
+        turn = self._open.setdefault(key := (worker, frozenset(one.covers for one in order.inputs)), _Turn())
+        at = len(turn.orders)
+        turn.orders.append(order)
+        await asyncio.sleep(0)
+        if self._open.get(key) is turn:
+            del self._open[key]
+            for batch in _batches(turn.orders, self._cores_of(worker)):
+                call = asyncio.ensure_future(self._send(worker, _packed([turn.orders[n] for n in batch])))
+                turn.calls |= {number: (call, place) for place, number in enumerate(batch)}
+        reply, place = turn.calls[at]
+        return (await reply)[place]  # A band's attempts are only cancelled all together.
 
-    async def _send_soon(self, key: Hashable, worker: str, batch: _Batch) -> list[Result]:
-        self._open.pop(key, None)
-        return await self._send(worker, batch.orders)
+
+def _batches(orders: Sequence[Order], cores: int) -> Iterator[list[int]]:
+    """A call fetches all the keys between its orders, so they must be neighbours or have carried inputs."""
+    runs, hi, inputs = list[list[int]](), b"", dict[Hashable, Input]()
+    for at, order in sorted(enumerate(orders), key=lambda pair: pair[1].lo):
+        own = _by_place(order)
+        # A lone input is an hour's new tiles, of which each order reads its own.
+        touches = order.lo < hi or (order.lo == hi and (len(own) > 1 or bool(order.kept)))
+        agrees = all(inputs.get(place, one).ref == one.ref for place, one in own.items())
+        if not (runs and agrees and (touches or all(one.data for one in order.inputs))):
+            runs.append([])
+            hi, inputs = b"", {}
+        runs[-1].append(at)
+        hi = max(hi, order.hi)
+        inputs |= own
+    for run in runs:
+        count = max(1, min(cores, sum(1 if orders[at].kept else KEPT_EACH for at in run) // KEPT_EACH))
+        yield from (run[len(run) * n // count : len(run) * (n + 1) // count] for n in range(count))
+
+
+def _by_place(order: Order) -> Mapping[Hashable, Input]:
+    return {(one.covers, one.lo): one for one in order.inputs}
+
+
+def _packed(orders: Sequence[Order]) -> list[Order]:
+    """Give the first order the inputs of all. A carried one keeps only the blocks that they need."""
+
+    def narrowed(one: Input) -> Input:
+        blocks = {stored[0].first: stored for lo, hi in ranges for stored in stored_blocks(one.data, lo, hi)}
+        return replace(one, data=assemble(list(blocks.values())))
+
+    ranges = list[tuple[bytes, bytes]]()
+    for order in orders:
+        lo, hi = ranges.pop() if ranges and order.lo <= ranges[-1][1] else (order.lo, order.hi)
+        ranges.append((lo, max(hi, order.hi)))
+    inputs = {(one.ref, one.covers): one for order in orders for one in order.inputs}.values()
+    first = replace(orders[0], inputs=tuple(narrowed(one) if one.data else one for one in inputs))
+    return [first, *(replace(order, inputs=()) for order in orders[1:])]

@@ -26,7 +26,7 @@ async def save_parts(site: Site, blob: str, encoded: Sequence[bytes]) -> list[Pa
 async def save_pages(site: Site, blob: str, pages: Mapping[int, Page]) -> dict[int, BandPage]:
     """Store one band's pages. The lists of tiles lie together, so that a reader gets them in one request."""
     lists = [records.pack(TileList(page.tiles)) for page in pages.values()]
-    summaries = [records.pack(BandSummary(page.summary)) for page in pages.values()]
+    summaries = [records.pack(BandSummary(page.summary, page.outlines)) for page in pages.values()]
     parts = await save_parts(site, blob, [*lists, *summaries])
     return {
         period: band_page(page, parts[at], parts[len(pages) + at], TOP)

@@ -14,6 +14,7 @@ from msgspec import structs
 
 from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.matrix.summary import merge
+from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records, snapshot
 from hypersum.plan.bands import Band, Plan, Shape, Worker
 from hypersum.plan.compaction import Compaction
@@ -210,8 +211,17 @@ class Round:
         plan = await self.site.compute(lambda: Plan(old, leaves, workers, self.shape, merge=merge))
         if plan.is_empty:
             return dict(old)
-        starts = plan.kept_starts() or await self._recut(plan)
-        bands = await self.site.compute(lambda: plan.bands(starts, self.day, self.id))
+        kept = plan.kept_starts()
+        groups = plan.by_bands(kept) if kept else {await self._recut(plan): []}
+
+        def bands_of(starts: tuple[bytes, ...], only: list[int]) -> list[Band]:
+            own = [leaf for leaf in leaves if WHOLE_DAY in only or leaf.period in only]
+            part = plan if len(groups) == 1 else Plan(old, own, workers, self.shape, merge=merge, only=only)
+            return part.bands(starts, self.day, self.id)
+
+        bands = await self.site.compute(
+            lambda: [band for group in groups.items() for band in bands_of(*group)]
+        )
         planned_s, runs = self.note("planned"), list(map(run, bands))
         del bands  # Each then goes as it ends. Freeing a full day's at once takes most of a second.
         self.bands = results = await all_of(runs)
@@ -220,7 +230,9 @@ class Round:
                 ended_s = round(planned_s + level.ended_s, 3)
                 self._timeline[f"level {number}"] = max(self._timeline.get(f"level {number}", 0), ended_s)
         self.note("added")
-        return dict(sorted({**old, **{n: self._joined(results, n) for n in results[0].stored}}.items()))
+        changed = sorted({period for band in results for period in band.stored})
+        joined = {n: self._joined([band for band in results if n in band.stored], n) for n in changed}
+        return dict(sorted({**old, **joined}.items()))
 
     async def _recut(self, plan: Plan) -> tuple[bytes, ...]:
         try:

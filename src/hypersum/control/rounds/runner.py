@@ -80,6 +80,7 @@ class Running:
     started_s: float
     is_closing: bool  # A tap has lately signed the day off.
     compactions: list[Compaction] = field(default_factory=list)
+    gives_way: bool = False  # Its merges may take far longer than a publication would to add its cells again.
     is_step: bool = False  # It stops short of the day's receipts.
 
     @property
@@ -291,6 +292,8 @@ class Runner:
                 round_.note("summed")
             earlier = drafted or ledger.receipts[: base.cutoff]
             merge = _may_merge(running, new, shape.tile_cells)
+            is_small = sum(leaf.cells for leaf in new.leaves) < cores * shape.least_task_weight
+            running.gives_way = merge and is_small and bool(base.periods)
             if not (running.awaited or day.awaited or running.salvage or base.left_out):
                 running.compactions = self.compactor.ready(day.day, ledger, base.cutoff)
             self._stand_ins[round_.id] = stand_ins

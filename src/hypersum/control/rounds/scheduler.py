@@ -201,8 +201,8 @@ class Rounds:
         if running := self._running.get(name):
             if running.salvage or running.awaited or running.is_step or not day.awaited:
                 return False
-            running.awaited = running.day.receipts >= day.requested
-            if running.awaited or now_s - running.started_s > KEEP_AFTER_S:
+            running.awaited = running.day.receipts >= day.requested and not running.gives_way
+            if running.awaited or (now_s - running.started_s > KEEP_AFTER_S and not running.gives_way):
                 return False
             self._running.pop(name).task.cancel()
         if failure.tries and not failure.alarm and not failure.absent <= state.down:

@@ -1,4 +1,4 @@
-"""A leaf that falls silent costs only its own recount, and a backlog's steps end however short the terms."""
+"""Neither a silent leaf, nor a merge, nor short terms hold a publication up."""
 
 import asyncio
 from unittest.mock import patch
@@ -19,11 +19,12 @@ def no_background_rounds(monkeypatch):
     monkeypatch.setattr("hypersum.control.rounds.scheduler.GATHER_S", 1e9)
 
 
-async def with_files(count, zones, **settings):
+async def with_files(count, zones, pause_s=0, **settings):
     files = [file_of(stream, start_s=0, packets=10) for stream in range(count)]
     await (cluster := Cluster(files, zones, Settings(**settings))).start_all()
     for file in files:
         await cluster.send(file)
+        await asyncio.sleep(pause_s)
     return cluster
 
 
@@ -55,6 +56,25 @@ def test_holders_that_fail_as_a_round_begins_cost_only_their_own_pieces(how, own
                 await asyncio.sleep(0.1)
         assert cluster.judge.day(DAY).published == 30 and not cluster.judge.broken
         assert (len(rounds), len(counted)) == (1, sum(held.count(victim.id) for victim in victims))
+
+    simulate(scenario(), 0)
+
+
+def test_a_publication_does_not_wait_for_the_merges_of_a_small_round(monkeypatch):
+    monkeypatch.undo()
+    lead, merging = Runner._lead, []
+
+    async def merging_for_ever(runner, band):
+        if band.merge and any(band.pages.values()):
+            merging.append(band)
+            await asyncio.Future()
+        return await lead(runner, band)
+
+    async def scenario():
+        with patch.object(Runner, "_lead", merging_for_ever):
+            cluster = await with_files(2, "abc", pause_s=10)
+            await asyncio.wait_for(cluster.publish(api.Publish, DAY), 10)
+        assert merging and not cluster.judge.broken
 
     simulate(scenario(), 0)
 
