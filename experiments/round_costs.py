@@ -20,6 +20,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
+import zstandard
 from msgspec.structs import replace
 
 from hypersum.analysis.query.top import top
@@ -44,7 +45,9 @@ def capture(packets: int, hour: int, seed: int) -> bytes:
     records["ip"][:, :3] = 0x45000014, 0, 0x40FD0000
     records["ip"][:, 1] = draw.integers(2**16, size=packets) << 16
     records["ip"][:, 3:] = (2 ** (23 * draw.random((packets, 2)))).astype(np.uint64) * 2654435761 % 2**32
-    return struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101) + records.tobytes()
+    return zstandard.compress(
+        struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101) + records.tobytes(), 1
+    )
 
 
 def node() -> None:

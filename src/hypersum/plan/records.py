@@ -18,7 +18,7 @@ T = TypeVar("T")
 
 encode = msgspec.msgpack.encode
 _decode_item = msgspec.msgpack.Decoder(Receipt | int).decode
-PLAIN_BYTES = 2**12
+PLAIN_BYTES = 2**8
 _INT_BYTES = 9  # The most that a number takes, and far less than any receipt.
 
 
