@@ -68,6 +68,10 @@ async def add(day: Day, leaves: list[LeafEntry]) -> Counter[str]:
     return costs
 
 
+def show(name: str, costs: Counter[str]) -> None:
+    print(f"{name}:", ", ".join(f"{key} {value:.1f}" for key, value in sorted(costs.items())))
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         day = Day(folder=Path(folder))
@@ -76,8 +80,10 @@ def main() -> None:
             for is_carried in (False, True) * 2:
                 with patch.object(Shape, "carried_weight", SHAPE.carried_weight if is_carried else -1):
                     costs = asyncio.run(add(day, [leaf(day, packets, 23) for _ in range(files)]))
-                shown = ", ".join(f"{key} {value:.1f}" for key, value in sorted(costs.items()))
-                print(f"{name}, {'carried' if is_carried else 'stored'}, {len(day.tiles)} tiles: {shown}")
+                show(f"{name}, {'carried' if is_carried else 'stored'}", costs)
+        rounds = [asyncio.run(add(day, [leaf(day, 4000, 23) for _ in range(12)])) for _ in range(40)]
+        show("a close's 40 files, each as it comes", sum(rounds, Counter()))
+        show("the last of those", rounds[-1])
 
 
 if __name__ == "__main__":
