@@ -6,6 +6,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from hypersum.matrix.keys import Section
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.bands import Worker
 from hypersum.plan.pages import read_tiles
@@ -59,6 +60,21 @@ def test_top_lists_stay_exact_though_most_tiles_are_not_asked(seed):
         day.add(draw.choice([1, 5, 100]), merge=draw.random() < 0.3, row=draw.randrange(1, 4100))
         day.check()
     assert sum(len(order.old) for order in day.orders) < 12 * len(day.tiles) / 2
+
+
+def test_floors_never_fall_when_the_bands_are_cut_again():
+    def floors_of_a_round():
+        day.orders.clear()
+        day.add(300, merge=False)
+        return [order.floors[Section.SRC4][0] for order in day.orders if order.final]
+
+    (day := Day()).add(20_000, merge=True)
+    before, starts = floors_of_a_round(), day.starts
+    day.orders.clear()
+    day.add(30_000, merge=True, row=3000)
+    during = [order.floors[Section.SRC4][0] for order in day.orders if order.final]
+    assert day.starts != starts and 0 < min(before) <= min(during) <= min(floors_of_a_round())
+    day.check()
 
 
 def test_a_late_file_rewrites_no_tile_of_an_hour_that_ended_under_other_bands():

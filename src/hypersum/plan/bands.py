@@ -81,7 +81,8 @@ class Band(Struct, frozen=True, dict=True):
     alone: bool  # No other band reads these leaves.
     seats: tuple[str, ...]  # The whole team, with those who take no work.
     origins: bytes  # For each leaf, how far round the cluster it lies, in 256ths.
-    # The lead fills in the next four.
+    # The lead fills in the next five.
+    floors: dict[int, Floors] = {}
     known: dict[int, BandSummary] = {}  # Of the periods whose last page had these very bounds.
     old: dict[int, tuple[TileEntry, ...]] = {}
     guests: tuple[Worker, ...] = ()  # Outside the team. They only take tasks that are near them.
@@ -112,10 +113,6 @@ class Band(Struct, frozen=True, dict=True):
         """Whether it adds so little to its tiles that the lead can carry the partials to their owners."""
         most = self.shape.carried_weight * len(self.team)
         return any(self.pages.values()) and len(self.samples) * self.shape.sample_stride <= most
-
-    @cached_property
-    def floors(self) -> dict[int | None, Floors]:
-        return {period: known.summary.floors() for period, known in self.known.items()}
 
     @cached_property
     def edges(self) -> list[bytes]:

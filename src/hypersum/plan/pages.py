@@ -1,6 +1,6 @@
 """Read a period's tiles and summary, whether it has a page for each band or, as before format 3, only one."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
 from operator import itemgetter
 
@@ -8,7 +8,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.errors import InvariantError
-from hypersum.matrix.summary import TOP, Rows, SectionSummary, Summary, merge
+from hypersum.matrix.keys import Section
+from hypersum.matrix.summary import TOP, Floors, Rows, SectionSummary, Summary, merge
 from hypersum.plan import records
 from hypersum.plan.cuts import overlapping, stored_weight, tile_weight
 from hypersum.plan.manifest import BandPage, Page, Part, Period, TileEntry
@@ -27,6 +28,7 @@ class BandSummary(Struct, frozen=True):
 
     summary: Summary
     outlines: tuple[Summary, ...] = ()
+    floors: Floors = {}  # Its lists end at these, since the period has enough entries that reach them.
 
 
 class _Summarized(Struct, frozen=True):
@@ -63,8 +65,20 @@ def shortened(summary: Summary, top: int) -> Summary:
     return Summary({section: cut(part) for section, part in summary.sections.items()})
 
 
+def highest_floors(bands: Iterable[BandSummary]) -> Floors:
+    """Return floors for a band that takes over keys of these. They never fall, so no index is made again."""
+    found = dict[Section, tuple[int, ...]]()
+    for band in bands:
+        for section, own in (*band.floors.items(), *band.summary.floors().items()):
+            found[section] = tuple(map(max, own, found.get(section, own)))
+    return found
+
+
 def next_page(
-    old: Sequence[TileEntry], known: BandSummary | None, made: Sequence[tuple[TileEntry, Summary]]
+    old: Sequence[TileEntry],
+    known: BandSummary | None,
+    made: Sequence[tuple[TileEntry, Summary]],
+    floors: Floors,
 ) -> Page:
     """Return a band's page, given the tiles that its tasks `made`, in order. Other `old` ones are unchanged.
 
@@ -87,7 +101,7 @@ def next_page(
         sections[section] = replace(
             part, top_cells=top_cells, inner=Rows(by_packets, by_degree, part.inner.histogram)
         )
-    return Page(Summary(sections), tiles, outlines)
+    return Page(Summary(sections).above(floors), tiles, outlines)
 
 
 def require_neighbours(tiles: Sequence[TileEntry]) -> None:

@@ -54,7 +54,7 @@ class Task:
             self.old,
             self.kept,
             1 if final else len(band.team),
-            floors=band.floors.get(self.period, {}),
+            floors={} if self.period is None else band.floors.get(self.period, {}),
             cuts=(lo, *(key for key in band.edges if lo < key < hi), hi)
             if band.is_light and not final
             else (),

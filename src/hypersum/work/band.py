@@ -13,7 +13,7 @@ from hypersum.matrix.summary import TOP, Summary
 from hypersum.plan import records
 from hypersum.plan.bands import Band, Worker
 from hypersum.plan.manifest import SHORT_TOP, BandPage, Page, TileEntry
-from hypersum.plan.pages import BandSummary, next_page, shortened
+from hypersum.plan.pages import BandSummary, highest_floors, next_page, shortened
 from hypersum.plan.schedule import Attempt, InputLost, Schedule
 from hypersum.plan.snapshot import BandResult, Level
 from hypersum.plan.stored import Ref
@@ -64,29 +64,33 @@ async def lead(
     worker_of: Callable[[str], Worker | None] = lambda _: None,
 ) -> BandResult:
     """Read the band's pages, have its team add the new cells, and store the next pages."""
-    tiles, known = {}, {}
+    tiles, known, floors = {}, {}, {}
 
     async def read(period: int, pages: Sequence[BandPage]) -> None:
         try:
             tiles[period] = await read_tiles(site, (page.tiles for page in pages))
-            for page in pages:
-                if page.summary and (page.lo, page.hi, page.top) == (band.lo, band.hi, TOP):
-                    known[period] = records.unpack(await site.part(page.summary), BandSummary)
+            parts = [page.summary for page in pages if page.summary and page.top == TOP]
+            summaries = [records.unpack(data, BandSummary) for data in await all_of(map(site.part, parts))]
         except (Corrupt, NotFound, Unavailable) as error:
             raise InputLost(pages[0].tiles.ref) from error
+        floors[period] = highest_floors(summaries)
+        if summaries and (pages[0].lo, pages[0].hi) == (band.lo, band.hi):
+            known[period] = summaries[0]
 
     try:
         await all_of(starmap(read, band.pages.items()))
     except InputLost as error:
         return BandResult(lost=error.ref)
-    band = replace(band, known=known).with_tiles(tiles, worker_of)
+    band = replace(band, known=known, floors=floors).with_tiles(tiles, worker_of)
     return await store(site, band, await drive(band, dispatch, down))
 
 
 async def store(site: Site, band: Band, result: BandResult) -> BandResult:
     """Store the pages that `drive` returned, and return what the coordinator needs of them."""
     # Each attempt has its own name, so a late one can't overwrite what was taken.
-    stored = await save_pages(site, f"{band.day}/{band.round_id}.pages-{os.urandom(6).hex()}", result.pages)
+    stored = await save_pages(
+        site, f"{band.day}/{band.round_id}.pages-{os.urandom(6).hex()}", result.pages, band.floors
+    )
     short = {period: Page(shortened(page.summary, SHORT_TOP), ()) for period, page in result.pages.items()}
     layers = (ref for page in result.pages.values() for tile in page.tiles for ref in tile.refs)
     copies = frozenset(len(ref.holders) for ref in layers if owner_of(ref.blob) == band.round_id)
@@ -136,5 +140,8 @@ async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[st
         if task.period is not None:
             result = schedule.results[task_id]
             made[task.period] += zip(result.tiles, result.summaries, strict=True)
-    pages = {period: next_page(band.old[period], band.known.get(period), own) for period, own in made.items()}
+    pages = {
+        period: next_page(band.old[period], band.known.get(period), own, band.floors.get(period, {}))
+        for period, own in made.items()
+    }
     return BandResult(pages, tuple(done_levels), attempts)

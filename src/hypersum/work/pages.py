@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain
 
-from hypersum.matrix.summary import TOP
+from hypersum.matrix.summary import TOP, Floors
 from hypersum.plan import records
 from hypersum.plan.manifest import BandPage, Manifest, Page, Part, TileEntry
 from hypersum.plan.pages import BandSummary, TileList, band_page, tiles_of
@@ -23,10 +23,14 @@ async def save_parts(site: Site, blob: str, encoded: Sequence[bytes]) -> list[Pa
     return parts
 
 
-async def save_pages(site: Site, blob: str, pages: Mapping[int, Page]) -> dict[int, BandPage]:
+async def save_pages(
+    site: Site, blob: str, pages: Mapping[int, Page], floors: Mapping[int, Floors]
+) -> dict[int, BandPage]:
     """Store one band's pages. The lists of tiles lie together, so that a reader gets them in one request."""
     lists = [records.pack(TileList(page.tiles)) for page in pages.values()]
-    summaries = [records.pack(BandSummary(page.summary, page.outlines)) for page in pages.values()]
+    summaries = [
+        records.pack(BandSummary(page.summary, page.outlines, floors.get(n, {}))) for n, page in pages.items()
+    ]
     parts = await save_parts(site, blob, [*lists, *summaries])
     return {
         period: band_page(page, parts[at], parts[len(pages) + at], TOP)
