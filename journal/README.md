@@ -10,6 +10,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [address-lists](address-lists.md) | A list's columns are decided from all its rows, and a line with two meanings is refused. Masks are no longer misread, and a million entries take a tenth of the time and memory |
 | [associative-array](associative-array.md) | Python's arrays are lazy, and stream in key order, so algebra works on a day that doesn't fit in memory |
 | [bad-disks](bad-disks.md) | A disk call that lasts 10 s takes its node down, and every byte is claimed before it is written |
+| [band-pages](band-pages.md) | Each lead stores its band's pages and shows their copies, so the coordinator handles no tile |
 | [band-weights](band-weights.md) | An IPv6 cell weighs four when a round is shared out. The busiest team went from about twice the mean CPU to 1.4 times |
 | [backlog](backlog.md) | Nodes idled because a backlog was placed all at once. Now they are busy, and shards bypass the page cache. It has a node's roofline, and why the adding is not put off |
 | [baseline](baseline.md) | Commit `fd20fd8`, the first that published a checked day, is what later figures are compared with |
@@ -54,6 +55,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [graphblas-and-d4m](graphblas-and-d4m.md) | We take ideas from GraphBLAS and D4M, test against the first and export to both, but run on neither |
 | [guessed-framing](guessed-framing.md) | Where an IP header's place is a guess, it must show two of three signs. No address is now made up in 30,000 test frames |
 | [hand-over](hand-over.md) | A decoder's state passes from piece to piece, so one compressed file is counted on many machines, for 0.4 ms a cut in gzip and 10 ms in zstd |
+| [light-rounds](light-rounds.md) | A small round's cells travel through the leads, in one call for each owner, and tiles that gain nothing aren't asked. Larger tiles gained little, and a round for each file lost |
 | [recipes](recipes.md) | Our own decoders undo the entropy coding before a carry comes, so a file's nodes take turns only for copying and the walk |
 | [hash-or-range](hash-or-range.md) | Matrices are cut into key ranges and not hashed. Hashing balances better, but ranges give exact top lists in milliseconds and not seconds |
 | [host-and-hunt-speed](host-and-hunt-speed.md) | `host` sends one request to each node and spreads its load, which more than halved its time without changing where tiles lie |
@@ -102,6 +104,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [simulation](simulation.md) | Whole nodes run on virtual time under seeded faults, so a rare schedule costs about a second and can be replayed |
 | [silence-across-terms](silence-across-terms.md) | The catalog adds up a node's silence, in seconds in which most nodes were heard, so a dead node's copies are made again though no coordinator lasts |
 | [skew](skew.md) | Ranges are cut from samples in each round. Under a late scanner the busiest machine has 1.9 times the mean input and the largest task 2.3, against 53 times when partitioned by source |
+| [stand-ins](stand-ins.md) | A silent leaf is made again beside its round, and steps halve when terms are short |
 | [systemd](systemd.md) | Following the guide under a real systemd led to `Type=notify`, so a node that can't start no longer shows as running |
 | [sign-off-after-deletion](sign-off-after-deletion.md) | A deleted day counts the files that it took from each tap, and a watcher signs it off once it has sent as many again |
 | [machine-keys](machine-keys.md) | Each machine has a key with its role, and the coordinator signs what workers pass on, so a stolen worker is no admin and can be shut out |
