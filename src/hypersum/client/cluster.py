@@ -217,8 +217,9 @@ class Cluster:
         """Return verified records of one blob, in one request."""
         ref, start = parts[0].ref, min(part.ref.offset for part in parts)
         size = max(part.ref.offset + part.ref.size for part in parts) - start
-        # Every reader wants the same few records, so all of their holders share the load.
-        ref = Ref(ref.blob, tuple(random.sample(ref.holders, len(ref.holders))), start, size)
+        # Every reader wants the same few records, so all holders share them. Each keeps to its connection.
+        first = self._root % max(1, len(ref.holders))
+        ref = Ref(ref.blob, ref.holders[first:] + ref.holders[:first], start, size)
         fetch = self._asker(_blob_path(ref), None)
 
         def ask(address: str, signal: Callable[[Sign], None]) -> list[bytes]:
