@@ -3,7 +3,8 @@
 import asyncio
 import io
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
@@ -24,7 +25,7 @@ from hypersum.periods import WHOLE_DAY
 from hypersum.plan.bands import Band, Plan, Shape, Worker
 from hypersum.plan.manifest import Page, Part, Period
 from hypersum.plan.pages import band_page
-from hypersum.plan.snapshot import BandResult, check, join_pages
+from hypersum.plan.snapshot import BandResult, check
 from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.plan.task import Order, Result
 from hypersum.plan.tree import levels
@@ -116,6 +117,17 @@ class Contents:
     cutoff: int = 0
     pages: dict[int, Page] = field(default_factory=dict)
     periods: dict[int, Period] = field(default_factory=dict)
+
+
+def join_pages(parts: Iterable[tuple[int, Page]]) -> dict[int, Page]:
+    """Join each period's parts, which come in key order."""
+    by_period: dict[int, list[Page]] = defaultdict(list)
+    for period, page in parts:
+        by_period[period].append(page)
+    return {
+        period: Page(merge([page.summary for page in pages]), tuple(t for page in pages for t in page.tiles))
+        for period, pages in by_period.items()
+    }
 
 
 async def add_files(

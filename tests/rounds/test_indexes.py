@@ -8,6 +8,7 @@ import pytest
 
 from hypersum.errors import InvariantError
 from hypersum.matrix.add import add_apart
+from hypersum.plan.merging import HARD
 from hypersum.store.cache import COLD_S, RETIRED_S, Cache
 from hypersum.store.calls import Calls
 from hypersum.store.room import Claims
@@ -88,8 +89,8 @@ def test_a_merge_that_loses_cells_fails_its_round(monkeypatch, tmp_path):
     (day := Day(folder=tmp_path)).add(10_000, merge=False)
     monkeypatch.setattr(adding, "add_apart", lambda inputs, cuts: add_apart(inputs[-1:], cuts))
     with pytest.raises(InvariantError, match="in a merge"):
-        for _ in range(10):
-            day.add(100, merge=True)
+        for _ in range(HARD.additions + 1):  # A background round would write such small tiles again instead.
+            day.add(100, merge=False)
 
 
 def test_indexes_give_their_room_to_any_writer(tmp_path):

@@ -1,4 +1,4 @@
-"""Join the tasks' tiles into pages, and refuse a snapshot that doesn't add up to its receipts."""
+"""What a band's lead returns, and the check that refuses a snapshot that doesn't add up to its receipts."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -7,7 +7,6 @@ from msgspec import Struct
 
 from hypersum.errors import InvariantError
 from hypersum.matrix.keys import FIRST, LAST
-from hypersum.matrix.summary import merge
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.manifest import BandPage, Page, Period, TapHours
 from hypersum.plan.receipt import VOID, Receipt
@@ -28,17 +27,6 @@ class BandResult(Struct, frozen=True):
     lost: Ref | None = None  # Instead of all that: a leaf, an old tile or a page that didn't answer.
     stored: dict[int, BandPage] = {}  # Once they are stored, `pages` has short summaries and no tiles.
     copies: frozenset[int] = frozenset()  # How many the new tiles got.
-
-
-def join_pages(parts: Iterable[tuple[int, Page]]) -> dict[int, Page]:
-    """Join each period's parts, which come in key order."""
-    by_period: dict[int, list[Page]] = defaultdict(list)
-    for period, page in parts:
-        by_period[period].append(page)
-    return {
-        period: Page(merge([page.summary for page in pages]), tuple(t for page in pages for t in page.tiles))
-        for period, pages in by_period.items()
-    }
 
 
 def expected_totals(
