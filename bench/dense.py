@@ -82,7 +82,7 @@ class Run:
 
     def settle(self) -> None:
         """Wait until the nodes are idle, as they are between a site's files."""
-        while True:
+        for _ in range(60):
             before_s = self.cpu_s()
             time.sleep(1)
             if self.cpu_s() - before_s < 0.1 + 0.02 * sum(map(len, self.nodes)):

@@ -7,7 +7,7 @@ import pytest
 from hypersum.errors import InvariantError
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summarize import summarize
-from hypersum.matrix.summary import TOP, Summary, merge
+from hypersum.matrix.summary import TOP, RisingFloors, Summary, merge
 from tests.matrix.oracle import random_matrix, split, to_chunks, transposed
 
 
@@ -49,6 +49,16 @@ def test_summaries_match_a_dictionary_however_they_are_cut_and_merged(seed):
         assert summary.row_count(by_destination) == len(degrees)
         bins = Counter(degree.bit_length() - 1 for degree in degrees.values())
         assert rows.histogram == tuple(bins[i] for i in range(max(bins, default=-1) + 1))
+
+
+def test_summaries_that_are_trimmed_in_any_order_are_short_and_merge_to_the_same():
+    rng = random.Random(0)
+    matrix = {b"\x01" + rng.randbytes(8): rng.randrange(1, 5000) for _ in range(30 * TOP)}
+    cells = to_chunks(matrix)[Section.SRC4]
+    starts, floors = rng.sample(range(0, len(cells), TOP), 30), RisingFloors()
+    trimmed = {start: floors.trimmed(summarize([cells[start : start + TOP]])) for start in starts}
+    assert merge(trimmed[start] for start in sorted(starts)) == summarize([cells])
+    assert sum(len(one.sections[Section.SRC4].top_cells) for one in trimmed.values()) < 5 * TOP
 
 
 def test_a_row_too_small_to_rank_in_any_piece_wins_once_joined():

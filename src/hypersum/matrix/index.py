@@ -7,9 +7,9 @@ has a key is right. `native/matrix_index.h` has the layout, and journal/tile-ind
 """
 
 import os
+from bisect import insort
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -105,9 +105,17 @@ def _bins(*rows: Row | None) -> list[int]:
     return [row.degree.bit_length() - 1 for row in rows if row]
 
 
+def _place(entry: tuple[bytes, int]) -> tuple[int, bytes]:
+    return -entry[1], entry[0]
+
+
 def _ranked(old: Ranking, *later: Iterable[tuple[bytes, int]]) -> Ranking:
     """A key's last value counts."""
     if not (changed := {key: value for entries in later for key, value in entries}):
         return old
-    by_key = sorted((dict(old) | changed).items(), key=itemgetter(0))
-    return tuple(sorted(by_key, key=itemgetter(1), reverse=True)[:TOP])
+    ranking = [entry for entry in old if entry[0] not in changed]
+    if 10 * len(changed) > len(ranking):
+        return tuple(sorted([*ranking, *changed.items()], key=_place)[:TOP])
+    for entry in changed.items():
+        insort(ranking, entry, key=_place)
+    return tuple(ranking[:TOP])

@@ -143,6 +143,23 @@ class Summary(Struct, frozen=True, array_like=True):
         return [self.sections[section] for section in sections if section in self.sections]
 
 
+class RisingFloors:
+    """Shortens the summaries of disjoint ranges as they come, so that thousands of them can be held."""
+
+    def __init__(self) -> None:
+        self._largest: dict[Section, list[list[int]]] = {}  # The values of each top list so far.
+
+    def trimmed(self, summary: Summary) -> Summary:
+        """Return it without the entries that can't be in the top lists of them all."""
+        floors = {}
+        for section, part in summary.sections.items():
+            pairs = zip(self._largest.get(section, [[], [], []]), part.lists, strict=True)
+            largest = [sorted([*old, *map(itemgetter(1), new)], reverse=True)[:TOP] for old, new in pairs]
+            self._largest[section] = largest
+            floors[section] = tuple(values[-1] if len(values) == TOP else 0 for values in largest)
+        return summary.above(floors)
+
+
 def merge(summaries: Iterable[Summary]) -> Summary:
     """Summarize the union of disjoint ranges, given in key order."""
     parts: dict[Section, list[SectionSummary]] = {}

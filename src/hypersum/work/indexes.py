@@ -15,7 +15,7 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial, reduce
 from itertools import accumulate, groupby, takewhile
-from operator import attrgetter
+from operator import attrgetter, le
 from pathlib import Path
 from time import monotonic
 from typing import NamedTuple
@@ -96,15 +96,14 @@ class Indexes:
         cells = [Addends([list(own)]).sum(growth.old.lo, growth.old.hi) for _, own in sections]
         with suppress(OSError, Corrupt, DiskFull), self._cache.calls:
             newest = next(chain := _chain(old))
-            if _highest(newest.head.floors, growth.floors) != _highest(growth.floors):
-                self._cache.remove(old)  # Its lists are too short, as when its band has become much smaller.
+            if not _reaches(newest.head.floors, floors := growth.floors):
+                self._cache.remove(old)  # Floors fall only if a day goes back to an earlier snapshot.
             elif old == new:
                 summary = _summary_of(newest)
                 os.utime(old.parent)
             else:
                 if len(files := [newest, *chain]) > MOST_FILES:
                     files = self._merge(files, least=MOST_FILES // 2)
-                floors = _highest(newest.head.floors, _halved(growth.floors))
                 summary, runs = _grown(files, cells, floors)
                 self._write(new, old.name, summary, floors, runs)
         return summary and summary.above(growth.floors)
@@ -147,7 +146,7 @@ class Indexes:
             with suppress(OSError, HypersumError):  # The tile's next round asks again.
                 if await site.compute(partial(self._tidy, tile)):
                     layers = await all_of(site.slice(ref, tile.lo, tile.hi) for ref in tile.refs)
-                    await site.compute(partial(self._make, tile, layers, _halved(floors)))
+                    await site.compute(partial(self._make, tile, layers, floors))
         return bool(ready)
 
     def _tidy(self, tile: TileEntry) -> bool:
@@ -227,16 +226,9 @@ def _summary_of(file: _File) -> Summary:
     return records.decode(bytes(file.head.summary), Summary)
 
 
-def _halved(floors: Floors) -> Floors:
-    """An index keeps longer lists than a round asks for, since a band's floors fall when it shrinks."""
-    return {section: tuple(floor // 2 for floor in own) for section, own in floors.items()}
-
-
-def _highest(*several: Floors) -> Floors:
-    found = dict[Section, tuple[int, ...]]()
-    for section, own in (item for floors in several for item in floors.items() if any(item[1])):
-        found[section] = tuple(map(max, own, found.get(section, own)))
-    return found
+def _reaches(own: Floors, wanted: Floors) -> bool:
+    """Whether lists that end at their `own` floors go down to those `wanted`."""
+    return all(all(map(le, floors, wanted.get(at, (0, 0, 0)))) for at, floors in own.items())
 
 
 def _chain(path: Path) -> Iterator[_File]:
