@@ -34,7 +34,7 @@ from hypersum.analysis.view import View
 
 DAY = "2027-01-04"
 METHOD = "graphblas-windows"  # The Graph Challenge's.
-TUNED = ("graphblas", "polars", "duckdb")
+TUNED = ("graphblas", "polars", "duckdb", "clickhouse")
 
 
 def captures(folder: Path, count: int) -> list[Path]:
@@ -127,6 +127,7 @@ def report(times: dict[str, list[float]]) -> None:
         print(f"{median[METHOD] / median['hypersum']:.2f}x as fast as the Graph Challenge's method")
     if tuned := [beyond[name] for name in TUNED if name in times]:
         print(f"{beyond['hypersum'] / min(tuned):.2f} of the fastest peer's time beyond decompression")
+        print(f"{median['hypersum'] / (min(tuned) + median['decompression']):.2f} of its whole time")
 
 
 def main() -> None:

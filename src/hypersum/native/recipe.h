@@ -53,5 +53,5 @@ INLINE uint64_t load_within(Bytes data, int64_t size, int64_t at) {
     return word;
 }
 
-INLINE uint64_t low_bits(uint64_t word, uint64_t count) { return word & ~(~0ull << count); }
+INLINE uint64_t low_bits(uint64_t word, uint64_t count) { return word & ((1ull << count) - 1); }
 INLINE int top_bit(uint32_t value) { return 31 - __builtin_clz(value); }

@@ -87,14 +87,15 @@ static int has_its_tables(const Layout *block, const Tables *tables) {
     return (!block->streams || of[LITERALS].size) && (!block->sequences || (of[LENGTHS].size && of[OFFSETS].size && of[MATCHES].size));
 }
 
-/* Two blocks are decoded at a time. Each has tables of its own, and a copy with the 8 bytes before it that `Bits` needs. */
+/* The literals of two blocks are decoded at a time. Each block has a slot, with its Huffman table, its streams, and a
+ * copy of it that has the 8 bytes before it which `Bits` needs. Sequence tables are all in the first slot. */
 typedef struct {
     Tables made_from[2];
-    Huffman huffman[2];
-    Stream streams[2 * 4];
-    State states[2][3][MOST_STATES];
-    int logs[2][3];
     uint8_t *copies[2];
+    Stream streams[2 * 4];
+    Huffman huffman[2];
+    State states[3][MOST_STATES];
+    int logs[3];
 } Workspace;
 
 static int shares_of(Shares *shares, const Description *table, int kind) {
@@ -111,7 +112,7 @@ static int make_table(Workspace *work, int slot, int kind, const Description *ta
     if (made->size == table->size && !memcmp(made->bytes, table->bytes, table->size)) return 1;
     if (kind == LITERALS ? !make_huffman(work->huffman + slot, table->bytes) : !shares_of(&shares, table, kind)) return 0;
     if (kind != LITERALS)
-        make_states(work->states[slot][kind], &shares, ALPHABETS[kind].least, ALPHABETS[kind].extras), work->logs[slot][kind] = shares.log;
+        make_states(work->states[kind], &shares, ALPHABETS[kind].least, ALPHABETS[kind].extras), work->logs[kind] = shares.log;
     return *made = *table, 1;
 }
 
@@ -129,9 +130,26 @@ static int open_streams(Stream *streams, const Layout *block, Bytes copy, uint8_
     return 1;
 }
 
-/* Read sequences with their offsets as they are coded. */
+/* The latest three offsets, the newest first, and then a zero. */
+typedef uint32_t Recent __attribute__((vector_size(16)));
+#ifdef __clang__
+#define __builtin_shuffle __builtin_shufflevector
+#endif
+
+/* Coded offsets of 1 to 3 name a recent one, and which depends on whether there are literals. Others are 3 too high.
+ * Branches would often be mispredicted here, and compilers make them even of conditional moves. */
+INLINE uint64_t next_sequence(Recent *recent, uint64_t literals, uint64_t match, uint64_t coded) {
+    static const struct { Recent order; uint32_t less; } CASES[5][2] = {
+        [1] = {{{1, 0, 2, 3}, 1}, {{0, 1, 2, 3}, 1}}, [2] = {{{2, 0, 1, 3}, 2}, {{1, 0, 2, 3}, 2}},
+        [3] = {{{0, 0, 1, 3}, 4}, {{2, 0, 1, 3}, 3}}, [4] = {{{3, 0, 1, 3}, 3}, {{3, 0, 1, 3}, 3}}};
+    uint64_t kind = Py_MIN(coded, 4);
+    *recent = __builtin_shuffle(*recent, CASES[kind][literals > 0].order) + (Recent){coded - CASES[kind][literals > 0].less};
+    return sequence_of(literals, match, (*recent)[0]);
+}
+
 CLONED static int decode_sequences(State states[3][MOST_STATES], const int *logs, Bits bits, Part *part) {
     uint64_t at_l = take(&bits, logs[LENGTHS]), at_o = take(&bits, logs[OFFSETS]), at_m = take(&bits, logs[MATCHES]);
+    Recent recent = {stand_in(0), stand_in(1), stand_in(2)};
     for (uint64_t *out = sequences_of(part), *last = out + part->sequences - 1; out <= last; out++) {
         /* Nearly always one load has all of a sequence's bits, and then nothing branches. A state is read as one word. */
         for (; out < last && bits.left >= 0; out++) {
@@ -144,38 +162,22 @@ CLONED static int decode_sequences(State states[3][MOST_STATES], const int *logs
             at_l = ((uint32_t)l >> 16) + low_bits(word, (uint8_t)l), word >>= l & 63;
             l >>= 8, m >>= 8, o >>= 8;
             uint64_t literals = (l >> 24) + low_bits(word, (uint8_t)l), match = (m >> 24) + low_bits(word >>= l & 63, (uint8_t)m);
-            *out = sequence_of(literals, match, (o >> 24) + low_bits(word >> (m & 63), (uint8_t)o));
+            *out = next_sequence(&recent, literals, match, (o >> 24) + low_bits(word >> (m & 63), (uint8_t)o));
         }
         State l = states[LENGTHS][at_l], o = states[OFFSETS][at_o], m = states[MATCHES][at_m];
         uint64_t offset = o.base + take(&bits, o.extra), match = m.base + take(&bits, m.extra);
-        *out = sequence_of(l.base + take(&bits, l.extra), match, offset);
+        *out = next_sequence(&recent, l.base + take(&bits, l.extra), match, offset);
         if (out < last) at_l = l.next + take(&bits, l.bits), at_m = m.next + take(&bits, m.bits), at_o = o.next + take(&bits, o.bits);
     }
+    for (int age = 0; age < 3; age++) part->recent[age] = recent[age];
     return !bits.left;
 }
 
-/* `test ? yes : no`, where the data decides and a branch would often be mispredicted. */
-INLINE uint64_t choose(int test, uint64_t yes, uint64_t no) {
-    __asm__("" : "+r"(yes), "+r"(no));
-    no = test ? yes : no;
-    __asm__("" : "+r"(no));
-    return no;
-}
-
-/* Coded offsets of 1 to 3 name a recent offset, and the others are 3 too high. This also adds up the part's size. */
-CLONED static int settle_offsets(Part *part) {
-    uint64_t newest = stand_in(0), middle = stand_in(1), oldest = stand_in(2), literals = 0, lengths = 0;
-    for (uint64_t *next = sequences_of(part), *end = next + part->sequences; next < end; next++) {
-        uint64_t coded = offset_in(*next), age = coded - (literals_in(*next) > 0), own_lengths = low_bits(*next, 35);
-        uint64_t offset = choose(coded > 3, coded - 3, newest - 1);
-        offset = choose(age == 2, oldest, offset), oldest = choose(age < 2, oldest, middle);
-        offset = choose(age == 1, middle, offset), middle = choose(age < 1, middle, newest);
-        newest = choose(age < 1, newest, offset);
-        literals += literals_in(*next), lengths += own_lengths;
-        *next = own_lengths | sequence_of(0, 0, newest);
-    }
-    uint64_t size = part->literals + ((lengths - literals) >> 17);
-    part->recent[0] = newest, part->recent[1] = middle, part->recent[2] = oldest, part->size = size;
+/* Returns 0 if the part uses more literals than it has, or is too large. */
+CLONED static int add_up(Part *part) {
+    uint64_t literals = 0, size = part->literals;
+    for (uint64_t i = 0; i < part->sequences; i++) literals += literals_in(sequences_of(part)[i]), size += match_in(sequences_of(part)[i]);
+    part->size = size;
     return literals <= part->literals && size <= PART_BYTES;
 }
 
@@ -184,15 +186,15 @@ static Bytes begin_part(Workspace *work, int slot, const Layout *block, const Ta
     free(work->copies[slot]);
     if (!(work->copies[slot] = malloc(8 + block->size))) return NULL;
     Bytes copy = memcpy((uint8_t *)memset(work->copies[slot], 0, 8) + 8, p, block->size);
-    *part = (Part){block->sequences, block->literals};
+    *part = (Part){block->sequences, block->literals, .recent = {stand_in(0), stand_in(1), stand_in(2)}};
     if (block->sequences) {
         Bits bits;
         for (int kind = LENGTHS; kind <= MATCHES; kind++)
-            if (!make_table(work, slot, kind, tables->of + kind)) return NULL;
+            if (!make_table(work, 0, kind, tables->of + kind)) return NULL;
         if (!open_bits(&bits, copy + block->sequences_at, block->size - block->sequences_at)) return NULL;
-        if (!decode_sequences(work->states[slot], work->logs[slot], bits, part)) return NULL;
+        if (!decode_sequences(work->states, work->logs, bits, part)) return NULL;
     }
-    if (!settle_offsets(part)) return NULL;
+    if (!add_up(part)) return NULL;
     part->least_window = Py_MAX((int)part->size, block->size - HEAD_BYTES);
     return copy;
 }

@@ -55,12 +55,11 @@ static void make_states(State *states, const Shares *shares, uint32_t least, con
         bases[code] = least, nexts[code] = abs(shares->of[code]);
         if (shares->of[code] < 0) codes[highest--] = code;
     }
-    for (int code = 0; code < shares->codes; code++)
-        for (int i = 0; i < shares->of[code]; i++) {
-            codes[at] = code;
-            do at = (at + (size >> 1) + (size >> 3) + 3) & (size - 1);
-            while (at > highest);
-        }
+    uint8_t in_order[MOST_STATES];
+    for (int code = 0, count = 0; code < shares->codes; code++)
+        if (shares->of[code] > 0) memset(in_order + count, code, shares->of[code]), count += shares->of[code];
+    for (int placed = 0; placed <= highest; at = (at + (size >> 1) + (size >> 3) + 3) & (size - 1))
+        if (at <= highest) codes[at] = in_order[placed++];
     for (int i = 0; i < size; i++) {
         int code = codes[i], next = nexts[code]++, bits = shares->log - top_bit(next);
         states[i] = (State){bits, extras[code], (next << bits) - size, bases[code]};
