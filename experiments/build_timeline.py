@@ -40,13 +40,13 @@ def main(jobs: str, *paths: str) -> None:
 
         return run
 
-    crew._count, crew._perform = logged(crew._count), logged(crew._perform)
+    crew._read, crew._perform = logged(crew._read), logged(crew._perform)
     with tempfile.TemporaryDirectory(dir="/var/tmp") as folder, redirect_stdout(io.StringIO()):
         log = Path(folder, "log")
         make_app("build")(["build", *paths, "--out", f"{folder}/out", "--jobs", jobs], standalone_mode=False)
         ended, rows = time.monotonic() - zero, list(map(json.loads, log.read_text().splitlines()))
         parent_s = time.process_time()
-    for name in "_count", "_perform":
+    for name in "_read", "_perform":
         _, starts, ends, users, systems = zip(*(row for row in rows if row[0] == name), strict=True)
         busy = (sum(ends) - sum(starts)) / (max(ends) - min(starts)) / int(jobs)
         print(

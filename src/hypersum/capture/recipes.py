@@ -11,9 +11,9 @@ from typing import NamedTuple
 from hypersum.native import _loops
 
 BLOCK_BYTES = 128 << 10  # The most content that a recipe gives in one go, as does a block of zstd.
-ENOUGH_BYTES = 512 << 10  # A recipe of this size takes no further blocks.
+ENOUGH_BYTES = 1 << 20  # A recipe of this size takes no further blocks.
 ROOM_BYTES = 4 << 20  # A deflate block has no limit, and one that needs more is left to the library.
-_LEAST_LAP_BYTES = 384 << 10
+_LEAST_LAP_BYTES = 1 << 20  # Smaller chunks would stay in a core's own cache, but cost more in Python.
 _SPARE_BYTES = 64  # Copies overshoot.
 
 # The descriptions of the tables that a zstd block may repeat: those of the literals' lengths, the offsets

@@ -13,7 +13,7 @@ from hypersum.forks import cached
 from hypersum.native import _loops
 
 CHUNK_BYTES = 1 << 19  # A chunk is digested and walked while it is still in a core's own cache.
-READ_BYTES = 1 << 18
+READ_BYTES, MOST_READ_BYTES = 1 << 18, 1 << 21  # Reads grow, since many callers want only a file's head.
 MAX_WINDOW_BYTES = 128 << 20  # What `zstd --long` and `zstd --ultra -22` use. `xz -9` uses half.
 
 Chunk = bytes | memoryview
@@ -84,9 +84,10 @@ class Input:
             self.zeros -= count
 
     def _read(self) -> memoryview:
+        wanted = min(max(self.offset, READ_BYTES), MOST_READ_BYTES)
         if not self.wary:
-            return memoryview(self.stream.read(READ_BYTES))
-        while not self._after and (data := memoryview(self.stream.read(READ_BYTES))):
+            return memoryview(self.stream.read(wanted))
+        while not self._after and (data := memoryview(self.stream.read(wanted))):
             if after := without_zeros(data):
                 self._owed, self._after, self.zeros = self.zeros, after, 0
             self.zeros += len(data) - len(after)
