@@ -64,7 +64,9 @@ def floor_s(path, folder, nodes):
     return seconds
 
 
-def cpu_s(pids):
+def cpu_s(nodes):
+    lists = (path for pid in nodes for path in Path(f"/proc/{pid}/task").glob("*/children"))
+    pids = {*nodes, *(int(child) for path in lists for child in path.read_text().split())}
     fields = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids)
     return sum(int(own[11]) + int(own[12]) for own in fields) / os.sysconf("SC_CLK_TCK")
 

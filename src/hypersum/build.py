@@ -20,7 +20,6 @@ from hypersum.capture import names
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.capture.files import chunks_of, find_captures
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
-from hypersum.format1.old_folder import migrate_folder
 from hypersum.matrix.cells import reuse_memory
 from hypersum.paths import absolute, real_path
 from hypersum.plan.bands import Shape, Worker
@@ -212,6 +211,8 @@ class _Builder:
         """Open the catalog as `index`, and yield a list for the days that may then have garbage."""
         migrated, changed = await self._mend(), list[str]()
         if migrated:
+            from hypersum.format1.old_folder import migrate_folder  # Seldom needed, and slow to import.
+
             await migrate_folder(self.crew, self.result.notices.append)
         catalog = SqliteCatalog(self.out / CATALOG_FILE, shared=False)
         commits = await Commits.take_over(catalog, (await catalog.read(HEAD)).get(HEAD), HERE, {})

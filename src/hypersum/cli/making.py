@@ -70,9 +70,11 @@ def build(
 ) -> None:
     """Publish every day found in some captures, with no cluster. Run it again to add files."""
     from hypersum.build import build
-    from hypersum.client.send.sending import require_tap_name
 
-    require_tap_name(tap)
+    if tap is not None:
+        from hypersum.client.send.sending import require_tap_name  # An eighth of the command's start.
+
+        require_tap_name(tap)
     result = build(
         paths, out, jobs=jobs, tap=tap, skip_refused=skip_refused, separate=separate, on_file=_warn
     )
