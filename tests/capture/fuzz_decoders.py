@@ -19,7 +19,7 @@ import numpy as np
 import zstandard
 from isal import isal_zlib
 
-from hypersum.capture import handover_gzip, loaded, recipes
+from hypersum.capture import handover_gzip, handover_zstd, loaded, recipes
 from hypersum.capture.compression import NoHandOver
 from hypersum.capture.loaded import LoadedPiece
 from hypersum.capture.recipes import NO_TABLES, Declined, History, Status, gzip_recipe, zstd_recipe
@@ -146,6 +146,7 @@ def compare_file(rng, packed):
 
 @patch.multiple(handover_gzip, STEP_BYTES=997, HEADER_BYTES=300)
 @patch.object(loaded, "GZIP_END_BYTES", 1400)
+@patch.object(handover_zstd, "_LARGE_BLOCK_BYTES", 0)
 def fuzz(seed, more):
     rng, outcomes = random.Random(seed), Counter()
     while more(outcomes):

@@ -145,6 +145,9 @@ def test_the_library_reads_a_frame_that_only_it_takes():
     with pytest.raises(NoHandOver):
         decode(packed, cuts)
     assert decode(packed)[:2] == decode(packed, cuts, stored=True)[:2] == (data, False)
+    far = noise.ljust(40 << 20, b"\0") + noise  # The last piece may have a frame with a far larger window.
+    long = zstd(far, 1, window_log=26, enable_ldm=True)
+    assert len(long) < 2 * len(noise) and decode(packed + long, cuts, stored=True)[0] == data + far
     with pytest.raises(Unavailable, match="earlier pieces"):
         decode(packed, cuts, wrap=lambda piece: StoredPiece(io.BytesIO(piece), None))
 
@@ -152,4 +155,4 @@ def test_the_library_reads_a_frame_that_only_it_takes():
 def test_content_is_not_counted_on_the_librarys_word_if_our_checksum_of_it_failed(monkeypatch):
     monkeypatch.setattr(handover_checksum.Xxh64, "digest", lambda _: 7)
     with pytest.raises(InvariantError):
-        decode(zstd(traffic("ordinary", 9000)))
+        decode(zstd(traffic("ordinary", 90_000)))

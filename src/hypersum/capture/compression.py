@@ -174,7 +174,7 @@ class Content:
         if hasattr(stream, "seekable") and (file := cast(BinaryIO, stream)).seekable():
             self._rewind = partial(file.seek, file.tell())
         is_piece, is_stored = bool(carry or not last), isinstance(stream, StoredPiece)
-        self.source.was_in_pieces = is_piece and is_stored
+        self._is_stored_piece = is_piece and is_stored
         self.source.may_decline = is_piece or is_stored or bool(self._rewind)
         if isinstance(stream, LoadedPiece) and carry:
             self.source.next_recipe = stream.next_recipe
@@ -214,7 +214,7 @@ class Content:
             raise NoHandOver("a zstd frame is damaged or unusual, so it must be read from its start")
         judge = Content(stream, self.buffers, carry=carry, last=last, rule=self._rule)
         judge.source.may_decline, given = False, self._state.size
-        judge.source.was_in_pieces = self.source.was_in_pieces
+        judge.source.was_in_pieces = self._is_stored_piece
         for chunk in judge:
             if len(chunk) > given:
                 yield chunk[given:]

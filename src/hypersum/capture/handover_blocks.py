@@ -143,7 +143,8 @@ class Blocks:
         source, library, runs = self._source, _Library(buffers), self.runs()
         if source.wary and not self._checksum_bytes:
             runs = self._within(window_bytes, runs)
-        if source.was_in_pieces:  # Up to 0.6.0, a piece's decoder was told of a larger window.
+        # Up to 0.6.0, a piece's decoder was told of a larger window, and so let some damage pass.
+        if source.was_in_pieces and window_bytes < 32 << 20:
             header = zstandard.FRAME_HEADER + bytes(
                 [_HAS_CHECKSUM * bool(self._checksum_bytes), _WINDOW_OF_32_MIB]
             )

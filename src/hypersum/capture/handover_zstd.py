@@ -12,7 +12,7 @@ import msgspec
 import zstandard
 
 from hypersum.capture.handover import NoHandOver, OpenMember, PieceEnd
-from hypersum.capture.handover_blocks import CHECKSUM_BYTES, Blocks
+from hypersum.capture.handover_blocks import CHECKSUM_BYTES, COMPRESSED, HEAD_BYTES, Blocks
 from hypersum.capture.handover_checksum import Xxh64
 from hypersum.capture.recipes import FIRST_OFFSETS, Declined, History, Recipe, Tables, zstd_recipe
 from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, undecodable
@@ -26,6 +26,7 @@ _MOST_SKIPPED_BYTES = 4096  # By a skippable frame that is cut. One that has mor
 _PZSTD_NOTE_BYTES = 12  # The skippable frame that `pzstd` puts before each other one.
 _LITERALS_HEAD_BYTES = (3, 3, 4, 5)  # By the form that bits 2 and 3 of its first byte name.
 _MOST_HUFFMAN_BYTES = 128
+_LARGE_BLOCK_BYTES = 3000  # A compressor that splits blocks gives them at least 8 KiB of content.
 
 
 class _State(msgspec.Struct, array_like=True):
@@ -91,7 +92,7 @@ def _new_frame(source: Input, buffers: Buffers, header: Chunk) -> Iterator[Chunk
     is_carriable = frame.window_size <= MAX_CARRIED_WINDOW
     if not (is_carriable or source.last):
         raise NoHandOver(f"a zstd window over {MAX_CARRIED_WINDOW >> 20} MiB is too large to hand over")
-    if is_carriable and source.may_decline:
+    if is_carriable and source.may_decline and (not source.last or _is_quicker(source, len(header))):
         source.take(len(header))
         size = None if frame.content_size == zstandard.CONTENTSIZE_UNKNOWN else frame.content_size
         state = _State(frame.window_size, size, Xxh64() if frame.has_checksum else None)
@@ -101,6 +102,13 @@ def _new_frame(source: Input, buffers: Buffers, header: Chunk) -> Iterator[Chunk
         yield from blocks.by_library(buffers, frame.window_size)
         if not blocks.is_whole:
             raise _piece_end(None)
+
+
+def _is_quicker(source: Input, header_bytes: int) -> bool:
+    """Whether our own decoder suits the next frame. The library is quicker with small or stored blocks."""
+    head = int.from_bytes(source.peek(header_bytes + HEAD_BYTES)[header_bytes:][:HEAD_BYTES], "little")
+    is_large = head >> 1 & 3 == COMPRESSED and head >> 3 >= _LARGE_BLOCK_BYTES
+    return is_large or bool(source.next_recipe("zstd", source.offset - source.piece_start))
 
 
 def _need(source: Input, size: int) -> memoryview:
