@@ -145,6 +145,9 @@ def test_the_library_reads_a_frame_that_only_it_takes():
     with pytest.raises(NoHandOver):
         decode(packed, cuts)
     assert decode(packed)[:2] == decode(packed, cuts, stored=True)[:2] == (data, False)
+    assert decode(zstd(noise) + packed, [len(noise)])[0] == noise + data, (
+        "the last piece has all of that frame"
+    )
     far = noise.ljust(40 << 20, b"\0") + noise  # The last piece may have a frame with a far larger window.
     long = zstd(far, 1, window_log=26, enable_ldm=True)
     assert len(long) < 2 * len(noise) and decode(packed + long, cuts, stored=True)[0] == data + far

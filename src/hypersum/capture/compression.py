@@ -35,6 +35,7 @@ _LEGACY_LZ4 = b"\x02\x21\x4c\x18"
 _MOST_TRIES = 64  # Of what could be members in the bytes that are left over.
 _MOST_TRIED_BYTES = 64 << 20
 _MOST_AHEAD_BYTES = 256 << 20
+_UNJUDGED = "a zstd frame is damaged or unusual, so the file must be read from its start"
 _RESUMERS = {"zstd": zstd_frame, "gzip": gzip_member}
 
 
@@ -211,14 +212,22 @@ class Content:
             self._rewind()
             carry = self._given_carry
         else:
-            raise NoHandOver("a zstd frame is damaged or unusual, so it must be read from its start")
+            raise NoHandOver(_UNJUDGED)
         judge = Content(stream, self.buffers, carry=carry, last=last, rule=self._rule)
-        judge.source.may_decline, given = False, self._state.size
-        judge.source.was_in_pieces = self._is_stored_piece
-        for chunk in judge:
-            if len(chunk) > given:
-                yield chunk[given:]
-            given = max(given - len(chunk), 0)
+        judge.source.may_decline, judge.source.was_in_pieces = False, self._is_stored_piece
+        given = self._state.size - judge._state.size
+        # How much damage the library lets pass depends on the buffer that earlier frames have left it.
+        # So it starts afresh, and a refusal holds only if it has seen all of them.
+        vars(self.buffers).pop("zstd", None)
+        try:
+            for chunk in judge:
+                if len(chunk) > given:
+                    yield chunk[given:]
+                given = max(given - len(chunk), 0)
+        except Refused:
+            if carry:
+                raise NoHandOver(_UNJUDGED) from None
+            raise
         self.cut_short, self.left_over, self._carry = judge.cut_short, judge.left_over, judge._carry
 
     def hand_over(self) -> bytes:

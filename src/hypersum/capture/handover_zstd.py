@@ -69,7 +69,7 @@ def zstd_frame(source: Input, buffers: Buffers, state: bytes | None = None) -> I
         else:
             yield from _new_frame(source, buffers, _need(source, zstandard.frame_header_size(start)))
     except zstandard.ZstdError as error:
-        raise undecodable(source, error) from None
+        raise (Declined if source.may_decline else undecodable(source, error)) from None
 
 
 def window_can_be_carried(head: bytes) -> bool:
@@ -158,7 +158,9 @@ class _Frame:
         self._history = History(state.window_bytes, state.offsets[::-1] or FIRST_OFFSETS)
         if state.window:
             window = self._history.begin_with(min(state.size, state.window_bytes))
-            if window and buffers.zstd.stream_reader(state.window).readinto(window) < len(window):
+            if window and zstandard.ZstdDecompressor().stream_reader(state.window).readinto(window) < len(
+                window
+            ):
                 raise NoHandOver("the decoder's carry is damaged")
 
     def content(self) -> Iterator[Chunk]:
