@@ -97,6 +97,10 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [rebuild-steps](rebuild-steps.md) | A coordinator that inherits a rebuild adds to a hidden draft, in steps that halve until one fits a term |
 | [rebuild](rebuild.md) | Each node adds up its own leaves before a large round, so the reads follow the number of nodes and not of pieces. Pieces are counted where they lie, since moving one costs more. Copies pass over a node that lags. Evening out the pieces gained little, and slowed a backlog |
 | [rebuild-against-peers](rebuild-against-peers.md) | A rebuild was 1.4 to 1.7 times as fast as Dask and 3.4 times as fast as Spark. The aim of twice Dask leaves too little beyond decompression |
+| [cost-of-a-shard](cost-of-a-shard.md) | Storing a shard takes 3 ms, and the rest of its supposed 50 is counting, rounds and routine. No other TLS library clearly wins |
+| [even-backlog](even-backlog.md) | In a backlog, fuller disks get fewer shards, and fast machines get the pieces among them |
+| [fast-taps](fast-taps.md) | A watcher cuts large appends while it sends others, and follows 2.7 million packets a second in one file, against 0.8 |
+| [parity-while-sending](parity-while-sending.md) | A node makes parity from pieces that are still arriving, so a slow tap sends 1.1 times its file, against 1.3 to 1.5 |
 | [redundancy](redundancy.md) | A capture is kept as four pieces and two parity shards, made by the sender or by idle nodes. It takes 1.64 times its size, against 2.3 |
 | [restores-and-deleted-days](restores-and-deleted-days.md) | Markers and archives mended the miscounts of restores after deletions, case by case. [set-of-captures](set-of-captures.md) and [catalog-journal](catalog-journal.md) have replaced them |
 | [retries](retries.md) | One attempt's result is taken and nothing is added in place. Retries then give no wrong cell, where adding in place gave 12 million |

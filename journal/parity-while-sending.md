@@ -1,0 +1,34 @@
+# A node makes parity while the pieces arrive
+
+**Problem.** On 440 one-core nodes the slowest of 40 taps took 4.9 to 5.8 s, where sending its file once took 2.5 s. Each tap sent 70 bytes for a packet of 47, and the nodes were three quarters idle.
+A node could already [make a stripe's parity](redundancy.md), but only after the stripe's last byte. That takes it about 2 s for 98 MB, so the sender was right to make its own.
+
+**Roofline.** A tap that is its own limit needs the floor, its start-up, and the counting and commit after its last byte. With all its parity it needs 1.5 floors, which alone is the target of 1.3 floors and half a second.
+
+| Option | Transfers for a stripe, beyond the four pieces | Verdict |
+| --- | --- | --- |
+| The sender makes both shards | 2, on the tap's link | Kept for a fast tap, for busy nodes and for the last stripe |
+| Each holder forwards its piece to a parity node as it comes | 5 | Not built. A slow parity node would hold up the piece, and so the file's counting |
+| Two nodes each make half of both shards, and swap halves | 5, and only 3 on one node | Not built. It needs state that two nodes share. It is the next step if one node proves too slow |
+| **One node reads the pieces from their holders' disks as they grow** | 5 | Chosen |
+
+The node adds each part as it comes, and passes both shards on as far as all four pieces have got. It checks nothing, since the sketches do that when the upload ends.
+A stripe now takes a node's memory for as long as its sender likes. So a node that has three declines a fourth, and that sender makes its own.
+
+**The sender also misjudged its own pace.** It took each shard under way for half sent. But it sends them in turn, so early in a file it thought itself about half as fast again as it was. It now counts the bytes.
+
+## Measured
+
+Eighteen nodes in network namespaces shared four cores of a busy machine. Each could receive 800 Mbit/s. A tap with one core sent zstd files of 235 to 252 MB, and the floor is their time on its link.
+The old and the new ran one after the other, once. The new times include the 0.08 s that [its start-up](cost-of-a-shard.md) has lost.
+
+| The tap's link, Mbit/s | Floor, s | Before: seconds | Times the file | After: seconds | Times the file |
+| --- | --- | --- | --- | --- | --- |
+| 820 | 2.40, 2.55, 2.55 | 3.61, 3.66, 4.16 | 1.40, 1.31, 1.51 | 3.07, 3.06, 3.22 | 1.11 |
+| 400 | 5.24 | 7.07 | 1.30 | 6.15 | 1.11 |
+| 200 | 10.54 | 12.12 | 1.11 | 10.98 | 1.00 |
+
+The last stripe's parity is the 0.11. The tap sends it while the last pieces are counted, sooner than a node would be done.
+
+**Not run on separate machines.** The sender reckons that a node gets through 75 MB of a stripe in a second. That is a projection from those machines' costs for each byte: they did 52 when fetching and sending followed each other.
+If it is too high, a tap of 100 to 140 MB/s waits some tenths of a second for its second stripe. `experiments.send_variants` has both extremes.
