@@ -15,6 +15,8 @@ A node could already [make a stripe's parity](redundancy.md), but only after the
 The node adds each part as it comes, and passes both shards on as far as all four pieces have got. It checks nothing, since the sketches do that when the upload ends.
 A stripe now takes a node's memory for as long as its sender likes. So a node that has three declines a fourth, and that sender makes its own.
 
+At first a holder gave up on a piece that had no file after 3 s. But a draft gets its file with its first block, so the slowest links would have lost their help.
+
 **The sender also misjudged its own pace.** It took each shard under way for half sent. But it sends them in turn, so early in a file it thought itself about half as fast again as it was. It now counts the bytes.
 
 ## Measured

@@ -24,7 +24,8 @@ from hypersum.work.site import all_of
 REMEMBERED_PIECES = 1024
 READ_BYTES = 2**21
 POLL_S, SLOWEST_POLL_S = 0.02, 0.2
-ABSENT_S = 3.0  # A piece's request may come after the first reader, and a draft is renamed at its end.
+ABSENT_S = 3.0  # A piece's request may come after its first reader.
+UNWRITTEN_S = 60.0  # A draft has no file until its first block has come, which is slow on a poor link.
 
 Send = Callable[[AsyncIterator[Bytes]], Awaitable[bytes]]
 
@@ -51,6 +52,7 @@ class Parity:
 
     async def on_read_piece(self, call: ReadPiece) -> memoryview:
         began_s = seen_s = monotonic()
+        name = ""
         while True:
             try:
                 name = await self._follower.peers.call(self._follower.me.address, FindPiece(call.stem))
@@ -59,7 +61,7 @@ class Parity:
                         return data
                 seen_s = monotonic()
             except NotFound:
-                if monotonic() > seen_s + ABSENT_S:
+                if monotonic() > seen_s + (UNWRITTEN_S if name.endswith(DRAFT_SUFFIX) else ABSENT_S):
                     raise
             await asyncio.sleep(min(SLOWEST_POLL_S, POLL_S + (monotonic() - began_s) / 4))
 

@@ -22,7 +22,7 @@ from hypersum.protocol.cutting import is_small
 from hypersum.protocol.uploads import TINY_BYTES
 
 FRAME_BYTES = 2**21  # Of the file.
-HELD_BYTES = 160 * 2**20  # Of frames: a stripe that is being sent, and the next.
+HELD_BYTES = 144 * 2**20  # Of frames: a stripe that is being sent, and the next.
 FIRST_BYTES = 2**24  # A file that compresses to less has a known size before it is sent.
 
 
