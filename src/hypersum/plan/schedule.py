@@ -10,7 +10,10 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from math import inf
 
+from msgspec.structs import replace
+
 from hypersum.errors import Unavailable
+from hypersum.matrix.summary import RisingFloors
 from hypersum.plan.bands import Worker
 from hypersum.plan.stored import Ref
 from hypersum.plan.task import Result
@@ -61,6 +64,7 @@ class Schedule:
         """Guests only take tasks that are near them. A round that nobody awaits can be `patient`."""
         self._patience = BACKGROUND_PATIENCE if patient else 1
         self.results: dict[int, Result] = {}
+        self._floors = defaultdict[int | None, RisingFloors](RisingFloors)  # By period.
         self.tasks: dict[int, Task] = {}
         self._team = [worker.id for worker in team]
         self._guests = {worker.id for worker in guests}
@@ -129,6 +133,10 @@ class Schedule:
         if task.id in self.results:
             return  # Another attempt has won.
         if result.lost is None:
+            if task.id not in self._makers:  # The values of a task that runs again mustn't count twice.
+                result = replace(
+                    result, summaries=tuple(map(self._floors[task.period].trimmed, result.summaries))
+                )
             self.results[task.id], self._makers[task.id] = result, attempt.worker
             self._producers.update({tile.ref.blob: task.id for tile in result.tiles if not task.kept})
             insort(self._took_s[task.level], now_s - attempt.started_s)
