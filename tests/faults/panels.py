@@ -7,6 +7,7 @@ import ipaddress
 from collections import Counter
 from itertools import count
 
+from hypersum.console.calls import PARAMETERS
 from tests.faults import model
 from tests.faults.captures import SERVER
 from tests.faults.history import Failed
@@ -23,8 +24,12 @@ class Panels:
 
     def get(self, route, **query):
         """No two queries are equal, so that the cluster answers, and not the console's cache."""
+        blank = f"{next(self._numbers):b}".replace("0", " ").replace("1", "\t")  # It selects every hour.
+        query |= {
+            name: text for name, text in [("day", self._day), ("hour", blank)] if name in PARAMETERS[route]
+        }
         try:
-            status, answer = self._running.get(route, day=self._day, asked=next(self._numbers), **query)
+            status, answer = self._running.get(route, **query)
         except TimeoutError as error:
             raise Failed(f"{route}: no answer in time") from error
         if status != 200:
