@@ -91,6 +91,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [spreading-room](spreading-room.md) | Copies that only keep machines apart take spare room, and give it back. An upgrade at 69% cost two of five days their captures, and now none |
 | [placement-groups](placement-groups.md) | Records name slots of stored groups, and one loop moves data. No one clock, settings file or disk can now cause a deletion |
 | [pushing-slices](pushing-slices.md) | Leaves are sent to their workers while uploads still run. With other savings, a close's round on 120 machines went from 2 s to under 1.5 |
+| [question-tree](question-tree.md) | A reader asks one node, the teams' relays merge their scans' results, and a reply names what it had no room for |
 | [quiet-nodes](quiet-nodes.md) | Everybody is told who missed the last heartbeat, so a close leaves a paused node without waiting until it is found down |
 | [reading-by-the-old-rule](reading-by-the-old-rule.md) | A stored capture is read by the counting rule that took it, so its receipts hold |
 | [reading](reading.md) | Every query is one kind of scan, run beside the tiles, so no reader has to hold a day |

@@ -57,6 +57,18 @@ class Panels:
         want = Counter(packet.hour for packet in self._written)
         return [hour["packets"] for hour in self.get("hourly")], [want[hour] for hour in range(24)]
 
+    def console_series(self):
+        want = Counter(packet.hour for packet in self._written if packet.pair[1] == SERVER)
+        return [hour["packets"] for hour in self.get("series", dst=SERVER)], [want[n] for n in range(24)]
+
+    def console_seen(self):
+        rows = self.get("seen", either=SERVER, dst=SERVER, links=1, n=ALL)["entries"]
+        sources = [packet.pair[0] for packet in self._written if packet.pair[1] == SERVER]
+        return [sum(row[name] for row in rows) for name in ("received", "peers")], [
+            len(sources),
+            len(set(sources)),
+        ]
+
     def console_heat(self):
         want = Counter()
         for cell, packets in self._cells.items():
