@@ -25,6 +25,7 @@ from hypersum.protocol.jobs import JobSite
 MAX_SPANS = 32  # With more in one tile, it is cheaper to read through the gaps.
 MAX_RANGES = 16_384  # A longer list is planned as if its narrowest gaps were closed.
 PLAN_SHARE = 0.7  # Of the cells that a scan may hold, since the plan is a guess.
+NARROW_SHARE = 12  # A request costs about as much as so many narrow scans, so a node gets them by the dozen.
 _REF_BYTES = 500  # What a decoded list takes for each layer of a tile.
 
 
@@ -188,10 +189,12 @@ def choose_nodes(
     for scan in scans:
         refs = list(chain(*scan.layers))
         nodes = nodes_of(max(refs, key=lambda ref: ref.size / uses[ref]).holders)
+        share = NARROW_SHARE if scan.is_narrow else 1
         ranks = {
             node: (
                 not all(node in nodes_of(ref.holders) for ref in refs),
-                load[node] / cores[node],
+                load[node] // share / cores[node],
+                -(load[node] % share),
                 node not in team,
                 crc32(scan.spans[0][0] + node.encode()),
             )

@@ -1,0 +1,73 @@
+# Questions are reduced in a tree
+
+## The problem
+
+On a full day and 440 nodes, 0.6.0 took 19 s for `stats` of a /3, 24 to 43 s for a list of 5,000 addresses and 70 s for `hunt`. The client planned every scan, connected to every holder and merged every answer, while the median node used a tenth of its core.
+
+**Roofline** (calculated). A core reads and filters a stored cell in about 10 to 20 ns. Two billion cells, both ways, on 1,000 cores are under 0.1 s. The rest is calls, at about 1 ms each, and merging. One process that makes 4,000 calls needs seconds, and two levels of 32 need about 0.2 s.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| The client plans, and a node only fans the scans out | Not built. The client would still read the pages of every tile, and `hunt` has 200 periods |
+| Nodes stream to their parents | Not built. A stalled reader would hold memory on every lead, and a failed lead's stream would need resuming |
+| Large results wait in scratch | Not built. `query --limit 10` would write the whole day first |
+| **A bounded reply that names the ranges that it left** | Chosen. It is a pure function, so retrying, hedging and cancelling are those of any job |
+
+The price is that an answer which turns out too large for its reply is worked out twice. So scans start in waves, each sized by the answers of the last.
+
+## Measurements
+
+`experiments.question_tree`: 48 one-core nodes on one shared machine of 32 cores, at a load of 25 to 95. The day has 20 million cells in tiles of 40,000. Each figure is the median of three real commands, old and new were not run in turn, and all outputs were equal. Trust the client's CPU and links more than the times.
+
+| | Before: seconds | Client's CPU | Links | Now: seconds | Client's CPU | Links |
+| --- | --- | --- | --- | --- | --- | --- |
+| A row | 0.37 | 0.28 | 4 | 0.32 | 0.27 | 3 |
+| `host` | **0.34** | 0.28 | 8 | 0.53 | 0.31 | 6 |
+| The scanner's `host` | 1.32 | 1.10 | 74 | 0.67 | 0.37 | 6 |
+| `top -n 1000`, with a filter | 2.75 | 2.49 | 157 | 0.67 | 0.25 | 3 |
+| `stats` of a /3 | 1.24 | 1.16 | 51 | 0.88 | 0.27 | 4 |
+| 5,000 addresses and the scanner: `stats` | 6.00 | 6.37 | 474 | 0.90 | 0.26 | 4 |
+| `seen` | 2.84 | 2.45 | 54 | 2.55 | 0.44 | 4 |
+| `export` | 2.68 | 3.01 | 276 | 1.63 | 1.07 | 3 |
+| `hunt`, with no earlier day | 1.95 | 1.01 | 95 | 1.55 | 0.35 | 4 |
+| The whole day's `export` | 4.44 | 5.37 | 146 | 3.17 | 3.21 | 10 |
+| That `stats` of a /3 as a node is paused, once | **1.31** | 1.22 | 59 | 1.67 | 0.33 | 4 |
+
+With 30 commands at once the machine's cores are the limit, and nothing was gained: the median took 4.3 s before and 4.4 now, and the slowest 10.9 and 13.1. No full day was run, nor a close beside analysts.
+
+`bench.questions`: a folder of 44 million cells on three of those cores, from a running process. Milliseconds, as the median and the worst of five.
+
+| | hypersum | DuckDB 2.0.1 on sorted Parquet | ClickHouse, in chdb |
+| --- | --- | --- | --- |
+| A row | 5.0; 6 | 8.8; 14 | 4.9; 5 |
+| A column | **3.9**; 5 | 8.7; 36 | 4.6; 13 |
+| `host` | 25; 30 | 49; 67 | **18**; 24 |
+| The scanner's `host` | 121; 212 | 115; 139 | **47**; 93 |
+| `top -n 1000`, which is stored | **7.9**; 8 | 348; 505 | 172; 206 |
+| `stats` of a /3 | 300; 415 | 912; 1,232 | 300; 745 |
+| `stats` of 5,000 | **659**; 860 | 2,009; 3,325 | 1,147; 1,734 |
+| `seen` of 5,000 | 1,195; 1,327 | 998; 1,316 | **591**; 689 |
+| `top` of six hours | **113**; 123 | 1,521; 5,092 | 718; 1,783 |
+| `top` of new links | **320**; 379 | 2,023; 3,077 | 940; 1,255 |
+
+Where hypersum loses, it decodes more. `seen` reads the day and then its hours, and `host` reads the day's row twice, in blocks of 8,192 cells.
+
+| Smaller change | Gain |
+| --- | --- |
+| A node gets narrow scans by the dozen. This came after the first table | `host` on 20 nodes: 122 to 69 ms with warm links, and 218 against 244 with cold ones |
+| Ranges are looked up in sorted rows, a list's sieve is hashed, `largest` first rules most values out, and a folder's workers start after 0.2 s of scans in all | Measured only together: `stats` of 5,000 from 1,360 to 700 ms, and the scanner's `host` from 420 to 150 |
+
+## What failed
+
+- Spreading scans evenly is wrong for narrow ones. It made `host` call most of the cluster, which is the first table's loss.
+- `seen` counts a scanner's peers on the nodes, by adding its column to its row. The first version filtered that sum, so with `--src` it kept packets from other sources. The seeded comparison with DuckDB found it.
+- A folder's workers started only when one scan had waited 0.2 s. On three cores none ever did, so one core did everything.
+
+## Groups and new links
+
+A group isn't a range of keys, so it can't be a roll-up. Each scan puts numbers in place of addresses, and the sums are merged on the way up. With one end grouped, the client gets a cell for each pair of group and address.
+`top --by links` of that folder takes 1.3 s with 3 groups, and 4.3 s with 3,000 groups of 65,536 prefixes, or 5.5 s if only the sources are grouped.
+
+`--new-since` is one more layer of a scan, whose keys are dropped before any roll-up. So a prefix's new packets are the sum of its hosts', which `host` relies on.
