@@ -176,6 +176,14 @@ def test_a_reply_stays_within_its_room_and_a_reader_that_stops_costs_no_more(sto
     assert fleet.reader["largest"] < 25_000 < fleet.reader["bytes"] / 5
 
 
+def test_periods_with_more_cells_than_a_lead_may_plan_are_asked_for_in_parts(stores, monkeypatch):
+    (fleet := stores[1]).reader.clear()
+    expected, calls = SMALL_ANSWERS["host"](fleet), fleet.reader.pop("calls")
+    monkeypatch.setattr(asking, "MAX_LED_CELLS", 1)
+    assert SMALL_ANSWERS["host"](fleet) == expected
+    assert fleet.reader["calls"] > calls
+
+
 def test_only_a_late_node_s_errand_is_attempted_again(monkeypatch):
     monkeypatch.setattr(teams, "LATE_S", 0)
     asked = {}

@@ -37,6 +37,7 @@ GATHER_CELLS = 16_000_000  # About 64 MB.
 GATHER_COST = 8  # A cell that the reader turns round takes as long as so many that a core scans.
 LEAST_GATHER_CELLS = 200_000
 MAX_LISTS = 50_000  # Of tiles, in one request whose layers are swept apart: 6 MB.
+MAX_LED_CELLS = 10**10  # Of such a request, in one band. Its lead then plans about 10,000 scans at most.
 _SLICE_CELLS = 10_000  # What a narrow slice costs, about a block.
 
 
@@ -62,7 +63,9 @@ def sweep(source: Source, layers: Pages, recipe: Recipe) -> Iterator[Any]:
 def sweep_apart(source: Source, layers: Pages, recipe: Recipe) -> Iterator[tuple[int, Found]]:
     """Sweep each layer by itself. Yield its number with each thing found, which `results` can read."""
     lists = sum(len(page.lists(recipe.section)) for layer in layers for page in layer)
-    step = max(len(layers) * MAX_LISTS // (lists or 1), 1)
+    periods = [page.period for layer in layers for page in layer]
+    led = sum((period.cells or 0) // (len(period.bands) or 1) for period in periods)
+    step = max(min(len(layers) * MAX_LISTS // (lists or 1), len(layers) * MAX_LED_CELLS // (led or 1)), 1)
     for first in range(0, len(layers), step):
         job = replace(_job(layers[first : first + step], recipe), apart=True)
         yield from ((first + layer, found) for layer, found in _replies(source, job))
