@@ -37,6 +37,9 @@ For a full close this is a trade: 22 MB on one link, against 90 call ends and 30
 | The same with `tile_cells` of 8 million | 0.96 | 0.46 | 0.22 |
 | This design, on 9 million cells | 0.68 | 0.30 | 0.18 |
 
+On eight nodes with 17 million cells and top lists of 1,000, the round of the 40 small files stored 3.3 MB with its copies, and that of one file 0.43 MB. Two thirds of the latter are pages.
+That leaves out the captures, their leaves, the journal and the indexes. A tap's file of 2,000 packets has 0.1 MB.
+
 ## What lost
 
 | Idea | Finding |

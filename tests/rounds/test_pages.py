@@ -7,7 +7,7 @@ from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Row, Rows, Summary
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
-from hypersum.plan.manifest import Page, Part, Period
+from hypersum.plan.manifest import Manifest, Page, Part, Period
 from hypersum.plan.pages import band_page
 from hypersum.plan.stored import Ref
 from tests.rounds.memory import Day
@@ -58,3 +58,9 @@ def test_a_leaf_of_no_hour_goes_only_into_the_day():
         assert not day.run(day.plan([replace(day.leaf(packets), epoch_hour=-1)]))
     assert day.periods.keys() == {WHOLE_DAY}
     day.check()
+
+
+def test_a_manifests_format_can_be_read_without_decompressing_it():
+    manifest = Manifest("day", 1, 1, 0, filled().periods, (), {}, (), {})
+    assert records.decode(data := records.encode_manifest(manifest), dict)["format"] == 3
+    assert records.decode_manifest(data, Ref("", (), 0, 0)) == manifest

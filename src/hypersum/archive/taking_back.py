@@ -135,7 +135,9 @@ class _Writer:
         parts = {old: new for some in each(self._put_records, by_blob.values()) for old, new in some.items()}
         if root == snapshot.manifest:
             manifest = replace(manifest.without_sign_offs(snapshot.withdrawn), version=snapshot.version)
-        return self._put_records({root: records.pack(mapped(manifest, Part, parts.__getitem__))})[root]
+        return self._put_records({root: records.encode_manifest(mapped(manifest, Part, parts.__getitem__))})[
+            root
+        ]
 
     def _copy_tiles(self, lists: list[bytes]) -> Callable[[Ref], Ref]:
         """Copy the blobs of the tiles in these lists, and return what turns an old `Ref` into the new."""

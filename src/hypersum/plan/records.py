@@ -38,15 +38,21 @@ def unpack(data: bytes, kind: type[T]) -> T:
 
 class Versioned(msgspec.Struct):
     format: int
+    packed: bytes = b""  # The manifest, unless its fields lie beside `format`.
+
+
+def encode_manifest(manifest: Manifest) -> bytes:
+    """Its format stays outside the compression, so that an older release can say why it refuses it."""
+    return encode(Versioned(manifest.format, pack(manifest)))
 
 
 def decode_manifest(data: bytes, ref: Ref) -> Manifest:
     """Decode the one that was read from `ref`."""
-    if (found := unpack(data, Versioned).format) > FORMAT_VERSION:
+    if (found := (outer := unpack(data, Versioned)).format) > FORMAT_VERSION:
         raise HypersumError(f"the manifest has format {found}, from a newer hypersum: upgrade this one")
     if found < OLDEST_FORMAT:
         raise HypersumError(f"the manifest has format {found}, from an older hypersum: upgrade its cluster")
-    return placed(unpack(data, Manifest), ref)
+    return placed(unpack(outer.packed or data, Manifest), ref)
 
 
 def placed(manifest: Manifest, ref: Ref) -> Manifest:

@@ -277,7 +277,7 @@ class Round:
             gaps=dict(contents.coverage.gaps) if contents.coverage else None,
         )
         *_, root = await save_parts(
-            self.site, f"{self.prefix}.manifest", [*self._summaries, records.pack(manifest)]
+            self.site, f"{self.prefix}.manifest", [*self._summaries, records.encode_manifest(manifest)]
         )
         manifest = records.placed(manifest, root.ref)
         packets = sum(sum(tap.packets) for tap in contents.taps.values())
