@@ -13,10 +13,11 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from hypersum.deploy.setup import ALERTS
 from hypersum.node.transport import peer_headers
+from hypersum.periods import parse_day
 from hypersum.protocol import api
 from hypersum.server.node import Node
 from hypersum.server.routes import Routes
-from tests.client.commands import run
+from tests.client.commands import Traffic, run
 from tests.ops.days import connect
 
 TAP = {
@@ -62,7 +63,7 @@ def routes(cluster, tmp_path):
         table = Routes(node).application().router.routes()
         return [f"{r.method} {re.sub('{.*?}', 'x', r.resource.canonical)}" for r in table if r.method != "*"]
 
-    return asyncio.run(listed())
+    return [route for route in asyncio.run(listed()) if route != "GET /ready"]
 
 
 def test_each_route_admits_exactly_its_roles(cluster, routes):
@@ -111,6 +112,9 @@ def test_a_token_works_everywhere_once_created_and_nowhere_once_revoked(cluster)
 def test_the_alert_rules_use_only_metrics_that_are_served(cluster):
     token = create(cluster, "read")
     run("tap", "add", 'a "tap"', "--store", cluster.client_file)
+    with connect(cluster) as client:
+        client.upload("east", "a", Traffic(day := parse_day("yesterday")).pcap())
+        client.publish(day)
     pages = [ask(cluster, node, "GET /v1/metrics", token)[1] for node in cluster.nodes]
     families = [family for page in pages for family in text_string_to_metric_families(page)]
     served = {sample.name for family in families for sample in family.samples}

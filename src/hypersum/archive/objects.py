@@ -80,7 +80,7 @@ class BucketObjects:
                 access_key_id=key,
                 secret_access_key=secret,
                 client_options={"allow_http": True, "timeout": timedelta(minutes=10)},
-                retry_config={"max_retries": 6, "retry_timeout": timedelta(seconds=30)},
+                retry_config={"max_retries": 20, "retry_timeout": timedelta(seconds=30)},
             )
 
     @contextmanager

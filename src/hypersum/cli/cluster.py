@@ -196,12 +196,21 @@ def wait(
         list[str] | None, typer.Argument(metavar="[NODE]...", help="Default: all that aren't draining.")
     ] = None,
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait.")] = 600,
+    may_stop: Annotated[
+        str | None, typer.Option(metavar="ZONE", help="Wait until this whole zone may be stopped instead.")
+    ] = None,
 ) -> None:
     """Return when nodes are in service, so that the next one can be restarted."""
     from hypersum.client.health import wait_for_nodes
+    from hypersum.client.zones import wait_until_may_stop
     from hypersum.protocol import api
 
     with connect(store) as cluster:
+        if may_stop is not None:
+            if nodes:
+                raise HypersumError("give nodes or --may-stop, not both")
+            wait_until_may_stop(cluster, may_stop, timeout)
+            return note(f"Zone {may_stop} may be stopped now.")
         with suppress(Unavailable):
             members = cluster.call(api.GetStatus(), patience_s=POLL_S).roster.members
             for node in sorted(set(nodes or ()) - {member.id for member in members}):
@@ -215,29 +224,35 @@ def wait(
 
 
 def drain(
-    node: Annotated[str, typer.Argument(help="The node's id, as `hypersum status` shows it.")],
+    nodes: Annotated[list[str], typer.Argument(metavar="NODE...", help="Ids, as `hypersum status` shows.")],
     store: Store,
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait.")] = 86400,
 ) -> None:
-    """Move a node's copies to other nodes, and return when it can be switched off."""
+    """Move nodes' copies to other nodes, and return when they can be switched off."""
     from hypersum.protocol import api
 
     deadline, report_at = time.monotonic() + timeout, time.monotonic() + REPORT_S
     with connect(store) as cluster:
-        while not cluster.call(api.Drain(node)):
+        if len(left := list(dict.fromkeys(nodes))) > 1:  # So that none is drained if they are too many.
+            status = cluster.call(api.GetStatus(all_days=False))
+            if sum(m.state == "in" and m.id not in left for m in status.roster.members) < status.copies:
+                raise HypersumError(f"without these nodes too few are left for {status.copies} copies")
+        while left := [node for node in left if not cluster.call(api.Drain(node))]:
+            names = ", ".join(left)
             if time.monotonic() > deadline:
-                raise HypersumError(f"node {node} is still draining; leave it on, and run this again")
+                raise HypersumError(f"node {names} is still draining; leave it on, and run this again")
             if time.monotonic() > report_at:
                 missing = sum(day.missing_copies for day in cluster.call(api.GetStatus()).usage)
-                note(f"Leave node {node} on. The last audit left {missing:,} copies to be made.")
+                note(f"Leave node {names} on. The last audit left {missing:,} copies to be made.")
                 if not missing:
                     note("A drain also waits for moves, and for the uploads that were open when it began.")
                 report_at = time.monotonic() + REPORT_S
             time.sleep(POLL_S)
-        control = [member.id for member in cluster.call(api.GetRoster()).members if member.control]
-    if node in control:
-        note("It is a control node: until it is back or replaced, the catalog can spare one fewer.")
-    note(f"Node {node} can be switched off.")
+        control = {member.id for member in cluster.call(api.GetRoster()).members if member.control}
+    for node in nodes:
+        if node in control:
+            note(f"{node} is a control node: until it is back or replaced, the catalog can spare one fewer.")
+        note(f"Node {node} can be switched off.")
 
 
 def backup(

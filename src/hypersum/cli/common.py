@@ -5,6 +5,7 @@ import math
 import signal
 import sys
 from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime
 from itertools import chain, repeat
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -130,6 +131,10 @@ def _cell(value: object) -> str:
 
 def count_text(count: int, noun: str) -> str:
     return f"{count:,} {noun}{'s' * (count != 1)}"
+
+
+def time_text(time_s: float) -> str | None:
+    return f"{datetime.fromtimestamp(time_s, UTC):%Y-%m-%d %H:%M:%SZ}" if time_s else None
 
 
 def size_text(size: float) -> str:

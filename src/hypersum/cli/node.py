@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from hypersum.cli.common import AlsoNamed
+from hypersum.cli.common import AlsoNamed, count_text, note
 from hypersum.errors import Denied, HypersumError
 
 
@@ -19,13 +19,18 @@ def node(
     machine: Annotated[
         str | None, typer.Option(help="The machine that it runs on. The default is the HOST of --address.")
     ] = None,
-    cores: Annotated[int | None, typer.Option(min=1, help="The default is all. Each needs 1 GiB.")] = None,
+    cores: Annotated[
+        int | None, typer.Option(min=1, help="Default: all, up to its cgroup's quota. Each needs 1 GiB.")
+    ] = None,
     # The systemd unit gives one, and an operator's OPTIONS may give another.
     listen: Annotated[
         list[str] | None,
         typer.Option(help="The host to listen on, if not that of --address. The last counts."),
     ] = None,
     also_named: AlsoNamed = None,
+    check: Annotated[
+        bool, typer.Option("--check", help="Only check its files and options. It may be running meanwhile.")
+    ] = False,
 ) -> None:
     """Run one node in the foreground."""
     import gc
@@ -35,6 +40,7 @@ def node(
 
     from hypersum.analysis.requests import run_job
     from hypersum.deploy.addresses import member_at
+    from hypersum.deploy.cores import usable_cores
     from hypersum.deploy.service import notify_ready
     from hypersum.matrix.cells import reuse_memory
     from hypersum.protocol.config import ClusterConfig, host_of, load
@@ -45,10 +51,17 @@ def node(
 
     cluster = load(config, ClusterConfig)
     host = (listen[-1] if listen else host_of(address)).strip("[]")
-    cores = cores or len(os.sched_getaffinity(0))
+    cores = cores or usable_cores()
     me = member_at(
         cluster, address, listen=host, node_id=node_id, zone=zone, cores=cores, machine=machine or ""
     )
+
+    if check:
+        from hypersum.deploy.setup import check_files
+
+        check_files(cluster, config.parent, me, also_named or ())
+        role = "control node" if me.control else "worker"
+        return note(f"{config}: sound, for {role} {me.id} with {count_text(cores, 'core')}")
 
     os.umask(0o077)  # Captures are private, and the machine's other users have no token.
     logs.configure()

@@ -1,7 +1,6 @@
 """`tap`, `token`, `delete`, `salvage` and `discard`."""
 
 import re
-from datetime import UTC, datetime
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
@@ -21,6 +20,7 @@ from hypersum.cli.common import (
     print_table,
     require_folder_for,
     size_text,
+    time_text,
 )
 from hypersum.errors import HypersumError, NotFound
 from hypersum.periods import DAY_S, parse_day
@@ -83,7 +83,7 @@ def list_taps(store: Store, as_json: Json = False) -> None:
     taps = connect(store).call(api.ListTaps())
     if as_json:
         return print_json(taps)
-    rows = [(t.name, t.listed, _time_text(t.last_heard_s), t.silence_s or None) for t in taps]
+    rows = [(t.name, t.listed, time_text(t.last_heard_s), t.silence_s or None) for t in taps]
     print_table(["tap", "listed", "last heard", "silence (s)"], rows)
 
 
@@ -135,7 +135,7 @@ def list_tokens(store: Store, as_json: Json = False) -> None:
         return print_json(tokens)
     print_table(
         ["token", "role", "tap", "created", "expires"],
-        [(t.name, t.role, t.tap, _time_text(t.created_s), _time_text(t.expires_s or 0)) for t in tokens],
+        [(t.name, t.role, t.tap, time_text(t.created_s), time_text(t.expires_s or 0)) for t in tokens],
     )
 
 
@@ -264,10 +264,6 @@ def discard(
         print(f"{'would discard' if dry_run else 'discarded'} {size_text(one.bytes)}: {one.reason}")
     if not kept:
         note("Nothing unexplained is kept.")
-
-
-def _time_text(time_s: float) -> str | None:
-    return f"{datetime.fromtimestamp(time_s, UTC):%Y-%m-%d %H:%M:%SZ}" if time_s else None
 
 
 def register(app: typer.Typer) -> None:

@@ -6,7 +6,17 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from hypersum.cli.common import Json, Store, connect, note, print_json, print_table, printable, size_text
+from hypersum.cli.common import (
+    Json,
+    Store,
+    connect,
+    note,
+    print_json,
+    print_table,
+    printable,
+    size_text,
+    time_text,
+)
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 
@@ -48,7 +58,9 @@ def status(
             print_table(["day", "version", "packets"], map(msgspec.structs.astuple, source.days()))
         return
     report = progress(source, day)
-    state = next((known for known in cluster.days if known.day == day), None) if cluster else None
+    state = None
+    if isinstance(source, Cluster) and cluster and any(known.day == day for known in cluster.days):
+        state = source.call(api.GetDay(day))
     if as_json:
         fields = msgspec.structs.asdict(report)
         if not windows:
@@ -59,6 +71,26 @@ def status(
     _print_progress(report, windows)
     if state:
         _print_waits(state)
+        _print_first_close(state)
+
+
+def _print_first_close(day: "DayStatus") -> None:
+    if day.signed_s:
+        print()
+        print_table(["tap", "signed off"], [(tap, time_text(at_s)) for tap, at_s in day.signed_s.items()])
+    if close := day.first_close:
+        cause = "was asked for" if close.asked else "fell due"
+        lacking = f", without a sign-off from {', '.join(close.unsigned_taps)}" * bool(close.unsigned_taps)
+        print()
+        print(
+            printable(
+                f"First published {time_text(close.published_s)}, {close.seconds} s after it {cause}{lacking}"
+            )
+        )
+        for title, times in ("Steps ended after", close.timeline), ("Longest tasks, by node", close.slowest):
+            print(
+                printable(f"{title}: {', '.join(f'{name} ({s} s)' for name, s in times.items()) or 'none'}")
+            )
 
 
 def _print_nodes(cluster: "ClusterStatus") -> None:

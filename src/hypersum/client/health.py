@@ -23,6 +23,12 @@ CERTIFICATE_CRITICAL_DAYS = 3
 NAMES_SHOWN = 5
 POLL_S = 1.0
 AUDIT_WAIT_S = 8.0
+KINDS = (  # Those of `judge`, each of which has a metric.
+    *("halted", "inexact", "late-publication", "unsigned-day", "lost-data", "doubtful", "unchecked"),
+    *("unexplained", "missing-copies", "shared-machine", "lost-node", "catalog", "failing-disk", "hung-disk"),
+    *("mute-node", "bad-link", "stalled-process", "damage", "filling-disk", "full-disk", "unfit-file"),
+    *("wrong-clock", "settings", "certificate", "shared-key", "lagging-tap", "silent-tap"),
+)
 
 
 class Severity(IntEnum):
@@ -133,6 +139,13 @@ def _days(status: api.ClusterStatus) -> Iterator[Reason]:
             )
         if rest := [day.day for day in days[:-NAMES_SHOWN]]:
             yield Reason(level, kind, f"the same holds for {_some(rest)}: see `hypersum status`")
+    for close in status.closes:
+        if close.unsigned_taps and not close.asked:
+            message = (
+                f"{close.day} was published without a sign-off from {_some(close.unsigned_taps)}: "
+                "check those taps, or `tap retire` them"
+            )
+            yield Reason(Severity.WARNING, "unsigned-day", message)
     if doubtful := [day.day for day in status.days if day.doubtful]:
         message = f"after a loss of records, {_some(doubtful)} may lack captures: send their files again"
         yield Reason(Severity.WARNING, "doubtful", message)
@@ -315,7 +328,8 @@ def _certificates(status: api.ClusterStatus, now_s: float) -> Iterator[Reason]:
 
 def _keys(status: api.ClusterStatus) -> Iterator[Reason]:
     hosts = {member.address.rpartition(":")[0] for member in status.roster.members}
-    if len(hosts) > 1 and (nodes := [m.id for m in status.roster.members if not m.enrolled_s]):
+    can_enroll = len(hosts) > 1 and any(report.etcd_members for report in status.reports.values())
+    if can_enroll and (nodes := [m.id for m in status.roster.members if not m.enrolled_s]):
         message = f"the authority's key is on {_some(nodes)}: give each machine its own with `cluster enroll`"
         yield Reason(Severity.WARNING, "shared-key", message)
 

@@ -367,6 +367,7 @@ class Coordinator:
             usage=tuple(map(self.janitor.redundancy.usage, days)),
             halted=self._restoring.obstacle or self._halt(),
             upkeep=self.janitor.upkeep(),
+            closes=self._days.closes(),
         )
 
     async def _restore(self, call: api.Restore) -> list[api.DayStatus]:

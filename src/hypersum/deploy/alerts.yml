@@ -24,6 +24,25 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} captures or tiles have too few copies to restore. Bring their nodes back."}
+      - alert: HypersumUnsignedDay
+        expr: hypersum_health{kind="unsigned-day"} > 0
+        labels: {severity: warning}
+        annotations: {summary: "A day was published without a listed tap's sign-off. hypersum health names them."}
+      - alert: HypersumSlowClose
+        expr: hypersum_close_seconds > 60
+        labels: {severity: warning}
+        annotations: {summary: "The close took {{ $value }} s. hypersum status {{ $labels.day }} names its slowest nodes."}
+      # These two cover every kind of finding that has no rule of its own on the coordinator's metrics.
+      - alert: HypersumCritical
+        expr: hypersum_health{kind!~"halted|late-publication|inexact|lost-data"} == 2
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "hypersum health reports {{ $labels.kind }}, and says what to do."}
+      - alert: HypersumWarning
+        expr: hypersum_health{kind!~"lost-node|missing-copies|silent-tap|wrong-clock|unsigned-day"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "hypersum health reports {{ $labels.kind }}, and says what to do."}
       - alert: HypersumNodesDown
         expr: hypersum_nodes_down > 0
         for: 2m

@@ -2,6 +2,7 @@
 
 import secrets
 import shutil
+import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -9,6 +10,8 @@ from msgspec.structs import replace
 
 from hypersum.deploy import service
 from hypersum.errors import HypersumError
+from hypersum.etcd import process as etcd_process
+from hypersum.protocol.api import Member
 from hypersum.protocol.config import (
     CONTROL_COUNTS,
     DIGEST,
@@ -22,6 +25,7 @@ from hypersum.protocol.config import (
     save_secret,
     to_toml,
 )
+from hypersum.protocol.tls import Identity
 from hypersum.protocol.tokens import new_secret, token_digest
 from hypersum.store import durable
 
@@ -98,6 +102,14 @@ def init(
     )
     save(directory, config, token)
     return config
+
+
+def check_files(config: ClusterConfig, directory: Path, me: Member, also_named: Sequence[str]) -> None:
+    """Raise what a node would at its start, for its key or its etcd. Its data folder isn't touched."""
+    with tempfile.TemporaryDirectory() as folder:
+        Identity(config, directory, Path(folder), host_of(me.address), also_named)
+    if any(control.id == me.id for control in config.etcd_members):
+        etcd_process.read_version(etcd_process.find_program(config, directory))
 
 
 def grow(directory: Path, hosts: Sequence[str]) -> ClusterConfig:

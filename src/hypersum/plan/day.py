@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hypersum.capture.census import HourCount
 from hypersum.errors import HypersumError, InvariantError, NotFound
 from hypersum.periods import DAY_S, start_s
+from hypersum.plan.first_close import FirstClose
 from hypersum.plan.manifest import DayInfo, Part
 
 MAX_SECURED = 16
@@ -82,6 +83,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
     off_site: str = ""  # The archive's entry that has had it since `keep_days` ended. It takes no uploads.
     taken_from: str = ""  # The entry that it was taken back from, and the number that that version got.
     taken_version: int = 0
+    signed_s: tuple[tuple[str, int], ...] = ()  # When each tap's sign-off came.
+    first_close: FirstClose | None = None
 
     @property
     def newest(self) -> Snapshot | None:

@@ -16,6 +16,7 @@ from msgspec import Meta, Struct, field
 from msgspec.structs import force_setattr, replace
 
 from hypersum.plan.day import Snapshot
+from hypersum.plan.first_close import FirstClose
 from hypersum.plan.manifest import DayInfo, Part
 from hypersum.protocol.config import Settings
 from hypersum.protocol.copies import DayUsage, Upkeep
@@ -251,7 +252,18 @@ class DayStatus(Struct, frozen=True):
     doubtful: bool = False  # Records were lost, so it may lack captures that were acknowledged.
     life: int = 0  # It changes when the day is deleted, after which the numbers of receipts start again.
     rebuilt: int = 0  # The last version that a rebuild made.
+    first_close: FirstClose | None = None  # Only `GetDay` gives this, and when each tap signed off.
+    signed_s: dict[str, int] = field(default_factory=dict)
     called_off: str = ""  # Why the cluster has ended its last rebuild without a version; or empty.
+
+
+class Close(Struct, frozen=True):
+    """Of a day that was first published within the last 24 hours."""
+
+    day: str
+    seconds: float  # This and the next are as in `FirstClose`.
+    asked: bool
+    unsigned_taps: tuple[str, ...]  # Those that hadn't signed off then, haven't since, and are still listed.
 
 
 class Found(Part, frozen=True):
@@ -273,6 +285,7 @@ class ClusterStatus(Struct, frozen=True):
     usage: tuple[DayUsage, ...]
     halted: str  # Why deletion and publication have stopped; or empty.
     upkeep: Upkeep = Upkeep()
+    closes: tuple[Close, ...] = ()  # Of the last week's days.
 
 
 class Tap(Struct, frozen=True):

@@ -1,5 +1,6 @@
 """Prometheus metrics: every node's own, and on the coordinator the cluster's. `alerts.yml` uses them."""
 
+from collections.abc import Mapping
 from contextlib import suppress
 
 from hypersum.errors import Unavailable
@@ -20,12 +21,19 @@ async def render(node: Node) -> bytes:
         generate_latest,
     )
 
+    from hypersum.client import health
+
     disable_created_metrics()  # type: ignore[no-untyped-call]
     registry = CollectorRegistry()
     ProcessCollector(registry=registry)
 
     def gauge(name: str, meaning: str, value: float) -> None:
         Gauge(f"hypersum_{name}", meaning, registry=registry).set(value)
+
+    def labelled(name: str, meaning: str, label: str, values: Mapping[str, float]) -> None:
+        family = Gauge(f"hypersum_{name}", meaning, [label], registry=registry)
+        for key, value in values.items():
+            family.labels(key).set(value)
 
     def counter(name: str, meaning: str, value: float) -> None:
         Counter(f"hypersum_{name}", meaning, registry=registry).inc(value)
@@ -64,6 +72,16 @@ async def render(node: Node) -> bytes:
             "hypersum_tap_lag_seconds", "The age of a tap's newest packet.", ["tap"], registry=registry
         )
         term = node.election.coordinator.term
+        # The worst of each kind comes last.
+        reasons = reversed(health.judge(status, list(term.state.taps.values()), term.now_s()))
+        levels = dict.fromkeys(health.KINDS, 0) | {reason.kind: reason.level for reason in reasons}
+        labelled("health", "As `health` finds it: 1 is a warning, and 2 is critical.", "kind", levels)
+        unsigned = {close.day: len(close.unsigned_taps) for close in status.closes}
+        labelled(
+            "unsigned_taps", "Listed taps that a new publication lacks a sign-off from.", "day", unsigned
+        )
+        seconds = {close.day: close.seconds for close in status.closes}
+        labelled("close_seconds", "From when a day fell due until its first publication.", "day", seconds)
         for tap in term.state.taps.values():
             if (lag_s := tap.lag_s(term.now_s())) is not None:
                 lag.labels(tap.name).set(lag_s)

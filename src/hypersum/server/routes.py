@@ -1,4 +1,4 @@
-"""A node's HTTP endpoints. Each needs a token of the right role, and nothing in a request is trusted."""
+"""A node's HTTP endpoints. All but `/ready` need a token's role, and nothing in a request is trusted."""
 
 import asyncio
 import hmac
@@ -119,6 +119,7 @@ class Routes:
         add("POST", "/v1/jobs/{query}", "read", self._job)
         add("POST", "/peer/jobs/{query}", "node", self._peer_job)
         add("GET", METRICS, "read", self._metrics)
+        app.router.add_route("GET", "/ready", self._ready)
         add("*", "/{anything:.*}", "read", self._unknown)
         return app
 
@@ -214,6 +215,18 @@ class Routes:
         if request.query:
             raise HypersumError("a call takes its fields as JSON in the body, and none in the URL")
         return decode_call(await self._body(request), kind, any_size=kind is api.Restore)
+
+    async def _ready(self, _: web.Request) -> web.Response:
+        """It needs no token, so it says only whether this node serves clients."""
+        follower = self._node.follower
+        serves = follower.is_following and follower.is_trusting and not self._node.is_stuck()
+        is_ready = serves and follower.heartbeat and not follower.heartbeat.halted
+        (
+            response := web.Response(
+                text="ready\n" if is_ready else "not ready\n", status=200 if is_ready else 503
+            )
+        ).force_close()
+        return response
 
     async def _unknown(self, request: web.Request) -> web.Response:
         raise NotFound(f"this node has no {request.method} {request.path[:100]}: see docs/http-api.md")

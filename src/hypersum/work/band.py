@@ -12,6 +12,7 @@ from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.matrix.summary import TOP, Summary
 from hypersum.plan import records
 from hypersum.plan.bands import Band, Worker
+from hypersum.plan.first_close import slowest
 from hypersum.plan.manifest import SHORT_TOP, BandPage, Page, TileEntry
 from hypersum.plan.pages import BandSummary, highest_floors, next_page, shortened
 from hypersum.plan.schedule import Attempt, InputLost, Schedule
@@ -103,6 +104,7 @@ async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[st
     schedule, started_s = Schedule(band.team, band.guests, patient=band.merge), clock()
     running: dict[asyncio.Future[Result], Attempt] = {}
     done_levels, attempts = [], 0
+    times: list[tuple[str, float]] = []
     ended, wake = deque[asyncio.Future[Result]](), asyncio.Event()
 
     def on_end(future: asyncio.Future[Result]) -> None:
@@ -123,6 +125,7 @@ async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[st
                 wake.clear()
                 while ended:
                     attempt = running.pop(done := ended.popleft())
+                    times.append((attempt.worker, clock() - attempt.started_s))
                     try:
                         result = done.result()
                     except Unavailable as error:
@@ -135,6 +138,7 @@ async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[st
     finally:
         for left in running:
             left.cancel()
+    times += [(overtaken.worker, clock() - overtaken.started_s) for overtaken in running.values()]
     made = {period: list[tuple[TileEntry, Summary]]() for period in sorted(band.old)}
     for task_id, task in sorted(schedule.tasks.items()):
         if task.period is not None:
@@ -144,4 +148,4 @@ async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[st
         period: next_page(band.old[period], band.known.get(period), own, band.floors.get(period, {}))
         for period, own in made.items()
     }
-    return BandResult(pages, tuple(done_levels), attempts)
+    return BandResult(pages, tuple(done_levels), attempts, slowest=slowest(times))

@@ -127,6 +127,10 @@ class Round:
         self._clock = asyncio.get_running_loop().time
         self.started_s = self._clock()
 
+    @property
+    def timeline(self) -> dict[str, float]:
+        return dict(sorted(self._timeline.items(), key=lambda step: step[1]))
+
     def note(self, step: str) -> float:
         self._timeline[step] = round(self._clock() - self.started_s, 3)
         return self._timeline[step]
@@ -269,7 +273,7 @@ class Round:
             lists=contents.lists,
             taps=dict(contents.taps),
             unsigned_taps=tuple(unsigned_taps),
-            timeline=dict(sorted(self._timeline.items(), key=lambda step: step[1])),
+            timeline=self.timeline,
             signed_off=tuple(signed_off),
             rules=contents.rules,
             overlaps=contents.overlaps,

@@ -9,7 +9,7 @@ from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.incomplete_days import Doubts
 from hypersum.control.state.term import Term
 from hypersum.errors import HypersumError, NotFound, Stale
-from hypersum.periods import DAY_S, start_s
+from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo
 from hypersum.protocol import api
@@ -20,6 +20,7 @@ from hypersum.store.pacing import paced
 
 GOAL_WAIT_S = 1.0
 LATE_S = 600
+CLOSES_SHOWN = 8  # Days, back from today. So a wrong clock's stray days raise no alert.
 EARLY_S = 10  # A tap's clock may be this far ahead without delaying its sign-off.
 RECEIPTS_PAGE = 2000
 
@@ -49,6 +50,8 @@ class Days:
             raise HypersumError(
                 f"{call.day} hasn't ended, so {call.tap} can't sign it off: check the tap's clock"
             )
+        if call.tap not in self._index.day(call.day).signed_off:
+            day = replace(day, signed_s=tuple((dict(day.signed_s) | {call.tap: int(now_s)}).items()))
         self._index.put(day)
         self._rounds.on_sign_off(call.day)
 
@@ -112,7 +115,18 @@ class Days:
             async with asyncio.timeout(GOAL_WAIT_S):
                 while call.goal and not call.goal.is_reached(self.status(self._index.day(call.day))):
                     await self._rounds.swapped.wait()
-        return self.status(self._index.day(call.day))
+        day = self._index.day(call.day)
+        signed_s = {tap: at_s for tap, at_s in day.signed_s if tap in day.signed_off}
+        return replace(self.status(day), first_close=day.first_close, signed_s=signed_s)
+
+    def closes(self) -> tuple[api.Close, ...]:
+        now_s, listed, found = self._term.now_s(), set(self._state.listed_taps), []
+        for back in reversed(range(CLOSES_SHOWN)):
+            day = self._index.day(day_of(max(0, int(now_s) // 3600 - 24 * back)))
+            if (close := day.first_close) and now_s - close.published_s < DAY_S:
+                unsigned = listed.intersection(close.unsigned_taps).difference(day.signed_off)
+                found.append(api.Close(day.day, close.seconds, close.asked, tuple(sorted(unsigned))))
+        return tuple(found)
 
     def status(self, day: Day) -> api.DayStatus:
         failure, signed_off = self._rounds.failure(day.day), set(day.signed_off)

@@ -31,6 +31,7 @@ from hypersum.plan import records
 from hypersum.plan.bands import Band, Worker
 from hypersum.plan.compaction import Compaction
 from hypersum.plan.day import Day, Snapshot
+from hypersum.plan.first_close import FirstClose, slowest
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.schedule import InputLost
@@ -207,6 +208,13 @@ class Runner:
         if not state.clock.agreed:  # One slow clock would cut short the time of the snapshot before.
             pointer = replace(pointer, committed_s=inf)
         index.point(name, pointer, round_.listed, running.compactions, self._term.now_s())
+        if pointer.version and not day.publication:
+            slow = slowest(task for band in round_.bands for task in band.slowest.items())
+            lacking = tuple(tap for tap in unsigned if tap in state.listed_taps)
+            close = FirstClose(
+                self._term.now_s(), round_.note("ended"), not day.unasked, lacking, round_.timeline, slow
+            )
+            index.put(replace(index.day(name), first_close=close))
         self._steps.on_end(name)
         self._contents.pop(name, None)
         self._contents[name] = pointer.manifest, written
