@@ -36,12 +36,14 @@ pytestmark = pytest.mark.slow
 
 
 def scrape(client, nodes):
-    """Return each metric's values, by node and tap."""
+    """Return each metric's values, by node and labels."""
     values = defaultdict(dict)
     for node in nodes:
         for family in text_string_to_metric_families(client.metrics(node.address).decode()):
             for sample in family.samples:
-                values[sample.name][node.id, sample.labels.get("tap", "")] = sample.value
+                values[sample.name][node.id, ",".join(f'{k}="{v}"' for k, v in sample.labels.items())] = (
+                    sample.value
+                )
     return values
 
 
@@ -54,7 +56,10 @@ def scrape_when(client, nodes, is_so):
 
     def has_come():
         found[:] = [scrape(client, nodes)]
-        return total(found[0], "coordinator") == 1 and is_so(found[0])
+        is_audited = not any(
+            v for (_, labels), v in found[0]["hypersum_health"].items() if "unchecked" in labels
+        )
+        return total(found[0], "coordinator") == 1 and is_so(found[0]) and is_audited
 
     wait_for(has_come, is_so.__name__)
     return found[0]
@@ -108,11 +113,11 @@ def require_alerts(folder, values, firing, either=()):
     """Have Prometheus see these values for a while. Its clock starts at 0."""
     series = [
         {
-            "series": f'{name}{{instance="{node}",tap="{tap}"}}',
+            "series": f'{name}{{instance="{node}",{labels}}}',
             "values": f"{value - time.time() * (name in TIMES):f}+0x{MINUTES}",
         }
         for name, samples in values.items()
-        for (node, tap), value in samples.items()
+        for (node, labels), value in samples.items()
     ]
     check = {
         "expr": f'group by (alertname) (ALERTS{{alertstate="firing",alertname!~"{"|".join(either)}"}})',

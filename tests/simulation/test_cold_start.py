@@ -197,7 +197,7 @@ def test_the_gate_gets_through_a_long_queue_and_takes_no_late_advert():
 
     async def scenario():
         with patch.object(etcd_members, "Gateway", Queued):
-            members = etcd_members.Members(CONFIG, 0, None)
+            members = etcd_members.Members(CONFIG, 0, None, None)
         started_s = now_s()
         while now_s() < started_s + 22:
             asked_s, adverts = now_s(), (await members.adverts(Advert()))[1:]

@@ -98,7 +98,7 @@ class EtcdMember:
         etcd_process.command(self._program, etcd_process.flags(config, self._me, self._folder, identity))
         with contextlib.suppress(OSError):  # A node serves with a folder that can't be read, and says so.
             etcd_process.require_step(self._program, etcd_folder.read_progress(self._folder).version)
-        self._members = Members(config, self._me, identity)
+        self._members = Members(config, self._me, identity.etcd_context, identity.peer_context)
         self._adverts: list[Advert | None] = []  # The latest, since etcd was started.
         self._voters = 0  # By etcd's own list, once that has been read since it was started.
         self._peer_urls: tuple[str, ...] = ()  # The same.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ssl
 from typing import TypeVar
 
 import msgspec
@@ -12,7 +13,6 @@ from hypersum.etcd.gate import Advert, Reminder
 from hypersum.etcd.process import client_address
 from hypersum.node.transport import peer_headers
 from hypersum.protocol.config import ClusterConfig, Control
-from hypersum.protocol.tls import Identity
 from hypersum.store.etcd import Gateway, Header, Json, parse
 
 T = TypeVar("T")
@@ -53,14 +53,16 @@ class Listing(Struct):
 class Members:
     """The members that the settings name, as member `me` sees them."""
 
-    def __init__(self, config: ClusterConfig, me: int, identity: Identity) -> None:
-        self.config, self.me, self.ssl_context = config, me, identity.etcd_context
+    def __init__(
+        self, config: ClusterConfig, me: int, ssl_context: ssl.SSLContext, node_context: ssl.SSLContext
+    ) -> None:
+        self.config, self.me, self.ssl_context = config, me, ssl_context
         self.other_addresses = [client_address(member) for member in config.etcd_members]
         self.own_address = self.other_addresses.pop(me)
         self.added: tuple[Control, ...] = ()  # Those that only a caller's settings name, as during a grow.
         self.moved: dict[int, Control] = {}  # Replacements that etcd lists, and the settings don't yet.
         self.silent: dict[int, str] = {}  # Why each other supervisor didn't answer.
-        self._gateway, self._nodes = Gateway(identity.etcd_context), Gateway(identity.peer_context)
+        self._gateway, self._nodes = Gateway(ssl_context), Gateway(node_context)
         self._lasting: dict[int, asyncio.Task[Advert | str]] = {}  # One request to each may outlast ASK_S.
 
     async def aclose(self) -> None:

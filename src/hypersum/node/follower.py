@@ -234,7 +234,7 @@ class Follower:
         if view is not self._noted:
             holders = {m.id for m in view.members if m.state != "out" and not m.drained}
             in_service, self._noted = len(holders) if self.me.id in holders else 0, view
-            tokens = replace(Tokens.of(view.grants), signature=heartbeat.tokens_signature)
+            tokens = Tokens.of(view.grants, heartbeat.tokens_signature)
             self.disk = replace(self.disk, in_service=in_service, tokens=tokens)
         witness, seen = heartbeat.witness, self.disk.witness
         self.disk = replace(self.disk, down=self.down)

@@ -37,9 +37,9 @@ class Tokens(Struct, frozen=True):
     signature: bytes = b""  # A coordinator's, at an enrolled site.
 
     @classmethod
-    def of(cls, grants: Sequence[Grant]) -> "Tokens":
+    def of(cls, grants: Sequence[Grant], signature: bytes = b"") -> "Tokens":
         admins = tuple(grant for grant in grants if grant.token.role == "admin")
-        return cls(admins, b"".join(grant.digest[:MARK_BYTES] for grant in grants))
+        return cls(admins, b"".join(grant.digest[:MARK_BYTES] for grant in grants), signature)
 
     def has(self, grant: Grant) -> bool:
         starts = range(0, len(self.marks), MARK_BYTES)
