@@ -17,7 +17,9 @@ TAPS = [api.Tap("east", True, NOW_S - 3600), api.Tap("retired", False, 0)]
 
 
 def status(down="", day=DAY, usage=USAGE, halted="", state="in", drained=False, upkeep=None, **reports):
-    *others, last = (api.Member(node, f"{node}:1", "z", 1, control=node == "a") for node in NODES)
+    *others, last = (
+        api.Member(node, f"{node}:1", "z", 1, control=node == "a", enrolled_s=1) for node in NODES
+    )
     members = (*others, replace(last, state=state, drained=drained))
     reports = {node: replace(REPORT, **reports.get(node, {})) for node in NODES}
     return api.ClusterStatus(

@@ -67,6 +67,10 @@ def test_every_call_refuses_an_unknown_field_at_any_depth(ask):
         "key": "a",
     }
     values |= dict.fromkeys(["size", "leaf_bytes", "end"], 1) | dict.fromkeys(["head", "start"], "")
+    snapshot = dict.fromkeys(["version", "cutoff", "packets", "committed_s"], 1)
+    snapshot["manifest"] = [["x", [], 0, 0], ""]
+    version = {"day": DAY, "life": "0-0", "snapshot": snapshot, "doubtful": False, "silences": {}}
+    values |= {"version": version, "entry": "x", "host": "x"}
     calls = {kind for kind in coordinator.CALLS if kind.__module__ == api.__name__} | {
         api.Reserve,
         api.GetRoster,
