@@ -30,7 +30,7 @@ BLOCK = re.compile(r"^```(\w*)\n((?s:.*?))^```|(?<=\n\n)((?: {4}.*\n)+)", re.MUL
 # A block runs only if each of its lines is one of these, and ends by itself without leaving this machine.
 RUNS = re.compile(r"(hypersum|export|head|echo|printf|mkdir|for|done)\b|curl .*https://\$NODE/")
 DOES_NOT_RUN = re.compile(
-    r"hypersum (demo|node|console|cluster (init|found|drain|up(?!.*--detach)))|--watch|--follow"
+    r"hypersum (demo|node|console|cluster (init|found|drain|revoke|up(?!.*--detach)))|--watch|--follow"
     r"| \[|[ =](DAY|DIR|FILE|NAME|NODE|PATH)\b"  # A synopsis.
     r"|[ =][~/](?!dev/urandom)"  # A path outside the test's folder.
 )
