@@ -32,5 +32,8 @@ The old and the new ran one after the other, once. The new times include the 0.0
 
 The last stripe's parity is the 0.11. The tap sends it while the last pieces are counted, sooner than a node would be done.
 
+**Busy nodes paid for it.** Six nodes that shared four cores with the sender now made half of a 1.6 GB file's parity, and not a fifth. That cost them 558 ns a packet against 430, and the acknowledgement was hardly sooner.
+So 70% of the nodes that were asked must be idle, and not 40%. They then made a seventh, for 446 ns, and the tap of 820 Mbit/s still sent 1.11 times its file, in 3.36 s. Each was run once.
+
 **Not run on separate machines.** The sender reckons that a node gets through 75 MB of a stripe in a second. That is a projection from those machines' costs for each byte: they did 52 when fetching and sending followed each other.
 If it is too high, a tap of 100 to 140 MB/s waits some tenths of a second for its second stripe. `experiments.send_variants` has both extremes.

@@ -11,9 +11,8 @@ from hypersum.client.net.link import Link
 from hypersum.client.upload.shard_state import Progress, Run
 from hypersum.protocol.stripes import SHARDS
 
-IDLE_SHARE = 0.4  # Of the nodes that were asked. When all taps delegated to busier ones, each lost a second.
+IDLE_SHARE = 0.7  # Of the nodes that were asked. When all taps delegated to busier ones, each lost a second.
 FIRST_IDLE_SHARE = 0.1  # For a lone file's first stripe, which only a slow tap has the time to delegate.
-BACKLOG_IDLE_SHARE = 0.7  # With several files under way no one of them is awaited, and nodes' time is dearer.
 NODE_BYTES_PER_S, NODE_DELAY_S = 75e6, 0.3  # How long a node takes over a stripe, from its first byte.
 STARTING_S = 0.1  # Of connecting, which says nothing of the sender's pace.
 
@@ -35,9 +34,7 @@ class Delegation:
 
         `moving` has each shard that is on its way: its stripe's offset, its size, and how much has left.
         """
-        least_share = IDLE_SHARE if run.first_piece else FIRST_IDLE_SHARE
-        if len(link.sending) > 1:
-            least_share = max(least_share, BACKLOG_IDLE_SHARE)
+        least_share = IDLE_SHARE if run.first_piece or len(link.sending) > 1 else FIRST_IDLE_SHARE
         if not run.may_delegate or link.idle_share <= least_share:
             return False
         if any(shard.bound for shard in run.shards[len(run.sizes) : SHARDS]):
