@@ -120,6 +120,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [teams](teams.md) | Each worker gathers the leaves of one team, which halved the busiest worker's peers at 1,000 nodes |
 | [tile-codec](tile-codec.md) | Each word of a key is stored as one tagged value, which makes IPv4 tiles 14 to 23% smaller than the best Parquet on skewed traffic |
 | [tile-copies](tile-copies.md) | A tile's other holders were sent only its new cells, which showed no gain in close time. [additions](additions.md) has replaced it |
+| [tile-index](tile-index.md) | A round looks its new cells up in a packed index and reads no tile, so a close at 50 million cells a core takes under a second |
 | [tls](tls.md) | Every node issues its own certificate, so joining is one command and renewal needs no operator. The price is that one machine can pose as any other, so only `cluster up` still does this |
 | [unknown-answers](unknown-answers.md) | A copy that can't be read holds its node's drain, and a recount names its obstacle, so neither passes for a loss or for nothing |
 | [who-counts](who-counts.md) | A copy of the journal counts only on a node that the journal names, and only folders with equal restarts start etcd together |

@@ -74,7 +74,7 @@ With 22 million cells a node, the answers came after 3.7 and 4.0 s, so **the aim
 It spent 0.7 s decoding and summarizing its 45 million stored cells, and the slowest machine took twice as long. The day had grown tenfold in 95 s, so some tiles had not yet been moved to their teams.
 
 A close has one new cell for every hundred old ones, so it touches every block, and an exact count of cells and of degrees needs each of those decoded. That sets the limit.
-`experiments.large_share` times one worker's part on a faster machine. That takes 0.41 to 0.51 s, of which decoding alone is 0.25 to 0.28. The machine was busy, so each attempt has all its runs:
+An earlier `experiments.large_share`, before [the index](tile-index.md), timed one worker's part on a faster machine. That takes 0.41 to 0.51 s, of which decoding alone is 0.25 to 0.28. The machine was busy, so each attempt has all its runs:
 
 | Attempt | Change in CPU | Outcome |
 | --- | --- | --- |
