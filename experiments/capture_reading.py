@@ -73,7 +73,7 @@ def count(way, path, threads):
         )
         windows = ahead(chain.from_iterable(map(cutter.cut, chunks)), 4)
         groups = leaves.leaf_groups(windows)
-        list(spread(partial(leaves.make_leaf, sample_stride=4096), groups))
+        list(spread(partial(leaves.make_leaves, sample_stride=4096), groups))
         return cutter.position.packets
 
 

@@ -17,18 +17,19 @@ from typing import IO
 from msgspec.structs import replace
 
 from hypersum.capture import names
-from hypersum.capture.census import COUNTING_RULE
+from hypersum.capture.census import COUNTING_RULE, MEASURES, ONLY_PACKETS, Kind
 from hypersum.capture.files import chunks_of, find_captures
-from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
+from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Refused, Unavailable
 from hypersum.matrix.cells import reuse_memory
 from hypersum.paths import absolute, real_path
-from hypersum.plan.bands import Shape, Worker
+from hypersum.plan.bands import Band, Shape, Worker
 from hypersum.plan.day import Day
-from hypersum.plan.manifest import DayInfo
+from hypersum.plan.manifest import DayInfo, Measured
 from hypersum.plan.receipt import Ack
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.sharing import MayRepeat
-from hypersum.plan.stored import CAPTURES
+from hypersum.plan.snapshot import BandResult
+from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.store import durable, layout
 from hypersum.store.blob_names import new_owner
 from hypersum.store.blobs import DRAFT_SUFFIX, Blobs
@@ -41,6 +42,7 @@ from hypersum.work.band import lead
 from hypersum.work.crew import HERE, Crew, FileCount
 from hypersum.work.folder_intake import take_in
 from hypersum.work.gathering import CapturesMissing, gather
+from hypersum.work.measuring import measure
 from hypersum.work.pages import snapshot_refs
 from hypersum.work.round import Contents, Round, read_contents
 from hypersum.work.site import all_of
@@ -69,6 +71,7 @@ def build(
     tap: str | None = None,
     skip_refused: bool = False,
     separate: bool = False,
+    packets_only: bool = False,
     on_file: Callable[[Ack | HypersumError], None] = lambda outcome: None,
     shape: Shape = Shape(),  # noqa: B008
 ) -> BuildResult:
@@ -91,10 +94,19 @@ def build(
         with closing(Crew(out, processes, shape.sample_stride)) as crew:
             crew.blobs.prepare()
             builder = _Builder(crew, max(1, processes), shape, BuildResult(skipped=skipped))
-            builder.separate = separate
+            builder.separate, builder.kinds = separate, ONLY_PACKETS if packets_only else tuple(Kind)
             if not tap and (doubt := names.unlikely_tap(filter(_is_file, captures))):
                 builder.result.notices.append(doubt)
             return asyncio.run(builder.run(captures, tap, skip_refused, on_file))
+
+
+def rebuild(out: Path, day: str) -> DayInfo:
+    """Count a folder's day again from its files, which must be where `build` read them."""
+    _require_folder(out)
+    jobs, shape = len(os.sched_getaffinity(0)), Shape()
+    with _locked(out), closing(Crew(out, jobs, shape.sample_stride)) as crew:
+        crew.blobs.prepare()
+        return asyncio.run(_Builder(crew, jobs, shape, BuildResult()).rebuild(day))
 
 
 def delete(out: Path, first: str, last: str, *, dry_run: bool = False) -> dict[str, int]:
@@ -102,11 +114,15 @@ def delete(out: Path, first: str, last: str, *, dry_run: bool = False) -> dict[s
 
     Returns how many captures each had. The captures themselves lie elsewhere, and stay.
     """
-    if _is_a_clusters(out) or not (out / CATALOG_FILE).exists():
-        raise NotFound(f"{out} is no folder made by `build`: name one, or a cluster's client.toml")
+    _require_folder(out)
     with _locked(out), closing(Crew(out, 0, (shape := Shape()).sample_stride)) as crew:
         crew.blobs.prepare()
         return asyncio.run(_Builder(crew, 1, shape, BuildResult()).delete(first, last, dry_run=dry_run))
+
+
+def _require_folder(out: Path) -> None:
+    if _is_a_clusters(out) or not (out / CATALOG_FILE).exists():
+        raise NotFound(f"{out} is no folder made by `build`: name one, or a cluster's client.toml")
 
 
 @contextmanager
@@ -174,6 +190,7 @@ async def _copy(pipe: Path, spool: IO[bytes]) -> None:
 class _Builder:
     index: DayIndex
     separate = False
+    kinds: tuple[Kind, ...] = tuple(Kind)
 
     def __init__(self, crew: Crew, jobs: int, shape: Shape, result: BuildResult) -> None:
         self.crew, self.out, self.jobs, self.shape, self.result = crew, crew.blobs.root, jobs, shape, result
@@ -191,9 +208,18 @@ class _Builder:
                 days |= {name for name, day in self.index.days.items() if day.awaited}
                 for day in sorted(days):
                     await self._publish(day)
+                    await self._measure(day)
                 self.result.days = [info for day in sorted(days) if (info := self.index.day(day).info())]
             changed += (info.day for info in self.result.days)
         return self.result
+
+    async def rebuild(self, name: str) -> DayInfo:
+        async with self._writing() as changed:
+            await self._round(self.index.day(name).request_rebuild(time.time()), Contents(), recount=True)
+            self.index.put((day := self.index.day(name)).with_measured(day, Measured()))
+            await self._measure(name)
+            changed.append(name)
+        return DayInfo(name, day.last_version, day.packets)
 
     async def delete(self, first: str, last: str, *, dry_run: bool) -> dict[str, int]:
         async with self._writing() as changed:
@@ -254,7 +280,7 @@ class _Builder:
         async def count_file(path: Path, tap: str, name: str, *, lasts: bool) -> Ack:
             # A file that is much of the input gets as much of the cores.
             threads = max(1, min(self.jobs, self.jobs * _size(path) // max(1, all_bytes)))
-            job = FileCount(absolute(path), tap, name, self.shape.sample_stride, threads)
+            job = FileCount(absolute(path), tap, name, self.shape.sample_stride, threads, self.kinds)
             try:
                 segment = await self.crew.take(job)
                 for day in segment.days:
@@ -333,20 +359,49 @@ class _Builder:
             ledger,
             start=base.cutoff,
             prefix=round_.prefix,
-            distrusts=lambda ref: recount or not self.crew.blobs.path(ref.blob).exists(),
+            distrusts=lambda ref: recount or not self._has(ref),
         )
         contents = await round_.add(
             base,
             ledger.receipts[: base.cutoff],
             new,
-            [Worker(HERE, self.jobs)],
-            lambda band: lead(self.crew, band, lambda _, order: self.crew.perform(order)),
+            self._workers(),
+            self._lead,
             merge=True,  # A folder has no other rounds.
         )
         pointer, _ = await round_.write(contents, version=day.last_version + 1)
         self.index.point(day.day, pointer, round_.listed)
         day = self.index.day(day.day)
         self.index.put(day.pruned(time.time(), keep_versions_s=KEEP_VERSIONS_S, keep_snapshots_s=0))
+
+    async def _measure(self, name: str) -> None:
+        """Give the day's newest version its bytes and services, or say why it can have none."""
+        day, reason = self.index.day(name), "it was built with --packets-only"
+        if not (day.owes_measures and day.newest and (base := day.newest.measured)):
+            return
+        receipts = (await self.index.ledger(name)).receipts[: day.included]
+        for start in () if self.kinds == ONLY_PACKETS else dict.fromkeys([base, Measured()]):
+            rounds = [Round(self.crew, day=name, round_id=new_owner(0), shape=self.shape) for _ in MEASURES]
+            try:
+                done = await measure(
+                    self.crew, rounds, day, receipts, start, self._workers, self._lead, self._has
+                )
+                return self.index.put(self.index.day(name).with_measured(day, done))
+            except (*_DAMAGE, CapturesMissing, InvariantError) as error:
+                reason = "some of its files have gone" if isinstance(error, CapturesMissing) else str(error)
+        self.result.notices += [f"{name} has no bytes or services, since {reason}"] * (
+            self.kinds != ONLY_PACKETS
+        )
+        self.index.put(self.index.day(name).with_measured(day, replace(base, lacks=reason)))
+
+    async def _lead(self, band: Band) -> BandResult:
+        return await lead(self.crew, band, lambda _, order: self.crew.perform(order))
+
+    def _has(self, leaf: Ref) -> bool:
+        return self.crew.blobs.path(leaf.blob).exists()
+
+    def _workers(self) -> list[Worker]:
+        return [Worker(HERE, self.jobs)]
 
     async def _sweep(self, published: Iterable[str]) -> None:
         """Delete what the stored catalog doesn't name. The folder's lock keeps every other writer out.
@@ -360,15 +415,17 @@ class _Builder:
         # What a damaged record names is unknown, so all that it could name stays.
         for name, day in days.items():
             try:
-                for receipt in folder.receipts(name):
+                for number, receipt in enumerate(folder.receipts(name), 1):
                     pieces = (*receipt.segment.pieces, *receipt.segment.trimmed)
                     live.update(leaf.ref.blob for piece in pieces for leaf in piece.leaves)
+                    if number > day.published or day.owes_measures:
+                        live.update(leaf.ref.blob for piece in pieces for leaf in piece.measures)
             except _DAMAGE as error:
                 folders.discard(CAPTURES)
                 self._say_once(f"no captures' files are cleared away, since {name} is damaged: {error}")
             try:
-                for snapshot in day.snapshots if name in swept else ():
-                    live |= {ref.blob for ref in await snapshot_refs(self.crew, snapshot.manifest)}
+                for root in (root for snapshot in day.snapshots for root in snapshot.roots if name in swept):
+                    live |= {ref.blob for ref in await snapshot_refs(self.crew, root)}
             except _DAMAGE as error:
                 folders.discard(name)
                 self._say_once(f"{name} has a damaged version, so its old files are kept: {error}")

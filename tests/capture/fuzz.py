@@ -122,10 +122,10 @@ def walk_exactly(rng, files):
         "qqQq", link, rng.choice([0, 40]), rng.choice([1, 2**20, 10**6]), rng.choice([0, -9, 2**63 - 1])
     )
     exact = [np.frombuffer(each, np.uint8).copy() for each in (data, interfaces * rng.choice([1, 2]))]
-    results, trust = [], rng.randrange(3)
+    results, trust, noted = [], rng.randrange(3), len(data) % 2
     for details in np.empty(0, DETAIL), np.empty(limit, DETAIL):  # Asking for them rules out every short cut.
-        filled, sampler = Window(Position(), 1).filled.copy(), Sampler(SAMPLE_MARKS + 1)
-        outputs = [np.zeros(limit * words, np.uint64) for words in (4, 1, 1, 4)]
+        filled, sampler = Window(Position(), 1, noted=noted).filled.copy(), Sampler(SAMPLE_MARKS + 1)
+        outputs = [np.zeros(limit * words, np.uint64) for words in (7, 1 + noted, 1 + noted, 4 + noted)]
         stop, at, size, _ = _loops.walk(
             format, big, 0, limit, *exact, details, filled, *outputs, sampler.data, trust
         )

@@ -172,7 +172,11 @@ def longest(files, day):
     ]
 
 
-def truth(files, day):
+def wire_bytes(packet):
+    return int.from_bytes(packet.record[12:16], "little")
+
+
+def truth(files, day, weight=lambda _: 1):
     """Return each period's matrix as a dictionary, by the words of the counting rule."""
     added = {}
     for file in longest(files, day):
@@ -180,5 +184,5 @@ def truth(files, day):
     matrices = defaultdict(Counter)
     for packet in added.values():
         for period in (packet.hour, periods.WHOLE_DAY) if packet.day == day else ():
-            matrices[period].update(packet.keys)
+            matrices[period].update(dict.fromkeys(packet.keys, weight(packet)))
     return matrices

@@ -17,7 +17,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.pages import read_tiles
 from hypersum.store import layout
 from tests.matrix.oracle import summed
-from tests.simulation.captures import longest, truth
+from tests.simulation.captures import longest, truth, wire_bytes
 from tests.simulation.copies import Copies, Thing
 
 BY_SOURCE = 2  # Keys with a higher first byte are the same cells by destination.
@@ -39,6 +39,7 @@ class Judge:
         self.unkept = set()  # The files that were ever let go, or lost by more faults than are tolerated.
         self.days, self.ledgers = {}, {}
         self._stored, self._files = stored, {file.name: file for file in files}
+        self._measured = {}  # The blobs of each pair of manifests of bytes and services.
         self._deleted, self._snapshots, self._versions, self._named = set(), {}, {}, {}
         self._taken, self._names = {}, defaultdict(set)  # By id: each receipt that there has been.
         self._reports = defaultdict(lambda: {(0, 0)})
@@ -82,7 +83,7 @@ class Judge:
         return self._snapshots[newest.manifest][0] if newest else []
 
     def blobs_of(self, snapshot):
-        return self._snapshots[snapshot.manifest][1]
+        return self._snapshots[snapshot.manifest][1] | self._measured.get(snapshot.roots[1:], set())
 
     def lists_of(self, snapshot):
         return [
@@ -113,6 +114,8 @@ class Judge:
             for snapshot in day.snapshots:
                 if snapshot.manifest not in self._snapshots:
                     self._check_snapshot(name, snapshot)
+                if snapshot.roots[1:] not in self._measured:
+                    self._check_measures(name, snapshot)
             self.require(day.expired <= day.published, "P1", f"{name} has let go of unpublished captures")
             self.unkept.update(names(self.receipts(name)[: day.expired]))
             self._check_change(before, had, day)
@@ -121,6 +124,9 @@ class Judge:
 
     def _check_change(self, before, had, day):
         self.require(day.deleted == before.deleted, "P1", f"{day.day} was deleted, though nobody asked")
+        if day.expired > before.expired:
+            settled = day.newest.is_measured or day.newest.measured.lacks
+            self.require(settled, "P1", f"{day.day} has let go of captures whose bytes are not counted")
         self._check_onward(before, had, day)
 
     def _check_onward(self, before, had, day):
@@ -188,6 +194,24 @@ class Judge:
             self.require(same, "P3", f"{name} has two matrices as version {snapshot.version}")
         self._snapshots[snapshot.manifest] = files, {ref.blob for ref in refs}
         self._reports[name].add((snapshot.cutoff, packets))
+
+    def _check_measures(self, name, snapshot):
+        """A link's cells of services must add up to its packets and its bytes."""
+        files, refs = self._snapshots[snapshot.manifest][0], []
+        for of_services, root in enumerate(snapshot.roots[1:]):
+            manifest, found = records.decode_manifest(self._read(root.ref), root.ref), defaultdict(Counter)
+            refs += [root.ref, *(part.ref for part in manifest.parts())]
+            for period, entry in manifest.periods.items():
+                for tile in read_tiles(lambda part: self._read(part.ref), entry):
+                    refs += tile.refs
+                    for key, count in summed(map(self._read, tile.refs)):
+                        found[period][bytes([key[0] - 4]) + key[1:-8] if key[0] > 4 else key] += count
+            if snapshot.is_measured:
+                self.tally["matrices of bytes and services"] += 1
+                expected = truth(files, name, lambda packet: wire_bytes(packet) + of_services)  # noqa: B023
+                expected = {n: cells for n, cells in expected.items() if n == WHOLE_DAY or not of_services}
+                self.require(found == expected, "P2", f"{name}: the bytes are not those of its coverage")
+        self._measured[snapshot.roots[1:]] = {ref.blob for ref in refs}
 
     def _check_named(self):
         """Nor may the catalog come to name what has been deleted."""

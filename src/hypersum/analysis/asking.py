@@ -26,6 +26,7 @@ from hypersum.analysis.sweep import Item, Rest, Sweep, finished_row, scan_here
 from hypersum.analysis.threads import READERS, helpers
 from hypersum.matrix.cells import concatenate, transpose
 from hypersum.matrix.keys import FIRST, LAST, Section
+from hypersum.matrix.services import service_word
 from hypersum.matrix.tile import encode
 from hypersum.plan.stored import Ref
 from hypersum.store.source import Source
@@ -46,8 +47,10 @@ def recipe_of(by: Selection, section: Section, reduction: Reduction[Any]) -> Rec
     sets = Filter(*(keys and keys.family(section.address_size) for keys in astuple(by.filter)))
     only_new = by.new_since is not None
     if section is Section.UNADDRESSED:
-        sets = Filter() if by.filter.keeps_unaddressed and not only_new else Filter(Addresses())
-    return Recipe(section, reduction, sets, by.rollup, by.min_packets, only_new)  # type: ignore[arg-type]
+        is_kept = by.filter.keeps_unaddressed and by.service is None and not only_new
+        sets = Filter() if is_kept else Filter(Addresses())
+    word = None if by.service is None else service_word(by.service, of_bytes=by.of_bytes)
+    return Recipe(section, reduction, sets, by.rollup, by.min_packets, only_new, service=word)  # type: ignore[arg-type]
 
 
 def sweep(source: Source, layers: Pages, recipe: Recipe) -> Iterator[Any]:
@@ -57,7 +60,9 @@ def sweep(source: Source, layers: Pages, recipe: Recipe) -> Iterator[Any]:
             yield from results(recipe, (found for _, found in _replies(source, _job(layers, recipe))))
         else:
             whole = Scan(((recipe.section.prefix, section_end(recipe.section)),), gathered)
-            yield from results(recipe, scan_here(replace(recipe, filter=Filter()), whole, spill.slices))
+            yield from results(
+                recipe, scan_here(replace(recipe, filter=Filter(), service=None), whole, spill.slices)
+            )
 
 
 def sweep_apart(source: Source, layers: Pages, recipe: Recipe) -> Iterator[tuple[int, Found]]:
@@ -135,7 +140,7 @@ def _gather(
     fetch_summaries(
         page for layer in layers for page in layer if page.period.page
     )  # Only they have the cells.
-    counts = [page.cells[section] for layer in layers for page in layer if section in page.cells]
+    counts = [page.cells.get(recipe.sections(1)[0], 0) for layer in layers for page in layer]
 
     def cost(rows: Addresses | None) -> float:
         """Guess the cells read, as if they were spread evenly over the addresses."""
@@ -153,7 +158,9 @@ def _gather(
     room = min(GATHER_CELLS, max(LEAST_GATHER_CELLS, sum(counts) // (GATHER_COST * core_count(source))))
     tiles: list[list[Ref]] = [[] for _ in layers]
     for read, narrowed in passes:
-        for layer, found in sweep_apart(source, layers, taking := Recipe(read, Take(), narrowed)):
+        for layer, found in sweep_apart(
+            source, layers, taking := Recipe(read, Take(), narrowed, service=recipe.service)
+        ):
             if chunks := [cells for piece in results(taking, [found]) for cells in piece.cells()]:
                 if (room := room - len(cells := concatenate(chunks))) < 0:
                     return None

@@ -12,6 +12,7 @@ from hypersum.analysis.selection import Filter, Lengths
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Cells, add, count_keys
 from hypersum.matrix.keys import Section
+from hypersum.matrix.services import links_of
 from hypersum.matrix.summarize import fold_rows
 
 Indexes = NDArray[np.intp]
@@ -144,7 +145,7 @@ def largest(values: Words, count: int) -> Indexes:
 def filtered(cells: Cells, by: Filter) -> Cells:
     if by == Filter():
         return cells
-    keep = passing(cells.section, cells.keys, by, are_sorted=True)
+    keep = passing(cells.section, np.ascontiguousarray(links_of(cells)), by, are_sorted=True)
     return taken(cells, keep)
 
 
@@ -193,8 +194,9 @@ def both_ways(sent: Cells, received: Cells) -> Cells:
 
 def prefix_keys(cells: Cells, row_bits: int, column_bits: int) -> Words:
     """Return the keys of addressed cells, with each end replaced by its prefix."""
-    words = 1 if cells.section.words == 1 else 2
-    return cells.keys & join(mask_of(words, row_bits)[None], mask_of(words, column_bits)[None])
+    words = 1 if cells.section.address_size == V4 else 2
+    mask = join(mask_of(words, row_bits)[None], mask_of(words, column_bits)[None])
+    return cells.keys & (np.append(mask, ~np.uint64(0)) if cells.section.has_service else mask)
 
 
 def rolled_up(cells: Cells, row_bits: int, column_bits: int) -> Cells:

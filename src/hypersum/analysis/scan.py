@@ -30,6 +30,7 @@ from hypersum.matrix.add import sum_tiles, summarize_sum
 from hypersum.matrix.block import Block
 from hypersum.matrix.cells import Cells, concatenate
 from hypersum.matrix.keys import FIRST, LAST, Section, is_narrow
+from hypersum.matrix.services import links_with
 from hypersum.matrix.summary import Floors, Summary, merge
 from hypersum.matrix.tile import block_index, encode
 from hypersum.plan.manifest import Part, TileEntry
@@ -66,8 +67,11 @@ class Recipe(Struct, frozen=True):
     # With this, the last layer is read in the other orientation, and added to the others. It picks the cells
     # of either as they were sent, and `filter` then picks among the rows of the sum.
     mirrored: Filter | None = None
+    service: Count | None = None  # The tiles are of services, and only cells with this last word are read.
 
     def __post_init__(self) -> None:
+        if self.section.has_service and (self.reduction != Take() or self.service is not None):
+            raise HypersumError("cells with their services can only be taken as they are")
         for addresses in filter(None, msgspec.structs.astuple(self.filter)):
             addresses.require_sendable()
 
@@ -80,7 +84,8 @@ class Recipe(Struct, frozen=True):
 
     def sections(self, layers: int) -> list[Section]:
         """Return the section that each layer is read from."""
-        return [self.section] * (layers - 1) + [self.section.transposed if self.mirrored else self.section]
+        own = [self.section] * (layers - 1) + [self.section.transposed if self.mirrored else self.section]
+        return own if self.service is None else [section.with_service for section in own]
 
 
 class Scan(Struct, frozen=True, array_like=True):
@@ -211,7 +216,8 @@ def evaluate(recipe: Recipe, scan: Scan, fetch: Slices) -> Answer:
 
     def total(refs: Sequence[Ref], own: Section) -> Cells:
         sums = (sum_tiles([slices[ref, lo, hi] for ref in refs], lo, hi) for lo, hi in spans[own])
-        sent = (filtered(chunk, recipe.mirrored or Filter()) for chunk in chain(*sums))
+        links = (one if recipe.service is None else links_with(one, recipe.service) for one in chain(*sums))
+        sent = (filtered(chunk, recipe.mirrored or Filter()) for chunk in links)
         chunks = [filtered(Cells(section, chunk.keys, chunk.counts), by) for chunk in sent]
         return concatenate(chunks or [Cells.allocate(section, 0)])
 

@@ -14,7 +14,9 @@ from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.notation import V4, address_text, prefix_range
+from hypersum.analysis.services import parse_service
 from hypersum.analysis.times import Hours, parse_hours, parse_time, time_text
+from hypersum.capture.census import Kind
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY
@@ -114,8 +116,17 @@ class Selection(Struct, frozen=True):
     cut: tuple[tuple[str, Hours], ...] = ()  # The days that a range takes only some hours of, with those.
     new_since: str | None = None  # See `times.parse_since`.
     skip_missing: bool = False
+    service: int | None = None  # Only the packets of this one.
+    of_bytes: bool = False  # Each cell counts wire bytes, wherever the code speaks of packets.
+    by_service: bool = False  # Cells come as `matrix/services.py` stores them.
 
     def __post_init__(self) -> None:
+        if self.kind is Kind.SERVICES and (len(self.hours) < len(HOURS) or self.cut):
+            raise HypersumError("services are kept for whole days: select no hours, or use `drill --port`")
+        if self.kind is Kind.SERVICES and self.new_since is not None:
+            raise HypersumError("--new-since knows links, and not services: use `diff --new --service`")
+        if self.kind is not Kind.PACKETS and self.taps:
+            raise HypersumError("bytes and services are not kept by tap: select no tap, or use `drill`")
         if self.version is not None and (self.so_far or len(self.days) > 1):
             raise HypersumError("--version names one publication of one day: drop --so-far and the range")
         if self.version is not None and not 0 < self.version < 2**63:
@@ -144,6 +155,7 @@ class Selection(Struct, frozen=True):
         tap: Sequence[str] | None = None,
         new_since: str | None = None,
         skip_missing: bool = False,
+        service: str | None = None,
         files: bool = False,
     ) -> "Selection":
         """Read a selection as users type it. `files` allows `@FILE`."""
@@ -163,6 +175,7 @@ class Selection(Struct, frozen=True):
             taps=tuple(sorted(set(tap or ()))),
             new_since=new_since,
             skip_missing=skip_missing,
+            service=None if service is None else parse_service(service),
         ).during(parse_time(days, so_far=so_far))
 
     def during(self, hours: Mapping[str, Hours]) -> "Selection":
@@ -180,6 +193,13 @@ class Selection(Struct, frozen=True):
         return (WHOLE_DAY,) if len(hours := self.hours_of(day)) == len(HOURS) else hours
 
     @property
+    def kind(self) -> Kind:
+        """The stored matrix that has its cells."""
+        if self.service is not None or self.by_service:
+            return Kind.SERVICES
+        return Kind.BYTES if self.of_bytes else Kind.PACKETS
+
+    @property
     def period_count(self) -> int:
         return sum(len(self.periods_of(day)) for day in self.days)
 
@@ -191,7 +211,7 @@ class Selection(Struct, frozen=True):
     def keeps_all(self, section: Section) -> bool:
         """Whether the sum of the periods comes through unchanged in this section."""
         by, width = self.filter, section.address_size
-        if self.min_packets > 1 or self.new_since is not None:
+        if self.min_packets > 1 or self.new_since is not None or self.kind is Kind.SERVICES:
             return False
         if section is Section.UNADDRESSED:
             return by.keeps_unaddressed

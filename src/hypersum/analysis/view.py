@@ -16,12 +16,14 @@ from msgspec.structs import replace
 
 from hypersum.analysis.asking import recipe_of, sweep
 from hypersum.analysis.caveats import Caveat, caveats, is_unfinished
+from hypersum.analysis.measured import as_kind, lack_of, wait_for
 from hypersum.analysis.outline import Outline, fetch_summaries
 from hypersum.analysis.reductions import Reduction, Summarize, Take, Tally
 from hypersum.analysis.rows import Rows, joined
 from hypersum.analysis.selection import MAX_PERIODS, Selection
 from hypersum.analysis.threads import READERS, each
 from hypersum.analysis.times import days_text, parse_since
+from hypersum.capture.census import Kind
 from hypersum.errors import HypersumError, NotFound
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
@@ -91,6 +93,8 @@ class View:
         view = cls(source, replace(selection, days=tuple(manifests)), manifests, skipped=skipped)._after(
             before
         )
+        if selection.kind is not Kind.PACKETS:
+            return view.measured(may_move=True).reading()
         return view.of_taps(selection.taps) if selection.taps and not hasattr(source, "all_taps") else view
 
     def new_since(self, since: str) -> "View":
@@ -126,6 +130,47 @@ class View:
         source = OfTaps(self.source, chosen)
         manifests = {day: source.narrowed(manifest) for day, manifest in self.manifests.items()}
         return View(source, replace(self.selection, taps=chosen), manifests, {}, self.earlier, self.skipped)
+
+    def measured(self, *, may_move: bool = False) -> "View":
+        """Wait for its bytes and services. One that nobody has read yet `may_move` to later snapshots."""
+        wait = partial(wait_for, self.source, may_move=may_move and self.selection.version is None)
+        found = each(wait, [manifest for manifest in self.manifests.values() if not manifest.is_measured])
+        return dataclasses.replace(self, manifests=self.manifests | {m.day: m for m in found})
+
+    def reading(self, **changes: Any) -> "View":
+        """Like `where`, for the fields that turn to the matrix of bytes or of services. It waits for that."""
+        selection = replace(self.selection, **changes)
+        swap = partial(as_kind, self.source, kind=selection.kind)
+        manifests = each(swap, list(self.measured().manifests.values()))
+        return View(
+            self.source,
+            selection,
+            {manifest.day: manifest for manifest in manifests},
+            self._pages,
+            self.earlier,
+            self.skipped,
+        )
+
+    def require_packets(self) -> None:
+        if self.selection.kind is not Kind.PACKETS:
+            raise HypersumError("this needs a day's own packets: select neither its bytes nor a service")
+
+    def in_bytes(self) -> "View":
+        """Return the same cells with their bytes."""
+        if self.selection.min_packets > 1 and not self.selection.of_bytes:
+            raise HypersumError(self.lack_of_bytes)
+        return self.reading(of_bytes=True)
+
+    @property
+    def lack_of_bytes(self) -> str:
+        """Why `in_bytes` would wait or fail, if it would."""
+        if self.selection.min_packets > 1:
+            return (
+                "bytes can't be added up over cells that --min-packets picks: list those with `query --bytes`"
+            )
+        if self.selection.taps:
+            return "bytes are not kept by tap: `drill` counts them"
+        return next(filter(None, map(lack_of, self.manifests.values())), "")
 
     def where(self, **changes: Any) -> "View":
         """Replace fields of the selection. `days` may only be narrowed."""

@@ -184,6 +184,7 @@ class Archive:
             doubtful=found.doubtful,
             expired=manifest.cutoff,
             of_cluster=True,
+            measured=snapshot.measured,
             silences=found.silences,
             other_lives={f"{self.address}#{other.life}": other.packets for other in others},
         )

@@ -1,5 +1,7 @@
 """What one pass over a capture or a piece finds: its identity, its counts by hour, and its leaves."""
 
+from enum import IntEnum
+
 from msgspec import Struct
 
 from hypersum.capture.sample import Sample
@@ -14,7 +16,18 @@ COUNTING_RULE = 3  # Rises whenever the same bytes would give other packets, key
 TRUSTING_RULE = 2
 
 
-class HourCount(Struct, frozen=True, gc=False):
+class Kind(IntEnum):
+    """The matrices of a day. The numbers are stored."""
+
+    PACKETS = 0
+    BYTES = 1
+    SERVICES = 2
+
+
+ONLY_PACKETS, MEASURES = (Kind.PACKETS,), (Kind.BYTES, Kind.SERVICES)
+
+
+class HourCount(Struct, frozen=True, gc=False, omit_defaults=True):
     """The counted packets of one capture in one hour."""
 
     epoch_hour: int
@@ -24,6 +37,8 @@ class HourCount(Struct, frozen=True, gc=False):
     windows: tuple[tuple[int, int], ...]
     first_s: int
     last_s: int
+    bytes: int | None = None  # Their wire lengths. Releases before 0.7.0 recorded none.
+    bytes_fingerprint: int = 0
 
 
 class PieceCensus(Struct, frozen=True, gc=False):
@@ -59,3 +74,4 @@ class Leaf(Struct, frozen=True):
     data: bytes
     cells: int  # Over all sections, so an addressed cell counts twice.
     samples: tuple[bytes, ...]  # A key for every `sample_stride` words of keys, from an offset of its own.
+    kind: Kind = Kind.PACKETS

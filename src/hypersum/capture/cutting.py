@@ -18,13 +18,13 @@ MAX_UNTIMED = 1_000_000  # Packets before the first timestamp. They wait in memo
 class Cutter:
     """Goes on from `start`. Windows are numbered, and `skip` is counted, from the capture's beginning."""
 
-    def __init__(self, start: Carry, skip: int, *, keep_keys: bool) -> None:
+    def __init__(self, start: Carry, skip: int, *, keep_keys: bool, noted: bool = False) -> None:
         """Without `keep_keys`, a window's keys last only until the next are asked for."""
         self._keep_keys = keep_keys
         self.records = Records(start.bookmark, start.rule)
         self._rule = start.rule
         self._skip = skip
-        self.window = Window(start.position)
+        self.window = Window(start.position, noted=noted)
         self._waiting: list[HourKeys] = []
         self._hours = set(start.hours)
         self._days = {hour // 24 for hour in start.hours}

@@ -7,13 +7,15 @@ gives the same leaves.
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
+import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from hypersum.capture.census import LEAF_WINDOWS, Leaf
-from hypersum.capture.piles import Pile
-from hypersum.capture.window import SECTIONS, HourKeys
-from hypersum.matrix.cells import sample_keys, transpose
+from hypersum.capture.census import LEAF_WINDOWS, ONLY_PACKETS, Kind, Leaf
+from hypersum.capture.piles import Pile, ServicePile
+from hypersum.capture.window import HourKeys
+from hypersum.matrix.cells import Cells, sample_keys, transpose
 from hypersum.matrix.keys import Section
+from hypersum.matrix.services import paired, without_zeros
 from hypersum.matrix.tile import encode
 
 LEAF_BYTES = 36 << 20  # Making a leaf needs about two and a half times what waits for it.
@@ -24,8 +26,9 @@ class Group:
     """The packets of some windows in one hour, not yet added together."""
 
     epoch_hour: int
+    kinds: tuple[Kind, ...]
     windows: int = 0
-    piles: dict[Section, Pile] = field(default_factory=dict)
+    piles: dict[Section, Pile | ServicePile] = field(default_factory=dict)
 
     @property
     def size(self) -> int:
@@ -35,11 +38,11 @@ class Group:
         self.windows += 1
         for section, keys in window.keys.items():
             if section not in self.piles:
-                self.piles[section] = Pile(section)
+                self.piles[section] = Pile(section) if self.kinds == ONLY_PACKETS else ServicePile(section)
             self.piles[section].put(keys)
 
 
-def leaf_groups(windows: Iterable[HourKeys]) -> Iterator[Group]:
+def leaf_groups(windows: Iterable[HourKeys], kinds: tuple[Kind, ...] = ONLY_PACKETS) -> Iterator[Group]:
     """Join the windows of each hour. When too much is waiting, the largest groups go first."""
     groups: dict[int, Group] = {}
     waiting = 0
@@ -51,7 +54,7 @@ def leaf_groups(windows: Iterable[HourKeys]) -> Iterator[Group]:
 
     for window in windows:
         hour = window.epoch_hour
-        group = groups.setdefault(hour, Group(hour))
+        group = groups.setdefault(hour, Group(hour, kinds))
         waiting -= group.size
         group.put(window)
         waiting += group.size
@@ -65,9 +68,30 @@ def leaf_groups(windows: Iterable[HourKeys]) -> Iterator[Group]:
         yield release(hour)
 
 
-def make_leaf(group: Group, sample_stride: int) -> Leaf:
-    chunks = [group.piles[section].cells() for section in SECTIONS if section in group.piles]
-    chunks += [transpose(cells) for cells in chunks if cells.section != Section.UNADDRESSED]
-    data = encode(chunks)
-    samples = sample_keys(chunks, sample_stride, offset=xxh3_64_intdigest(data))
-    return Leaf(group.epoch_hour, data, sum(map(len, chunks)), samples)
+def make_leaves(group: Group, sample_stride: int) -> list[Leaf]:
+    """Return a leaf of each of the group's kinds, unless it would be empty."""
+    chunks: dict[Kind, list[Cells]] = {kind: [] for kind in Kind}
+    for pile in group.piles.values():
+        if isinstance(pile, Pile):
+            cells = pile.cells()
+            chunks[Kind.PACKETS] += [cells, transpose(cells)] if cells.section else [cells]
+            continue
+        for section, keys, packets, sizes in pile.sums():
+            # An unaddressed cell has no service. It is there so that the matrix adds up to the receipts.
+            whole = (
+                paired(section, keys, packets, sizes) if section else Cells(section, keys, packets + sizes)
+            )
+            chunks[Kind.SERVICES].append(whole)
+            links = keys[:, : (plain := section.without_service).words]
+            starts = np.flatnonzero(np.append(True, (links[1:] != links[:-1]).any(axis=1)))
+            links = np.ascontiguousarray(links[starts])
+            for kind, counts in (Kind.PACKETS, packets), (Kind.BYTES, sizes):
+                if kind in group.kinds:
+                    chunks[kind].append(without_zeros(Cells(plain, links, np.add.reduceat(counts, starts))))
+
+    def leaf(kind: Kind) -> Leaf:
+        data = encode(own := sorted(chunks.pop(kind), key=lambda cells: cells.section))
+        samples = sample_keys(own, sample_stride, offset=xxh3_64_intdigest(data))
+        return Leaf(group.epoch_hour, data, sum(map(len, own)), samples, kind)
+
+    return [leaf(kind) for kind in group.kinds if any(chunks[kind])]

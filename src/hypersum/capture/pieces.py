@@ -24,8 +24,10 @@ from hypersum.capture.carry import Carry, open_carry, reading_rule
 from hypersum.capture.census import (
     COUNTING_RULE,
     IDENTITY_VERSION,
+    ONLY_PACKETS,
     SHARED_START,
     WINDOW_PACKETS,
+    Kind,
     Leaf,
     PieceCensus,
 )
@@ -69,6 +71,7 @@ def count_piece(
     skip: int = 0,
     sample_stride: int,
     threads: int = 1,
+    kinds: tuple[Kind, ...] = ONLY_PACKETS,
 ) -> PieceCensus:
     """Read `stream` to its end, and pass each leaf to `on_leaf`. Both callbacks run in the caller's thread.
 
@@ -77,7 +80,7 @@ def count_piece(
     the cause, or `NoHandOver` if the file has to be counted as one piece.
     """
     start = open_carry(carry)
-    cutter, tally = Cutter(start, skip, keep_keys=threads > 1), Tally()
+    cutter, tally = Cutter(start, skip, keep_keys=threads > 1, noted=kinds != ONLY_PACKETS), Tally()
 
     def cut(chunk: Chunk) -> list[HourKeys] | None:
         return None if cutter.records.ended else list(cutter.cut(chunk))
@@ -103,8 +106,8 @@ def count_piece(
             content = Content(stream, carry=start.decoder, last=last, rule=start.rule)
             parts = chain.from_iterable(map(cutter.cut, chain(content, [b""]))) if last else up_to_the_carry()
             windows = map(tally.observe, _walked_ahead(parts) if on_carry and not last else parts)
-        make_leaf = partial(leaves.make_leaf, sample_stride=sample_stride)
-        for leaf in spread(make_leaf, leaves.leaf_groups(windows)):
+        make_leaves = partial(leaves.make_leaves, sample_stride=sample_stride)
+        for leaf in chain.from_iterable(spread(make_leaves, leaves.leaf_groups(windows, kinds))):
             on_leaf(leaf)
 
     records, position, before = cutter.records, cutter.position, cutter.records.before_last

@@ -4,10 +4,12 @@ Sorting is what turns keys into cells. Most packets repeat an earlier one's key,
 counts those in a table and keeps only the others for the sort.
 """
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from hypersum.errors import InvariantError
-from hypersum.matrix.cells import Cells, Words, count_packets
+from hypersum.matrix.cells import Cells, Words, count_keys, count_packets, transpose
 from hypersum.matrix.keys import Section
 from hypersum.native import _loops
 
@@ -55,3 +57,41 @@ class Pile:
             if added != self._repeats:
                 raise InvariantError(f"{self._repeats} packets were set aside, and {added} came back")
         return cells
+
+
+class ServicePile:
+    """The same for noted keys, which become packets and bytes by link and service."""
+
+    def __init__(self, section: Section) -> None:
+        self.size = 0
+        self._section = section
+        self._parts: list[
+            Words
+        ] = []  # Their rows, like the table's, are a link, a service, packets and bytes.
+        self._table: Words = np.zeros((0, section.words + 3), np.uint64)
+
+    def put(self, keys: Words) -> None:
+        width = self._table.shape[1]
+        if (slots := min(len(keys), TABLE_BYTES // 8 // width)) > 2 * len(self._table):
+            self._keep(self._table[self._table[:, -2] > 0])
+            self._table = np.zeros((slots, width), np.uint64)
+            self.size += self._table.nbytes
+        out = np.empty((len(keys), width), np.uint64)
+        self._keep(out[: _loops.sift_services(self._section.words, self._table, keys, out)].copy())
+
+    def _keep(self, rows: Words) -> None:
+        self._parts.append(rows)
+        self.size += 2 * rows.nbytes + _OBJECT_BYTES  # A row may become two cells.
+
+    def sums(self) -> Iterator[tuple[Section, Words, Words, Words]]:
+        """Empty the pile. Yield each orientation's section, sorted keys, packets and bytes."""
+        rows = np.concatenate([*self._parts, self._table.compress(self._table[:, -2] > 0, axis=0)])
+        self._parts, self._table, section = [], rows[:0].copy(), self._section.with_service
+        keys = np.ascontiguousarray(rows[:, : section.words])
+        cells, sizes = count_keys(section, keys, rows[:, -2]), count_keys(section, keys, rows[:, -1]).counts
+        del rows, keys
+        yield section, cells.keys, cells.counts, sizes
+        if section.has_service:
+            other = transpose(Cells(section, cells.keys, np.arange(len(cells), dtype=np.uint64)))
+            order = other.counts.view(np.int64)
+            yield other.section, other.keys, cells.counts.take(order), sizes.take(order)

@@ -3,6 +3,7 @@
 import struct
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 import numpy.typing as npt
@@ -18,6 +19,14 @@ SECTIONS = (Section.UNADDRESSED, Section.SRC4, Section.SRC6)
 UNTIMED = -1  # The second, and the hour, of packets that come before the file's first timestamp.
 
 
+class Sums(NamedTuple):
+    """As in `HourCount`, over some packets."""
+
+    fingerprint: int
+    bytes: int
+    bytes_fingerprint: int
+
+
 @dataclass(frozen=True, slots=True)
 class HourKeys:
     """The packets of one window in one hour."""
@@ -26,6 +35,7 @@ class HourKeys:
     first_s: int
     last_s: int
     keys: dict[Section, Words]  # One for each packet, in the file's order. No section is empty.
+    sums: Sums
 
     @property
     def epoch_hour(self) -> int:
@@ -77,21 +87,29 @@ class Sampler:
 
 
 class Window:
-    def __init__(self, after: Position, room: int = WINDOW_PACKETS, sampler: Sampler | None = None) -> None:
-        # The walk's `Filled`: the keys in each of SECTIONS, the runs, a Position, and each tunnel's packets.
+    def __init__(
+        self,
+        after: Position,
+        room: int = WINDOW_PACKETS,
+        sampler: Sampler | None = None,
+        *,
+        noted: bool = False,
+    ) -> None:
+        """A `noted` key has a further word, with the packet's service above 32 bits for its wire length."""
+        # The walk's `Filled`: the keys in each of SECTIONS, the runs, a Position, `noted`, tunnels' packets.
         position = [after.latest_s, after.packets, *np.frombuffer(after.identity, "<i8"), after.summed]
-        self.filled = np.array([0, 0, 0, 0, *position, *[0] * len(tunnels.KINDS)], np.int64)
+        self.filled = np.array([0, 0, 0, 0, *position, noted, *[0] * len(tunnels.KINDS)], np.int64)
         self.sampler = sampler or Sampler()
-        # A run is consecutive packets of one second: that second, and where it starts in each section.
-        self.runs = np.empty((room, 4), np.int64)
-        self._fill_next([np.empty((room, section.words), np.uint64) for section in SECTIONS])
+        # A run is consecutive packets of one second: that second, where it starts in each section, Sums.
+        self.runs = np.empty((room, 7), np.int64)
+        self._fill_next([np.empty((room, section.words + noted), np.uint64) for section in SECTIONS])
 
     def clear(self, *, keep_keys: bool = False) -> None:
         """Keep only the latest second, which an untimed packet would take, and if asked, the keys' views."""
         if keep_keys:
             used = zip(self.buffers, self.filled.tolist(), strict=False)
             self._fill_next([np.empty_like(keys) if size else keys for keys, size in used])
-        self.filled[:4] = self.filled[9:] = 0
+        self.filled[:4] = self.filled[10:] = 0
 
     def _fill_next(self, buffers: list[Words]) -> None:
         self.buffers = buffers
@@ -118,7 +136,7 @@ class Window:
 
     @property
     def tunnelled(self) -> dict[str, int]:
-        return {kind: n for kind, n in zip(tunnels.KINDS, self.filled[9:].tolist(), strict=True) if n}
+        return {kind: n for kind, n in zip(tunnels.KINDS, self.filled[10:].tolist(), strict=True) if n}
 
     @property
     def seconds(self) -> npt.NDArray[np.int64]:
@@ -136,8 +154,9 @@ class Window:
     def by_hour(self, index: int) -> Iterator[HourKeys]:
         """The packets of a window that has some, in order of hour."""
         first_s, last_s = int(self.seconds.min()), int(self.seconds.max())
+        sums = self.runs[: self.filled[3], 4:].view(np.uint64)
         if first_s // 3600 == last_s // 3600:
-            yield HourKeys(index, first_s, last_s, self.keys())
+            yield HourKeys(index, first_s, last_s, self.keys(), Sums(*sums.sum(axis=0).tolist()))
             return
 
         seconds, hours, keys = self.seconds, self.seconds // 3600, self.keys()
@@ -150,14 +169,14 @@ class Window:
             for section in keys:
                 order = np.argsort(np.repeat(ranks, lengths[section]), kind="stable")
                 keys[section], lengths[section] = keys[section].take(order, axis=0), lengths[section][runs]
-            seconds, hours = seconds[runs], hours[runs]
+            seconds, hours, sums = seconds[runs], hours[runs], sums[runs]
         starts = np.flatnonzero(np.diff(hours, prepend=UNTIMED - 1))  # Each hour's first run.
         bounds = {
             section: [0, *np.add.reduceat(lengths[section], starts).cumsum().tolist()] for section in keys
         }
         firsts, lasts = (extreme.reduceat(seconds, starts).tolist() for extreme in (np.minimum, np.maximum))
+        totals = np.add.reduceat(sums, starts).tolist()
         for rank, (first_s, last_s) in enumerate(zip(firsts, lasts, strict=True)):
             parts = {section: keys[section][at[rank] : at[rank + 1]] for section, at in bounds.items()}
-            yield HourKeys(
-                index, first_s, last_s, {section: part for section, part in parts.items() if len(part)}
-            )
+            parts = {section: part for section, part in parts.items() if len(part)}
+            yield HourKeys(index, first_s, last_s, parts, Sums(*totals[rank]))

@@ -29,7 +29,9 @@ def drill(
     choice: Choice,
     by: Annotated[
         list[str],
-        typer.Option(metavar="FIELD,...", help="Of src, dst, sport, dport, proto, tap, hour and minute."),
+        typer.Option(
+            metavar="FIELD,...", help="Of src, dst, service, sport, dport, proto, tap, hour and minute."
+        ),
     ],
     sort: Annotated[Literal["packets", "bytes"], typer.Option(help="What the largest rows are.")] = "packets",
     n: Annotated[int | None, typer.Option("-n", metavar="N", help="Only the N largest rows.")] = None,

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 
 from hypersum.cli.common import Json, note, output_path, print_json
-from hypersum.cli.selection import selects
+from hypersum.cli.selection import ByService, WithBytes, selects
 from hypersum.errors import HypersumError
 
 if TYPE_CHECKING:
@@ -30,11 +30,13 @@ def export(
         Format | None, typer.Option("--format", help="By default FILE's ending, or csv if it has none.")
     ] = None,
     each: Annotated[
-        Literal["hour", "day"] | None, typer.Option(help="Keep these apart, in a fourth column.")
+        Literal["hour", "day"] | None, typer.Option(help="Keep these apart, in a last column.")
     ] = None,
     anonymize: Annotated[
         Path | None, typer.Option(metavar="KEYFILE", help="Apply Crypto-PAn with this 32-byte key.")
     ] = None,
+    with_bytes: WithBytes = False,
+    by_service: ByService = False,
 ) -> None:
     """Write the selected cells for other tools."""
     from hypersum.analysis.export import files as export
@@ -51,7 +53,9 @@ def export(
         key = read_key(anonymize)
         if path and path.exists() and path.samefile(anonymize):
             raise HypersumError(f"{out} is the key: write to another file")
-    if rest := export.export(view, kind, path, key=key, each=each):
+    if rest := export.export(
+        view, kind, path, key=key, each=each, with_bytes=with_bytes, by_service=by_service
+    ):
         note(f"{kind} holds only IPv4: the IPv6 and unaddressed cells are in {rest}")
 
 

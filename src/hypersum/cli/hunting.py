@@ -28,8 +28,10 @@ from hypersum.cli.selection import (
     Choice,
     LabelFiles,
     Length,
+    WithBytes,
     announced,
     open_labels,
+    print_lack_of_bytes,
     print_rows,
     selects,
 )
@@ -61,13 +63,16 @@ def host(
     view: "View",
     n: Length = 10,
     each: Annotated[Literal["hour", "day"], typer.Option(help="One row for each of these.")] = "hour",
+    with_bytes: WithBytes = False,
     labels: LabelFiles = None,
     as_json: Json = False,
 ) -> None:
-    """Show an address's packets and peers, both ways, hour by hour."""
+    """Show an address's packets, peers and bytes, both ways, hour by hour."""
     from hypersum.analysis.query.host import host as profile
 
     names = open_labels(labels)
+    if with_bytes:
+        view.in_bytes()
     found = profile(view, address, n, each)
     if as_json:
         print_json(names.added_to(found))
@@ -75,7 +80,10 @@ def host(
     if name := names.of(found.address):
         print(printable(f"{found.address}: {name}"))
     rows = [*map(astuple, found.hours), (found.address, "all", *astuple(found.total)[2:])]
-    print_table(("day", "hour", "sent", "destinations", "received", "sources"), rows)
+    print_table(
+        ("day", "hour", "sent", "destinations", "received", "sources", "sent_bytes", "received_bytes"), rows
+    )
+    print_lack_of_bytes(view)
     for title, peers in (("top destinations", found.top_destinations), ("top sources", found.top_sources)):
         if peers:
             print()
@@ -235,6 +243,11 @@ def _print_findings(findings: list[dict[str, Any]]) -> None:
             )
         )
         print("  ", printable(found["why"] + peer))
+        if found["sent_bytes"] is not None:
+            sizes = f"{found['sent_bytes']:,} bytes and received {found['received_bytes']:,}"
+            print(
+                f"   in those hours it sent {sizes}; that day, mostly {', '.join(found['services']) or '-'}"
+            )
         print("  ", printable(found["command"]))
     if not findings:
         note("nothing stands out")

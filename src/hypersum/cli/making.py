@@ -66,6 +66,9 @@ def build(
         bool, typer.Option("--skip-refused", help="Publish without the files that can't be read.")
     ] = False,
     separate: Separate = False,
+    packets_only: Annotated[
+        bool, typer.Option("--packets-only", help="Save the time and room of bytes and services.")
+    ] = False,
     as_json: Json = False,
 ) -> None:
     """Publish every day found in some captures, with no cluster. Run it again to add files."""
@@ -76,7 +79,14 @@ def build(
 
         require_tap_name(tap)
     result = build(
-        paths, out, jobs=jobs, tap=tap, skip_refused=skip_refused, separate=separate, on_file=_warn
+        paths,
+        out,
+        jobs=jobs,
+        tap=tap,
+        skip_refused=skip_refused,
+        separate=separate,
+        packets_only=packets_only,
+        on_file=_warn,
     )
     for path, reason in result.skipped:
         note(f"{path}: skipped: {reason}")
@@ -202,6 +212,11 @@ def publish(day: DayOrRange, store: Store, timeout_s: Timeout = 600, as_json: Js
 
 def rebuild(day: Day, store: Store, timeout_s: Timeout = 3600, as_json: Json = False) -> None:
     """Count a day's stored captures again, and publish the result as a new version."""
+    if store.is_dir():
+        from hypersum.build import rebuild
+
+        info = rebuild(store, parse_day(day))
+        return print_json(info) if as_json else print(f"{info.day} is published as version {info.version}")
     cluster = connect(store)
     _print_publication(cluster, cluster.rebuild(parse_day(day), timeout_s), as_json)
 

@@ -22,12 +22,15 @@ from hypersum.cli.common import (
 )
 from hypersum.cli.selection import (
     CELL_OPTIONS,
+    ByService,
     Group,
     GroupDst,
     GroupSrc,
     LabelFiles,
     Length,
+    WithBytes,
     open_labels,
+    print_lack_of_bytes,
     print_rows,
     selects,
 )
@@ -51,6 +54,9 @@ class By(StrEnum):
     SRC_PACKETS = "src-packets"
     DST_PACKETS = "dst-packets"
     LINKS = "links"
+    SRC_BYTES = "src-bytes"
+    DST_BYTES = "dst-bytes"
+    LINK_BYTES = "link-bytes"
 
 
 def register(app: typer.Typer) -> None:
@@ -113,6 +119,7 @@ def verify(
             print_json(report)
         elif report.ok:
             recounted = f", {report.recounted:,} captures counted again" if deep else ""
+            recounted += "" if report.bytes is None else f", as do {report.bytes:,} bytes and their services"
             print(
                 f"{day} version {report.version} is sound: {report.packets:,} packets in {report.tiles:,} "
                 f"tiles match {count_text(report.receipts, 'receipt')}{recounted} (one copy of each was read)"
@@ -130,19 +137,26 @@ def query(
     group: Group = None,
     group_src: GroupSrc = None,
     group_dst: GroupDst = None,
+    with_bytes: WithBytes = False,
+    by_service: ByService = False,
     labels: LabelFiles = None,
     as_json: Json = False,
 ) -> None:
     """Print the selected cells, in order of source and then destination."""
+    from hypersum.analysis.columns import names_of, sized
     from hypersum.analysis.query import listing
 
     if group or group_src or group_dst:
         from hypersum.analysis.query.groups import Grouped
 
+        if with_bytes or by_service:
+            raise HypersumError("groups are listed with packets alone: use `top --by link-bytes --group`")
         grouped = Grouped.of(view, group, group_src, group_dst)
         return _print_grouped(grouped, limit, open_labels(labels), as_json=as_json)
-    chunks = view.cells() if limit is None else listing.first(view.cells(), limit)
-    print_cells(listing.counted(chunks), view, ["packets"], open_labels(labels), as_json=as_json)
+    chunks = sized(view, with_bytes=with_bytes, by_service=by_service)
+    chunks = chunks if limit is None else listing.first(chunks, limit)
+    names = names_of(with_bytes=with_bytes, by_service=by_service)
+    print_cells(listing.counted(chunks), view, names, open_labels(labels), as_json=as_json)
 
 
 def _print_grouped(grouped: "Grouped", limit: int | None, labels: "Labels", *, as_json: bool) -> None:
@@ -184,7 +198,8 @@ def top(
     """Rank sources, destinations or links."""
     from hypersum.analysis.query.top import top as rank
 
-    headers = ("src", "dst", "packets") if by is By.LINKS else ("address", by.value)
+    unit = {By.LINKS: "packets", By.LINK_BYTES: "bytes"}.get(by)
+    headers = ("src", "dst", unit) if unit else ("address", by.value)
     names = open_labels(labels)
     if group or group_src or group_dst:
         from hypersum.analysis.query.groups import Grouped
@@ -208,24 +223,29 @@ def stats(
         typer.Option(metavar="N", help="One row for each N addressed packets of a tap, as in 2^17..2^27."),
     ] = None,
     tsv: Annotated[bool, typer.Option("--tsv", help="Print the Graph Challenge's stats.tsv.")] = False,
+    with_bytes: WithBytes = False,
     as_json: Json = False,
 ) -> None:
-    """Print the Graph Challenge's nine quantities, over addressed packets."""
+    """Print the Graph Challenge's nine quantities, and the wire bytes, over addressed packets."""
     from hypersum.analysis.query import stats as measures
     from hypersum.analysis.threads import each as in_parallel
     from hypersum.analysis.times import hour_text
     from hypersum.analysis.view import pages_of
 
-    if tsv and (as_json or degrees):
-        raise HypersumError("stats.tsv has a fixed form: use --tsv without --json and --degrees")
+    if tsv and (as_json or degrees or with_bytes):
+        raise HypersumError("stats.tsv has a fixed form: use --tsv without --json, --degrees and --bytes")
     if window and (zone or each):
         raise HypersumError("--window makes its own rows: drop --each, and for a zone use --src and --dst")
+    if with_bytes and (window or view.lack_of_bytes):
+        raise HypersumError(view.lack_of_bytes or "windows have no bytes: drop --bytes")
     if window:
         return _print_windows(view, window, degrees=degrees, tsv=tsv, as_json=as_json)
     zones = measures.parse_zones(zone, files=True) if zone else {}
     parts = view.split(each) if each else {(view.selection.range_text, None): view}
     pages_of(list(parts.values()))
-    found = in_parallel(lambda part: measures.report(part, zones, degrees=degrees), list(parts.values()))
+    found = in_parallel(
+        lambda part: measures.report(part, zones, degrees=degrees, with_bytes=not tsv), list(parts.values())
+    )
     names = [day if hour is None else hour_text(day, hour) for day, hour in parts]
     if tsv:
         print(measures.tsv(dict(zip(names, found, strict=True))), end="")
@@ -236,6 +256,7 @@ def stats(
         print_json(found[0].as_json())
     else:
         _print_reports(dict(zip(names, found, strict=True)), each)
+        print_lack_of_bytes(view)
 
 
 def _print_windows(view: "View", sizes: list[str], *, degrees: bool, tsv: bool, as_json: bool) -> None:
@@ -259,16 +280,18 @@ def _print_windows(view: "View", sizes: list[str], *, degrees: bool, tsv: bool, 
 
 def _print_reports(reports: "dict[str, Report]", each: str | None) -> None:
     first = next(iter(reports.values()))
-    quantities, lead = asdict(first.stats), [each] if each else []
+    quantities, lead = first.quantities(), [each] if each else []
     rows = [([name] if each else [], report) for name, report in reports.items()]
     if each:
-        print_table([each, *quantities], ([*when, *astuple(report.stats)] for when, report in rows))
+        print_table([each, *quantities], ([*when, *report.quantities().values()] for when, report in rows))
     else:
         print_table(("quantity", "value"), quantities.items())
     zoned = [([*when, *pair], part) for when, report in rows for pair, part in report.zones.items()]
     if zoned:
         print()
-        print_table([*lead, "from", "to", *quantities], ([*key, *astuple(part.stats)] for key, part in zoned))
+        print_table(
+            [*lead, "from", "to", *quantities], ([*key, *part.quantities().values()] for key, part in zoned)
+        )
     titled = [(when, report) for when, report in rows]
     titled += [
         ([*key[:-2], f"from {key[-2]} to {key[-1]}"], part) for key, part in zoned if part.stats.n_links

@@ -3,6 +3,7 @@
 import functools
 import gc
 import inspect
+import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,7 +19,7 @@ if TYPE_CHECKING:
     from hypersum.analysis.view import View
 
 Command = Callable[..., None]
-SUM_OPTIONS = ("rollup", "rollup_src", "rollup_dst", "min_packets")
+SUM_OPTIONS = ("rollup", "rollup_src", "rollup_dst", "min_packets", "service")
 SET_OPTIONS = ("src", "dst", "either", "exclude", "not_src", "not_dst")
 CELL_OPTIONS = (*SET_OPTIONS, *SUM_OPTIONS)
 DAYS_HELP = (
@@ -26,6 +27,12 @@ DAYS_HELP = (
 )
 YOUNG_OBJECTS = 100_000  # Between collections. With Python's 700, they take a tenth of a command's start.
 Length = Annotated[int, typer.Option("-n", metavar="N", help="How many to list.")]
+WithBytes = Annotated[
+    bool, typer.Option("--bytes", help="Give wire bytes too, and wait for them if need be.")
+]
+ByService = Annotated[
+    bool, typer.Option("--by-service", help="A row for each service of a link, with bytes.")
+]
 LabelFiles = Annotated[
     list[Path] | None,
     typer.Option(
@@ -76,6 +83,9 @@ class Choice:
     rollup_src: Annotated[str | None, _lengths("The same for sources alone.")] = None
     rollup_dst: Annotated[str | None, _lengths("The same for destinations alone.")] = None
     min_packets: Annotated[int, typer.Option(metavar="N", help="Drop smaller cells, after adding up.")] = 1
+    service: Annotated[
+        str | None, typer.Option(metavar="PROTO/PORT", help="Only this service, as in tcp/445 or icmp.")
+    ] = None
     tap: Annotated[
         list[str] | None,
         typer.Option(metavar="NAME", help="Only this tap, while its captures are kept. May be repeated."),
@@ -85,13 +95,16 @@ class Choice:
     skip_missing: Annotated[
         bool, typer.Option("--skip-missing", help="Pass over days that are missing, and name them.")
     ] = False
+    waits: bool = False  # For bytes and services. It is no option, but follows from the command's own.
 
     def selection(self) -> "Selection":
         from hypersum.analysis.addresses import Addresses
         from hypersum.analysis.selection import Selection
 
         options: dict[str, Any] = vars(self) | {"hour": ",".join(self.hour) if self.hour else None}
-        selection = Selection.parse(**{k: v for k, v in options.items() if k != "store"}, files=True)
+        selection = Selection.parse(
+            **{k: v for k, v in options.items() if k not in ("store", "waits")}, files=True
+        )
         for name in "src", "dst", "either":
             if getattr(selection.filter, name) == Addresses():
                 rest = f" outside --not-{name}" if getattr(self, f"not_{name}", None) else ""
@@ -112,7 +125,11 @@ class Choice:
 
         selection = self.selection()
         reuse_memory()
-        view = View.open(open_source(self.store), replace(selection, taps=()), summed=summed)
+        view = View.open(open_source(self.store), replace(selection, taps=(), service=None), summed=summed)
+        if self.waits or self.service is not None:
+            replace(selection, of_bytes=True)  # It refuses what no wait would bring.
+            view = view.measured(may_move=True)
+            view = view if self.service is None else view.reading(service=selection.service)
         return announced((narrow or View.of_taps)(view, selection.taps) if selection.taps else view)
 
 
@@ -136,7 +153,9 @@ def selects(
     A command that opens its own view takes `choice` instead.
     """
     without += () if new_since else ("new_since",)
-    shared = {name: p for name, p in inspect.signature(Choice).parameters.items() if name not in without}
+    shared = {
+        name: p for name, p in inspect.signature(Choice).parameters.items() if name not in (*without, "waits")
+    }
     if not needs_day:
         shared["days"] = shared["days"].replace(default="")
 
@@ -146,7 +165,10 @@ def selects(
         @functools.wraps(command)
         def run(**options: Any) -> None:
             gc.set_threshold(YOUNG_OBJECTS)
-            choice = Choice(**{name: options.pop(name) for name in shared})
+            waits = (
+                options.get("with_bytes") or options.get("by_service") or "-bytes" in options.get("by", "")
+            )
+            choice = Choice(**{name: options.pop(name) for name in shared}, waits=bool(waits))
             try:
                 command(**{"view": choice.open()} if "view" in own else {"choice": choice}, **options)
             finally:
@@ -162,6 +184,12 @@ def selects(
         return run
 
     return decorate
+
+
+def print_lack_of_bytes(view: "View") -> None:
+    """Tell a person why a table has no bytes. A program that didn't ask for them just finds nulls."""
+    if view.lack_of_bytes and sys.stdout.isatty():
+        note(view.lack_of_bytes)
 
 
 def open_labels(files: list[Path] | None) -> "Labels":

@@ -204,10 +204,22 @@ class Cluster:
         return days
 
     def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
-        found = self.call(api.FindManifest(day, version, so_far))
+        return self._find(api.FindManifest(day, version, so_far))
+
+    def next_measured(self, manifest: Manifest) -> Manifest:
+        """Return the first snapshot from this one on that has its bytes, or after a moment the newest."""
+        return self._find(api.FindManifest(manifest.day, None, True, (manifest.version, manifest.cutoff)))
+
+    def _find(self, call: api.FindManifest) -> Manifest:
+        found = self.call(call)
         manifest = self._manifest_at(Part(found.ref, found.digest)).without_sign_offs(found.withdrawn)
         return replace(
-            manifest, doubtful=found.doubtful, expired=found.expired, of_cluster=True, silences=found.silences
+            manifest,
+            doubtful=found.doubtful,
+            expired=found.expired,
+            of_cluster=True,
+            silences=found.silences,
+            measured=found.measured,
         )
 
     def part(self, part: Part) -> bytes:

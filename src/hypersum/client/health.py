@@ -24,7 +24,7 @@ NAMES_SHOWN = 5
 POLL_S = 1.0
 AUDIT_WAIT_S = 8.0
 KINDS = (  # Those of `judge`, each of which has a metric.
-    *("halted", "inexact", "late-publication", "unsigned-day", "lost-data", "doubtful", "unchecked"),
+    *("halted", "inexact", "late-bytes", "late-publication", "unsigned-day", "lost-data", "doubtful", "unchecked"),
     *("unexplained", "missing-copies", "shared-machine", "lost-node", "catalog", "failing-disk", "hung-disk"),
     *("mute-node", "bad-link", "stalled-process", "damage", "filling-disk", "full-disk", "unfit-file"),
     *("wrong-clock", "settings", "certificate", "shared-key", "lagging-tap", "silent-tap"),
@@ -146,6 +146,11 @@ def _days(status: api.ClusterStatus) -> Iterator[Reason]:
                 "check those taps, or `tap retire` them"
             )
             yield Reason(Severity.WARNING, "unsigned-day", message)
+    for day in [day for day in status.days if day.measuring_waits_for][-NAMES_SHOWN:]:
+        text = (
+            f"the bytes and services of {day.day} wait, and so its captures stay: {day.measuring_waits_for}"
+        )
+        yield Reason(Severity.WARNING, "late-bytes", text)
     if doubtful := [day.day for day in status.days if day.doubtful]:
         message = f"after a loss of records, {_some(doubtful)} may lack captures: send their files again"
         yield Reason(Severity.WARNING, "doubtful", message)

@@ -18,6 +18,7 @@ PARAMETERS = {
     "findings": _SELECTION | {"all"},
     "host": _SELECTION | {"address", "n", "each"},
     "seen": _SELECTION | {"links", "n"},
+    "bytes": _SELECTION | {"service", "by", "n"},
     "drill": _SELECTION | {"fields", "proto", "port", "from", "to", "sort", "n"},
     "changes": _SELECTION | {"only", "n", *(f"against_{name}" for name in _PINNED)},
 }

@@ -23,6 +23,7 @@ from hypersum.analysis.query.groups import Grouped, Groups
 from hypersum.analysis.query.seen import End, seen
 from hypersum.analysis.query.series import series
 from hypersum.analysis.reductions import Tabulate
+from hypersum.analysis.services import parse_service
 from hypersum.analysis.threads import each
 from hypersum.analysis.times import hours_text
 from hypersum.analysis.view import Each, Totals, View
@@ -86,6 +87,19 @@ def sightings(view: View, query: Query) -> object:
     found = contacts(view, listed, ends) if is_set(query, "links") else seen(view, listed, ends, unseen=False)
     shown = list(islice(rows := chain.from_iterable(found), _length(query)))
     return {"entries": shown, "matched": len(shown) + sum(1 for _ in rows)}
+
+
+def volumes(view: View, query: Query) -> object:
+    """It waits for the bytes, so it has a page of its own. `by` asks for one list alone."""
+    if (service := read(query, "service", parse_service)) is not None:
+        view = view.reading(service=service)
+    if by := query.get("by"):
+        return (
+            {"entries": top.top(view, by, _length(query))}
+            if by != "service"
+            else drilled(view, {**query, "fields": by, "sort": "bytes"})
+        )
+    return {"totals": view.totals(), "bytes": view.in_bytes().totals().packets}
 
 
 def findings(view: View, query: Query, site: Site | None = None) -> object:
@@ -163,6 +177,7 @@ PANELS: dict[str, Callable[[View, Query], object]] = {
     "heat": heat,
     "series": lambda view, query: series(view, _each(query)),
     "seen": sightings,
+    "bytes": volumes,
     "findings": findings,
     "host": one_host,
     "drill": drilled,

@@ -152,6 +152,7 @@ class Console:
             [_view_id(one) for own in wholes for one in (own, own.earlier) if one],
             sorted(query.items()),
             chosen.range_text,
+            wholes[0].lack_of_bytes,
             baseline,
         )
         return self._answers.get(sha256(repr(key).encode()).digest(), work_out)
@@ -181,7 +182,8 @@ class Console:
                 raise NotFound(f"{day}: this page's snapshot has been replaced: reload the page")
             return newest
 
-        return replace(newest, manifests=self._snapshots.get((day, wanted), first_seen).manifests)
+        pinned = self._snapshots.get((day, wanted), first_seen)  # It may have gained its bytes since.
+        return newest if wanted == newest_id else replace(newest, manifests=pinned.manifests)
 
     def _narrowed(self, view: View, query: Query) -> View:
         def of_taps(text: str) -> View:

@@ -22,6 +22,7 @@ from hypersum.control.restore.journal_holders import JournalHolders
 from hypersum.control.restore.reoffer import Orphans
 from hypersum.control.restore.startup import Opening
 from hypersum.control.restore.survey import RESTORING
+from hypersum.control.rounds.measurer import Measurer
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.call_outcomes import DECIDED, Decisions
 from hypersum.control.state.incomplete_days import DOUBT, Doubts
@@ -125,10 +126,11 @@ class Coordinator:
             Rounds(term, index, pieces),
             Slots(term),
         )
+        self.measurer = Measurer(term, index, pieces, self.rounds)
         self.janitor = Janitor(term, self.heartbeats, index, journal, self.rounds)
         self._admin = admin = Admin(term, admin_token)
         self._decisions, self._holders = decisions, JournalHolders(term, journal.notes)
-        self._days = days = Days(term, index, self.rounds, doubts)
+        self._days = days = Days(term, index, self.rounds, self.measurer, doubts)
         losses = Losses(term.state, index, self.rounds, self.janitor.redundancy)
         archiving = Archiving(term, index, self.rounds, self.janitor.redundancy, doubts)
         self._migration = new_migration(term, self.heartbeats, index, journal, pieces)
@@ -209,6 +211,7 @@ class Coordinator:
                 group.create_task(self._migration.run())
             group.create_task(self.rounds.run())
             group.create_task(self.rounds.compactor.run())
+            group.create_task(self.measurer.run())
             group.create_task(self.janitor.run())
             await self._restoring.end_term()
 

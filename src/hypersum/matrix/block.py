@@ -26,7 +26,7 @@ from hypersum.native import _loops
 
 BLOCK_CELLS = 8192
 MAX_INPUTS = 64  # Each has three blocks of scratch: 63 MB for IPv6, of which a third is usually touched.
-PLAN = np.dtype([("cells", "u8"), ("size", "u8"), ("first", "V32"), ("last", "V32")])  # A block to write.
+PLAN = np.dtype([("cells", "u8"), ("size", "u8"), ("first", "V40"), ("last", "V40")])  # A block to write.
 
 Room = npt.NDArray[np.uint8]
 

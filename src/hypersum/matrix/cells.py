@@ -13,13 +13,13 @@ import numpy.typing as npt
 from msgspec import Struct
 
 from hypersum.errors import InvariantError
-from hypersum.matrix.keys import Section
+from hypersum.matrix.keys import ALL_SECTIONS, Section
 from hypersum.native import _loops
 
 Words = npt.NDArray[np.uint64]
 Records = npt.NDArray[np.void]
 _SAMPLED_ADDRESSES = 512
-_PACK_KEY = [struct.Struct(f">B{section.words}Q").pack for section in Section]
+_PACK_KEY = [struct.Struct(f">B{section.words}Q").pack for section in ALL_SECTIONS]
 
 _loops.use_vectors(512)
 
@@ -99,10 +99,10 @@ def _sorted(section: Section, keys: Words, counts: Words, *, swapped: bool = Fal
     The native sort fetches each cell once, and finishes what those bits leave tied.
     """
     positions = np.uint64(2 ** len(keys).bit_length() - 1)
-    if section.words == 1:
+    if section.address_size == 4:
         digits = [keys[:, 0] << np.uint64(32) if swapped else _leading_bits(keys)]
     else:
-        digits = _digits(keys[:, 2:], positions) + ([] if swapped else _digits(keys[:, :2], positions))
+        digits = _digits(keys[:, 2:4], positions) + ([] if swapped else _digits(keys[:, :2], positions))
     ranked = _sort_with_positions(digits.pop(0) & ~positions)
     for digit in digits:
         order = (ranked & positions).view(np.int64)
@@ -158,6 +158,11 @@ def add(parts: Sequence[Cells]) -> Cells:
 def transpose(cells: Cells) -> Cells:
     """The same addressed cells in the other orientation."""
     section = cells.section.transposed
+    if section.has_service:
+        keys = cells.keys.take([2, 3, 0, 1, 4] if section.words == 5 else [0, 1], axis=1)
+        if section.words == 2:
+            keys[:, 0] = keys[:, 0] << np.uint64(32) | keys[:, 0] >> np.uint64(32)
+        return _sorted(section, keys, cells.counts)
     if section.words > 1 or len(cells) >> 32:
         return _sorted(section, cells.keys, cells.counts, swapped=True)
     # Rows are in order already, so a cell's position can stand in for its row during the sort.

@@ -4,7 +4,8 @@ A key is a section byte, then the row and the column, big-endian. Keys compare a
 byte string is a valid bound. Ranges are half-open.
 """
 
-from enum import IntEnum
+from collections.abc import Iterator
+from enum import EnumType, IntEnum
 
 from hypersum.forks import cached
 
@@ -12,32 +13,56 @@ FIRST = b""
 LAST = b"\xff"
 
 
-class Section(IntEnum):
-    """Rows are sources in SRC sections, and destinations in DST sections."""
+class _OfLinks(EnumType):
+    def __iter__(cls) -> Iterator["Section"]:  # type: ignore[override]
+        return (one for one in ALL_SECTIONS if not one.has_service)
+
+
+class Section(IntEnum, metaclass=_OfLinks):
+    """Rows are sources in SRC sections, and destinations in DST sections.
+
+    Iterating gives the five of an ordinary matrix. Only that of services has the rest (`services.py`).
+    """
 
     UNADDRESSED = 0
     SRC4 = 1
     SRC6 = 2
     DST4 = 3
     DST6 = 4
+    SRC4_SERVICE = 5
+    SRC6_SERVICE = 6
+    DST4_SERVICE = 7
+    DST6_SERVICE = 8
 
     @cached
     def words(self) -> int:
-        """64-bit words in a key. The row is the high half, and the column the low half."""
-        return (1, 1, 4, 1, 4)[self]
+        """64-bit words in a key. The row comes first, then the column, and then any service."""
+        return (1, 1, 4, 1, 4, 2, 5, 2, 5)[self]
+
+    @property
+    def has_service(self) -> bool:
+        return self > Section.DST6
+
+    @property
+    def with_service(self) -> "Section":
+        return Section((0, 5, 6, 7, 8)[self])
+
+    @property
+    def without_service(self) -> "Section":
+        return Section(self - 4 * self.has_service)
 
     @property
     def address_size(self) -> int:
         """Bytes in a row, or in a column."""
-        return 4 * self.words
+        return 4 if self.words < 4 else 16
 
     @property
     def by_destination(self) -> bool:
-        return self >= Section.DST4
+        return self in (3, 4, 7, 8)
 
     @property
     def transposed(self) -> "Section":
-        return Section((0, 3, 4, 1, 2)[self])
+        return Section((0, 3, 4, 1, 2, 7, 8, 5, 6)[self])
 
     @cached
     def prefix(self) -> bytes:
@@ -51,6 +76,9 @@ class Section(IntEnum):
         return FIRST if bound < self.prefix else LAST * (8 * self.words + 1)
 
 
+ALL_SECTIONS = tuple(Section.__members__.values())
+
+
 def addressed_sections(by_destination: bool) -> tuple[Section, Section]:
     """The IPv4 and the IPv6 section of one orientation."""
     return (Section.DST4, Section.DST6) if by_destination else (Section.SRC4, Section.SRC6)
@@ -58,7 +86,7 @@ def addressed_sections(by_destination: bool) -> tuple[Section, Section]:
 
 def is_narrow(lo: bytes, hi: bytes) -> bool:
     """Whether a range is a few rows or cells, as a reader of one host or one /24 asks for."""
-    if not lo or lo[0] > Section.DST6 or len(lo) <= Section(lo[0]).address_size or len(hi) > len(lo):
+    if not lo or lo[0] >= len(ALL_SECTIONS) or len(lo) <= Section(lo[0]).address_size or len(hi) > len(lo):
         return False
     return int.from_bytes(hi.ljust(len(lo), b"\0")) - int.from_bytes(lo) <= 256
 

@@ -85,7 +85,7 @@ class Summary(Struct, frozen=True, array_like=True):
 
     def total(self, by_destination: bool) -> tuple[int, int]:
         """Packets and fingerprint of one orientation, with the unaddressed packets."""
-        parts = self._parts((Section.UNADDRESSED, *addressed_sections(by_destination)))
+        parts = self._parts(at for at in self.sections if not at or at.by_destination == by_destination)
         return sum(part.packets for part in parts), sum(part.fingerprint for part in parts) % 2**64
 
     @property

@@ -19,7 +19,7 @@ import xxhash
 from hypersum.errors import Corrupt, InvariantError, Refused
 from hypersum.matrix.block import BLOCK_CELLS, Addends, Block, StoredBlock, encode_blocks
 from hypersum.matrix.cells import Cells
-from hypersum.matrix.keys import FIRST, LAST, Section
+from hypersum.matrix.keys import ALL_SECTIONS, FIRST, LAST
 
 FORMAT_VERSION = 1
 CHUNK_BLOCKS = 8  # Decoded together: 1 MiB of IPv4 cells, which stays in a core's cache.
@@ -30,7 +30,7 @@ _MAGIC = b"HSUM"
 # Magic, version, index size, and the index's checksum, seeded with the version. Every version
 # keeps this header, so that a newer tile can be told from a damaged one.
 _HEADER = struct.Struct("<4sIIQ")
-_KEY_SIZES = {section.prefix: 1 + 8 * section.words for section in Section}
+_KEY_SIZES = {section.prefix: 1 + 8 * section.words for section in ALL_SECTIONS}
 _index_decoder = msgspec.msgpack.Decoder(list[Block | Annotated[int, msgspec.Meta(ge=1)]])
 
 Read = Callable[[int, int], bytes | memoryview]  # (offset, size)

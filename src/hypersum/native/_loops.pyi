@@ -119,6 +119,9 @@ def find(data: memoryview, wanted: bytes, at: int, /) -> int:
 def sift(words: int, table: _Words, keys: _Words, out: _Words, /) -> int:
     """Count each key as a repeat in `table`, which starts as zeros, or copy it to `out`. Returns how many."""
 
+def sift_services(words: int, table: _Words, packets: _Words, out: _Words, /) -> int:
+    """Add noted keys into `table`, which starts as zeros. Returns how many sums they pushed to `out`."""
+
 def add_repeats(words: int, table: _Words, keys: _Words, counts: _Words, /) -> int:
     """Add the table's repeats to the counts of distinct keys. Returns their sum."""
 

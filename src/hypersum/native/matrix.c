@@ -19,7 +19,7 @@ static bool borrow(Call *call, PyObject *args, const char *access) {
     if (!PyArg_ParseTuple(args, "iO|OOOOO", &call->words, objects, objects + 1, objects + 2, objects + 3, objects + 4,
                           objects + 5))
         return false;
-    if ((size_t)PyTuple_Size(args) != 1 + strlen(access) || (call->words != 1 && call->words != 4))
+    if ((size_t)PyTuple_Size(args) != 1 + strlen(access) || call->words < 1 || call->words == 3 || call->words > MAX_WORDS)
         return PyErr_BadArgument();
     for (int i = 0; access[i]; call->held = ++i)
         if (PyObject_GetBuffer(objects[i], call->buffers + i, access[i] == 'w' ? PyBUF_WRITABLE : PyBUF_SIMPLE) < 0)

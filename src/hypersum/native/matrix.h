@@ -10,7 +10,14 @@
 
 /* A loop is written once, with the words in a key as its first parameter, and compiled for each. */
 #define GENERIC static inline __attribute__((always_inline))
-#define FOR_WIDTH(loop, words, ...) ((words) == 1 ? loop(1, __VA_ARGS__) : loop(4, __VA_ARGS__))
+#define FOR_WIDTH(loop, words, ...)        \
+    ((words) == 1   ? loop(1, __VA_ARGS__) \
+     : (words) == 4 ? loop(4, __VA_ARGS__) \
+     : (words) == 2 ? loop(2, __VA_ARGS__) \
+                    : loop(5, __VA_ARGS__))
+/* The words that hold a key's addresses. Any further one is its service. */
+#define LINK_WORDS(words) ((words) < 4 ? 1 : 4)
+#define MAX_WORDS 5
 
 #include "cloned.h"
 
@@ -19,7 +26,7 @@
 
 typedef uint64_t u64;
 
-/* `size` keys of 1 or 4 words, the most significant first, and their counts. */
+/* `size` keys of 1, 2, 4 or 5 words, the most significant first, and their counts. */
 typedef struct {
     u64 *keys, *counts;
     size_t size;
@@ -87,7 +94,7 @@ typedef struct {
 /* matrix.block.PLAN: a block to write. A plan ends with one of no cells. */
 typedef struct {
     u64 cells, size;
-    uint8_t first[32], last[32];
+    uint8_t first[8 * MAX_WORDS], last[8 * MAX_WORDS];
 } Planned;
 
 typedef struct {

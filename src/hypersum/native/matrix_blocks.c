@@ -25,7 +25,7 @@ int64_t pack_planned(int words, Run *cells, bool last, Packing *out, Outline *su
 }
 
 static bool unpack_checked(int words, const Stored *block, Run out) {
-    uint8_t first[32], last[32];
+    uint8_t first[8 * MAX_WORDS], last[8 * MAX_WORDS];
     if (!unpack_block(words, block->streams, block->bit_bytes, out)) return false;
     write_key(words, out.keys, first), write_key(words, out.keys + words * (out.size - 1), last);
     return !memcmp(first, block->first, 8 * words) && !memcmp(last, block->last, 8 * words);

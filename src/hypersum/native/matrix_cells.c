@@ -104,7 +104,7 @@ static int64_t sort_cells(int words, Run cells, Run spare) {
 /* Fetch cells in the order of `ranked`, whose low bits are positions, and add neighbours with equal keys.
  * Cells whose high bits tie may be in any order, and are then sorted. */
 GENERIC int64_t fetch_and_finish(int words, bool swapped, Run cells, const u64 *ranked, Run out, Run spare) {
-    u64 low = (2ull << top_bit(cells.size)) - 1, before[4] = {0}, count = 0;
+    u64 low = (2ull << top_bit(cells.size)) - 1, before[MAX_WORDS] = {0}, count = 0;
     size_t n = 0, tied_from = 0;
     bool disordered = false;
     for (size_t i = 0; i < cells.size; i++) {
@@ -112,7 +112,7 @@ GENERIC int64_t fetch_and_finish(int words, bool swapped, Run cells, const u64 *
         if (RARELY(from >= cells.size)) return MALFORMED;
         __builtin_prefetch(cells.keys + soon * words), __builtin_prefetch(cells.keys + soon * words + words - 1);
         if (cells.counts) __builtin_prefetch(cells.counts + soon);
-        u64 key[4], differing = !i;
+        u64 key[MAX_WORDS], differing = !i;
         for (int k = 0; k < words; k++) {
             key[k] = cells.keys[from * words + (swapped ? (k + words / 2) % words : k)];
             if (swapped && words == 1) key[k] = key[k] << 32 | key[k] >> 32;
@@ -173,7 +173,7 @@ size_t fetch_rows(Run rows, Run out) {
 
 /* A bound shorter than a key is padded with zeros. A longer one lies above the key it starts with. */
 size_t locate(int words, const u64 *keys, size_t size, Bytes bound) {
-    u64 key[4] = {0};
+    u64 key[MAX_WORDS] = {0};
     size_t key_size = 8 * words;
     memcpy(key, bound.data, least(bound.size, key_size));
     for (int i = 0; i < words; i++) key[i] = __builtin_bswap64(key[i]);

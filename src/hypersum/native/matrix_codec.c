@@ -16,8 +16,9 @@ GENERIC void pack_keys(int words, Run cells, uint8_t *restrict tags, Writer *wri
     uint32_t slots[BATCH];
     Lookback back;
     memset(seen_at, 0, sizeof *seen_at << (words == 1 ? SLOT_BITS : WIDE_SLOT_BITS));
-    for (size_t start = words, end = cells.size * words; start < end; start += BATCH, tags += BATCH) {
-        size_t size = least(end - start, BATCH);
+    const size_t batch = BATCH - BATCH % words;
+    for (size_t start = words, end = cells.size * words; start < end; start += batch, tags += batch) {
+        size_t size = least(end - start, batch);
         const u64 *keys = cells.keys + start;
         for (size_t i = 0; i < size; i++) slots[i] = slot_of(words, keys[i], i % words);
 #pragma GCC unroll 4
@@ -26,7 +27,7 @@ GENERIC void pack_keys(int words, Run cells, uint8_t *restrict tags, Writer *wri
             seen_at[slot] = (start + i) / words, back.cells[i] = seen;
             back.words[i] = cells.keys[seen * words + i % words];
         }
-        size_t done = EITHER_VECTORS(pack_keys, words, cells.keys, start, size, &back, tags, writer);
+        size_t done = words != LINK_WORDS(words) ? 0 : EITHER_VECTORS(pack_keys, words, cells.keys, start, size, &back, tags, writer);
         Writer w = *writer;
         for (size_t at = done; at < size; at += words) {
             u64 differs = 0;
@@ -113,7 +114,7 @@ __attribute__((constructor)) static void work_out_meanings(void) {
 }
 
 GENERIC bool unpack_keys(int words, const uint8_t *tags, Reader *r, Run out, size_t cell) {
-    u64 key[4];
+    u64 key[MAX_WORDS];
     memcpy(key, out.keys + (cell - 1) * words, 8 * words);
     for (tags += (cell - 1) * words; cell < out.size; cell++) {
         u64 differs = 0;
@@ -153,7 +154,7 @@ CLONED bool unpack_block(int words, Streams in, size_t bit_bytes, Run out) {
     if (bit_bytes < 8 * (size_t)words) return false;
     memcpy(out.keys, in.bits, 8 * words);
     Reader reader = {in.bits, 64 * words, bit_bytes};
-    size_t cell = 1 + VECTORS(unpack_keys_512(words, in.tags, &reader, out));
+    size_t cell = 1 + (words != LINK_WORDS(words) ? 0 : VECTORS(unpack_keys_512(words, in.tags, &reader, out)));
     Reader r = reader; /* A copy whose address stays here can stay in registers. */
     if (!FOR_WIDTH(unpack_keys, words, in.tags, &r, out, cell)) return false;
     for (size_t i = 0, pairs = out.size / 2; i < pairs;) {

@@ -103,7 +103,20 @@ CLONED static void close_rows(int words, const u64 *keys, const u64 *ends, const
         rank_rows(words, keys, ends + row, totals + row, least(rows - row, RANKED_ROWS), out);
 }
 
+/* Cells with services are summarized by their links, so that their fingerprint is that of the receipts. */
+static bool outline_links(int words, Run cells, Outline *out) {
+    u64 links[4 * FOLD_CELLS];
+    for (size_t start = 0; start < cells.size; start += FOLD_CELLS) {
+        Run batch = {links, cells.counts + start, least(FOLD_CELLS, cells.size - start)};
+        for (int k = 0; k < words; k++)
+            for (size_t i = 0; i < batch.size; i++) links[i * words + k] = cells.keys[(start + i) * (words + 1) + k];
+        if (!outline(words, batch, out)) return false;
+    }
+    return true;
+}
+
 CLONED bool outline(int words, Run cells, Outline *restrict out) {
+    if (words != LINK_WORDS(words)) return outline_links(words - 1, cells, out);
     u64 ends[1 + FOLD_CELLS], totals[1 + FOLD_CELLS];
     for (size_t start = 0; start < cells.size; start += FOLD_CELLS) {
         Run batch = slice(words, cells, start, least(start + FOLD_CELLS, cells.size));

@@ -10,7 +10,7 @@ from math import inf
 from time import monotonic
 from typing import Any, BinaryIO, TypeVar
 
-from hypersum.capture.census import PieceCensus
+from hypersum.capture.census import ONLY_PACKETS, Kind, PieceCensus
 from hypersum.capture.pieces import count_piece
 from hypersum.node.storage import Storage
 from hypersum.plan.stored import LeafEntry, Ref
@@ -124,6 +124,7 @@ class Counting:
         on_carry: Callable[[bytes], object] | None = None,
         walk: Walk | None = None,
         idly: bool = False,
+        kinds: tuple[Kind, ...] = ONLY_PACKETS,
     ) -> tuple[PieceCensus, tuple[LeafEntry, ...]]:
         """With no prefix the leaves are dropped. `on_carry` is called on the event loop.
 
@@ -151,6 +152,7 @@ class Counting:
                     on_carry=hand_over if on_carry else None,
                     skip=skip,
                     sample_stride=self._sample_stride,
+                    kinds=kinds,
                 )
 
         census = await (asyncio.wrap_future(self._idle_threads.submit(count)) if idly else self.run(count))

@@ -78,6 +78,12 @@ class Precedence:
         while (self._tasks or monotonic() < self._added_s + BETWEEN_LEVELS_S) and monotonic() < until_s:
             await asyncio.sleep(2 * POLL_S)
 
+    async def after_work(self) -> None:
+        """Wait for a pause in this process's uploads and rounds, but not for long."""
+        until_s = monotonic() + LONGEST_ROUND_S
+        while (self._jobs or monotonic() < self._worked_s + PAUSE_S) and monotonic() < until_s:
+            await asyncio.sleep(5 * POLL_S)
+
     @asynccontextmanager
     async def giving_way(self) -> AsyncIterator[None]:
         """Wait while there is work, but only for a rest in proportion to the last such block."""

@@ -65,6 +65,7 @@ class NodePieces:
         self._follower = storage.follower
         # A core counts one piece while the next is read. The other threads are left for uploads.
         self._turns = asyncio.Semaphore(self._follower.me.cores + 1)
+        self._idle_turns = asyncio.Semaphore(self._follower.me.cores)
         self._jobs = 0
         self._remaking: dict[str, asyncio.Future[bytes]] = {}
         self._walks = asyncio.Semaphore(self._follower.me.cores)  # Those that make a carry again.
@@ -158,10 +159,18 @@ class NodePieces:
         return made[0]
 
     async def on_count_stored(self, call: CountStored) -> Counted:
+        if call.gives_way:
+            await self._storage.precedence.after_work()
         try:
             async with self.open(source := call.source, whole=True) as (stream, carry):
-                counted = await self._counting.count(
-                    stream, carry, call.prefix, last=source.last, skip=call.skip
+                census, leaves = await self._counting.count(
+                    stream,
+                    carry,
+                    call.prefix,
+                    last=source.last,
+                    skip=call.skip,
+                    idly=call.gives_way,
+                    kinds=call.kinds,
                 )
         except NotFound:
             return None
@@ -170,12 +179,13 @@ class NodePieces:
             return Obstacle(str(error), is_absence=is_absence)
         except OSError as error:
             return Obstacle(f"the disk of node {self._follower.me.id} fails: {error}", is_absence=False)
-        return Piece(0, 0, *counted)
+        return Piece(0, 0, census, ()).with_leaves(leaves)
 
     async def _count_here(self, job: CountStored) -> Counted:
         self._jobs += 1
         try:
-            async with self._turns:  # A call to itself, so that any of the node's processes may answer.
+            # A call to itself, so that any of the node's processes may answer.
+            async with self._idle_turns if job.gives_way else self._turns:
                 return await self._follower.peers.call(self._follower.me.address, job)
         finally:
             self._jobs -= 1
@@ -220,7 +230,7 @@ class NodePieces:
                         break
                     own[at].cancel()
 
-        groups = follower.layout.groups_of(follower.me.id)[:1]
+        groups = follower.layout.groups_of(follower.me.id)[: not any(job.gives_way for job in call.jobs)]
         others = [
             m for group in groups for m in follower.layout.slots(group).values() if m.id != follower.me.id
         ]
@@ -247,7 +257,9 @@ class NodePieces:
                     if at not in obstacles or not piece.is_absence:
                         obstacles[at] = piece
                 elif piece and _same_packets(piece, old := job.segment.pieces[job.index]):
-                    results[at] = replace(old, census=piece.census, leaves=piece.leaves, skip=job.skip)
+                    results[at] = replace(
+                        piece, offset=old.offset, size=old.size, carry=old.carry, skip=job.skip
+                    )
                 elif attempt:  # The first try lacked what a lost carry needs.
                     gone.add(at)
             if not (left := [at for at in left if results[at] is None]):
@@ -267,7 +279,7 @@ class NodePieces:
             if attempt or not (node := self._holder(source)[1]):
                 nodes = self.nodes_for(source := source_of(jobs[at].segment, jobs[at].index))
                 node = nodes[max(0, attempt - 1) % len(nodes)]
-            shares[node.id][at] = CountStored(source, prefix, jobs[at].skip)
+            shares[node.id][at] = CountStored(source, prefix, jobs[at].skip, jobs[at].kinds)
         calls = {name: CountPieces(tuple(share.values())) for name, share in shares.items()}
         replies, found = await ask_each(self._follower, calls), dict[int, Counted]()
         async for name in paced(list(replies), stride=DECODED_A_TURN):  # Freeing a day's jobs takes long too.

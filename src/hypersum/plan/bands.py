@@ -90,6 +90,7 @@ class Band(Struct, frozen=True, dict=True):
     merge: bool = False  # Nobody waits for this round, so it may merge old additions.
     helpers: tuple[Worker, ...] = ()  # Guests that make the new tiles of a burst, such as a late scanner.
     idle: frozenset[str] = frozenset()  # The cluster's workers that take no work now.
+    gives_way: bool = False  # It adds bytes or services, so uploads and other rounds come first.
 
     def with_tiles(
         self, tiles: Mapping[int, Sequence[TileEntry]], worker_of: Callable[[str], Worker | None]

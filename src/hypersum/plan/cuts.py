@@ -14,7 +14,7 @@ from operator import itemgetter
 from typing import NamedTuple, TypeVar
 
 from hypersum.matrix.block import Block
-from hypersum.matrix.keys import Section
+from hypersum.matrix.keys import ALL_SECTIONS, Section
 from hypersum.plan.manifest import BandPage, TileEntry
 
 Ranged = TypeVar("Ranged", TileEntry, BandPage)
@@ -24,7 +24,7 @@ READ_SHARE = (
     24  # Reading a kept tile that lacks its index costs about that share of adding and storing as much.
 )
 SLACK = 0.25  # The part of a share that a range may have too much. At a half, a task had twice the mean.
-_WORDS = [section.words for section in Section]
+_WORDS = [section.words for section in ALL_SECTIONS]
 
 
 class Stretch(NamedTuple):

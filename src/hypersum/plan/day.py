@@ -10,7 +10,7 @@ from hypersum.capture.census import HourCount
 from hypersum.errors import HypersumError, InvariantError, NotFound
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.first_close import FirstClose
-from hypersum.plan.manifest import DayInfo, Part
+from hypersum.plan.manifest import DayInfo, Measured, Part
 
 MAX_SECURED = 16
 KEPT_WITHDRAWALS = 4  # For each tap.
@@ -29,6 +29,16 @@ class Snapshot(Struct, frozen=True, omit_defaults=True):
     withdrawn: tuple[
         str, ...
     ] = ()  # Taps whose sign-offs, which its manifest may name, were withdrawn since.
+    measured: Measured | None = None  # None if it has no bytes and services, and will get none.
+
+    @property
+    def is_measured(self) -> bool:
+        return bool(self.measured and self.measured.cutoff == self.cutoff and not self.left_out)
+
+    @property
+    def roots(self) -> tuple[Part, ...]:
+        """The manifests that name all its blobs."""
+        return self.manifest, *(self.measured.roots if self.measured else ())
 
 
 class Share(Struct, frozen=True, array_like=True):
@@ -131,6 +141,12 @@ class Day(Struct, frozen=True, omit_defaults=True):
     def is_behind(self) -> bool:
         """Whether the newest snapshot lacks a receipt."""
         return self.included < self.receipts or bool(self.newest and self.newest.left_out)
+
+    @property
+    def owes_measures(self) -> bool:
+        """Whether its captures are still needed for their bytes and services."""
+        newest = self.newest
+        return bool(newest and newest.measured and not newest.measured.lacks and not newest.is_measured)
 
     @property
     def listers(self) -> list[Snapshot]:
@@ -264,7 +280,28 @@ class Day(Struct, frozen=True, omit_defaults=True):
             raise InvariantError(f"{self.day}: a snapshot that leaves captures out can't be published")
         version = snapshot.version or self.last_version
         rebuilt = version if self.last_version < self.rebuild <= version else self.rebuilt
-        return replace(self, snapshots=(*self.snapshots, snapshot), last_version=version, rebuilt=rebuilt)
+        # It goes on from the bytes and services of the one before, which keeps them only if they are whole.
+        earlier, measured = list(self.snapshots), Measured()
+        if earlier and (before := earlier[-1]).measured:
+            if rebuilt == self.rebuilt:
+                measured = replace(before.measured, lacks="")
+            earlier[-1] = before if before.is_measured else replace(before, measured=None)
+        snapshots = *earlier, replace(snapshot, measured=measured)
+        return replace(self, snapshots=snapshots, last_version=version, rebuilt=rebuilt)
+
+    def with_measured(self, began: "Day", measured: Measured) -> "Day":
+        """Give a pass's result to the snapshot that was newest when it `began`, and to those since."""
+        if not began.newest or (self.deleted, self.rebuilt) != (began.deleted, began.rebuilt):
+            return self
+        first = began.newest.version, began.newest.cutoff
+
+        def taking(one: Snapshot) -> Snapshot:
+            new = replace(one, measured=measured)
+            return (
+                new if one is self.newest or (new.is_measured and (one.version, one.cutoff) >= first) else one
+            )
+
+        return replace(self, snapshots=tuple(map(taking, self.snapshots)))
 
     def secured_at(self, cutoff: int, now_s: float, spacing_s: float) -> "Day":
         """Note a clean audit. Notes closer than `spacing_s` are merged, into the later time."""

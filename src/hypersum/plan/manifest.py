@@ -139,6 +139,14 @@ class Gap(Struct, frozen=True, array_like=True, gc=False):
         return self.end_s - self.start_s
 
 
+class Measured(Struct, frozen=True, omit_defaults=True):
+    """How far a snapshot's bytes and services have been added up: see `work/measuring.py`."""
+
+    cutoff: int = 0
+    roots: tuple[Part, ...] = ()  # A manifest for each of `MEASURES`, of the receipts up to that one.
+    lacks: str = ""  # Why they can get no further.
+
+
 class Manifest(Struct, frozen=True):
     """A snapshot of the day's receipts 1 to `cutoff`."""
 
@@ -162,6 +170,12 @@ class Manifest(Struct, frozen=True):
     of_cluster: bool = False  # Never stored: a cluster's reader sets it. Its days are meant to be whole.
     silences: dict[str, int] = {}  # Never stored either: the seconds of each `tap add --silence`.
     other_lives: dict[str, int] = {}  # Nor this: where an archive has the day too, with how many packets.
+    measured: Measured | None = None  # Never stored either: that of its `Snapshot`.
+    reach: dict[int, int] = {}  # Only in those of bytes: see `measuring.reach_of`.
+
+    @property
+    def is_measured(self) -> bool:
+        return bool(self.measured and self.measured.cutoff == self.cutoff and not self.left_out)
 
     def tile_lists(self) -> list[Part]:
         """Return the records that name its tiles. `pages.tiles_of` decodes each."""

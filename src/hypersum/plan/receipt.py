@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.capture.census import WINDOW_PACKETS, HourCount, PieceCensus
+from hypersum.capture.census import ONLY_PACKETS, WINDOW_PACKETS, HourCount, Kind, PieceCensus
 from hypersum.periods import day_of
 from hypersum.plan.stored import PackedPieces, Piece, Stored, join_hours, pack, unpack
 
@@ -177,6 +177,7 @@ class Recount(Struct, frozen=True, gc=False):
     segment: Segment
     index: int
     skip: int = 0
+    kinds: tuple[Kind, ...] = ONLY_PACKETS  # Of the leaves that it makes.
 
 
 Repeats = tuple[tuple[str, tuple[int, ...]], ...]  # Captures' keys, each with the indexes of some packets.

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import Struct
 
+from hypersum.capture.census import Kind
 from hypersum.errors import InvariantError
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.periods import WHOLE_DAY
@@ -31,17 +32,21 @@ class BandResult(Struct, frozen=True):
 
 
 def expected_totals(
-    receipts: Iterable[Receipt], base: Mapping[int, Page | Period]
+    receipts: Iterable[Receipt], base: Mapping[int, Page | Period], kind: Kind = Kind.PACKETS
 ) -> dict[int, tuple[int, int]]:
-    """Return the packets and the fingerprint that each period must have."""
+    """Return the total and the fingerprint that each period must have. Services hold packets and bytes."""
     packets, fingerprints = Counter[int](), Counter[int]()
     for period, page in base.items():
         packets[period], fingerprints[period] = page.total(False)
     for receipt in receipts:
         for hour in receipt.hours:
-            for period in hour.epoch_hour % 24, WHOLE_DAY:
-                packets[period] += hour.packets
-                fingerprints[period] += hour.fingerprint
+            for period in (WHOLE_DAY,) if kind is Kind.SERVICES else (hour.epoch_hour % 24, WHOLE_DAY):
+                if kind is not Kind.BYTES:
+                    packets[period] += hour.packets
+                    fingerprints[period] += hour.fingerprint
+                if kind is not Kind.PACKETS:
+                    packets[period] += hour.bytes or 0
+                    fingerprints[period] += hour.bytes_fingerprint
     return {period: (packets[period], fingerprints[period] % 2**64) for period in packets if packets[period]}
 
 
@@ -50,9 +55,10 @@ def check(
     pages: Mapping[int, Page | Period],
     receipts: Iterable[Receipt],
     base: Mapping[int, Page | Period] = {},
+    kind: Kind = Kind.PACKETS,
 ) -> None:
     """Raise unless every period is whole, and holds just `base` and the receipts, in both orientations."""
-    expected = expected_totals(receipts, base)
+    expected = expected_totals(receipts, base, kind)
     if expected.keys() != pages.keys():
         raise InvariantError(f"{day}: receipts have periods {sorted(expected)}, and tiles {sorted(pages)}")
     for period, page in pages.items():
@@ -63,7 +69,7 @@ def check(
         for by_destination in False, True:
             if (found := page.total(by_destination)) != expected[period]:
                 raise InvariantError(
-                    f"{name}: packets and fingerprint are {found} in the tiles "
+                    f"{name}: {kind.name.lower()} and fingerprint are {found} in the tiles "
                     f"but {expected[period]} in the receipts"
                 )
 

@@ -11,7 +11,7 @@ from typing import Annotated
 from msgspec import DecodeError, Meta, Raw, Struct, msgpack
 from msgspec.structs import replace
 
-from hypersum.capture.census import HourCount, PieceCensus
+from hypersum.capture.census import HourCount, Kind, PieceCensus
 from hypersum.capture.sample import Sample, joined
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.periods import DAY_S, WHOLE_DAY, start_s
@@ -32,11 +32,12 @@ class Ref(Struct, frozen=True, array_like=True, gc=False):
     size: int
 
 
-class LeafEntry(Struct, frozen=True, array_like=True, gc=False):
+class LeafEntry(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     epoch_hour: int
     ref: Ref
     cells: int
     samples: tuple[bytes, ...]
+    kind: Kind = Kind.PACKETS
 
     @property
     def period(self) -> int:
@@ -96,14 +97,21 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
     leaves: tuple[LeafEntry, ...]
     carry: Ref | None = None  # What it starts from. If that is lost, the pieces before it give it again.
     skip: int = 0  # Its hours and leaves leave out the capture's packets before this one.
+    # Its leaves of bytes and services. Only `build` and a pass over them (`work/measuring.py`) make any.
+    measures: tuple[LeafEntry, ...] = ()
+
+    def with_leaves(self, leaves: Sequence[LeafEntry]) -> "Piece":
+        """Return it with these, which may be of any kinds."""
+        packets = tuple(leaf for leaf in leaves if leaf.kind is Kind.PACKETS)
+        return replace(self, leaves=packets, measures=tuple(x for x in leaves if x.kind is not Kind.PACKETS))
 
     def within(self, day: str) -> "Piece":
         number = start_s(day) // DAY_S
         hours = tuple(hour for hour in self.census.hours if hour.epoch_hour // 24 == number)
         if len(hours) == len(self.census.hours):  # Only those have leaves.
             return self
-        leaves = tuple(leaf for leaf in self.leaves if leaf.epoch_hour // 24 == number)
-        return replace(self, census=replace(self.census, hours=hours), leaves=leaves)
+        leaves = [leaf for leaf in (*self.leaves, *self.measures) if leaf.epoch_hour // 24 == number]
+        return replace(self, census=replace(self.census, hours=hours)).with_leaves(leaves)
 
 
 class PackedPieces(Struct, frozen=True, array_like=True, gc=False):
@@ -192,6 +200,7 @@ def join_hours(hours: Iterable[HourCount]) -> tuple[HourCount, ...]:
             *earlier, (lo, hi) = before.windows
             (next_lo, next_hi), *later = hour.windows
             middle = [(lo, next_hi)] if next_lo <= hi else [(lo, hi), (next_lo, next_hi)]
+            size = None if before.bytes is None or hour.bytes is None else before.bytes + hour.bytes
             hour = HourCount(
                 hour.epoch_hour,
                 before.packets + hour.packets,
@@ -199,6 +208,16 @@ def join_hours(hours: Iterable[HourCount]) -> tuple[HourCount, ...]:
                 (*earlier, *middle, *later),
                 min(before.first_s, hour.first_s),
                 max(before.last_s, hour.last_s),
+                size,
+                0 if size is None else (before.bytes_fingerprint + hour.bytes_fingerprint) % 2**64,
             )
         sums[hour.epoch_hour] = hour
     return tuple(hour for _, hour in sorted(sums.items()))
+
+
+def agree(recorded: Sequence[HourCount], again: Sequence[HourCount]) -> bool:
+    """Whether a new count is as a recorded one, which may be from before bytes were recorded."""
+    return len(recorded) == len(again) and all(
+        old == (replace(new, bytes=None, bytes_fingerprint=0) if old.bytes is None else new)
+        for old, new in zip(recorded, again, strict=True)
+    )

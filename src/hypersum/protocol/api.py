@@ -17,7 +17,7 @@ from msgspec.structs import force_setattr, replace
 
 from hypersum.plan.day import Snapshot
 from hypersum.plan.first_close import FirstClose
-from hypersum.plan.manifest import DayInfo, Part
+from hypersum.plan.manifest import DayInfo, Measured, Part
 from hypersum.protocol.config import Settings
 from hypersum.protocol.copies import DayUsage, Upkeep
 from hypersum.protocol.listing import Listed
@@ -255,6 +255,8 @@ class DayStatus(Struct, frozen=True):
     first_close: FirstClose | None = None  # Only `GetDay` gives this, and when each tap signed off.
     signed_s: dict[str, int] = field(default_factory=dict)
     called_off: str = ""  # Why the cluster has ended its last rebuild without a version; or empty.
+    measured: int = 0  # So many receipts' bytes and services have been added up.
+    measuring_waits_for: str = ""
 
 
 class Close(Struct, frozen=True):
@@ -273,6 +275,7 @@ class Found(Part, frozen=True):
     withdrawn: tuple[str, ...] = ()  # Taps whose sign-offs were withdrawn after it was written.
     expired: int = 0  # The captures of the day's first so many receipts are no longer kept.
     silences: dict[str, int] = field(default_factory=dict)  # The `silence_s` of the taps that have one.
+    measured: Measured | None = None
 
 
 class ClusterStatus(Struct, frozen=True):
@@ -418,6 +421,8 @@ class FindManifest(Call[Found], frozen=True):
     day: Day
     version: int | None = None
     so_far: bool = False
+    # Instead, the first snapshot of at least this version and cutoff that has its bytes, if any soon does.
+    measured_from: tuple[int, int] | None = None
 
 
 class ListReceipts(Call[list[Listed]], frozen=True):

@@ -6,7 +6,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from hypersum.capture.census import COUNTING_RULE
+from hypersum.capture.census import COUNTING_RULE, ONLY_PACKETS, Kind
 from hypersum.capture.sample import Query
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.manifest import Part
@@ -274,6 +274,7 @@ class Add(Call[list[Result]], frozen=True):
     orders: tuple[Order, ...]
     urgent: bool = False  # Somebody may be waiting for their round.
     is_backlog: bool = False  # Their round is so large that it must come before uploads, or fall behind.
+    gives_way: bool = False  # As in `Band`.
 
 
 class AddOwn(Call[list[Result]], frozen=True):
@@ -350,6 +351,12 @@ class CountStored(Call[Counted], frozen=True):
     source: PieceSource
     prefix: str | None
     skip: int
+    kinds: tuple[Kind, ...] = ONLY_PACKETS
+
+    @property
+    def gives_way(self) -> bool:
+        """No close waits for bytes and services."""
+        return Kind.PACKETS not in self.kinds
 
 
 class RemakeCarry(Call[bytes], frozen=True):

@@ -262,6 +262,9 @@ class Node:
         return self.ingest.acknowledged_packets
 
     async def _on_add(self, call: messages.Add) -> list[Result]:
+        if call.gives_way:  # Nor does it take the memory in which a close finds its tiles.
+            await self.storage.precedence.after_work()
+            return await perform_together(self.storage, call.orders)
         if call.urgent:
             self.storage.precedence.hold_for(call.orders[0].round_id)
         with self.storage.precedence.adding(ahead_of_uploads=call.is_backlog):
@@ -283,7 +286,7 @@ class Node:
             if not (member := self.follower.layout.members.get(worker)):
                 raise Unavailable(f"node {self.me.id} hasn't heard of node {worker} yet")
             return await self.peers.call(
-                member.endpoint, messages.Add(tuple(orders), not band.merge, band.is_backlog)
+                member.endpoint, messages.Add(tuple(orders), not band.merge, band.is_backlog, band.gives_way)
             )
 
         def worker_of(holder: str) -> Worker | None:

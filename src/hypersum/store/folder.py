@@ -3,6 +3,8 @@
 from pathlib import Path
 from typing import BinaryIO
 
+from msgspec.structs import replace
+
 from hypersum.errors import NotFound
 from hypersum.plan import records
 from hypersum.plan.day import Day
@@ -45,9 +47,10 @@ class Folder:
         return {name: day.first_received_s for name, day in self._days().items()}
 
     def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
-        data = self.part(root := self._day(day).find(version=version, so_far=so_far).manifest)
+        found = self._day(day).find(version=version, so_far=so_far)
+        data = self.part(found.manifest)
         if records.unpack(data, records.Versioned).format > 1:
-            return records.decode_manifest(data, root.ref)
+            return replace(records.decode_manifest(data, found.manifest.ref), measured=found.measured)
         old = records.decode(data, format1.OldManifest)
         return old.converted([ReceiptList(Part(Ref(day, (), 0, old.cutoff), UNLISTED), old.cutoff)])
 

@@ -150,8 +150,14 @@ def count_again(
     carry = beginning(job.segment.census.rule)
     with _reading(job.segment) as file:
         census = count_piece(
-            file, carry, last=True, on_leaf=on_leaf, skip=job.skip, sample_stride=sample_stride
+            file,
+            carry,
+            last=True,
+            on_leaf=on_leaf,
+            skip=job.skip,
+            sample_stride=sample_stride,
+            kinds=job.kinds,
         )
     if census.identity != job.segment.identity and not job.segment.old:
         raise _changed(job.segment)
-    return replace(job.segment.pieces[0], census=census, leaves=(), skip=job.skip)
+    return replace(job.segment.pieces[0], census=census, leaves=(), measures=(), skip=job.skip)

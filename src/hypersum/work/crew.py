@@ -22,8 +22,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
-from msgspec.structs import replace
-
+from hypersum.capture.census import ONLY_PACKETS, Kind
 from hypersum.capture.old_digest import digest_all
 from hypersum.capture.pieces import count_piece
 from hypersum.capture.sample import Query
@@ -57,6 +56,7 @@ class FileCount:
     name: str
     sample_stride: int
     threads: int
+    kinds: tuple[Kind, ...] = ONLY_PACKETS
 
 
 class _WorkerSite:
@@ -137,7 +137,7 @@ class Crew(_WorkerSite):
         return all(self.blobs.path(leaf.ref.blob).exists() for leaf in leaves)
 
     async def _sync_leaves(self, pieces: Iterable[Piece]) -> None:
-        blobs = sorted({leaf.ref.blob for piece in pieces for leaf in piece.leaves})
+        blobs = sorted({leaf.ref.blob for piece in pieces for leaf in (*piece.leaves, *piece.measures)})
         await asyncio.wrap_future(self._disk.submit(self._sync, blobs))
 
     async def perform(self, order: Order) -> Result:
@@ -207,9 +207,10 @@ def _read(job: FileCount) -> Segment:
                 on_leaf=packer.on_leaf,
                 sample_stride=job.sample_stride,
                 threads=job.threads,
+                kinds=job.kinds,
             )
         )
-        piece = Piece(0, size, census, await packer.finish())
+        piece = Piece(0, size, census, ()).with_leaves(await packer.finish())
         return Segment(upload, job.tap, job.name, time.time(), pack([piece]), path=bytes(job.path))
 
     try:
@@ -246,7 +247,7 @@ def _recount(job: Recount, prefix: str | None, sample_stride: int) -> Piece | No
             return count_again(job)
         packer = Packer(prefix, partial(_own.site.save, durable=True))
         piece = await asyncio.to_thread(count_again, job, packer.on_leaf, sample_stride)
-        return replace(piece, leaves=await packer.finish())
+        return piece.with_leaves(await packer.finish())
 
     try:
         return asyncio.run(count())

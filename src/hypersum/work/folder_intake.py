@@ -5,6 +5,7 @@ from typing import BinaryIO, TypeVar
 
 from msgspec.structs import replace
 
+from hypersum.capture.census import Kind
 from hypersum.capture.sample import Query
 from hypersum.plan.admission import Offer
 from hypersum.plan.ledger import Ledger
@@ -33,6 +34,8 @@ class _Reading:
         self._segment, self._crew, self._lasts = segment, crew, lasts
 
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
+        if self._segment.pieces[0].measures:  # A pipe can't be read again later.
+            jobs = [replace(job, kinds=tuple(Kind)) for job in jobs]
         return await self._crew.count(jobs, prefix)
 
     async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:

@@ -11,7 +11,7 @@ from hypersum.errors import Corrupt, InvariantError, Unavailable
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import VOID, Receipt
-from hypersum.plan.stored import LeafEntry, Piece, Ref
+from hypersum.plan.stored import LeafEntry, Piece, Ref, agree
 from hypersum.store.pacing import paced
 from hypersum.work.pieces import Pieces, Recount, Uncounted
 
@@ -154,7 +154,11 @@ def _share_out_around(
 def checked(job: Recount, again: Piece) -> Piece:
     """Return a piece that was counted again, which must agree with the first count under the same rule."""
     before = job.segment.counted(job.index, job.skip)
-    if before and before.census.rule == again.census.rule and before.census.hours != again.census.hours:
+    if (
+        before
+        and before.census.rule == again.census.rule
+        and not agree(before.census.hours, again.census.hours)
+    ):
         raise InvariantError(f"{job.segment.origin} no longer counts as its receipt {job.segment.id} says")
     return again
 
@@ -174,10 +178,10 @@ def require_same(receipt: Receipt, again: Sequence[Piece]) -> None:
     again = [piece.within(segment.days[0]) for piece in again]
     found = receipt.adding(receipt.first, again)
     if found.rules == receipt.rules:
-        is_same = found.hours == receipt.hours
+        is_same = agree(receipt.hours, found.hours)
     elif found.rules == segment.packed.rules:
         pairs = zip((segment.counted(*job) for job in segment.added_from(receipt.first)), again, strict=True)
-        is_same = all(not before or before.census.hours == piece.census.hours for before, piece in pairs)
+        is_same = all(not before or agree(before.census.hours, piece.census.hours) for before, piece in pairs)
     else:
         is_same = found.packets == receipt.packets
     if not is_same:

@@ -5,7 +5,7 @@ import os
 from collections.abc import Awaitable, Callable, Sequence
 from typing import BinaryIO, Protocol, TypeVar
 
-from hypersum.capture.census import COUNTING_RULE, Leaf
+from hypersum.capture.census import COUNTING_RULE, Kind, Leaf
 from hypersum.capture.pieces import beginning, resumed
 from hypersum.capture.sample import Query
 from hypersum.errors import Unavailable
@@ -90,12 +90,17 @@ class Packer:
         self._waiting.append(leaf)
 
     async def _store(self) -> None:
-        leaves, self._waiting, offset = self._waiting, [], 0
-        blob = f"{self._prefix}.leaves-{os.urandom(6).hex()}"
+        leaves, self._waiting = self._waiting, []
+        for of_packets in True, False:  # A folder keeps only those for good.
+            if own := [leaf for leaf in leaves if (leaf.kind is Kind.PACKETS) == of_packets]:
+                await self._store_together(own)
+
+    async def _store_together(self, leaves: Sequence[Leaf]) -> None:
+        blob, offset = f"{self._prefix}.leaves-{os.urandom(6).hex()}", 0
         pack = await self._save(blob, b"".join(leaf.data for leaf in leaves))
         for leaf in leaves:
             ref = Ref(pack.blob, pack.holders, offset, len(leaf.data))
-            self._entries.append(LeafEntry(leaf.epoch_hour, ref, leaf.cells, leaf.samples))
+            self._entries.append(LeafEntry(leaf.epoch_hour, ref, leaf.cells, leaf.samples, leaf.kind))
             offset += ref.size
 
     async def finish(self) -> tuple[LeafEntry, ...]:

@@ -57,6 +57,7 @@ class Contents:
     overlaps: tuple[Overlap, ...] = ()
     left_out: tuple[int, ...] = ()
     coverage: Coverage | None = None  # Only a round has it: one that starts from the store works it out.
+    reach: Mapping[int, int] = field(default_factory=dict)  # As in `Manifest`.
 
     def parts(self) -> list[Part]:
         """Return every record that its manifest names."""
@@ -279,6 +280,7 @@ class Round:
             overlaps=contents.overlaps,
             left_out=contents.left_out,
             gaps=dict(contents.coverage.gaps) if contents.coverage else None,
+            reach=dict(contents.reach),
         )
         *_, root = await save_parts(
             self.site, f"{self.prefix}.manifest", [*self._summaries, records.encode_manifest(manifest)]

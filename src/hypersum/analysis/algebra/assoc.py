@@ -213,10 +213,14 @@ class Assoc(Array["Assoc", tuple[str, str]]):
     def min(self, axis: Axis | None = None) -> Any:
         return self._extreme(np.minimum) if axis is None else self._fold(axis, np.minimum)
 
-    def top(self, by: top.Measure, n: int = 20) -> Records[Any]:
+    def top(self, by: top.Measure | top.ByteMeasure, n: int = 20) -> Records[Any]:
         """Rank rows, columns or cells. The measures that name packets add up the values."""
         if view := self._packets():
-            return Records(top.top(view, by, n), top.Link if by == "links" else top.Ranked)
+            return Records(top.top(view, by, n), top.Link if "link" in by else top.Ranked)
+        if by in top.IN_BYTES:
+            raise HypersumError(
+                f"only a day has {by}: compute from day.bytes, and rank by {top.IN_BYTES[by]}"
+            )
         if top.check_measure(by) == "links":
             return Records((top.Link(*key, n) for key, n in self.largest(top.check_length(n))), top.Link)
         counted = self.logical() if by.startswith("fan") else self

@@ -35,6 +35,7 @@ from hypersum.analysis.query.series import Point, series
 from hypersum.analysis.query.top import Link, Measure, Ranked
 from hypersum.analysis.records import Records, extra
 from hypersum.analysis.selection import Selection
+from hypersum.analysis.services import parse_service
 from hypersum.analysis.store import open_source
 from hypersum.analysis.times import days_text, parse_hours
 from hypersum.analysis.view import Each, View
@@ -86,6 +87,17 @@ class Day(Assoc):
     def tap(self, *names: str) -> "Day":
         """Keep the packets of these taps, while their captures are kept."""
         return Day(self._view.of_taps(names), self._max_cells)
+
+    @property
+    def bytes(self) -> "Day":
+        """The same cells with their wire bytes. It waits while a cluster is still counting those."""
+        return Day(self._view.in_bytes(), self._max_cells)
+
+    def service(self, name: str) -> "Day":
+        """Keep one service, such as `tcp/445` or `icmp`."""
+        if self._view.selection.service not in (None, service := parse_service(str(name))):
+            raise HypersumError("this has only one service already: select the other from the whole day")
+        return Day(self._view.reading(service=service), self._max_cells)
 
     def windows(self, sizes: int | str | Iterable[int | str], *, degrees: bool = False) -> Records[Window]:
         """Measure every so many consecutive addressed packets of each tap, as `stats --window` does."""
@@ -159,6 +171,7 @@ class Day(Assoc):
         Warns if findings may be missing, as when more stand out than are listed, and if it lacks
         `home` or earlier days.
         """
+        self._view.require_packets()
         notes: list[str] = []
         ours, feed = (None if keys is None else written(keys) for keys in (home, watch))
         site = Site(ours, Known() if known is None else Known.read(Path(known)), feed)
@@ -243,14 +256,19 @@ class Store(Public):
         so_far: bool = False,
         tap: str | Iterable[str] | None = None,
         skip_missing: bool = False,
+        with_bytes: bool = False,
     ) -> Day:
-        """Open `YYYY-MM-DD`, `today` or `yesterday`, or the sum of `DAY..DAY`, of `36h` or of a list."""
+        """Open `YYYY-MM-DD`, `today` or `yesterday`, or the sum of `DAY..DAY`, of `36h` or of a list.
+
+        `with_bytes` waits for a snapshot that has bytes and services, which not all of a filling day's get.
+        """
         many = [day] if isinstance(day, str) or not isinstance(day, Iterable) else day
         days = ",".join(map(_name, many))
         selection = Selection.parse(
             days, version=version and index(version), so_far=bool(so_far), skip_missing=bool(skip_missing)
         )
-        opened = Day(View.open(self._source, selection), self._max_cells)
+        view = View.open(self._source, selection)
+        opened = Day(view.measured(may_move=True) if with_bytes else view, self._max_cells)
         if tap is not None:
             opened = opened.tap(*[tap] if isinstance(tap, str) else tap)
         return opened._announced()

@@ -128,7 +128,7 @@ class Stored(Term):
 
     @property
     def unit(self) -> str:
-        return "value" if self.ones or self.added else "packets"
+        return "value" if self.ones or self.added else ("packets", "bytes")[self.view.selection.of_bytes]
 
     @property
     def is_linear(self) -> bool:

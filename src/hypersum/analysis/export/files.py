@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.columns import Sized, names_of, sized
 from hypersum.analysis.export import provenance, text
 from hypersum.analysis.export.grb import write_grb
 from hypersum.analysis.export.notes import noting
@@ -32,7 +33,6 @@ T = TypeVar("T")
 
 TEXT_WORDS = 1 << 16  # Key words in a batch of text, whose arrays then fit a core's cache.
 GROUP_WORDS = 1 << 18  # And in a Parquet row group.
-CSV_HEADER = b"src,dst,packets\n"
 
 
 def export(
@@ -42,18 +42,35 @@ def export(
     *,
     key: bytes | None = None,
     each: Literal["hour", "day"] | None = None,
+    with_bytes: bool = False,
+    by_service: bool = False,
 ) -> Path | None:
-    """Write to `out`, or to standard output. Return the file of the cells that didn't fit, if any."""
+    """Write to `out`, or to standard output. Return the file of the cells that didn't fit, if any.
+
+    A format with room for only one value has the bytes in place of the packets.
+    """
+    if by_service and each == "hour":
+        raise HypersumError("services are kept for whole days: use --each day")
+    if by_service and (key or kind not in ("csv", "parquet")):
+        raise HypersumError("--by-service needs csv or parquet, and no --anonymize: or export one --service")
+    if with_bytes and kind not in ("csv", "parquet"):
+        view, with_bytes = view.in_bytes(), False
     if each and kind not in ("csv", "parquet"):
         raise HypersumError(f"{kind} has no column for the {each}: use csv or parquet, or a file for each")
     with noting(out, [] if kind == "parquet" else view.notes()):  # Parquet holds them itself.
-        return _write(view, kind, out, key, each)
+        return _write(view, kind, out, key, each, with_bytes, by_service)
 
 
 def _write(
-    view: View, kind: str, out: Path | None, key: bytes | None, each: Literal["hour", "day"] | None
+    view: View,
+    kind: str,
+    out: Path | None,
+    key: bytes | None,
+    each: Literal["hour", "day"] | None,
+    with_bytes: bool,
+    by_service: bool,
 ) -> Path | None:
-    rollup = view.selection.rollup
+    rollup, names = view.selection.rollup, names_of(with_bytes=with_bytes, by_service=by_service)
 
     def cells_of(view: View) -> Iterator[Cells]:
         if key is None:
@@ -62,10 +79,16 @@ def _write(
 
         return anonymized(view.cells(), key, rollup)
 
-    def dated(key_words: int) -> Iterator[tuple[Cells, str | None]]:
-        for (day, hour), part in view.split(each).items() if each else [((None, None), view)]:
+    parts = view.split(each).items() if each else [((None, None), view)]
+
+    def dated(key_words: int) -> Iterator[tuple[Sized, str | None]]:
+        def batched(view: View) -> Iterator[Cells]:
+            return batches(cells_of(view), key_words)
+
+        for (day, hour), part in parts:
             period = day if day is None or hour is None else hour_text(day, hour)
-            yield from ((cells, period) for cells in batches(cells_of(part), key_words))
+            for rows in sized(part, with_bytes=with_bytes, by_service=by_service, cells_of=batched):
+                yield rows, period
 
     if kind in ("mtx", "grb"):
         return _export_ipv4(view, cells_of(view), kind, out)
@@ -73,7 +96,7 @@ def _write(
         if kind == "parquet":
             from hypersum.analysis.export import arrow, parquet
 
-            schema = arrow.schema(each)
+            schema = arrow.schema(each, names)
             groups = on_all_cores(
                 lambda batch: parquet.encode_group(arrow.table(batch[0], rollup, batch[1], schema)),
                 dated(GROUP_WORDS),
@@ -81,7 +104,7 @@ def _write(
             parquet.join(groups, schema.with_metadata(provenance.metadata(view, anonymized=bool(key))), file)
         else:
             if kind == "csv":
-                file.write(CSV_HEADER[:-1] + f",{each}\n".encode() if each else CSV_HEADER)
+                file.write(",".join(["src", "dst", *names, *filter(None, [each])]).encode() + b"\n")
             # D4M's ranges compare keys as text, so addresses need a fixed width.
             _write_text(dated(TEXT_WORDS), lambda batch: _lines(*batch, rollup, kind == "d4m"), file)
     return None
@@ -97,7 +120,8 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
             f"write to a file, which gets a FILE{REST_SUFFIX} for them, or add --src 0.0.0.0/0"
         )
 
-    digest = sha256(CSV_HEADER)
+    unit = "bytes" if view.selection.of_bytes else "packets"
+    digest = sha256(header := f"src,dst,{unit}\n".encode())
 
     def notes() -> list[str]:
         return provenance.index_notes(view.selection.rollup, other_packets, digest.hexdigest())
@@ -109,7 +133,7 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
                 cell_count += len(cells)
                 yield cells
             elif rest:
-                rest.write(lines := _lines(cells, None, view.selection.rollup, fixed_width=False).data)
+                rest.write(lines := _lines(Sized(cells), None, view.selection.rollup, fixed_width=False).data)
                 digest.update(lines)
             else:
                 raise InvariantError("the selection's totals missed cells that are not IPv4")
@@ -118,22 +142,22 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
 
     with writing_pair(out, has_rest=bool(other_packets)) as (file, rest):
         if rest:
-            rest.write(CSV_HEADER)
+            rest.write(header)
         if kind == "grb":
             write_grb(fitting(rest), file, name=lambda: " ".join([provenance.GRB_MARK, *notes()]))
         else:
-            file.write(_mtx_header(ipv4.cells, notes()))
+            file.write(_mtx_header(ipv4.cells, notes(), unit))
             _write_text(batches(fitting(rest), TEXT_WORDS), _mtx_lines, file)
             if rest:  # Its digest is known only now, and the header keeps its length.
                 file.seek(0)
-                file.write(_mtx_header(ipv4.cells, notes()))
+                file.write(_mtx_header(ipv4.cells, notes(), unit))
     return rest_path if other_packets else None
 
 
-def _mtx_header(cell_count: int, notes: list[str]) -> bytes:
+def _mtx_header(cell_count: int, notes: list[str], unit: str) -> bytes:
     lines = [
         "%%MatrixMarket matrix coordinate integer general",
-        f"% Packets by source (row) and destination (column). {provenance.MTX_MARK}",
+        f"% {unit.title()} by source (row) and destination (column). {provenance.MTX_MARK}",
     ]
     lines += (f"% {note}" for note in notes)
     return "\n".join([*lines, f"{1 << 32} {1 << 32} {cell_count}\n"]).encode()
@@ -144,8 +168,8 @@ def _mtx_lines(cells: Cells) -> NDArray[np.uint8]:
     return text.lines([text.numbers(column) for column in (*indexes, cells.counts)], b" ")
 
 
-def _lines(cells: Cells, period: str | None, rollup: Rollup, fixed_width: bool) -> NDArray[np.uint8]:
-    columns = [*text.key_text(cells, rollup, fixed_width=fixed_width), text.numbers(cells.counts)]
+def _lines(rows: Sized, period: str | None, rollup: Rollup, fixed_width: bool) -> NDArray[np.uint8]:
+    columns = [*text.key_text(cells := rows.cells, rollup, fixed_width=fixed_width), *text.value_text(rows)]
     return text.lines([*columns, text.repeated(period, len(cells))] if period else columns, b",")
 
 

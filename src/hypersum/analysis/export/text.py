@@ -11,9 +11,11 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
+from hypersum.analysis.columns import Sized
 from hypersum.analysis.notation import address_text
 from hypersum.analysis.rows import column_of, row_of
 from hypersum.analysis.selection import Rollup
+from hypersum.analysis.services import service_text
 from hypersum.matrix.cells import Cells, Words
 from hypersum.matrix.keys import Section, reason_text
 from hypersum.native import _loops
@@ -32,6 +34,17 @@ def key_text(cells: Cells, rollup: Rollup, *, fixed_width: bool = False) -> tupl
         prefix_text(row_of(cells.keys), row_bits, fixed_width=fixed_width),
         prefix_text(column_of(cells.keys), column_bits, fixed_width=fixed_width),
     )
+
+
+def value_text(rows: Sized) -> list[Words]:
+    """Return the columns that follow the addresses."""
+    counts = [numbers(column) for column in (rows.cells.counts, rows.bytes) if column is not None]
+    return counts if rows.services is None else [*counts, services(rows.services)]
+
+
+def services(values: Words) -> Words:
+    different, places = np.unique(values, return_inverse=True)
+    return strings(list(map(service_text, different.tolist())))[places]
 
 
 def prefix_text(addresses: Words, bits: int, *, fixed_width: bool = False) -> Words:

@@ -36,6 +36,10 @@ class Finding(Struct, frozen=True, kw_only=True):
     peer: str | None = None  # The other end of a beacon, a transfer or a contact.
     direction: Direction | None = None  # Of the packets that began it, if the site's addresses are known.
     since: str | None = None  # The earlier day on which it began.
+    # Only a hunt's first findings have the rest, and only if their days already do: see `volumes.py`.
+    sent_bytes: int | None = None
+    received_bytes: int | None = None
+    services: list[str] = []
 
 
 def kind_of(event: Event) -> Kind:

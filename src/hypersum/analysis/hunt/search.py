@@ -25,6 +25,7 @@ from hypersum.analysis.hunt.survey import Survey, gathered
 from hypersum.analysis.hunt.tables import PERIODS
 from hypersum.analysis.hunt.taps import quiet_taps
 from hypersum.analysis.hunt.transfers import transfers
+from hypersum.analysis.hunt.volumes import with_volumes
 from hypersum.analysis.kept.tap import OfTaps
 from hypersum.analysis.notation import range_text
 from hypersum.analysis.selection import Filter, Rollup, Selection
@@ -115,7 +116,7 @@ def hunt(
                 found[finding.id if not first else f"{finding.id} {len(found)}"] = tier, finding
     if site.home is None:
         on_lack("without --home, findings have no direction, and only private addresses count as inside")
-    return [finding for _, finding in sorted(found.values(), key=_rank)]
+    return with_volumes(view, [finding for _, finding in sorted(found.values(), key=_rank)])
 
 
 def _options_of(by: Filter, on_note: Note) -> list[str]:

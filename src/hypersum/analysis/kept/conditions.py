@@ -10,16 +10,13 @@ import numpy as np
 from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
+from hypersum.analysis.services import PROTOCOLS
 from hypersum.capture.cursor import TRANSPORT_MASK, TRANSPORT_SHIFTS
 from hypersum.errors import HypersumError
 from hypersum.forks import cached
 from hypersum.matrix.cells import Words
 from hypersum.periods import DAY_S, start_s
 
-PROTOCOLS = {
-    **{1: "icmp", 2: "igmp", 4: "ipip", 6: "tcp", 17: "udp", 33: "dccp", 41: "ipv6", 47: "gre", 50: "esp"},
-    **{51: "ah", 58: "icmpv6", 89: "ospf", 103: "pim", 112: "vrrp", 132: "sctp", 136: "udplite"},
-}
 END_OF_TIME_US = 2**62
 _LAST_S = 253_402_300_799  # Of the year 9999, which an offset from UTC can pass.
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)

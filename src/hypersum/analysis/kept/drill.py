@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from hypersum.analysis.export import text
 from hypersum.analysis.kept import groups
-from hypersum.analysis.kept.conditions import PROTOCOLS, Conditions
+from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.groups import (
     FIELDS,
     RANKED_WORDS,
@@ -28,7 +28,9 @@ from hypersum.analysis.kept.groups import (
 from hypersum.analysis.kept.jobs import Run
 from hypersum.analysis.kept.reading import Reading, twice_if_need_be
 from hypersum.analysis.kept.resuming import resumed
+from hypersum.analysis.query import breakdown
 from hypersum.analysis.rows import column_of, row_of
+from hypersum.analysis.services import PROTOCOLS
 from hypersum.analysis.sites import Here
 from hypersum.analysis.threads import each
 from hypersum.analysis.view import View
@@ -36,6 +38,7 @@ from hypersum.capture.cursor import TRANSPORT_MASK, TRANSPORT_SHIFTS
 from hypersum.errors import HypersumError, InvariantError
 from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section, reason_text
+from hypersum.periods import HOURS
 
 VALUES = ("packets", "bytes", "first", "last")
 FETCHED_BYTES = 64 << 20  # Of ranked rows that wait to be merged.
@@ -63,23 +66,45 @@ def as_rows(columns: Columns) -> list[dict[str, Any]]:
     return [dict(zip(columns, values, strict=False)) for values in zip(*columns.values(), strict=True)]
 
 
-def parse_fields(items: str | Iterable[str]) -> tuple[Field, ...]:
+def parse_fields(items: str | Iterable[str]) -> tuple[str, ...]:
     names = [
         name.strip() for item in ([items] if isinstance(items, str) else items) for name in item.split(",")
     ]
-    if unknown := [name for name in names or [""] if name not in FIELDS]:
-        raise HypersumError(f"--by {unknown[0]!r}: the fields are {', '.join(FIELDS)}")
-    return tuple(FIELDS[FIELDS.index(name)] for name in dict.fromkeys(names))
+    if unknown := [name for name in names or [""] if name not in (*FIELDS, "service")]:
+        raise HypersumError(f"--by {unknown[0]!r}: the fields are {', '.join(FIELDS)}, service")
+    return tuple(dict.fromkeys(names))
+
+
+def _is_stored(view: View, by: Sequence[str], conditions: Conditions) -> bool:
+    """Whether stored services answer it. They have no times, so they must be asked for, or all there is."""
+    chosen = view.selection
+    suffices = {*by} <= {*breakdown.FIELDS} and conditions == Conditions(conditions.protocols)
+    suffices &= len(chosen.hours) == len(HOURS) and not (chosen.taps or chosen.of_bytes or chosen.cut)
+    if "service" not in by and chosen.service is None:
+        is_whole = not view.where(min_packets=1).lack_of_bytes
+        return suffices and is_whole and any(m.expired >= m.cutoff for m in view.manifests.values())
+    if not suffices:
+        raise HypersumError(
+            "services are kept for whole days, by src, dst and proto: for anything else, use --port and dport"
+        )
+    return True
 
 
 @contextmanager
 def drill(
-    view: View, by: Sequence[Field], conditions: Conditions, sort: Sort = "packets", top: int | None = None
+    view: View, by: Sequence[str], conditions: Conditions, sort: Sort = "packets", top: int | None = None
 ) -> Iterator[Drilled]:
     """The rows can be read until the block ends. Raises NotFound if a capture that matters is gone."""
     if top is not None and not 0 < top < 2**63:
         raise HypersumError(f"-n {top}: ask for at least one row, or leave it out for all")
-    group, min_packets = Group(tuple(by), view.selection.rollup), view.selection.min_packets
+    if _is_stored(view, by, conditions):
+        stored = breakdown.Breakdown(view, by, conditions.protocols)
+        batches = stored.ranked(sort, top)
+        untimed = (own | {name: [None] * len(own["bytes"]) for name in VALUES[2:]} for own in batches)
+        yield Drilled(untimed, stored.count, stored.packets)
+        return
+    fields = tuple(FIELDS[FIELDS.index(name)] for name in by)
+    group, min_packets = Group(fields, view.selection.rollup), view.selection.min_packets
 
     def work() -> list[Added]:
         (found := reading.read(group)).require_all()

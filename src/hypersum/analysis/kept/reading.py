@@ -24,6 +24,7 @@ class Reading(Kept):
 
     def __init__(self, view: View, conditions: Conditions | None = None) -> None:
         view.require_all_links("the kept captures can't be read")
+        view.require_packets()
         source, self._view = all_taps(view), view
         super().__init__(source, open_site(source), view.selection, view.manifests, conditions)
 

@@ -11,7 +11,7 @@ from hypersum.analysis.export import text
 from hypersum.analysis.grouping import GroupTable, Regroup
 from hypersum.analysis.labels import named_prefixes
 from hypersum.analysis.notation import V4, V6
-from hypersum.analysis.query.top import Link, Ranked, best, check_length, check_measure, contenders
+from hypersum.analysis.query.top import IN_BYTES, Link, Ranked, best, check_length, check_measure, contenders
 from hypersum.analysis.reductions import Take
 from hypersum.analysis.rows import column_of, join, joined, row_of, rows_of
 from hypersum.analysis.spill import summed
@@ -87,6 +87,8 @@ class Grouped:
 
     def top(self, by: str, n: int = 20) -> list[Ranked] | list[Link]:
         """Rank as `top` does. A group is one peer, and a tie goes to the earlier name."""
+        if by in IN_BYTES:
+            return Grouped(self.view.in_bytes(), self.ends).top(IN_BYTES[by], n)
         n, side = check_length(n), check_measure(by) in ("fan-in", "dst-packets")
         if by == "links":
             links: list[tuple[tuple[str, str], int]] = []

@@ -32,6 +32,8 @@ class Traffic(Struct, frozen=True):
     destinations: int
     received: int
     sources: int
+    sent_bytes: int | None = None  # None unless they can be had at once.
+    received_bytes: int | None = None
 
 
 class Host(Struct, frozen=True):
@@ -53,9 +55,22 @@ def host(view: View, address: str, n: int = 10, each: Each = "hour") -> Host:
     """
     n = check_length(n)
     *plain, written = meanings(address)
-    found = _profile(view, *written, n, each)
-    return (
-        found if found.total.sent + found.total.received or not plain else _profile(view, *plain[0], n, each)
+    found = _with_bytes(view, *written, n, each)
+    is_there = found.total.sent + found.total.received
+    return found if is_there or not plain else _with_bytes(view, *plain[0], n, each)
+
+
+def _with_bytes(view: View, first: bytes, last: bytes, n: int, each: Each) -> Host:
+    def both(packets: Traffic, sizes: Traffic) -> Traffic:
+        return replace(packets, sent_bytes=sizes.sent, received_bytes=sizes.received)
+
+    if view.lack_of_bytes:
+        return _profile(view, first, last, n, each)
+    found, sizes = in_parallel(
+        lambda n: _profile(view if n else view.in_bytes(), first, last, n, each), [n, 0]
+    )
+    return replace(
+        found, total=both(found.total, sizes.total), hours=list(map(both, found.hours, sizes.hours))
     )
 
 
@@ -67,7 +82,7 @@ def _profile(view: View, first: bytes, last: bytes, n: int, each: Each) -> Host:
     first, last = prefix_range(first, bits)
     only, itself = Addresses.of([(first, last)]), Lengths(v4=bits) if width == V4 else Lengths(v6=bits)
     rollups = Rollup(itself, chosen.rollup.dst), Rollup(chosen.rollup.src, itself)
-    periods = view.split(each)
+    periods = view.split(each if chosen.service is None else "day")
     layers = [view, *periods.values()]
     pages, earlier = pages_of(layers), pages_of([view.earlier] if view.earlier else [])
     sections = [addressed_sections(by_destination)[width != V4] for by_destination in (False, True)]
@@ -91,6 +106,8 @@ def _profile(view: View, first: bytes, last: bytes, n: int, each: Each) -> Host:
         return []
 
     def rank(side: int) -> list[Ranked]:
+        if not n:
+            return []
         pieces = sweep(view.source, pages[:1] + earlier, recipe_of(own[side], sections[side], Take(n)))
         peer = chosen.rollup.rows(by_destination=not side)
         return [Ranked(peer.text(key[width:]), value) for key, value in top_cells(pieces, n)]

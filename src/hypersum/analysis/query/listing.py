@@ -7,6 +7,7 @@ from itertools import chain
 import numpy as np
 
 from hypersum.analysis.addresses import packed
+from hypersum.analysis.columns import Sized
 from hypersum.analysis.export import text
 from hypersum.analysis.rows import column_of, distinct, find, row_of
 from hypersum.analysis.selection import Rollup
@@ -42,6 +43,9 @@ def as_json(
     """A list of objects with `src`, `dst` and the names."""
     names = [*names, "src_label", "dst_label"] if label else names
     glue = [',{"src":"', '","dst":"', f'","{names[0]}":', *(f',"{name}":' for name in names[1:]), "}"]
+    if "service" in names:  # It is text.
+        at = 2 + names.index("service")
+        glue[at : at + 2] = glue[at] + '"', '"' + glue[at + 1]
     yield b"["
     for position, (cells, values) in enumerate(batches):
         *befores, end = (text.repeated(part, len(cells)) for part in glue)
@@ -51,8 +55,8 @@ def as_json(
     yield b"]\n"
 
 
-def counted(chunks: Iterable[Cells]) -> Iterator[Batch]:
-    return ((cells, [text.numbers(cells.counts)]) for cells in chunks)
+def counted(chunks: Iterable[Sized]) -> Iterator[Batch]:
+    return ((rows.cells, text.value_text(rows)) for rows in chunks)
 
 
 def compared(chunks: Iterable[tuple[Cells, Words]]) -> Iterator[Batch]:
@@ -64,10 +68,10 @@ def compared(chunks: Iterable[tuple[Cells, Words]]) -> Iterator[Batch]:
         yield cells, [text.numbers(now), text.numbers(before), change]
 
 
-def first(chunks: Iterable[Cells], count: int) -> Iterator[Cells]:
-    for cells in chunks:
-        yield cells[:count]
-        if (count := count - len(cells)) <= 0:
+def first(chunks: Iterable[Sized], count: int) -> Iterator[Sized]:
+    for rows in chunks:
+        yield rows.part(slice(count))
+        if (count := count - len(rows.cells)) <= 0:
             return
 
 

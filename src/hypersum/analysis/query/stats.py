@@ -1,10 +1,11 @@
 """The Graph Challenge's nine quantities, for a selection and between zones."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import reduce
 from itertools import product
 from operator import or_
 from pathlib import Path
+from typing import Any
 
 from msgspec import Struct
 from msgspec.structs import asdict
@@ -12,6 +13,7 @@ from msgspec.structs import asdict
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.lists.reader import split_choice
 from hypersum.analysis.query.distributions import Distribution, distributions, fans
+from hypersum.analysis.threads import each
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section
@@ -39,15 +41,24 @@ class Report(Struct, frozen=True):
     stats: Stats
     degrees: dict[str, Distribution]
     zones: dict[tuple[str, str], "Report"]
+    n_bytes: int | None = None
+
+    def quantities(self) -> dict[str, object]:
+        return asdict(self.stats) | {"n_bytes": self.n_bytes}
 
     def as_json(self) -> dict[str, object]:
         zones = [{"src": src, "dst": dst, **part.as_json()} for (src, dst), part in self.zones.items()]
         extras = {"zones": zones, "degrees": self.degrees}
-        return asdict(self.stats) | {name: value for name, value in extras.items() if value}
+        return self.quantities() | {name: value for name, value in extras.items() if value}
 
 
 def stats(view: View) -> Stats:
     return Stats(**view.summary(_ADDRESSED).quantities())
+
+
+def n_bytes(view: View) -> int | None:
+    """Return the wire bytes of the addressed packets, if they can be had at once."""
+    return None if view.lack_of_bytes else (totals := view.in_bytes().totals()).packets - totals.unaddressed
 
 
 def degrees(view: View) -> dict[str, Distribution]:
@@ -78,9 +89,14 @@ def between(view: View, zones: dict[str, Addresses]) -> dict[tuple[str, str], Vi
     }
 
 
-def report(view: View, zones: dict[str, Addresses], *, degrees: bool) -> Report:
-    parts = {pair: report(part, {}, degrees=degrees) for pair, part in between(view, zones).items()}
-    return Report(stats(view), distributions(view) if degrees else {}, parts)
+def report(view: View, zones: dict[str, Addresses], *, degrees: bool, with_bytes: bool = True) -> Report:
+    parts = {
+        pair: report(part, {}, degrees=degrees, with_bytes=with_bytes)
+        for pair, part in between(view, zones).items()
+    }
+    counts: list[Callable[[View], Any]] = [stats, n_bytes]
+    nine, *size = each(lambda count: count(view), counts[: 1 + with_bytes])
+    return Report(nine, distributions(view) if degrees else {}, parts, *size)
 
 
 def tsv(reports: dict[str, Report]) -> str:

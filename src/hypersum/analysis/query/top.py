@@ -16,6 +16,8 @@ from hypersum.plan.manifest import SHORT_TOP
 
 T = TypeVar("T")
 Measure = Literal["fan-out", "fan-in", "src-packets", "dst-packets", "links"]
+ByteMeasure = Literal["src-bytes", "dst-bytes", "link-bytes"]
+IN_BYTES = {"src-bytes": "src-packets", "dst-bytes": "dst-packets", "link-bytes": "links"}
 
 
 class Ranked(Struct, frozen=True):
@@ -32,6 +34,8 @@ class Link(Struct, frozen=True):
 def top(view: View, by: str, n: int = 20) -> list[Ranked] | list[Link]:
     check_measure(by)
     n = check_length(n)
+    if by in IN_BYTES:
+        view, by = view.in_bytes(), IN_BYTES[by]
     if by == "links":
         return top_links(view, n)
     by_destination = by in ("fan-in", "dst-packets")
@@ -82,8 +86,8 @@ def best(ranking: list[tuple[T, int]], later: Iterable[tuple[T, int]], n: int) -
 
 
 def check_measure(by: str) -> str:
-    if by not in get_args(Measure):
-        raise HypersumError(f"can't rank by {by!r}: use one of {', '.join(get_args(Measure))}")
+    if by not in (names := (*get_args(Measure), *IN_BYTES)):
+        raise HypersumError(f"can't rank by {by!r}: use one of {', '.join(names)}")
     return by
 
 

@@ -5,14 +5,17 @@ from contextlib import closing
 from functools import partial
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.analysis.kept.tap import OfTaps
+from hypersum.analysis.measured import as_kind
 from hypersum.analysis.receipts import NotKept, Receipts
 from hypersum.analysis.scan import Check
 from hypersum.analysis.sites import core_count, is_cluster, open_site
 from hypersum.analysis.teams import unless_failed
 from hypersum.analysis.threads import each
 from hypersum.analysis.view import View
+from hypersum.capture.census import MEASURES
 from hypersum.errors import Corrupt, InvariantError, NotFound, Refused
 from hypersum.matrix.summary import Summary, merge
 from hypersum.periods import WHOLE_DAY
@@ -38,6 +41,7 @@ class Report(Struct):
     recounted: int = 0
     expired: int = 0  # Captures that are no longer kept.
     problems: list[str] = []
+    bytes: int | None = None  # If it has bytes and services, which were then checked too.
 
 
 def verify(view: View, day: str, *, deep: bool = False) -> Report:
@@ -54,6 +58,12 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
         snapshot.check(day, pages, receipts)
         if not snapshot.has_tap_hours(manifest.taps, receipts):
             report.problems.append(f"{day}: the manifest's packets by tap differ from the receipts'")
+        for kind in MEASURES if manifest.is_measured and not taps else ():
+            own, name = as_kind(source, manifest, kind), f"the {kind.name.lower()} of {day}"
+            pages = {n: read_page(source.part, period) for n, period in own.periods.items()}
+            report.problems += _check_tiles(source, replace(own, day=name), pages)
+            snapshot.check(name, pages, receipts, kind=kind)
+            report.bytes = sum(hour.bytes or 0 for receipt in receipts for hour in receipt.hours)
         if deep:
             _recount_all(getattr(source, "all_taps", source), listed, receipts, report)
     except _FAULTS as error:

@@ -6,7 +6,7 @@ import { FIRST_ROWS, list } from "./lists.js";
 
 const USUAL = "proto,dport";
 const FIELDS = {
-  fields: ["By", "src,dst,sport,dport,proto,tap,hour,minute"],
+  fields: ["By", "src,dst,service,sport,dport,proto,tap,hour,minute"],
   proto: ["Protocols", "tcp,udp"], port: ["Ports", "53,1024-2047"], from: ["From", "14:03"], to: ["To", "14:05"],
 };
 
@@ -26,6 +26,6 @@ export function drillView(state, { panel }) {
     return list(state, "drill", Object.fromEntries(columns.map((name) => [name, name])), load, first);
   };
   return later(first.then(
-    (found) => [form(), card("drill", "Counted again from the kept captures", table(found))],
+    (found) => [form(), card("drill", found.entries[0]?.first === null ? "From the stored services, which have no times" : "Counted again from the kept captures", table(found))],
     (error) => [form(error), !Object.hasOwn(FIELDS, error.field) && mistake(error)].filter(Boolean)));
 }

@@ -40,11 +40,12 @@ export function findingList(state, { found, notes }) {
 // A finding is of the whole day, so the other filters might hide it from the page that it leads to.
 const wholeDay = ({ day, version, exclude }) => ({ day, version, exclude });
 
-const item = (state, { kind, address, peer, hours, hours_text, recurring, direction, why, command }) =>
+const item = (state, { kind, address, peer, hours, hours_text, recurring, direction, why, command, sent_bytes, received_bytes, services }) =>
   h("li", {},
     h("span", { class: `badge ${kind}` }, kind), " ",
     kind === "quiet-tap" ? h("a", { href: href({ view: "filling", ...scope(state), version: null }) }, address) : addressLink(state, address),
     peer && [kind === "contact" ? " ↔ " : " → ", addressLink(state, peer)], " ",
     h("span", { class: "when" }, `hour${hours.length === 1 ? "" : "s"} ${hours_text}`, direction && ` · ${direction}`, recurring && " · recurring"),
-    h("p", {}, why),
+    h("p", {}, why, sent_bytes != null &&
+      `. In those hours it sent ${exact(sent_bytes)} bytes and received ${exact(received_bytes)}; that day, mostly ${services.join(", ")}`),
     h("code", {}, command));

@@ -4,7 +4,7 @@ import { h } from "./dom.js";
 import { edits } from "./filters.js";
 import { addressState, go, href, isRange, scope } from "./link.js";
 
-const TABS = { hunt: "Hunt", drill: "Drill", compare: "Compare", filling: "Filling" };
+const TABS = { hunt: "Hunt", bytes: "Bytes", drill: "Drill", compare: "Compare", filling: "Filling" };
 
 const brand = () => [h("img", { src: "static/icon.svg", alt: "" }), "hypersum"];
 

@@ -20,11 +20,12 @@ export function hostView(state, { panel, each }) {
     const drill = (end, fields) => hunt(end) && h("footer", {}, h("a", { class: "button", href: hunt(end, { view: "drill", fields }) }, "Ports and bytes"));
     const peers = (key, end) => list(state, `${host.address}-${key}`, { address: end, value: "packets" },
       (n) => ask({ n }).then((found) => ({ entries: found[key] })), Promise.resolve({ entries: host[key] }));
-    const { sent, destinations, received, sources } = host.total;
+    const { sent, destinations, received, sources, sent_bytes, received_bytes } = host.total;
     return [
       h("div", { class: "title" }, h("h1", {}, breakable(host.address)), h("span", { class: "label" }, labels.get(host.address)),
         explore("Hunt in its row", "src"), explore("Hunt in its column", "dst")),
-      figures(["Packets sent", sent], ["Destinations", destinations], ["Packets received", received], ["Sources", sources]),
+      figures(["Packets sent", sent], ["Destinations", destinations], ["Packets received", received], ["Sources", sources],
+        ...(sent_bytes === null ? [] : [["Bytes sent", sent_bytes], ["Bytes received", received_bytes]])),
       h("div", { class: "sides" },
         card("hours", `Packets sent, and destinations, by ${each ?? "hour"}`, series("sent", "packets", "src"), series("destinations", "destinations", "src")),
         card("hours", `Packets received, and sources, by ${each ?? "hour"}`, series("received", "packets", "dst"), series("sources", "sources", "dst")),

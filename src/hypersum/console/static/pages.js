@@ -4,6 +4,7 @@
 //   pins             the snapshots that its panels read, by the field of the link that names their version
 //   isBehind(days)   whether it should be opened again
 
+import { bytesView } from "./bytes.js";
 import { compareView } from "./compare.js";
 import { empty, failure, h } from "./dom.js";
 import { drillView } from "./drill.js";
@@ -14,7 +15,7 @@ import { huntView } from "./hunt.js";
 import { filtersOf, href } from "./link.js";
 import { differ, pinDay, pinLife } from "./pins.js";
 
-const VIEWS = { hunt: huntView, host: hostView, drill: drillView, compare: compareView };
+const VIEWS = { hunt: huntView, host: hostView, bytes: bytesView, drill: drillView, compare: compareView };
 
 // One packet from a wrong clock makes a day, which must not take the place of those that have begun.
 function newestDay(view, days) {

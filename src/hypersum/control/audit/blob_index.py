@@ -24,6 +24,7 @@ from hypersum.store.blob_names import JOURNAL, capture_section, epoch_of, folder
 _decode_rows = msgspec.msgpack.Decoder(list[tuple[str, bytes, int]]).decode
 _decode_upload = msgspec.msgpack.Decoder(tuple[list[Stripe], str, str]).decode
 
+Roots = tuple[Part, ...]  # Those of a `Snapshot`.
 CaptureKey = tuple[str, int]  # An upload's id and a hash of its stripes: one ticket may end several files.
 
 
@@ -94,15 +95,15 @@ class Holdings:
     """Each `put` returns the sections whose contents it has changed."""
 
     def __init__(self) -> None:
-        self._snapshots: dict[str, dict[Part, Packed]] = {}  # By day, the newest first.
+        self._snapshots: dict[str, dict[Roots, Packed]] = {}  # By day, the newest first.
         self._uploads: dict[str, dict[str, list[_Upload]]] = defaultdict(dict)  # By section and owner.
         self._captures: dict[str, set[CaptureKey]] = {}  # By day.
         self._journal: list[Ref] = []
 
-    def snapshots(self, day: str) -> Mapping[Part, Packed]:
+    def snapshots(self, day: str) -> Mapping[Roots, Packed]:
         return self._snapshots.get(day, {})
 
-    def put_snapshots(self, day: str, snapshots: dict[Part, Packed]) -> set[str]:
+    def put_snapshots(self, day: str, snapshots: dict[Roots, Packed]) -> set[str]:
         changed = list(snapshots.items()) != list(self.snapshots(day).items())
         self._snapshots[day] = snapshots
         if not snapshots:

@@ -10,7 +10,7 @@ import logging
 from collections.abc import Callable
 from typing import TypeVar
 
-from hypersum.control.audit.blob_index import CaptureKey, Holdings, Packed
+from hypersum.control.audit.blob_index import CaptureKey, Holdings, Packed, Roots
 from hypersum.node.transport import as_error
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Manifest, Part
@@ -40,8 +40,8 @@ class _Pages:
         self._site, self._refs = site, dict[Part, list[Ref]]()
         self._turns = asyncio.Semaphore(READS_AT_ONCE)
 
-    async def manifest(self, root: Part) -> Manifest:
-        return await read_manifest(self._site, root)
+    async def manifests(self, roots: Roots) -> list[Manifest]:
+        return [await read_manifest(self._site, root) for root in roots]
 
     async def _read(self, page: Part) -> list[Ref]:
         if page not in self._refs:
@@ -50,10 +50,10 @@ class _Pages:
             self._refs[page] = [ref for tile in tiles for ref in tile.refs]
         return self._refs[page]
 
-    async def tiles(self, manifest: Manifest, successor: Part | None) -> list[Ref]:
+    async def tiles(self, manifests: list[Manifest], successor: Roots | None) -> list[Ref]:
         """Return at least the layers of a snapshot's tiles whose blobs its successor lacks."""
-        own = set(manifest.tile_lists())
-        later = set((await self.manifest(successor)).tile_lists() if successor else ())
+        own = {part for one in manifests for part in one.tile_lists()}
+        later = {part for one in await self.manifests(successor or ()) for part in one.tile_lists()}
         # Sorted, so that a simulation repeats itself.
         dropped, added = (sorted(pages, key=lambda page: page.digest) for pages in (own - later, later - own))
         kept = {ref.blob for refs in await all_of(map(self._read, added)) for ref in refs}
@@ -68,12 +68,12 @@ class CatalogReader:
     ) -> None:
         self._site, self._index, self._holdings, self._is_busy = site, index, holdings, is_busy
         # Days with blobs that can't be listed. Nothing is deleted from the folders where those may be.
-        self.unread_snapshots: dict[str, set[Part]] = {}
+        self.unread_snapshots: dict[str, set[Roots]] = {}
         self.unread_matrices: set[str] = set()  # It is the newest snapshot.
         self.unread_ledgers: set[str] = set()
         self._stamps: dict[str, tuple[object, ...]] = {}
         self._lists: dict[str, frozenset[str]] = {}
-        self._successors: dict[str, dict[Part, Part | None]] = {}  # Whose blobs each table leaves out.
+        self._successors: dict[str, dict[Roots, Roots | None]] = {}  # Whose blobs each table leaves out.
 
     @property
     def unread(self) -> set[str]:
@@ -107,18 +107,19 @@ class CatalogReader:
     async def _read_snapshots(self, day: Day, changed: set[str]) -> None:
         name, known, pages = day.day, self._holdings.snapshots(day.day), _Pages(self._site)
         failed, before = self.unread_snapshots.get(name, set()), self._successors.get(name, {})
-        unread, lists = set[Part](), self.list_blobs(name)
-        tables, successors, later = dict[Part, Packed](), dict[Part, Part | None](), None
-        for root in (snapshot.manifest for snapshot in (*reversed(day.snapshots), day.draft) if snapshot):
+        unread, lists = set[Roots](), self.list_blobs(name)
+        tables, successors, later = dict[Roots, Packed](), dict[Roots, Roots | None](), None
+        for root in (snapshot.roots for snapshot in (*reversed(day.snapshots), day.draft) if snapshot):
             sound = root in known and root in before and root not in failed
             if sound and before[root] == later:
                 tables[root], successors[root], later = known[root], later, root
                 continue
-            manifest, refs = None, [root.ref]
+            manifests, refs = list[Manifest](), [part.ref for part in root]
             try:
-                manifest = await pages.manifest(root)
-                refs += (part.ref for part in manifest.parts())
-                refs += await pages.tiles(manifest, later)
+                for part in root:
+                    manifests += await pages.manifests((part,))
+                    refs += (part.ref for part in manifests[-1].parts())
+                refs += await pages.tiles(manifests, later)
                 tables[root], successors[root], later = Packed(refs), later, root
             except Exception as error:
                 if sound and before[root] is None:
@@ -128,12 +129,12 @@ class CatalogReader:
                 unread.add(root)
                 tables[root], later = Packed(refs), None  # What is known, so that an audit names the loss.
             if len(tables) == 1:
-                listed = (run.part for run in manifest.lists) if manifest else ()
-                lists = frozenset(part.ref.blob for part in (root, *listed))
+                listed = (run.part for manifest in manifests for run in manifest.lists)
+                lists = frozenset(part.ref.blob for part in (root[0], *listed))
         _put(self._successors, name, successors)
         _put(self._lists, name, lists if tables else frozenset())
         _put(self.unread_snapshots, name, unread)
-        is_newest = day.newest and day.newest.manifest in unread
+        is_newest = day.newest and day.newest.roots in unread
         (self.unread_matrices.add if is_newest else self.unread_matrices.discard)(name)
         changed |= self._holdings.put_snapshots(name, tables)
 

@@ -79,9 +79,10 @@ class Archiving:
         manifest = await read_manifest(term.storage, root := snapshot.manifest)
         if (manifest.day, manifest.version, manifest.cutoff) != (name, snapshot.version, snapshot.cutoff):
             raise HypersumError(f"{root.ref.blob} is not the manifest of that version of {name}")
-        await require_whole(
-            term, name, await read_contents(term.storage, root), term.state.layout.copies, root
-        )
+        for own in snapshot.roots:
+            await require_whole(
+                term, name, await read_contents(term.storage, own), term.state.layout.copies, own
+            )
         day, owner, now_s, count = (
             self._index.day(name),
             owner_of(root.ref.blob),

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from hypersum.control.rounds.measurer import Measurer
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.incomplete_days import Doubts
 from hypersum.control.state.term import Term
@@ -26,8 +27,10 @@ RECEIPTS_PAGE = 2000
 
 
 class Days:
-    def __init__(self, term: Term, index: DayIndex, rounds: Rounds, doubts: Doubts) -> None:
-        self._doubts = doubts
+    def __init__(
+        self, term: Term, index: DayIndex, rounds: Rounds, measurer: Measurer, doubts: Doubts
+    ) -> None:
+        self._doubts, self._measurer = doubts, measurer
         self._term, self._state, self._index, self._rounds = term, term.state, index, rounds
 
     def present(self) -> list[Day]:
@@ -35,7 +38,8 @@ class Days:
 
     def needs_attention(self, day: Day) -> bool:
         """Whether its status says more than that all of it is published."""
-        return day.day in self._index.open_days or day.day in self._rounds.failing or self._doubts.covers(day)
+        is_failing = day.day in self._rounds.failing or bool(self._measurer.obstacle(day.day))
+        return day.day in self._index.open_days or is_failing or self._doubts.covers(day)
 
     def sign_off(self, call: api.SignOff) -> None:
         day = self._index.day(call.day)
@@ -81,11 +85,14 @@ class Days:
         return [info for _, day in sorted(self._index.days.items()) if (info := day.info())]
 
     async def find_manifest(self, call: api.FindManifest) -> api.Found:
+        whole = call.measured_from and await self._measurer.first_whole(call.day, call.measured_from)
         day = self._index.day(call.day)
-        found = day.find(version=call.version, so_far=call.so_far)
+        found = whole or day.find(version=call.version, so_far=call.so_far)
         silences = {name: tap.silence_s for name, tap in self._state.taps.items() if tap.silence_s}
         ref, digest = found.manifest.ref, found.manifest.digest
-        return api.Found(ref, digest, self._doubts.covers(day), found.withdrawn, day.expired, silences)
+        return api.Found(
+            ref, digest, self._doubts.covers(day), found.withdrawn, day.expired, silences, found.measured
+        )
 
     async def list_receipts(self, call: api.ListReceipts) -> list[Listed]:
         has_more = call.start + call.after < self._index.day(call.day).receipts
@@ -149,4 +156,6 @@ class Days:
             life=day.deleted,
             rebuilt=day.rebuilt,
             called_off=day.called_off,
+            measured=day.newest.measured.cutoff if day.newest and day.newest.measured else 0,
+            measuring_waits_for=self._measurer.obstacle(day.day),
         )

@@ -163,6 +163,8 @@ class Losses:
                 f"a part of the matrix of {day.day} is lost, and only its captures can make it again: "
                 "see `hypersum health`"
             )
+        if day.owes_measures:
+            raise Busy(f"the bytes and services of {day.day} are still being counted: see `hypersum health`")
         if self._redundancy.is_redundant(day):
             await self._rounds.require_copies(day, all_copies=True)
         # The audits' findings, and the day itself, may have changed meanwhile.

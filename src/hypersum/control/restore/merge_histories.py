@@ -98,7 +98,9 @@ class _Version:
 
     def is_unique(self, other: "_Version") -> bool:
         """Whether it has a matrix that the other lacks, and can't make from its own and kept captures."""
-        made = self.has_added_up(other) and self.day.newest not in other.day.snapshots
+        made = self.has_added_up(other) and all(
+            one.manifest != self.day.snapshots[-1].manifest for one in other.day.snapshots
+        )
         return made and self.has_let_go(other)
 
     def has_recounted(self, other: "_Version") -> bool:

@@ -310,7 +310,7 @@ class Runner:
                     base,
                     earlier,
                     new,
-                    self._workers(),
+                    self.workers(),
                     self._lead,
                     merge=merge,
                     compactions=running.compactions,
@@ -337,7 +337,7 @@ class Runner:
             finally:
                 self._stand_ins.pop(round_.id).close()
 
-    def _workers(self) -> list[Worker]:
+    def workers(self) -> list[Worker]:
         state = self._state
         if not (up := {member.id for member in state.layout.ring} - state.down):
             raise Unavailable("no node is up to do the work")
@@ -359,6 +359,9 @@ class Runner:
                 await self.require_copies(earlier := replace(day, snapshots=(day.footing,)))
                 return await self._base(earlier)
         return Contents()
+
+    async def lead_giving_way(self, band: Band) -> BandResult:
+        return await self._lead(replace(band, gives_way=True))
 
     async def _lead(self, band: Band) -> BandResult:
         state = self._state

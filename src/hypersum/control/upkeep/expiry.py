@@ -90,5 +90,5 @@ def expired(
         for day in sorted((day for day in days if day.expired < day.receipts), key=lambda day: day.day)
         if (count := day.secured_before(before_s)) > day.expired
         if start_s(day.day) <= min(before_s, now_s)
-        if day.rebuild <= day.last_version and is_redundant(day)
+        if day.rebuild <= day.last_version and not day.owes_measures and is_redundant(day)
     ]

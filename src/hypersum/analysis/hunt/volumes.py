@@ -1,0 +1,42 @@
+"""Gives findings their bytes and services, which tell an upload from a flood. No rule rests on them."""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.hunt.findings import Finding
+from hypersum.analysis.notation import parse_range
+from hypersum.analysis.reductions import Take
+from hypersum.analysis.selection import Rollup
+from hypersum.analysis.services import service_text
+from hypersum.analysis.threads import each
+from hypersum.analysis.view import View
+from hypersum.matrix.keys import addressed_sections
+
+FINDINGS = 20  # Each costs four reads of its rows.
+SERVICES = 3
+
+
+def with_volumes(view: View, findings: list[Finding]) -> list[Finding]:
+    return [*each(lambda one: _described(view, one), findings[:FINDINGS]), *findings[FINDINGS:]]
+
+
+def _described(view: View, finding: Finding) -> Finding:
+    """Count its address's packets both ways: all of them, or those with its peer."""
+    if finding.kind == "quiet-tap" or (view := view.where(days=(finding.day,), cut=())).lack_of_bytes:
+        return finding
+    own, peer = (Addresses.of([parse_range(one)]) if one else None for one in (finding.address, finding.peer))
+    sizes, packets = [], Counter[int]()
+    for by_destination, (src, dst) in enumerate([(own, peer), (peer, own)]):
+        way = view.where(filter=view.selection.filter.within(src=src, dst=dst))
+        sizes.append(way.where(hours=tuple(finding.hours)).in_bytes().totals().packets)
+        way = way.reading(by_service=True, rollup=Rollup.both(0, 0))
+        for section in addressed_sections(bool(by_destination)):
+            for cells in (
+                cells for part in way.reduce(section.with_service, Take()) for cells in part.cells()
+            ):
+                pairs = zip(cells.keys[:, -1].tolist(), cells.counts.tolist(), strict=True)
+                packets.update({word // 2: count for word, count in pairs if word % 2 == 0})
+    services = [service_text(service) for service, _ in packets.most_common(SERVICES)]
+    return replace(finding, sent_bytes=sizes[0], received_bytes=sizes[1], services=services)

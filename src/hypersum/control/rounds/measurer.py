@@ -1,0 +1,168 @@
+"""When the coordinator has the days' bytes and services added up. One pass runs at a time, beside rounds."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass, field
+from time import monotonic
+
+from msgspec.structs import replace
+
+from hypersum.capture.census import MEASURES
+from hypersum.control.audit.copy_check import require_whole
+from hypersum.control.rounds.priority import step_of
+from hypersum.control.rounds.scheduler import MAX_REST_S, QUICK_TRIES, TICK_S, Rounds
+from hypersum.control.state.machine import shape_of
+from hypersum.control.state.term import Term
+from hypersum.errors import Busy, Corrupt, InvariantError, NotFound, Unavailable
+from hypersum.node.transport import as_error
+from hypersum.plan.day import Day, Snapshot
+from hypersum.plan.manifest import Measured
+from hypersum.store.index import DayIndex
+from hypersum.work.gathering import CapturesMissing
+from hypersum.work.measuring import measure, step_end
+from hypersum.work.pieces import Pieces
+from hypersum.work.round import Round, read_contents
+
+log = logging.getLogger(__name__)
+
+GATHER_S = 60.0  # From a new snapshot to its pass, unless a reader waits. Few passes cost less than many.
+PUBLISHED_S = 2.0  # The same for a publication, whose first readers have the nodes to themselves.
+RETRY_S, MAX_RETRY_S = 1.0, 300.0
+ANSWER_S = 1.0  # How long a reader's call is held.
+
+
+@dataclass
+class _Owed:
+    since_s: float = field(default_factory=lambda: monotonic())
+    is_wanted: bool = False
+    is_suspect: bool = False  # What has been added so far may have lost a blob.
+    afresh: bool = False  # It no longer fits the receipts, as when other captures stand in for a lost one.
+    tries: int = 0
+    retry_s: float = 0
+    reason: str = ""
+
+
+class Measurer:
+    def __init__(self, term: Term, index: DayIndex, pieces: Pieces, rounds: Rounds) -> None:
+        self._term, self._index, self._pieces, self._rounds = term, index, pieces, rounds
+        self._owed = defaultdict[str, _Owed](_Owed)
+        self._ended = asyncio.Event()
+        rounds.on_suspect = self._on_suspect
+
+    def _on_suspect(self, day: str) -> None:
+        self._owed[day].is_suspect = True
+
+    def obstacle(self, day: str) -> str:
+        """Return why the day's passes keep failing, if they do."""
+        return owed.reason if (owed := self._owed.get(day)) and owed.tries >= QUICK_TRIES else ""
+
+    async def first_whole(self, name: str, since: tuple[int, int]) -> Snapshot | None:
+        """Wait a moment for a snapshot, of at least this version and cutoff, to have its bytes."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(ANSWER_S):
+                while True:
+                    day = self._index.day(name)
+                    whole = (s for s in day.snapshots if s.is_measured and (s.version, s.cutoff) >= since)
+                    if (found := next(whole, None)) or not _can_go_on(day):
+                        return found
+                    self._owed[name].is_wanted = True
+                    await self._ended.wait()
+        if obstacle := self.obstacle(name):
+            raise Busy(f"the bytes and services of {name} are not ready, since {obstacle}")
+        return None
+
+    async def run(self) -> None:
+        while True:
+            for name in [name for name, owed in self._owed.items() if not owed.is_suspect]:
+                if not _can_go_on(self._index.day(name)):
+                    del self._owed[name]
+            due = [day.day for day in self._index.unsettled_days.values() if self._is_due(day)]
+            if due and not self._term.state.halted:
+                await self._attempt(min(due, key=self._rank))
+            else:
+                await asyncio.sleep(TICK_S)
+
+    def _rank(self, name: str) -> tuple[bool, bool, int]:
+        """Thousands of stray days mustn't stand before a real one."""
+        return self._owed[name].tries > 0, not self._owed[name].is_wanted, -self._index.day(name).packets
+
+    def _is_due(self, day: Day) -> bool:
+        if day.day not in self._owed and not _can_go_on(day):
+            return False
+        owed, now_s = self._owed[day.day], monotonic()
+        if now_s < owed.retry_s or (self._term.is_crowded and not day.publication):
+            return False
+        if self._rounds.closing or self._term.saturation.has_lasted(0, now_s):
+            return now_s >= owed.since_s + MAX_REST_S
+        return owed.is_wanted or now_s >= owed.since_s + (PUBLISHED_S if day.publication else GATHER_S)
+
+    async def _attempt(self, name: str) -> None:
+        owed, started_s = self._owed[name], monotonic()
+        try:
+            if await self._pass(name, owed):
+                del self._owed[name]
+            owed.tries, owed.is_suspect, owed.afresh = 0, False, False
+        except Exception as error:
+            owed.tries, owed.reason = owed.tries + 1, str(as_error(error))
+            owed.afresh = isinstance(error, InvariantError)
+            rest_s = max(RETRY_S, monotonic() - started_s) * owed.tries
+            owed.retry_s = monotonic() + min(rest_s, MAX_RETRY_S)
+            log.warning("the bytes and services of %s wait: %s", name, owed.reason)
+        self._rounds.ended.add(name)
+        self._ended.set()
+        self._ended.clear()
+
+    async def _pass(self, name: str, owed: _Owed) -> bool:
+        """Add one step. Return whether that reached the snapshot that was newest at its start."""
+        term, runner, started_s = self._term, self._rounds.runner, monotonic()
+        ledger = await self._index.ledger(name)
+        # Taken together, since a round may change what each receipt adds.
+        receipts = ledger.receipts[: (day := self._index.day(name)).included]
+        if not (day.newest and (base := day.newest.measured)) or day.newest.left_out:
+            return True
+        if day.keeps_all and (owed.is_suspect or owed.tries):
+            try:
+                await self._require_copies(name, base, 1)
+            except (Unavailable, NotFound, Corrupt):
+                owed.afresh = True
+        start = Measured() if owed.afresh and day.keeps_all else base
+        if start.lacks or start.cutoff == day.included:
+            return True
+        shape, cores = shape_of(term.state.settings), sum(member.cores for member in term.state.layout.ring)
+        step = step_of(receipts[start.cutoff :], cores, shape.tile_cells)
+        receipts = receipts[: step_end(receipts, start.cutoff, start.cutoff + step)]
+        with ExitStack() as owners:
+            ids = (owners.enter_context(term.owner()) for _ in MEASURES)
+            rounds = [Round(term.storage, day=name, round_id=id_, shape=shape) for id_ in ids]
+            try:
+                if start.cutoff < max(day.expired, day.unkept):
+                    measured = replace(base, lacks="some of its captures were let go without them")
+                else:
+                    measured = await measure(
+                        self._pieces, rounds, day, receipts, start, runner.workers, runner.lead_giving_way
+                    )
+                    # Once captures have gone, it replaces all that is left of their bytes.
+                    await self._require_copies(
+                        name, measured, 1 if day.keeps_all else term.state.layout.copies
+                    )
+            except CapturesMissing as error:
+                missing = (one for one in receipts if one.segment.key in error.keys)
+                if not (lost := next((one for one in missing if runner.is_lost(name, one)), None)):
+                    raise
+                measured = replace(base, lacks=f"{lost.segment.origin} was lost before they were counted")
+            if term.state.halted:
+                raise Unavailable(term.state.halted)
+            self._index.put(self._index.day(name).with_measured(day, measured))
+        fields = {"day": name, "cutoff": measured.cutoff, "seconds": round(monotonic() - started_s, 3)}
+        log.info("measured", extra={"fields": fields | {"lacks": measured.lacks}})
+        return measured.cutoff == day.included
+
+    async def _require_copies(self, name: str, measured: Measured, copies: int) -> None:
+        for root in measured.roots:
+            await require_whole(self._term, name, await read_contents(self._term.storage, root), copies, root)
+
+
+def _can_go_on(day: Day) -> bool:
+    return day.owes_measures and not (day.newest and day.newest.left_out)

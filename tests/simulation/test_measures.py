@@ -1,0 +1,95 @@
+"""Passes over bytes and services, when appends are compacted, passes fail, or their results are lost.
+
+The judge checks their cells and copies here, as it does under every other schedule.
+"""
+
+import asyncio
+from contextlib import closing
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.control.rounds.runner import Runner
+from hypersum.errors import Unavailable
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from tests.simulation.captures import File, file_of
+from tests.simulation.live import Followed
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.whole_nodes import Cluster
+
+
+def failing_passes():
+    return patch.object(Runner, "lead_giving_way", side_effect=Unavailable("no lead answers"))
+
+
+@pytest.mark.parametrize("step", [1, 1500])
+def test_a_compaction_across_the_last_pass_adds_nothing_twice(tmp_path, caplog, step):
+    async def scenario():
+        file = file_of(23, start_s=0, packets=160, cells=5)
+        cluster = Followed([file], tmp_path, [file], "abca", Settings())
+        await cluster.start_all()
+        with closing((tap := cluster.taps[0]).chain):
+            for number, packets in enumerate(range(100, 170, 10), 1):
+                tap.path.write_bytes((prefix := File("live", file.packets[:packets])).data)
+                append = tap.chain.cut(closed=True)
+                tap.chain.advance(append, await cluster.append("live", file.name, append, prefix))
+                while number == 2 and not any(s.is_measured for s in cluster.judge.day(DAY).snapshots):
+                    await asyncio.sleep(5)
+                    await cluster.ask(api.FindManifest(DAY, None, True, (0, 2)))
+        await asyncio.sleep(50)
+        assert cluster.judge.receipts(DAY)[-1].compacts_from == 1
+        assert cluster.judge.day(DAY).newest.measured.cutoff == 2
+        await asyncio.sleep(40)
+        assert cluster.judge.day(DAY).newest.is_measured
+        assert "bytes and services" not in caplog.text
+
+    with patch("hypersum.control.rounds.priority.STEP_RECEIPTS", step):
+        simulate(scenario(), 0)
+
+
+async def published(**settings):
+    file = file_of(1, start_s=0, packets=20)
+    cluster = Cluster([file], "abca", Settings(audit_every_s=2, **settings))
+    await cluster.start_all()
+    await cluster.send(file)
+    await cluster.publish(api.Publish, DAY)
+    return cluster
+
+
+def test_captures_stay_until_their_bytes_are_stored():
+    async def scenario():
+        with failing_passes():
+            cluster = await published(keep_captures_s=0)
+            await asyncio.sleep(30)
+            assert not cluster.judge.day(DAY).expired
+            assert "no lead answers" in (await cluster.ask(api.GetDay(DAY))).measuring_waits_for
+        await asyncio.sleep(30)
+        assert cluster.judge.day(DAY).expired == cluster.judge.day(DAY).last_version == 1
+
+    simulate(scenario(), 0)
+
+
+def test_lost_bytes_are_counted_again():
+    async def scenario():
+        cluster = await published()
+        await asyncio.sleep(10)
+        lost = cluster.judge.day(DAY).newest.measured
+        cluster.lose_everywhere(lost.roots[0].ref.blob.replace("manifest", "tile"))
+        await asyncio.sleep(40)
+        assert (newest := cluster.judge.day(DAY).newest).is_measured
+        assert newest.measured != lost
+        assert not cluster.judge.at_risk()
+
+    simulate(scenario(), 0)
+
+
+def test_a_day_says_so_if_a_capture_is_lost_before_its_pass():
+    async def scenario():
+        with failing_passes():
+            cluster = await published()
+            cluster.lose_everywhere(cluster.judge.receipts(DAY)[0].segment.upload)
+        await asyncio.sleep(40)
+        assert "was lost before" in cluster.judge.day(DAY).newest.measured.lacks
+
+    simulate(scenario(), 0)
