@@ -12,6 +12,7 @@ from tests.measures.traffic import DAY, START_S, by_service, keyed, sums, traffi
 
 
 @pytest.mark.slow
+@pytest.mark.filterwarnings("ignore:.*may be incomplete")
 def test_readers_wait_for_them_and_they_outlast_the_captures(start_cluster, tmp_path):
     store = start_cluster(keep_captures_s=0, audit_every_s=1, tile_cells=200).directory / "client.toml"
     first, late = traffic(900), traffic(300, seed=1, start_s=START_S + 40000)

@@ -36,7 +36,8 @@ class Archiving:
         held = api.HeldDay(day.day, day.last_version, day.receipts > 0, day.off_site)
         if not (snapshot := day.publication):
             return held
-        state, snapshot = self._term.state, replace(snapshot, committed_s=0.0, weak=False)
+        measured = snapshot.measured if snapshot.is_measured else None  # A later copy adds them.
+        state, snapshot = self._term.state, replace(snapshot, committed_s=0.0, weak=False, measured=measured)
         silences = {name: tap.silence_s for name, tap in sorted(state.taps.items()) if tap.silence_s}
         life, doubtful = f"{self._cluster}-{day.deleted}", self._doubts.covers(day)
         is_as_taken = (
