@@ -154,7 +154,7 @@ def test_host(source, address, options):
     for row in [found.total, *found.hours]:
         period = options | ({"days": row.day, "hour": str(row.hour)} if row.day else {})
         sent, received = (oracle.select(TRAFFIC, **period, **{end: [address]}) for end in ("src", "dst"))
-        assert astuple(row)[2:] == (sum(sent.values()), len(sent), sum(received.values()), len(received))
+        assert astuple(row)[2:6] == (sum(sent.values()), len(sent), sum(received.values()), len(received))
         if row is found.total:
             assert list(map(astuple, found.top_destinations)) == oracle.ranking(sent, "dst-packets")[:5]
             assert list(map(astuple, found.top_sources)) == oracle.ranking(received, "src-packets")[:5]
@@ -164,7 +164,7 @@ def test_a_prefix_is_one_host_whose_peers_stay_whole(source):
     found = host(View.open(source, Selection.parse(DAYS[0])), "10.0.1.0/24", 3)
     sent = oracle.select(TRAFFIC, DAYS[0], src=["10.0.1.0/24"], rollup_src="24")
     received = oracle.select(TRAFFIC, DAYS[0], dst=["10.0.1.0/24"], rollup_dst="24")
-    assert astuple(found.total)[2:] == (sum(sent.values()), len(sent), sum(received.values()), len(received))
+    assert astuple(found.total)[2:6] == (sum(sent.values()), len(sent), sum(received.values()), len(received))
     assert list(map(astuple, found.top_sources)) == oracle.ranking(received, "src-packets")[:3]
 
 

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import ANY
 
 import numpy as np
 import pytest
@@ -80,7 +81,8 @@ def test_query_as_a_table_and_as_json(store, options):
 
 def test_top_and_stats(store, tmp_path):
     cells = oracle.select(TRAFFIC, DAY)
-    assert read(store, f"stats {DAY}") == oracle.quantities(cells)
+    assert read(store, f"stats {DAY}") == (nine := oracle.quantities(cells)) | {"n_bytes": ANY}
+    assert read(store, f"stats {DAY} --bytes")["n_bytes"] >= 34 * nine["n_packets"]
     (fan_in,), (link,) = (read(store, f"top {DAY} --by {by} -n 1") for by in ("fan-in", "links"))
     assert fan_in == {"address": SERVER, "value": oracle.quantities(cells)["max_fan_in"]}
     assert (link["src"], link["dst"], link["value"]) == oracle.ranking(cells, "links")[0]

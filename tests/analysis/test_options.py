@@ -101,6 +101,8 @@ def test_labels_from_a_table_and_a_maxmind_database(store, tmp_path):
 
 def test_stats_as_a_series_and_five_distributions_for_each_zone(store):
     hours = read(store, f"stats {DAY} --each hour --hour 3-9")
+    assert all(row.pop("n_bytes") == 34 * row["n_packets"] for row in hours[:1])
+    assert all(row.pop("n_bytes") >= 34 * row["n_packets"] for row in hours[1:])
     assert hours == [
         {"day": DAY, "hour": hour} | oracle.quantities(oracle.select(TRAFFIC, DAY, str(hour)))
         for hour in range(3, 10)

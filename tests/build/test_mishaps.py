@@ -118,7 +118,7 @@ def test_a_folder_that_has_lost_its_catalog_is_not_taken_for_a_new_one(spool, st
 def test_runs_that_publish_nothing_take_no_more_room(spool, store):
     write(spool / "bad.pcap", OTHER.corrupt())
     counts = [build([spool], store).refused and len(list(store.glob("blobs/*/*"))) for _ in range(3)]
-    assert counts == [1, 1, 1]
+    assert counts == [2, 2, 2]  # The leaves of packets, and those of bytes and services.
 
 
 @pytest.mark.parametrize("piped", [False, True])

@@ -259,7 +259,7 @@ def test_every_reader_takes_a_tap(store, tmp_path, monkeypatch):
     own = [p for p in TODAY if p.tap == "west"]
     assert queried(store, "--tap west") == cells_of(own)
     assert queried(store, "--tap west --tap east") == cells_of(TODAY)
-    assert read(store, f"stats {DAY} --tap west") == oracle.quantities(cells_of(own))
+    assert read(store, f"stats {DAY} --tap west") == oracle.quantities(cells_of(own)) | {"n_bytes": None}
     build([write(tmp_path / "in") / "west"], tmp_path / "west", jobs=1)
     for line in (
         f"top {DAY} --by links --hour 22",
@@ -381,7 +381,7 @@ def test_answers_end_with_the_captures(start_cluster, tmp_path):
             cluster.call(api.Delete(day, captures_only=True))
     for node in nodes.nodes:  # As the janitor will, in its own time.
         shutil.rmtree(f"{node.dir}/blobs/captures", ignore_errors=True)
-    for line in f"drill {DAY} --by proto", f"drill {DAY} --by proto --src {RARE}", f"top {DAY} --tap east":
+    for line in f"drill {DAY} --by dport", f"drill {DAY} --by dport --src {RARE}", f"top {DAY} --tap east":
         with pytest.raises(NotFound, match="captures that have expired"):
             run(store, line)
 

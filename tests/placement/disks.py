@@ -37,7 +37,7 @@ async def promised(site):
     async def read():
         things = set()
         for day in list(coordinator.index.days.values()):
-            for root in (snapshot.manifest for snapshot in day.snapshots if snapshot.version):
+            for root in (root for snapshot in day.snapshots if snapshot.version for root in snapshot.roots):
                 refs = await snapshot_refs(machine.host.node.storage, root)
                 things |= {((ref.blob,), 1) for ref in (root.ref, *refs)}
             for receipt in (await receipts(day.day))[day.expired :]:

@@ -77,6 +77,7 @@ def test_a_days_record_stays_small_however_often_it_is_published(tmp_path, monke
         await publish_often(site, 20)
         assert len((backup := await site.ask(api.Backup()))[f"day/{DAY}"]) < 1000
         assert len([key for key in backup if key.startswith(layout.SHELVES)]) == 3
+        await asyncio.sleep(5)  # The last gains its bytes.
         found = [await site.ask(api.FindManifest(DAY, version=number)) for number in range(1, 21)]
         site.stop(coordinator := await site.coordinator())
         await site.start(coordinator)

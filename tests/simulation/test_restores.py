@@ -390,6 +390,6 @@ def test_lost_pages_are_reported():
         await cluster.blackout(None, 1)
         await asyncio.sleep(15)
         [usage] = (await cluster.ask(api.GetStatus())).usage
-        assert [name.partition(".")[2].partition("-")[0] for name in usage.lost] == ["pages"]
+        assert [name.partition(".")[2].partition("-")[0] for name in usage.lost] == ["pages"] * 3
 
     simulate(scenario(), 0)

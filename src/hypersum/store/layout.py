@@ -19,7 +19,7 @@ DAYS, RECEIPTS = "day/", "receipt/"
 RESENT = "resent/"  # The bytes of a re-send that stand in for a receipt's own, until the day has let them go.
 SHELVES = "versions/"
 SHELF_VERSIONS, RECORD_SNAPSHOTS = 32, 3
-SHARES_A_KEY = 1000
+SHARES_A_KEY = 700
 
 
 def day_key(day: str) -> str:

@@ -40,8 +40,11 @@ class _Pages:
         self._site, self._refs = site, dict[Part, list[Ref]]()
         self._turns = asyncio.Semaphore(READS_AT_ONCE)
 
+    async def manifest(self, root: Part) -> Manifest:
+        return await read_manifest(self._site, root)
+
     async def manifests(self, roots: Roots) -> list[Manifest]:
-        return [await read_manifest(self._site, root) for root in roots]
+        return [await self.manifest(root) for root in roots]
 
     async def _read(self, page: Part) -> list[Ref]:
         if page not in self._refs:

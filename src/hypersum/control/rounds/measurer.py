@@ -10,7 +10,6 @@ from time import monotonic
 from msgspec.structs import replace
 
 from hypersum.capture.census import MEASURES
-from hypersum.control.audit.copy_check import require_whole
 from hypersum.control.rounds.priority import step_of
 from hypersum.control.rounds.scheduler import MAX_REST_S, QUICK_TRIES, TICK_S, Rounds
 from hypersum.control.state.machine import shape_of
@@ -23,7 +22,7 @@ from hypersum.store.index import DayIndex
 from hypersum.work.gathering import CapturesMissing
 from hypersum.work.measuring import measure, step_end
 from hypersum.work.pieces import Pieces
-from hypersum.work.round import Round, read_contents
+from hypersum.work.round import Round
 
 log = logging.getLogger(__name__)
 
@@ -37,7 +36,6 @@ ANSWER_S = 1.0  # How long a reader's call is held.
 class _Owed:
     since_s: float = field(default_factory=lambda: monotonic())
     is_wanted: bool = False
-    is_suspect: bool = False  # What has been added so far may have lost a blob.
     afresh: bool = False  # It no longer fits the receipts, as when other captures stand in for a lost one.
     tries: int = 0
     retry_s: float = 0
@@ -49,10 +47,6 @@ class Measurer:
         self._term, self._index, self._pieces, self._rounds = term, index, pieces, rounds
         self._owed = defaultdict[str, _Owed](_Owed)
         self._ended = asyncio.Event()
-        rounds.on_suspect = self._on_suspect
-
-    def _on_suspect(self, day: str) -> None:
-        self._owed[day].is_suspect = True
 
     def obstacle(self, day: str) -> str:
         """Return why the day's passes keep failing, if they do."""
@@ -75,7 +69,7 @@ class Measurer:
 
     async def run(self) -> None:
         while True:
-            for name in [name for name, owed in self._owed.items() if not owed.is_suspect]:
+            for name in list(self._owed):
                 if not _can_go_on(self._index.day(name)):
                     del self._owed[name]
             due = [day.day for day in self._index.unsettled_days.values() if self._is_due(day)]
@@ -89,7 +83,7 @@ class Measurer:
         return self._owed[name].tries > 0, not self._owed[name].is_wanted, -self._index.day(name).packets
 
     def _is_due(self, day: Day) -> bool:
-        if day.day not in self._owed and not _can_go_on(day):
+        if not _can_go_on(day):
             return False
         owed, now_s = self._owed[day.day], monotonic()
         if now_s < owed.retry_s or (self._term.is_crowded and not day.publication):
@@ -100,16 +94,18 @@ class Measurer:
 
     async def _attempt(self, name: str) -> None:
         owed, started_s = self._owed[name], monotonic()
+        self._rounds.is_measuring = True
         try:
             if await self._pass(name, owed):
                 del self._owed[name]
-            owed.tries, owed.is_suspect, owed.afresh = 0, False, False
+            owed.tries, owed.afresh = 0, False
         except Exception as error:
             owed.tries, owed.reason = owed.tries + 1, str(as_error(error))
             owed.afresh = isinstance(error, InvariantError)
             rest_s = max(RETRY_S, monotonic() - started_s) * owed.tries
             owed.retry_s = monotonic() + min(rest_s, MAX_RETRY_S)
             log.warning("the bytes and services of %s wait: %s", name, owed.reason)
+        self._rounds.is_measuring = False
         self._rounds.ended.add(name)
         self._ended.set()
         self._ended.clear()
@@ -122,9 +118,9 @@ class Measurer:
         receipts = ledger.receipts[: (day := self._index.day(name)).included]
         if not (day.newest and (base := day.newest.measured)) or day.newest.left_out:
             return True
-        if day.keeps_all and (owed.is_suspect or owed.tries):
+        if day.keeps_all and owed.tries:
             try:
-                await self._require_copies(name, base, 1)
+                await runner.require_measures(name, base, 1)
             except (Unavailable, NotFound, Corrupt):
                 owed.afresh = True
         start = Measured() if owed.afresh and day.keeps_all else base
@@ -144,7 +140,7 @@ class Measurer:
                         self._pieces, rounds, day, receipts, start, runner.workers, runner.lead_giving_way
                     )
                     # Once captures have gone, it replaces all that is left of their bytes.
-                    await self._require_copies(
+                    await runner.require_measures(
                         name, measured, 1 if day.keeps_all else term.state.layout.copies
                     )
             except CapturesMissing as error:
@@ -158,10 +154,6 @@ class Measurer:
         fields = {"day": name, "cutoff": measured.cutoff, "seconds": round(monotonic() - started_s, 3)}
         log.info("measured", extra={"fields": fields | {"lacks": measured.lacks}})
         return measured.cutoff == day.included
-
-    async def _require_copies(self, name: str, measured: Measured, copies: int) -> None:
-        for root in measured.roots:
-            await require_whole(self._term, name, await read_contents(self._term.storage, root), copies, root)
 
 
 def _can_go_on(day: Day) -> bool:

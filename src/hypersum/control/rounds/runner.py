@@ -32,7 +32,7 @@ from hypersum.plan.bands import Band, Worker
 from hypersum.plan.compaction import Compaction
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.first_close import FirstClose, slowest
-from hypersum.plan.manifest import Part
+from hypersum.plan.manifest import Measured, Part
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
@@ -128,6 +128,19 @@ class Runner:
         if day.newest:
             await require_whole(self._term, day.day, await self._base(day), copies, day.newest.manifest)
 
+    async def require_measures(self, day: str, measured: Measured, copies: int) -> None:
+        for root in measured.roots:
+            await require_whole(self._term, day, await read_contents(self._term.storage, root), copies, root)
+
+    async def _has_lost_measures(self, day: Day) -> bool:
+        """Whether its bytes or services lack a blob, and can be counted again."""
+        try:
+            if day.keeps_all and day.newest and day.newest.measured:
+                await self.require_measures(day.day, day.newest.measured, 1)
+        except (Unavailable, NotFound, Corrupt):
+            return True
+        return False
+
     @contextmanager
     def _or_afresh(self, day: str, *, afresh: bool) -> Iterator[None]:
         """If a snapshot can't be read, have the next try take the other way."""
@@ -186,6 +199,7 @@ class Runner:
             except Unreadable:
                 weak = True
         pointer = replace(pointer, weak=weak)
+        measures_afresh = afresh and await self._has_lost_measures(day)
         joined = (one.receipt.segment.stored for one in running.compactions)
         stripes = [stripe for stored in joined if stored for stripe in stored.stripes]
         if stripes and not await are_in_place(self._term, stripes):  # No audit has covered them yet.
@@ -215,6 +229,8 @@ class Runner:
                 self._term.now_s(), round_.note("ended"), not day.unasked, lacking, round_.timeline, slow
             )
             index.put(replace(index.day(name), first_close=close))
+        if measures_afresh:
+            index.put((day := index.day(name)).with_measured(day, Measured()))
         self._steps.on_end(name)
         self._contents.pop(name, None)
         self._contents[name] = pointer.manifest, written

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Collection, Sequence
 from contextlib import ExitStack
 from math import inf
 from time import monotonic
@@ -58,7 +58,7 @@ class Rounds:
         self._failures = defaultdict[str, Failure](Failure)
         self.runner = Runner(term, index, pieces, self._failures)
         self.compactor = self.runner.compactor
-        self.on_suspect: Callable[[str], None] = lambda _: None  # The lost blob may be of a day's bytes.
+        self.is_measuring = False  # A pass is under way, whose leaves take room as a round's partials do.
         self._running: dict[str, Running] = {}
         self.ended: set[str] = set()  # Days whose folders may have gained garbage, for the janitor to take.
         self._asked: set[str] = set()
@@ -75,7 +75,7 @@ class Rounds:
 
     @property
     def is_idle(self) -> bool:
-        return not self._running
+        return not (self._running or self.is_measuring)
 
     def is_running(self, day: str) -> bool:
         return day in self._running
@@ -132,7 +132,6 @@ class Rounds:
         """The newest snapshot has lost a blob. Make it again, if all that it was made of is kept."""
         if (known := self._index.day(day)).keeps_all or known.footing not in (None, known.newest):
             self._failures[day].damaged = self._failures[day].afresh = True
-            self.on_suspect(day)
 
     def salvage(self, day: str, lost: frozenset[str]) -> None:
         """Have the day's next snapshot leave out the lost captures, though a publication waits for them."""
