@@ -24,7 +24,16 @@ NAMES_SHOWN = 5
 POLL_S = 1.0
 AUDIT_WAIT_S = 8.0
 KINDS = (  # Those of `judge`, each of which has a metric.
-    *("halted", "inexact", "late-bytes", "late-publication", "unsigned-day", "lost-data", "doubtful", "unchecked"),
+    *(
+        "halted",
+        "inexact",
+        "late-bytes",
+        "late-publication",
+        "unsigned-day",
+        "lost-data",
+        "doubtful",
+        "unchecked",
+    ),
     *("unexplained", "missing-copies", "shared-machine", "lost-node", "catalog", "failing-disk", "hung-disk"),
     *("mute-node", "bad-link", "stalled-process", "damage", "filling-disk", "full-disk", "unfit-file"),
     *("wrong-clock", "settings", "certificate", "shared-key", "lagging-tap", "silent-tap"),
