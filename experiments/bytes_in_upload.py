@@ -64,7 +64,7 @@ def run_once(way, captures, day, folder):
         if way != "none":
             hypersum.open(store).day(day).bytes.sum()
         marks.append(now())
-        time.sleep(6)  # For the garbage to go.
+        time.sleep(4)  # For the garbage to go.
         blobs = [path for path in folder.rglob("blobs/*/*") if path.is_file()]
         sizes = (
             sum(p.stat().st_size for p in blobs if kind in p.name) / 1e6 for kind in (".tile", ".leaves")

@@ -6,7 +6,6 @@ They had to become as lasting as packets, while a close took at most a tenth lon
 ## Where they are counted
 
 `experiments/bytes_in_upload.py` runs three ways: no bytes, a second pass, and counting in the upload. In the last two, rounds of their own add the leaves.
-FIGURES
 
 A cluster uses the second pass. `build` counts in its one reading, since nobody waits for an acknowledgement there, and a pipe can't be read twice.
 Either way the walk sums each second's bytes and their fingerprint for the receipt. It needs each key's hash for that, so it now makes the packets' fingerprint too, and a pass over the keys has gone.
