@@ -215,11 +215,11 @@ from hypersum.analysis import scan
 
 parent, inside, reduce = os.getpid(), threading.Event(), scan.summarize_sum
 
-def slow(*arguments):
+def slow(*arguments, **options):
     if os.getpid() == parent:
         inside.set()
         threading.Event().wait()
-    return reduce(*arguments)
+    return reduce(*arguments, **options)
 
 def ask():
     return hypersum.open(sys.argv[1]).day("{DAY}")["10.0.0.7", :].sum()

@@ -36,7 +36,7 @@ KINDS = (  # Those of `judge`, each of which has a metric.
     ),
     *("unexplained", "missing-copies", "shared-machine", "lost-node", "catalog", "failing-disk", "hung-disk"),
     *("mute-node", "bad-link", "stalled-process", "damage", "filling-disk", "full-disk", "unfit-file"),
-    *("wrong-clock", "settings", "certificate", "shared-key", "lagging-tap", "silent-tap"),
+    *("wrong-clock", "settings", "certificate", "lagging-tap", "silent-tap"),
 )
 
 
@@ -345,7 +345,7 @@ def _keys(status: api.ClusterStatus) -> Iterator[Reason]:
     can_enroll = len(hosts) > 1 and any(report.etcd_members for report in status.reports.values())
     if can_enroll and (nodes := [m.id for m in status.roster.members if not m.enrolled_s]):
         message = f"the authority's key is on {_some(nodes)}: give each machine its own with `cluster enroll`"
-        yield Reason(Severity.WARNING, "shared-key", message)
+        yield Reason(Severity.OK, "shared-key", message)
 
 
 def _live_reports(status: api.ClusterStatus) -> dict[str, api.NodeReport]:
