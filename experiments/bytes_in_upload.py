@@ -74,7 +74,7 @@ def run_once(way, captures, day, folder):
     finally:
         subprocess.Popen = popen
         local.down(folder)
-        shutil.rmtree(folder)
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 if __name__ == "__main__":

@@ -7,6 +7,20 @@ They had to become as lasting as packets, while a close took at most a tenth lon
 
 `experiments/bytes_in_upload.py` runs three ways: no bytes, a second pass, and counting in the upload. In the last two, rounds of their own add the leaves.
 
+One tap's two files, about 10 million packets, went to six nodes on three cores of a busy machine. Each is a single run, and the first two rows of `lifelike` show noise of over a tenth.
+Seconds count from the start of `send`, with the nodes' CPU seconds in brackets.
+
+| Profile, way | Acknowledged | Published | Bytes readable | Tiles, with copies | Leaves 4 s later |
+| --- | --- | --- | --- | --- | --- |
+| backbone, none | 2.32 (5.0) | 3.18 (7.1) | | 123 MB | 28 MB |
+| backbone, second pass | 2.44 (5.1) | 3.38 (7.3) | 6.60 (15.2) | 349 MB | 105 MB, presumably not yet swept |
+| backbone, upload | 2.69 (6.1) | 3.60 (8.3) | 5.67 (12.8) | 349 MB | 105 MB |
+| lifelike, none | 2.32 (4.8) | 2.87 (6.1) | | 24 MB | 6 MB |
+| lifelike, second pass | 2.05 (4.2) | 2.61 (5.6) | 4.51 (10.0) | 75 MB | 6 MB |
+| lifelike, upload | 2.25 (4.9) | 2.97 (6.5) | 4.12 (8.9) | 75 MB | 26 MB |
+
+The second pass takes 12 to 19% more CPU in all, and publishes 6 to 12% sooner. We had guessed at 39% more room for matrices, and it is about three times as much.
+
 A cluster uses the second pass. `build` counts in its one reading, since nobody waits for an acknowledgement there, and a pipe can't be read twice.
 Either way the walk sums each second's bytes and their fingerprint for the receipt. It needs each key's hash for that, so it now makes the packets' fingerprint too, and a pass over the keys has gone.
 
