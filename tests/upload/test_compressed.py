@@ -6,6 +6,7 @@ import os
 import pytest
 import zstandard
 
+from hypersum.capture import compression
 from hypersum.capture.writers import Overwritten
 from hypersum.client.net.link import BURST_S, Link
 from hypersum.client.send import compressed
@@ -65,6 +66,16 @@ def test_a_part_that_has_changed_since_it_was_compressed_is_not_sent(day, tmp_pa
             os.pwrite(writer.fileno(), b"other", 50_000)
         with pytest.raises(Overwritten):
             source.read_into(0, memoryview(bytearray(source.size)))
+
+
+def test_reserved_zeros_do_not_make_it_expand_too_much(day, tmp_path, monkeypatch):
+    monkeypatch.setattr(compression, "FREE_BYTES", 0)
+    monkeypatch.setattr(compressed, "FRAME_BYTES", 2**21)
+    with saved(tmp_path, plain := capture(day, 100)[0] + bytes(2**24 + 5)).open("rb") as file:
+        source = Compressed(file)
+        source.read_into(0, memoryview(sent := bytearray(source.reach(len(plain)))))
+    assert b"".join(map(bytes, content := compression.Content(io.BytesIO(sent)))) == plain
+    assert not content.cut_short and len(sent) < len(plain) / 400
 
 
 def test_a_limited_sender_waits_for_every_byte_with_the_parity(client, day, monkeypatch):

@@ -5,6 +5,7 @@ of its own, so any part can be made again: for another node, or when a stopped s
 """
 
 import os
+import struct
 import threading
 from bisect import bisect_right
 from collections.abc import Iterator
@@ -14,7 +15,7 @@ from typing import BinaryIO
 import zstandard
 from xxhash import xxh3_64_intdigest
 
-from hypersum.capture.compression import codec_of
+from hypersum.capture.compression import MAX_RATIO, codec_of
 from hypersum.capture.writers import Overwritten
 from hypersum.client.send.workers import each
 from hypersum.client.upload.bodies import FileSource
@@ -24,6 +25,7 @@ from hypersum.protocol.uploads import TINY_BYTES
 FRAME_BYTES = 2**21  # Of the file.
 HELD_BYTES = 144 * 2**20  # Of frames: a stripe that is being sent, and the next.
 FIRST_BYTES = 2**24  # A file that compresses to less has a known size before it is sent.
+SKIPPABLE_MAGIC = 0x184D2A50  # Of a zstd frame that has no content.
 
 
 class Compressing:
@@ -89,6 +91,9 @@ class Compressed(FileSource):
         content = bytearray(min(FRAME_BYTES, self.state.size - index * FRAME_BYTES))
         super().read_into(index * FRAME_BYTES, memoryview(content))
         frame = zstandard.ZstdCompressor(1, write_checksum=True).compress(content)
+        # Reserved zeros or a flood may shrink past the readers' limit, which the plain file isn't subject to.
+        if (lacking := len(content) // MAX_RATIO - len(frame)) >= 0:
+            frame = struct.pack("<II", SKIPPABLE_MAGIC, lacking) + b"\xff" * lacking + frame
         if self._digests.setdefault(index, digest := xxh3_64_intdigest(frame)) != digest:
             raise Overwritten
         with self._holding:
