@@ -12,6 +12,7 @@ from hypersum.client.net.link import BURST_S, Link
 from hypersum.client.send import compressed
 from hypersum.client.send.compressed import Compressed
 from hypersum.client.upload import exchange, machine, resuming
+from hypersum.client.upload.bodies import InMemory, shard_chunks
 from hypersum.client.upload.machine import Spreading
 from tests.upload.test_cluster import PACKETS, capture, published, saved
 
@@ -66,6 +67,17 @@ def test_a_part_that_has_changed_since_it_was_compressed_is_not_sent(day, tmp_pa
             os.pwrite(writer.fileno(), b"other", 50_000)
         with pytest.raises(Overwritten):
             source.read_into(0, memoryview(bytearray(source.size)))
+
+
+def test_its_parity_goes_on_past_the_end_of_a_short_last_piece(day, tmp_path):
+    with saved(tmp_path, capture(day, 500)[0]).open("rb") as file:
+        source = Compressed(file)
+        source.read_into(0, memoryview(sent := bytearray(source.size)))
+        sizes = [long := len(sent) // 4 + 256, long, long, len(sent) - 3 * long]
+        ours, true = (
+            b"".join(map(bytes, shard_chunks(s, 0, sizes, 5, 256))) for s in (source, InMemory(sent))
+        )
+    assert ours == true
 
 
 def test_reserved_zeros_do_not_make_it_expand_too_much(day, tmp_path, monkeypatch):

@@ -77,7 +77,8 @@ class Compressed(FileSource):
         return self.size
 
     def read_into(self, offset: int, buffer: memoryview) -> None:
-        if self.reach(offset + len(buffer)) < offset + len(buffer):
+        # Parity makes empty reads beyond the end of a short last piece.
+        if buffer and self.reach(offset + len(buffer)) < offset + len(buffer):
             raise Overwritten
         while buffer:
             index = bisect_right(self._starts, offset) - 1
