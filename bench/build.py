@@ -85,9 +85,9 @@ def output_of(*command: object) -> dict:
     return json.loads(subprocess.run(list(map(str, command)), check=True, stdout=subprocess.PIPE).stdout)
 
 
-def run_build(python: str, files: list[Path], cores: int, store: Path) -> dict:
+def run_build(python: str, files: list[Path], cores: int, store: Path, *options: str) -> dict:
     started = time.perf_counter()
-    output_of(python, "-m", "hypersum", "build", *files, "--out", store, "--jobs", cores, "--json")
+    output_of(python, "-m", "hypersum", "build", *files, "--out", store, "--jobs", cores, "--json", *options)
     seconds = time.perf_counter() - started
     return {
         **output_of(python, "-m", "hypersum", "manifest", DAY, "--store", store, "--json"),
@@ -96,7 +96,9 @@ def run_build(python: str, files: list[Path], cores: int, store: Path) -> dict:
 
 
 def compare(args: argparse.Namespace, files: list[Path], truth: dict, cores: int) -> dict[str, list[float]]:
-    builds = {"hypersum": sys.executable} | ({"baseline": args.baseline} if args.baseline else {})
+    # The peers count only packets, so "packets-only" does their job, and "hypersum" adds bytes and services.
+    builds = dict.fromkeys(("hypersum", "packets-only"), sys.executable)
+    builds |= {"baseline": args.baseline} if args.baseline else {}
     totals, times = (int(truth[None][1].sum()), len(truth[None][0])), defaultdict(list)
     for repeat in range(args.repeats):
         times["decompression"].append(decompress(files, cores))
@@ -104,7 +106,9 @@ def compare(args: argparse.Namespace, files: list[Path], truth: dict, cores: int
             with tempfile.TemporaryDirectory(dir=args.scratch) as scratch:
                 out = Path(scratch, "out")
                 if name in builds:
-                    result = run_build(builds[name], files, cores, out)
+                    result = run_build(
+                        builds[name], files, cores, out, *["--packets-only"] * (name == "packets-only")
+                    )
                 else:
                     result = output_of(
                         args.peer_python, peers.__file__, name, *files, "--threads", cores, "--out", out
