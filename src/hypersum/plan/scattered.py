@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 
 from msgspec import Struct
 
+from hypersum.capture.census import SHARED_START
 from hypersum.capture.sample import MARK, US, Mark, packed_marks, read_marks
 from hypersum.plan.receipt import Receipt, Repeats, Segment
 from hypersum.plan.sharing import ENOUGH_MARKS, SEPARATE, MayRepeat, share_ranks, times_us
@@ -53,6 +54,12 @@ def _tracers(receipt: Receipt, most: int = TRACERS) -> list[Mark]:
         if len(by_rank) == most:
             break
     return [*by_rank.values(), *repeated][:most]
+
+
+def _speak_for(tracers: Sequence[Mark], receipt: Receipt) -> bool:
+    """Whether they stand for its file. A day may have only the first packets, which unrelated files share."""
+    is_only_start = receipt.other_days and all(mark.number < SHARED_START for mark in tracers)
+    return not is_only_start and len(tracers) >= min(ENOUGH_MARKS, receipt.segment.end - receipt.first)
 
 
 def _beyond_sample(tracers: Iterable[Mark], holder: Receipt, factor: float) -> list[Mark]:
@@ -102,7 +109,7 @@ class Tracing:
             tracers = _tracers(one)
             before = [mark for mark in tracers if mark.number not in self._recorded.get(key, ())]
             left = [mark for mark in before if mark.number not in self._found.get(key, ())]
-            if before and not left and len(tracers) >= min(ENOUGH_MARKS, one.segment.end - one.first):
+            if before and not left and _speak_for(tracers, one):
                 raise _refusal(one.segment, is_upload=one is new)
             if one is not new and key not in self._recorded:  # Those that came earlier weren't read for it.
                 holders = [new, *beside_of(one)]
