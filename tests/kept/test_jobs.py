@@ -14,6 +14,7 @@ from hypersum.analysis.kept import jobs as kept_jobs
 from hypersum.analysis.kept import packets
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.selection import Filter
+from hypersum.analysis.sites import Nodes
 from hypersum.analysis.teams import Forget, Team
 from hypersum.errors import DiskFull, HypersumError
 from hypersum.node import precedence
@@ -118,9 +119,23 @@ def test_a_job_that_fails_closes_its_piece_before_the_error_leaves_it(monkeypatc
     assert (events, str(failure.value)) == (["closed"], "no room")
 
 
+def test_the_end_of_a_query_reaches_a_node_that_came_up_after_it_began():
+    told = []
+    root = SimpleNamespace(
+        forget=lambda: None, teams=[{"a": 1}, {"b": 1}], ask=lambda node, _: told.append(node)
+    )
+    cluster = SimpleNamespace(
+        live_teams=lambda: [{"a": 1}], run_job=lambda query, job, take: requests.run_job(job, root)
+    )
+    reader = Nodes(cluster)
+    reader._asked = True
+    reader.close()
+    assert sorted(told) == ["a", "b"]
+
+
 def test_a_job_of_release_0_5_is_refused_since_its_reader_would_misread_the_result():
     site = SimpleNamespace(forget=lambda: None)
-    requests.run_job(records.encode(Forget()), site)
+    requests.run_job(records.encode(Forget(())), site)
     with pytest.raises(HypersumError, match="install the nodes' version"):
         requests.run_job(records.encode({"type": "Forget"}), site)
 

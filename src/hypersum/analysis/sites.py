@@ -191,7 +191,7 @@ class Nodes(Here):
     def forget(self) -> None:
         def tell() -> None:
             with suppress(HypersumError):
-                self._cluster.run_job(self._query, Forget(tuple(map(tuple, self.teams))).encoded(), len)
+                self._cluster.run_job(self._query, Forget().encoded(), len)
 
         super().forget()
         if self._asked and os.getpid() == self._pid:  # A forked child leaves the scratch to its owner.

@@ -243,7 +243,8 @@ class Forget(Job[None], frozen=True):
     """End a query on this node, and in these teams. A node that doesn't hear it deletes its scratch later."""
 
     queue: ClassVar[None] = None
-    teams: tuple[tuple[str, ...], ...] = ()
+    # Or else all that are up now, since jobs also go to nodes that came up after the query began.
+    teams: tuple[tuple[str, ...], ...] | None = None
 
     def run(self, site: JobSite) -> None:
         def tell(team: Sequence[str]) -> None:
@@ -251,4 +252,5 @@ class Forget(Job[None], frozen=True):
                 _ask_any(site, team, Forget(tuple(zip(team)) if len(team) > 1 else ()))
 
         site.forget()
-        each(tell, self.teams, workers=min(len(self.teams), MAX_REQUESTS))
+        teams = tuple(map(tuple, site.teams)) if self.teams is None else self.teams
+        each(tell, teams, workers=min(len(teams), MAX_REQUESTS))

@@ -195,7 +195,8 @@ class _Site:
             member = follower.layout.members.get(node)
             if node == self.me and (not member or member.cores == 1):
                 return result_of(job, await outcome(partial(self._jobs.run, self.query, body)))
-            if not member or node in follower.down:
+            # A lead may not have heard yet that a node is back, which has had jobs from others.
+            if not member or (node in follower.down and not self._forgets):
                 raise Unavailable(f"node {node} is down")
             route = f"/peer/jobs/{self.query}" + f"?core={core}" * (core is not None)
             async with follower.peers.line(member.endpoint, hasty=True) as line:
