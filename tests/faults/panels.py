@@ -9,7 +9,7 @@ from itertools import count
 
 from hypersum.console.calls import PARAMETERS
 from tests.faults import model
-from tests.faults.captures import SERVER
+from tests.faults.captures import SERVER, frame
 from tests.faults.history import Failed
 
 ALL = 10_000  # The longest list.
@@ -79,6 +79,20 @@ class Panels:
     def console_top(self):
         got = {entry["address"]: entry["value"] for entry in self.get("top", by="fan-in", n=ALL)["entries"]}
         return got, dict(model.rankings(self._cells)["fan-in"])
+
+    def console_bytes(self):
+        """Every addressed frame is of protocol 253, so the matrix of services must give the same bytes."""
+        want = Counter()
+        for pair, packets in Counter(
+            packet.pair for packet in self._written if packet.pair[1] == SERVER
+        ).items():
+            want[pair[0]] += packets * len(frame(pair))
+        lists = (
+            self.get("bytes", by="src-bytes", dst=SERVER, n=ALL, **only)["entries"]
+            for only in ({}, {"service": "253"})
+        )
+        got = [{entry["address"]: entry["value"] for entry in entries} for entries in lists]
+        return (got, self.get("bytes", dst=SERVER)["bytes"]), ([dict(want)] * 2, want.total())
 
     def console_findings(self):
         return self._analysts.planted(self.get("findings")["found"])
