@@ -106,6 +106,11 @@ def old_layers_read(day, monkeypatch, packets):
     return len(read & old)
 
 
+def test_without_indexes_only_the_tiles_that_gain_cells_are_read(monkeypatch):
+    (day := Day()).add(60_000, merge=False)
+    assert old_layers_read(day, monkeypatch, 1) == 2  # One of the hour, and one of the day.
+
+
 def test_no_tile_that_has_an_index_is_read(monkeypatch, tmp_path):
     (day := Day(folder=tmp_path)).add(30_000, merge=False)
     for _ in range(3):

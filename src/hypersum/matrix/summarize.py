@@ -80,7 +80,8 @@ def section_summary(section: Section, outline: np.void) -> SectionSummary:
         cells=int(outline["cells"]),
         packets=int(outline["packets"]),
         fingerprint=int(outline["fingerprint"]),
-        top_cells=_ranking(outline["by_count"], 2 * size),
+        # A list names each key once, and a link has several cells with services.
+        top_cells=() if section.has_service else _ranking(outline["by_count"], 2 * size),
         first=first if first.degree else last,
         inner=Rows(
             _ranking(outline["by_packets"], size), _ranking(outline["by_degree"], size), tuple(histogram)
