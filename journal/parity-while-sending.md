@@ -37,3 +37,25 @@ So 70% of the nodes that were asked must be idle, and not 40%. They then made a 
 
 **Not run on separate machines.** The sender reckons that a node gets through 75 MB of a stripe in a second. That is a projection from those machines' costs for each byte: they did 52 when fetching and sending followed each other.
 If it is too high, a tap of 100 to 140 MB/s waits some tenths of a second for its second stripe. `experiments.send_variants` has both extremes.
+
+## What a test found
+
+An independent test made its own packets and counted them itself. All nodes were on one machine.
+
+- **Shapes.** 98 files in 29 forms of zstd, gzip and plain, sound, cut or spoiled, went through `build` and `send`, and one of 4.7 GB through `send`. Every cell was right, also after two nodes were killed, and after an upgrade from 0.6.0.
+- **The decoders.** 11,700 small files, seven in eight of them damaged, gave 0.6.0's bytes or a refusal where it refused. Random pieces gave the same, or asked to be read whole. Twelve spoiled zstd files without checksums that 0.6.0 had stored gave the same cells and packets.
+- **Faults.** Three runs of about two minutes mixed `send`, pipes, `curl` and a watcher, while nodes were killed or paused and senders killed. Nothing acknowledged was lost or counted twice. Another run filled the disks' quotas.
+- **Shared packets.** 360 cases of threads, rotations, merges, parts and conversions were all judged as the manual says.
+- **`--max-mbit`** kept to 1, 8 and 30 Mbit/s within 2%.
+
+It mended two faults in the watcher's compression of closed files. Both left a sound file on its tap, and so held the sign-off.
+
+| The watcher said | Cause | Now |
+| --- | --- | --- |
+| "It was overwritten", at each try | Parity makes empty reads beyond a short last piece, which were taken for a file that had shrunk. The tests' pieces were smaller than one chunk | An empty read needs no bytes |
+| "It expands more than 500 times" | A recorder's 2 GiB of reserved zeros shrank past a limit that the plain file isn't subject to | Such a frame is padded to a 500th of its content |
+
+**What remains.** A watcher sends no appends while it sends closed files. With `--max-mbit 10`, one of 30 MB held them up for 24 s. Power cuts and far links were not tried.
+
+**The changed tests** of uploads are as strict as before. But `test_handover.py` had come to let any zstd file be read whole, and then compared one pass with itself.
+That is now allowed only for damaged files and small cut ones. A large cut file, and a file with bytes after its last frame, must be read in pieces.

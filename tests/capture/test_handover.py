@@ -88,12 +88,12 @@ def decode(packed, cuts=(), **options):
     return b"".join(parts), cut_short, carries
 
 
-def outcome(packed, cuts=()):
-    """As in a cluster, a file that can't be handed over is read whole. How far it was read is no cause."""
+def outcome(packed, cuts=(), *, or_whole=False):
+    """With `or_whole`, zstd that can't be handed over is read whole. How far it was read is no cause."""
     try:
         return decode(packed, cuts)[:2]
     except NoHandOver:
-        assert b"\x28\xb5\x2f\xfd" in packed
+        assert or_whole and b"\x28\xb5\x2f\xfd" in packed
         return outcome(packed)
     except Refused as error:
         return re.sub(r"^offset \d+: (the compressed data is damaged).*", r"\1", str(error))
@@ -169,7 +169,7 @@ def test_a_match_from_before_the_frames_start_is_refused():
     end = made_up.head(made_up.RAW, 0, last=1)
     for distance, expected in (200, (bytes(range(200)) * 2, False)), (201, "the compressed data is damaged"):
         packed = start + made_up.match(distance + made_up.OLDEST_OFFSET, 200) + end
-        assert outcome(packed, [len(start)]) == outcome(packed) == expected
+        assert outcome(packed, [len(start)], or_whole=True) == outcome(packed) == expected
 
 
 @pytest.mark.parametrize("level", [1, 3, 19])
@@ -184,7 +184,7 @@ def test_no_reader_takes_a_match_from_beyond_the_window_of_a_frame_with_no_check
         packed[5] -= 8  # It names half the window.
         for cuts in [], every(len(packed) // 7, packed), [len(packed) - 9]:
             expected = (data, False) if is_sound else "the compressed data is damaged"
-            assert outcome(bytes(packed), cuts) == expected, (distance, cuts)
+            assert outcome(bytes(packed), cuts, or_whole=True) == expected, (distance, cuts)
 
 
 @pytest.mark.parametrize("period", [1, 2, 3, 8, 254, 255, 256, 257, 511, 513, 770, 1023, 1025, 1282, 2047])
@@ -233,7 +233,7 @@ def test_a_file_that_ends_anywhere(packed):
     with small_steps():
         for size in range(len(packed)):
             cut = packed[:size]
-            assert outcome(cut, sorted([size // 2, size - size % 3])) == outcome(cut)
+            assert outcome(cut, sorted([size // 2, size - size % 3]), or_whole=True) == outcome(cut)
             assert decode(cut, buffer_bytes=50)[:2] == outcome(cut)
 
 
@@ -252,7 +252,7 @@ def test_damage_anywhere_is_met_as_in_one_pass(name):
             damaged = packed[:at] + bytes([packed[at] ^ 0x10]) + packed[at + 1 :]
             expected = outcome(damaged)
             refusals += isinstance(expected, str)
-            assert outcome(damaged, every(211, packed)) == expected
+            assert outcome(damaged, every(211, packed), or_whole=True) == expected
     assert refusals > 0.9 * len(packed)
 
 
@@ -264,11 +264,19 @@ def test_only_the_checksum_in_the_last_piece_shows_damage_in_the_first(compress)
         decode(bytes(packed), every(300_000, packed), stored=True)
 
 
+def test_a_frame_that_is_cut_before_its_last_block_is_still_read_in_pieces():
+    packed = zstd(np.random.default_rng(0).integers(0, 16, 2_000_000, np.uint8).tobytes())
+    for size in range(450_000, 900_000, 50_001):  # As in a cluster, the last piece is longer than any block.
+        content, cut_short, _ = decode(packed[:size], [150_000, 300_000])
+        assert cut_short and outcome(packed[:size]) == (content, True)
+
+
 def test_a_frame_that_is_not_of_its_stated_size():
     packed = bytearray(zstd(traffic("flood", 5000), sized=True, checksum=False, window_log=10))
     for change in 1, -2:
         packed[6] += change
-        assert outcome(bytes(packed), [300]) == outcome(bytes(packed)) == "the compressed data is damaged"
+        for cuts in [], [300]:
+            assert outcome(bytes(packed), cuts, or_whole=True) == "the compressed data is damaged"
 
 
 @pytest.mark.parametrize("compress", [zstd, lambda data: zlib.compress(data, 6, wbits=31)])
