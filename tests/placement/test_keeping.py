@@ -10,6 +10,7 @@ from hypersum import periods
 from hypersum.control.audit import index_loader
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.protocol import api
+from hypersum.store import layout
 from hypersum.store.blob_names import owner_of
 from hypersum.store.blobs import Blobs
 from tests.faults.captures import record
@@ -337,6 +338,8 @@ def test_drains_and_expiry_go_on_while_a_node_keeps_rebooting(tmp_path):
                 site.boot(machines[4])
                 await asyncio.sleep(15)
 
+        while any(day.owes_measures for day in layout.days(await site.ask(api.Backup())).values()):
+            await asyncio.sleep(5)  # A day's bytes and services are new manifests, which must be read.
         await asyncio.sleep(15)
         rebooting = asyncio.ensure_future(reboot())
         with patch.object(
