@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.notation import V4, address_text, prefix_range
 from hypersum.analysis.services import parse_service
-from hypersum.analysis.times import Hours, parse_hours, parse_time, time_text
+from hypersum.analysis.times import Hours, hours_text, parse_hours, parse_time, time_text
 from hypersum.capture.census import Kind
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section
@@ -182,7 +182,14 @@ class Selection(Struct, frozen=True):
         """Return it for other days, each with the hours that a range takes of it."""
         cut = tuple((day, own) for day, own in hours.items() if len(own) < len(HOURS))
         (chosen := replace(self, days=tuple(hours), cut=cut)).__post_init__()
+        if not any(map(chosen.hours_of, chosen.days)):
+            raise HypersumError(f"{chosen.range_text} has no hour {hours_text(self.hours)}: give other hours")
         return chosen
+
+    @property
+    def start(self) -> tuple[str, int]:
+        """Its first day and hour. A range may begin with a day of which `hours` leaves nothing."""
+        return next(((day, hour) for day in self.days for hour in self.hours_of(day)), (self.days[0], 0))
 
     def hours_of(self, day: str) -> Hours:
         taken = next((own for other, own in self.cut if other == day), None)

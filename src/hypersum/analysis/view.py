@@ -97,10 +97,16 @@ class View:
             return view.measured(may_move=True).reading()
         return view.of_taps(selection.taps) if selection.taps and not hasattr(source, "all_taps") else view
 
+    @property
+    def asked(self) -> Selection:
+        """The selection with its skipped days. A relative time counts from this, so no gap can move it."""
+        days = sorted([*self.selection.days, *(caveat.day for caveat in self.skipped)])
+        return replace(self.selection, days=tuple(days))
+
     def new_since(self, since: str) -> "View":
         """Keep only the links that some time before this view lacks. See `times.parse_since`."""
         self.require_all_links("a second `since` can't be applied")
-        before = _earlier_selection((view := self.where(new_since=since)).selection)
+        before = _earlier_selection((view := self.where(new_since=since)).asked)
         return view._after(before)
 
     def _after(self, before: Selection | None) -> "View":
@@ -273,9 +279,8 @@ class View:
 def _earlier_selection(chosen: Selection) -> Selection | None:
     if chosen.new_since is None:
         return None
-    start = chosen.days[0], min(chosen.hours_of(chosen.days[0]), default=0)
     before = Selection((), so_far=chosen.so_far, skip_missing=chosen.skip_missing)
-    return before.during(parse_since(chosen.new_since, start))
+    return before.during(parse_since(chosen.new_since, chosen.start))
 
 
 def pages_of(views: Sequence[View]) -> list[list[Outline]]:

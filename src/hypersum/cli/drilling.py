@@ -47,7 +47,7 @@ def drill(
     from hypersum.analysis.kept.conditions import Conditions
 
     fields, names, view = drilling.parse_fields(by), open_labels(labels), choice.open()
-    conditions = Conditions.parse(view.selection.days, proto=proto, port=port, start=start, end=end)
+    conditions = Conditions.parse(view.asked.days, proto=proto, port=port, start=start, end=end)
     with drilling.drill(view, fields, conditions, sort, n) as found:
         batches = (names.added_to_columns(columns) for columns in found.batches)
         if as_json:
@@ -78,7 +78,7 @@ def packets(
     from hypersum.analysis.kept.reading import all_taps
 
     view = choice.open()
-    conditions = Conditions.parse(view.selection.days, proto=proto, port=port, start=start, end=end)
+    conditions = Conditions.parse(view.asked.days, proto=proto, port=port, start=start, end=end)
     with noting(path := output_path(out), view.notes()), packet_file(path, all_taps(view)) as file:
         found = write_packets(view, file, conditions)
         if found.missing and path and path.is_file() and path.stat().st_size:

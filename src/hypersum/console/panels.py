@@ -14,11 +14,12 @@ from hypersum.analysis.hunt import search as hunt
 from hypersum.analysis.hunt.site import Site
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.drill import drill, parse_fields
+from hypersum.analysis.kept.groups import Sort
 from hypersum.analysis.labels import LABEL_FIELDS, Labels
 from hypersum.analysis.lists.reader import entries
 from hypersum.analysis.query import host, stats, top
 from hypersum.analysis.query.contacts import contacts
-from hypersum.analysis.query.diff import largest_changes
+from hypersum.analysis.query.diff import has_same_hours, largest_changes, require_apart
 from hypersum.analysis.query.groups import Grouped, Groups
 from hypersum.analysis.query.seen import End, seen
 from hypersum.analysis.query.series import series
@@ -28,7 +29,16 @@ from hypersum.analysis.threads import each
 from hypersum.analysis.times import hours_text
 from hypersum.analysis.view import Each, Totals, View
 from hypersum.console.heat import heat
-from hypersum.console.query import FieldError, Query, in_a_pages_words, is_set, narrowed, prefix_of, read
+from hypersum.console.query import (
+    FieldError,
+    Query,
+    in_a_pages_words,
+    is_set,
+    narrowed,
+    one_of,
+    prefix_of,
+    read,
+)
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary
@@ -107,7 +117,7 @@ def findings(view: View, query: Query, site: Site | None = None) -> object:
     found = hunt.hunt(
         view,
         site=site,
-        recurring=bool(query.get("all")),
+        recurring=is_set(query, "all"),
         on_note=notes.append,
         on_lack=notes.append,
         on_baseline=notes.append,
@@ -124,7 +134,7 @@ def one_host(view: View, query: Query) -> object:
 
 
 def drilled(view: View, query: Query) -> object:
-    days, by = view.selection.days, read(query, "fields", parse_fields) or ("proto", "dport")
+    days, by = view.asked.days, read(query, "fields", parse_fields) or ("proto", "dport")
     options = {"proto": "proto", "port": "port", "from": "start", "to": "end"}
     for field, option in options.items():  # One by one first, so that a mistake names its field.
         read(query, field, lambda text: Conditions.parse(days, **{option: text}))  # noqa: B023
@@ -134,13 +144,15 @@ def drilled(view: View, query: Query) -> object:
     except HypersumError as error:  # Each is right by itself, so the two times are in the wrong order.
         raise FieldError("to", in_a_pages_words(error)) from None
     with drill(
-        view, by, conditions, "bytes" if query.get("sort") == "bytes" else "packets", _length(query)
+        view, by, conditions, one_of(query, "sort", get_args(Sort)) or "packets", _length(query)
     ) as found:
         return {"fields": by, "entries": list(found.rows), "matched": found.count}
 
 
 def changes(view: View, against: View, query: Query) -> object:
-    only = query.get("only")
+    if not has_same_hours(view.selection, against.selection):  # Those are two versions.
+        require_apart(view.selection, against.selection)
+    only = one_of(query, "only", ("new", "gone"))
     largest, matched = largest_changes(view, against, _length(query), new=only == "new", gone=only == "gone")
     return {"entries": largest, "matched": matched}
 

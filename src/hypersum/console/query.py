@@ -56,7 +56,9 @@ def selection_of(query: Query, side: str = "") -> Selection:
         raise HypersumError(f"{version[:40]!r} is not a version: use a number, or so-far")
     ends, so_far = ("src", "dst", "either", "exclude", "not_src", "not_dst"), version == "so-far"
     sets = [read(query, end, lambda text: Addresses.parse([text])) for end in ends]
-    days = parse_time(query.get(f"{side}day", ""), so_far=so_far)
+    before = selection_of(query).start if side else None  # As in `diff --against 7d`.
+    days = parse_time(query.get(f"{side}day", ""), so_far=so_far, before=before)
+    read(query, "hour", lambda text: Selection((), parse_hours(text)).during(days))
     read(query, "new_since", lambda text: parse_since(text, (max(days), HOURS[-1])))
     return Selection(
         days=(),
@@ -73,6 +75,13 @@ def is_set(query: Query, field: str) -> bool:
     if (text := query.get(field, "")) not in ("", "0", "false", "1", "true"):
         raise FieldError(field, f"{field} is true or false, and not {text[:40]!r}")
     return text in ("1", "true")
+
+
+def one_of(query: Query, field: str, choices: Collection[T]) -> T | None:
+    """Return a field's word, or None if it is blank."""
+    if (text := query.get(field, "")) and text not in choices:
+        raise FieldError(field, f"{field} is {' or '.join(map(str, choices))}, and not {text[:40]!r}")
+    return next((choice for choice in choices if choice == text), None)
 
 
 def taps_of(text: str, known: Collection[str]) -> tuple[str, ...]:

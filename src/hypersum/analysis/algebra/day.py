@@ -149,7 +149,7 @@ class Day(Assoc):
         """Count the kept captures again by these fields, as `hypersum drill` does."""
         if sort not in get_args(Sort):
             raise HypersumError(f"sort={sort!r}: sort by 'packets' or by 'bytes'")
-        conditions = Conditions.parse(self._view.selection.days, proto=proto, port=port, start=start, end=end)
+        conditions = Conditions.parse(self._view.asked.days, proto=proto, port=port, start=start, end=end)
         with drill(self._view, parse_fields(by), conditions, sort, n and index(n)) as found:
             if min(found.count, n or found.count) > (most := self._max_cells // _CELLS_A_ROW):
                 raise HypersumError(

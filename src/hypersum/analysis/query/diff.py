@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from hypersum.analysis.query.top import best, check_length
 from hypersum.analysis.reductions import Changes, Compare
+from hypersum.analysis.selection import Selection
 from hypersum.analysis.times import days_text, hours_text, parse_hours, parse_time
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError, NotFound
@@ -39,17 +40,12 @@ def open_against(
     own = view.selection
     theirs = own if hours is None else replace(own, hours=parse_hours(hours))
     if days is not None:
-        start = own.days[0], min(own.hours_of(own.days[0]), default=0)
-        theirs = replace(theirs, version=None).during(parse_time(days, before=start))
-    is_same = (theirs.days, theirs.hours, theirs.cut) == (own.days, own.hours, own.cut)
-    is_other_version = is_same and (own.so_far or own.version is not None or version is not None)
-    shared = {day: {*own.hours_of(day)} & {*theirs.hours_of(day)} for day in own.days if day in theirs.days}
-    shared_days, shared_hours = [day for day in shared if shared[day]], sorted(set().union(*shared.values()))
-    if shared_days and not is_other_version:
-        raise HypersumError(
-            f"both sides have hours {hours_text(shared_hours)} of {days_text(shared_days)}, so no link of "
-            "those could be new: give other days or hours, such as `--against 7d` for the week before"
-        )
+        theirs = replace(theirs, version=None).during(parse_time(days, before=view.asked.start))
+    elif hours is not None:
+        theirs = replace(theirs, cut=())  # They are hours of the same days, however the view's were written.
+    is_same = has_same_hours(own, theirs)
+    if not (is_same and (own.so_far or own.version is not None or version is not None)):
+        require_apart(own, theirs)
     is_open = days is None or (set(theirs.days) <= view.manifests.keys() and own.version is None)
     if is_open and version is None and not is_same:
         return announce(view.where(days=theirs.days, hours=theirs.hours, cut=theirs.cut))
@@ -63,6 +59,20 @@ def open_against(
                 "give another day, or --against-hour"
             ) from error
         raise
+
+
+def has_same_hours(own: Selection, theirs: Selection) -> bool:
+    return (theirs.days, theirs.hours, theirs.cut) == (own.days, own.hours, own.cut)
+
+
+def require_apart(own: Selection, theirs: Selection) -> None:
+    shared = {day: {*own.hours_of(day)} & {*theirs.hours_of(day)} for day in own.days if day in theirs.days}
+    if shared_days := [day for day in shared if shared[day]]:
+        raise HypersumError(
+            f"both sides have hours {hours_text(sorted(set().union(*shared.values())))} of "
+            f"{days_text(shared_days)}, so no link of those could be new: "
+            "compare with other days or hours, such as `7d` for the week before"
+        )
 
 
 def scaling_note(view: View, against: View) -> str | None:

@@ -57,7 +57,8 @@ async function pinned(state, days, signal) {
   pin.badge.id = "version";
   let other = null;
   if (state.view === "compare") {
-    const others = days.filter(({ day }) => day !== state.day);
+    const dates = state.day.match(/\d{4}-\d\d-\d\d/g);
+    const others = days.filter(({ day }) => day < dates[0] || day > dates.at(-1));
     // A day is compared with itself only across two of its versions.
     if (state.against === state.day && (state.against_version ?? state.version) === state.version) state.against = state.against_version = null;
     state.against ||= (others.findLast(({ day }) => day < state.day) ?? others[0])?.day;
