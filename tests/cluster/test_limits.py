@@ -182,7 +182,10 @@ def test_one_token_s_stalled_bodies_leave_room_for_others(node):
     status, reply = reply_on(links[-1])
     assert status == 503 and token[:8] in reply["error"]
     assert node.ask("POST /v1/captures", bytes(MIB))[0] == 400  # It is read, and names no capture.
-    assert node.ask(f"POST /v1/jobs/{'0' * 16}", bytes(MIB))[0] == 400  # It is read, and is no job.
+    asked = node.begin(f"POST /v1/jobs/{'0' * 16}", node.cluster.config.admin_token, MIB, bytes(MIB))
+    with asked, closing(HTTPResponse(asked)) as answer:
+        answer.begin()
+        assert b"a job is malformed" in answer.read()  # Another token's question is read too.
 
 
 @pytest.mark.parametrize(

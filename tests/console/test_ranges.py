@@ -66,3 +66,13 @@ def test_a_page_takes_a_range(browser, running):
     assert not texts(browser, ".content .failure")
     click(browser, ".seen a", OURS)
     wait_for(browser, ".figures", "Packets sent7D")
+
+
+@pytest.mark.slow
+def test_a_range_is_compared_with_a_day_outside_it(browser, running):
+    sign_in(browser, running)
+    enter(browser, "range", NIGHT)
+    wait_for(browser, ".figures", "Packets79L")
+    click(browser, "nav a", "Compare")
+    wait_for(browser, ".compared")
+    assert link(browser)["against"] == "2020-02-01"
