@@ -71,3 +71,22 @@ A group isn't a range of keys, so it can't be a roll-up. Each scan puts numbers 
 `top --by links` of that folder takes 1.3 s with 3 groups, and 4.3 s with 3,000 groups of 65,536 prefixes, or 5.5 s if only the sources are grouped.
 
 `--new-since` is one more layer of a scan, whose keys are dropped before any roll-up. So a prefix's new packets are the sum of its hosts', which `host` relies on.
+
+## What a test found
+
+About 650 random questions went through the commands to a folder, 3 nodes and 36 nodes, and were compared with a count of the written packets in plain Python. Half ran while two nodes at a time were killed or paused. Six large ones, of up to 1.4 million rows, were compared with DuckDB on a folder and on 40 nodes. No count was wrong. Under those faults the slowest small question took 6.7 s, with all nodes on three cores.
+Thirty questions at once were exact, and the nodes' CPU was back at idle within a second of Ctrl-C.
+
+The faults were where two features meet, and where too many nodes are down:
+
+| Fault | Rule now |
+| --- | --- |
+| With all holders of a tile down, a question never ended. A job's refusal is a reply's body, so each counted as progress | A request gives up when nodes still refuse it 30 s after the first did |
+| `diff DAYT22 --against-hour 21` compared with nothing, so every link was new | `--against-hour` replaces the range's hours. A range that has none of the selected hours is refused |
+| `--skip-missing` moved `--from`, `--to`, `--against 1d` and `Day.new` to another day | They count from the days that were asked for |
+| `--new-since` counted from a first day of which `--hour` left nothing | It counts from the first selected hour |
+| The console compared a range with its own first day, and `against_day=7d` could include `day`, so nothing was gone or new | It follows `diff`'s rules |
+
+What remains: `--skip-missing` prints a line for each missing day, and JSON repeats them all in each row. An empty `drill(...).to_pandas()` has no columns. `--each day` has a row of zeros for a day of which `--hour` leaves nothing.
+
+The changed tests in `faults/panels.py`, `test_children`, `test_readers`, `test_precedence`, `test_forks` and `kept/stale.py` are as strict as before. `test_limits` no longer checked that another token's question is read beside stalled bodies, and now does again. `test_scan` no longer holds `host` to one request, since it now makes several.

@@ -8,6 +8,7 @@ from urllib.parse import parse_qs, urlsplit
 import pytest
 
 from hypersum.client.cluster import Cluster
+from hypersum.client.net import hedged_call
 from hypersum.client.net.hedged_call import Race, Suspects
 from hypersum.client.net.transport import Unreachable, Untrusted
 from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Unavailable
@@ -175,3 +176,22 @@ def test_many_silent_nodes_are_asked_ever_more_slowly():
         )
     answer.set()
     assert asked in (list("abc"), list("abcd")), "at 0, 0.1, 0.3 and 0.7 s"
+
+
+def test_refusals_that_come_as_a_reply_s_body_do_not_renew_the_patience(monkeypatch):
+    """That is how a question is told that all the holders of a tile are down."""
+    asked = []
+    monkeypatch.setattr(hedged_call, "monotonic", lambda: 2.0 * len(asked))
+    monkeypatch.setattr(hedged_call, "pause_s", lambda _: 0)
+
+    def ask(address, signal):
+        asked.append(address)
+        assert len(asked) < 25
+        signal("receiving")
+        raise Unavailable("the nodes that have it are down")
+
+    with pytest.raises(Unavailable, match="the nodes that have it are down"):
+        Race("the question", ask, Suspects()).run(
+            lambda _: ["a", "b"], silence_s=9, handshake_s=9, patience_s=30
+        )
+    assert len(asked) >= 15

@@ -7,6 +7,7 @@ since many silent nodes are more likely busy than dead, and a thousand senders' 
 
 import random
 from collections.abc import Callable, Iterable, Sequence
+from math import inf
 from queue import Empty, SimpleQueue
 from time import monotonic
 from typing import Generic, Literal, TypeVar
@@ -79,6 +80,7 @@ class Race(Generic[T]):
         started = next_s = monotonic()
         give_up_s = started + patience_s
         passes = refusals = 0
+        first_refused_s = inf
         while (now := monotonic()) < give_up_s:
             if now >= next_s:
                 # With nobody to ask at all, the roster may be from before the holders joined.
@@ -116,6 +118,13 @@ class Race(Generic[T]):
                 next_s = now + pause_s(refusals)
                 refusals += 1
                 give_up_s = max(give_up_s, min(now + patience_s, started + busy_s))
+            if not isinstance(event, Unreachable):
+                # A job's refusal is received as an answer is, so each one has put `give_up_s` off.
+                first_refused_s = min(first_refused_s, now)
+                if not queue and now > first_refused_s + max(patience_s, busy_s):
+                    if not self._running:
+                        break
+                    next_s = inf
         raise self._verdict(monotonic() - started)
 
     @property
