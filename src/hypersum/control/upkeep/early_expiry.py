@@ -41,6 +41,7 @@ class RoomMaker:
         self._rounds, self._reader, self._redundancy = rounds, reader, redundancy
         self.wants = Wants(term.state, index, self._why_no_room, lambda: self._lasting_obstacle)
         self.litter = Counter[str]()  # By node, as the audits last saw it.
+        self.is_letting_go = False  # Captures have expired, and no audit has yet counted them as litter.
         self._short_passes = 0  # In a row, after which more than garbage had left too little room.
         self._roomy_s = self._clear_s = monotonic()
         self._lasting_obstacle = ""
@@ -137,6 +138,8 @@ class RoomMaker:
         )
 
     def _why_no_room(self, file: api.AskForRoom) -> str:
+        if self.is_letting_go:
+            return ""
         away = room_estimates.absent(self._state)
         if room_estimates.would_make_room(self._state, self._brief_garbage, file, away):
             return ""

@@ -193,6 +193,7 @@ class Janitor:
             with suppress(HypersumError):  # Its receipts tell which lost captures it needs.
                 await self._index.ledger(name)
         self._draining.finish()
+        self._room.is_letting_go &= bool(self._sections_due)
         self._let_go()
         for day in [] if self._sections_due else await self._room.days_to_expire():
             log.warning("the disks are full, so the published captures of %s go early", day.day)
@@ -358,4 +359,5 @@ class Janitor:
     def _expire(self, day: Day) -> None:
         self._index.put(day)
         self.redundancy.hurry(day.day)
+        self._room.is_letting_go = True
         self._room.wait_afresh()
