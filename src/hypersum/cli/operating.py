@@ -175,11 +175,14 @@ def delete(
     from hypersum.protocol import api
 
     cluster = connect(store)
-    if len(days := cluster.days_in(day, 120)) > 1:  # So that one unpublished day stops all of them.
+    days = cluster.days_in(day, 120)
+    reads = captures and not dry_run  # The matrices are read first, which may take far longer than the rest.
+    if reads or len(days) > 1:  # So that one unpublished day stops all of them.
         each(lambda one: cluster.call(api.Delete(one, captures, True, give_up), busy_s=120), days, 16)
     if not (yes or dry_run):
         _require_one(days, "the captures of " * captures)
-    parts = each(lambda one: cluster.call(api.Delete(one, captures, dry_run, give_up), busy_s=120), days, 16)
+    busy_s = 3600 if reads else 120
+    parts = each(lambda d: cluster.call(api.Delete(d, captures, dry_run, give_up), busy_s=busy_s), days, 16)
     gone = api.Deletion(*map(sum, zip(*map(astuple, parts), strict=True)))
     day = days[0] if len(days) == 1 else f"{len(days):,} days from {days[0]} to {days[-1]}"
     if as_json:

@@ -15,6 +15,7 @@ from time import monotonic
 from typing import TypeVar
 
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
+from hypersum.node.day_reading import DayReading
 from hypersum.node.storage import Storage
 from hypersum.plan.stored import Stripe
 from hypersum.protocol.repairs import ListSections, Remove, Repair, Stock, Survey, Want
@@ -46,6 +47,7 @@ class Repairer:
         self._moving: dict[str, Want] = {}
         self._verified_s: dict[str, float] = {}
         self._ticket = ""
+        self._reading = DayReading(storage.blobs, partial(self._rate, urgent=True))
         self._scrubbed_s: float | None = None  # When the last whole pass over the disk began.
         self._has_skipped = False  # The present pass has left out some copy that may still count.
         self._wake, self._surveying = asyncio.Event(), asyncio.Lock()
@@ -68,13 +70,15 @@ class Repairer:
         return await asyncio.to_thread(lambda: sorted(set(map(section_of, self._blobs.survey(None)))))
 
     async def on_survey(self, call: Survey) -> Stock:
+        read = await self._reading.sound_blobs(call.to_read)
         async with self._surveying:
             self._require_term(call.term_id)
             self._ticket, sections = call.ticket, None if call.sections is None else frozenset(call.sections)
             sizes = await asyncio.to_thread(self._blobs.survey, sections)
         since_s = monotonic() - TRUST_CHECK_S
         self._verified_s = {blob: at_s for blob, at_s in self._verified_s.items() if at_s > since_s}
-        return Stock(sizes, frozenset(self._verified_s.keys() & sizes.keys()), self._blobs.stuck_names)
+        verified = frozenset(self._verified_s.keys() & sizes.keys())
+        return Stock(sizes, verified, self._blobs.stuck_names, frozenset(filter(sizes.get, read)))
 
     async def on_remove(self, call: Remove) -> None:
         """A late order could take a copy that a later survey has counted on."""
@@ -97,6 +101,9 @@ class Repairer:
     def _closing(self) -> bool:
         return bool(self._follower.heartbeat and self._follower.heartbeat.closing)
 
+    def _rate(self, *, urgent: bool) -> float:
+        return self._storage.settings.repair_bytes_per_s * (1 if urgent and not self._closing else SLOW_SHARE)
+
     async def _hold_back(self) -> None:
         give_up_s = monotonic() + HOLD_BACK_S
         while self._closing and not self._urgent and monotonic() < give_up_s:
@@ -109,8 +116,7 @@ class Repairer:
                 self._wake.clear()
                 await self._wake.wait()
                 continue
-            share = 1 if self._urgent and not self._closing else SLOW_SHARE
-            rate, started_s = share * self._storage.settings.repair_bytes_per_s, monotonic()
+            rate, started_s = self._rate(urgent=bool(self._urgent)), monotonic()
             batch = self._batch(queue.values(), rate * BATCH_S)
             size = sum(await asyncio.gather(*map(self._attempt, batch)))
             for want in batch:

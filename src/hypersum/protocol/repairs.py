@@ -14,6 +14,7 @@ class Stock(Struct, frozen=True, gc=False):
     sizes: dict[str, int]  # By blob. One that can't be read has 0.
     verified: frozenset[str] = frozenset()  # Those that a `Want` has lately had read or written whole.
     stuck: frozenset[str] = frozenset()  # Blobs and folders that can't be looked at, so `sizes` lacks them.
+    read: frozenset[str] = frozenset()  # Those of `Survey.to_read` that have been read by now, and are sound.
 
 
 class Survey(Call[Stock], frozen=True):
@@ -22,6 +23,8 @@ class Survey(Call[Stock], frozen=True):
     term_id: str
     ticket: str
     sections: tuple[str, ...] | None  # None means all.
+    # Days whose blobs it is to read and check, each with whether somebody waits. It goes on after the reply.
+    to_read: dict[str, bool] = {}
 
 
 class Remove(Signed[None], frozen=True):

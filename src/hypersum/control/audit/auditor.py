@@ -81,11 +81,12 @@ class Auditor:
             inflow.update(() if group in groups else trouble.inflow)
         return SpreadingRoom(ring_reports(self._state), inflow, lends=not self._needs_room())
 
-    async def _survey(self, nodes: Collection[str], sections: Sequence[str] | None) -> dict[str, Stock]:
+    async def _survey(
+        self, nodes: Collection[str], sections: Sequence[str] | None, to_read: dict[str, bool] | None = None
+    ) -> dict[str, Stock]:
         state, self._ticket = self._state, os.urandom(8).hex()
-        call = Survey(
-            self._term.commits.head.term_id, self._ticket, None if sections is None else tuple(sections)
-        )
+        wanted = None if sections is None else tuple(sections)
+        call = Survey(self._term.commits.head.term_id, self._ticket, wanted, to_read or {})
         return await ask_each(self._term.follower, dict.fromkeys(set(nodes) - state.down, call))
 
     async def _remove(self, removals: Mapping[str, Sequence[str]]) -> None:
@@ -110,7 +111,9 @@ class Auditor:
         Returns how many blobs there were, and by section and node the bytes that were or may yet be garbage.
         """
         state, holdings, redundancy = self._state, self._holdings, self._redundancy
-        stocks = await self._survey(state.members, sections)
+        to_read = {day: redundancy.to_read[day] for day in sections if day in redundancy.to_read}
+        read = to_read.keys() - self._reader.unread_matrices
+        stocks = await self._survey(state.members, sections, to_read)
         audit = Audit(state.layout, stocks, self._failing(), room=self._room())
         sizes = defaultdict[str, Counter[Days]](Counter)
         async for node in paced(stocks, self._rest_s, 10):
@@ -121,6 +124,8 @@ class Auditor:
             async for kept in paced(holdings.kept([section], None), self._rest_s):
                 sizes[section][kept.days] += audit.add(kept)
                 spared.note_named(kept.stripe.blob)
+                if section in read and kept.kind == "matrix" and not audit.is_safe_as_read(kept):
+                    read.remove(section)
         garbage, litter = defaultdict[str, list[str]](list), defaultdict[str, Counter[str]](Counter)
         unlisted = self._reader.unread_snapshots.keys() | (
             {CAPTURES} if self._reader.unread_ledgers else set()
@@ -145,6 +150,7 @@ class Auditor:
         redundancy.note_troubles(audit.troubles)
         redundancy.thin_groups |= audit.thin_groups
         redundancy.note_survived(audit.survived)
+        redundancy.note_read(read)
         for section in sections:
             redundancy.record_section(section, sizes[section])
             spared.record_section(section, unexplained[section])

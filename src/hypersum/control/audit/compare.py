@@ -87,6 +87,7 @@ class Audit:
         self.thin_groups: set[str] = set()  # In which a stripe has too few places, and so has full copies.
         self.survived: dict[str, int] = {}  # By group, how many machines may be lost, if fewer than two.
         self.unclaimed: dict[str, list[str]] = defaultdict(list)  # By blob, the nodes that have it.
+        self._read: dict[str, list[str]] = defaultdict(list)  # And those that have just read it.
         self._layout, self._stocks, self._failing = layout, stocks, failing
         self._plans: dict[tuple[tuple[str, ...], int], tuple[_Plan, _Plan]] = {}
         self._safe: dict[tuple[tuple[frozenset[str], ...], int], bool] = {}
@@ -97,6 +98,12 @@ class Audit:
         sizes = self._stocks[node].sizes
         for blob in sizes if only is None else filter(only.__contains__, sizes):
             self.unclaimed[blob].append(node)
+        for blob in self._stocks[node].read:
+            self._read[blob].append(node)
+
+    def is_safe_as_read(self, kept: Holding) -> bool:
+        """Whether it would be safe with only the copies that the survey has had read and checked."""
+        return self._is_safe(kept.stripe, [self._read.get(blob, ()) for blob in kept.blobs])
 
     def _is_safe(self, stripe: Stripe, places: Sequence[Sequence[str]]) -> bool:
         """Whether it would be safe with these nodes for each shard."""

@@ -9,8 +9,10 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import accumulate
+from math import inf
+from time import monotonic
 
-from hypersum.control.audit.blob_index import Holding, Holdings
+from hypersum.control.audit.blob_index import Holding, Holdings, Roots
 from hypersum.control.audit.compare import Trouble
 from hypersum.control.audit.index_loader import CatalogReader
 from hypersum.control.state.term import Term
@@ -22,6 +24,8 @@ from hypersum.protocol.machines import most_survived
 from hypersum.store.index import DayIndex
 
 NAMED_LOSSES = 20
+READ_AGAIN_S = 5.0  # Nodes that are still reading a day's matrix are asked this often.
+TRUST_READ_S = 600.0
 
 Days = tuple[str, ...]  # All that keep some blob.
 
@@ -88,6 +92,9 @@ class Redundancy:
         self.thin_groups: set[str] = set()  # As in `Audit`.
         self._survived: dict[str, int] = {}  # As in `Audit` too.
         self.urgent: set[str] = set()  # Days for which an operator is waiting.
+        self.to_read: dict[str, bool] = {}  # As in `Survey`.
+        self._asked_s = -inf  # When those were last given an audit.
+        self._read_s: dict[Roots, float] = {}  # By snapshot, when its copies had all proved sound.
         self.has_begun = self.has_seen_all = False  # In this term, some section or each has had an audit.
         self._sizes: dict[str, Mapping[Days, int]] = {}  # By section.
 
@@ -188,6 +195,35 @@ class Redundancy:
         """Whether the day's newest matrix is seen to have all its copies."""
         sound = day.day not in self._reader.unread_matrices and day.day not in self._totals.weak
         return sound and self.is_audited(day)
+
+    def is_read(self, day: Day, *, urgent: bool = False) -> bool:
+        """Whether those copies have also just been read and checked, as they must be before captures go.
+
+        No round reads an old tile, so it may have rotted unseen. Asking has it read, unpaced if `urgent`.
+        """
+        if not self.is_redundant(day):
+            return False
+        if not day.newest or monotonic() < self._read_s.get(day.newest.roots, -inf) + TRUST_READ_S:
+            return True
+        if day.day not in self.to_read:
+            self.hurry(day.day)
+        self.to_read[day.day] = urgent or self.to_read.get(day.day, False)
+        return False
+
+    def follow_reading(self) -> None:
+        """Now and then, audit the days that are being read. One that lacks copies is first repaired."""
+        if self.to_read and monotonic() > self._asked_s + READ_AGAIN_S:
+            self.to_read = {d: u for d, u in self.to_read.items() if self.is_redundant(self._index.day(d))}
+            self.urgent.update(self.to_read)
+            self._asked_s = monotonic()
+
+    def note_read(self, days: Iterable[str]) -> None:
+        now_s = monotonic()
+        self._read_s = {roots: at_s for roots, at_s in self._read_s.items() if now_s < at_s + TRUST_READ_S}
+        for day in days:
+            del self.to_read[day]
+            if newest := next(iter(self._holdings.snapshots(day)), None):
+                self._read_s[newest] = now_s
 
     def next_matrix(self) -> str:
         """Return the oldest day whose published captures can't go until its matrix is repaired, if any."""

@@ -7,6 +7,7 @@ A lost capture keeps its receipt, so the day waits for it and names it until it 
 import asyncio
 import logging
 from contextlib import suppress
+from time import monotonic
 
 from msgspec.structs import replace
 
@@ -22,6 +23,7 @@ from hypersum.store.index import DayIndex
 log = logging.getLogger(__name__)
 
 LEDGER_S = 10  # How long a deletion waits for the day's receipts.
+READING_S = 3.0  # And one of captures for the day's matrix to be read. Then its caller asks again.
 
 
 def _is_unfinished(day: Day) -> bool:
@@ -91,7 +93,11 @@ class Losses:
                 f"or `hypersum salvage {day.day}` if some are lost"
             )
         if call.captures_only and day.expired < day.receipts:
+            if not call.dry_run:
+                await self._wait_for_reading(day)
             await self._require_redundant(day)
+            if not (call.dry_run or self._redundancy.is_read(day, urgent=True)):
+                raise Busy(f"the copies of the matrix of {day.day} are being read and checked first")
         if not (call.captures_only or call.dry_run):
             await self._load_ledger(day)
         # A file may have been sent again meanwhile, or a node come back. Neither changes the day's record.
@@ -110,6 +116,11 @@ class Losses:
             self._redundancy.hurry(day.day)
         matrix_bytes = 0 if call.captures_only else usage.matrix_bytes
         return api.Deletion(captures, usage.capture_bytes, matrix_bytes, int(is_unmeasured))
+
+    async def _wait_for_reading(self, day: Day) -> None:
+        found, give_up_s = self._redundancy, monotonic() + READING_S
+        while found.is_redundant(day) and not found.is_read(day, urgent=True) and monotonic() < give_up_s:
+            await asyncio.sleep(READING_S / 30)
 
     async def _load_ledger(self, day: Day) -> None:
         """A deletion counts each tap's files. If they can't be read, the day goes all the same."""

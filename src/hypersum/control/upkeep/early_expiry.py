@@ -6,6 +6,7 @@ has the files that wait for room.
 
 from collections import Counter
 from collections.abc import Callable
+from itertools import takewhile
 from math import inf
 from time import monotonic
 
@@ -167,4 +168,6 @@ class RoomMaker:
         if (file := self.wants.largest()) != self.wants.largest(self._roomy_s + CROWDED_S):
             return []  # Its sender has yet to show that it still waits.
         days, sizes = self._expirable(self._redundancy.is_redundant)
-        return days[: room_estimates.days_to_go(self._state, self._garbage, sizes, file)]
+        days = days[: room_estimates.days_to_go(self._state, self._garbage, sizes, file)]
+        read = {day.day for day in days if self._redundancy.is_read(self._index.day(day.day), urgent=True)}
+        return list(takewhile(lambda day: day.day in read, days))

@@ -1,6 +1,6 @@
 """When replaced snapshots and published captures are let go. No I/O.
 
-A capture expires only after an audit has seen its publication at full redundancy. When the cluster is out
+A capture expires only after an audit has had all copies of its publication read. When the cluster is out
 of room, replaced versions go first, and then the oldest days' captures.
 """
 

@@ -172,6 +172,7 @@ class Janitor:
     async def _pass(self) -> None:
         state, redundancy, started_s = self._state, self.redundancy, time.process_time()
         await self._take_disturbances()
+        redundancy.follow_reading()
         urgent, redundancy.urgent = redundancy.urgent, set()
         routine = monotonic() > min(self._routine_s, self._swept_s + 1 if self._room.is_short else inf)
         due = [group for group, waiting in self._waiting.items() if self._is_due(group, waiting)]
@@ -353,7 +354,8 @@ class Janitor:
             index.put(day)
         for day in expiry.secured(days, now_s, state.settings, is_redundant):
             index.put(day)
-        for day in expiry.expired(days, now_s - state.settings.keep_captures_s, is_redundant, now_s=now_s):
+        before_s = now_s - state.settings.keep_captures_s
+        for day in expiry.expired(days, before_s, self.redundancy.is_read, now_s=now_s):
             self._expire(day)
 
     def _expire(self, day: Day) -> None:
