@@ -1,6 +1,6 @@
 """What the coordinator asks of nodes to keep placement true, as MessagePack."""
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from hypersum.plan.stored import Stripe
 from hypersum.protocol.api import Call, Signed
@@ -24,7 +24,7 @@ class Survey(Call[Stock], frozen=True):
     ticket: str
     sections: tuple[str, ...] | None  # None means all.
     # Days whose blobs it is to read and check, each with whether somebody waits. It goes on after the reply.
-    to_read: dict[str, bool] = {}
+    to_read: dict[str, bool] = field(default_factory=dict)
 
 
 class Remove(Signed[None], frozen=True):
