@@ -122,8 +122,8 @@ def _stale_survey():
     """A copy that an earlier survey found is taken to be there still."""
     survey, seen = Auditor._survey, {}
 
-    async def remembering(self, nodes, sections):
-        stocks = await survey(self, nodes, sections)
+    async def remembering(self, nodes, sections, *to_read):
+        stocks = await survey(self, nodes, sections, *to_read)
         for node, stock in stocks.items() if sections is None else ():
             before = seen.get((self, node), stock)
             stocks[node] = seen[self, node] = Stock(

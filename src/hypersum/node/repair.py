@@ -47,7 +47,7 @@ class Repairer:
         self._moving: dict[str, Want] = {}
         self._verified_s: dict[str, float] = {}
         self._ticket = ""
-        self._reading = DayReading(storage.blobs, partial(self._rate, urgent=True))
+        self._reading = DayReading(storage.blobs, self._reading_rate)
         self._scrubbed_s: float | None = None  # When the last whole pass over the disk began.
         self._has_skipped = False  # The present pass has left out some copy that may still count.
         self._wake, self._surveying = asyncio.Event(), asyncio.Lock()
@@ -103,6 +103,10 @@ class Repairer:
 
     def _rate(self, *, urgent: bool) -> float:
         return self._storage.settings.repair_bytes_per_s * (1 if urgent and not self._closing else SLOW_SHARE)
+
+    def _reading_rate(self) -> float:
+        """Repairs may be held back for the network's sake, which reading doesn't use."""
+        return max(self._rate(urgent=True), self._storage.settings.scrub_bytes_per_s)
 
     async def _hold_back(self) -> None:
         give_up_s = monotonic() + HOLD_BACK_S
