@@ -215,7 +215,12 @@ class _Builder:
 
     async def rebuild(self, name: str) -> DayInfo:
         async with self._writing() as changed:
-            await self._round(self.index.day(name).request_rebuild(time.time()), Contents(), recount=True)
+            try:
+                await self._round(self.index.day(name).request_rebuild(time.time()), Contents(), recount=True)
+            except CapturesMissing as error:
+                raise Unavailable(
+                    f"{name} can't be rebuilt without {error.files}: run `build` on them where they now are"
+                ) from None
             self.index.put((day := self.index.day(name)).with_measured(day, Measured()))
             await self._measure(name)
             changed.append(name)
@@ -377,7 +382,7 @@ class _Builder:
     async def _measure(self, name: str) -> None:
         """Give the day's newest version its bytes and services, or say why it can have none."""
         day, reason = self.index.day(name), "it was built with --packets-only"
-        if not (day.owes_measures and day.newest and (base := day.newest.measured)):
+        if not (day.newest and (base := day.newest.measured)) or day.newest.is_measured:
             return
         receipts = (await self.index.ledger(name)).receipts[: day.included]
         for start in () if self.kinds == ONLY_PACKETS else dict.fromkeys([base, Measured()]):

@@ -381,7 +381,8 @@ def test_answers_end_with_the_captures(start_cluster, tmp_path):
             cluster.call(api.Delete(day, captures_only=True))
     for node in nodes.nodes:  # As the janitor will, in its own time.
         shutil.rmtree(f"{node.dir}/blobs/captures", ignore_errors=True)
-    for line in f"drill {DAY} --by dport", f"drill {DAY} --by dport --src {RARE}", f"top {DAY} --tap east":
+    drills = "--by dport", f"--by dport --src {RARE}", "--by proto --hour 0-22", "--by proto,tap"
+    for line in *(f"drill {DAY} {options}" for options in drills), f"top {DAY} --tap east":
         with pytest.raises(NotFound, match="captures that have expired"):
             run(store, line)
 

@@ -106,6 +106,7 @@ def test_a_drill_by_service_agrees_with_one_of_the_captures(store):
         (lambda day: day.service("icmp/8"), "name one service"),
         (lambda day: day.service("tcp/65536"), "name one service"),
         (lambda day: day.service("tcp/445").service("udp/53"), "only one service"),
+        (lambda day: day.service("none"), "unaddressed packets have none"),
         (lambda day: day.service("tcp/445").hour(1), "whole days"),
         (lambda day: day.drill("service,minute"), "whole days"),
         (lambda day: day.tap("tap").bytes, "not kept by tap"),

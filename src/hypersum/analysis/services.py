@@ -21,7 +21,9 @@ def service_text(service: int) -> str:
 
 def parse_service(text: str) -> int:
     name, slash, port = text.strip().lower().partition("/")
-    numbers = {str(n): n for n in range(256)} | {name: n for n, name in PROTOCOLS.items()} | {NONE: -1}
+    if name == NONE:
+        raise HypersumError(f"--service {text!r}: unaddressed packets have none: `query --bytes` lists them")
+    numbers = {str(n): n for n in range(256)} | {name: n for n, name in PROTOCOLS.items()}
     is_port = bool(re.fullmatch("[0-9]{1,5}", port)) and int(port) < 1 << 16
     if name not in numbers or not ((is_port or port == NONE) if numbers[name] in WITH_PORTS else not slash):
         raise HypersumError(f"--service {text!r}: name one service, as in tcp/445, udp/53 or icmp")

@@ -25,6 +25,7 @@ class CapturesMissing(Unavailable):
         names = [f"{r.tap}/{r.name} (receipt {r.id})" for r in receipts[:NAMED_CAPTURES]]
         more = f" and {len(receipts) - len(names)} more" if len(receipts) > len(names) else ""
         files, advice = ", ".join(names) + more, "bring their nodes back, or have the taps send them again"
+        self.files = files
         super().__init__(
             f"{files} can't be counted again, since {obstacle}"
             if obstacle

@@ -23,7 +23,14 @@ from hypersum.analysis.algebra.assoc import Assoc
 from hypersum.analysis.algebra.terms import Held, Values, check_size, collected, in_range, valued
 from hypersum.analysis.export.notes import read_notes
 from hypersum.analysis.export.pairs import digest_of, find_rest, is_leftover, rest_of
-from hypersum.analysis.export.provenance import REST_SUFFIX, is_own, noted_digest, noted_rest, noted_rollup
+from hypersum.analysis.export.provenance import (
+    BYTES_NOTE,
+    REST_SUFFIX,
+    is_own,
+    noted_digest,
+    noted_rest,
+    noted_rollup,
+)
 from hypersum.analysis.notation import V4, V6, parse_range, prefix_length
 from hypersum.analysis.records import extra
 from hypersum.analysis.rows import join
@@ -105,6 +112,7 @@ class _Reader:
         self._lengths: dict[tuple[int, int], int] = {}  # By end and by width of address.
         self._size = self._total = 0  # Cells that are held, and the sum of all whole numbers.
         self._caveats: list[str] = []
+        self._in_bytes: set[bool] = set()  # Of each thing that was added.
         # A bare UINT64 matrix may be an export of an earlier release, which nothing marks.
         self._unmarked: list[Path] = []
         self._has_foreign = False
@@ -131,7 +139,9 @@ class _Reader:
         ends = (
             Lengths(self._lengths.get((end, V4), 32), self._lengths.get((end, V6), 128)) for end in (0, 1)
         )
-        unit, caveats = "packets" if kind.kind == "i" else "value", tuple(self._caveats)
+        unit, caveats = "bytes" if any(self._in_bytes) else "packets", tuple(self._caveats)
+        if kind.kind != "i" or len(self._in_bytes) > 1:
+            unit = "value"
         return Held(list(filter(len, cells)), name, Rollup(*ends), kind, unit, caveats)
 
     def add_path(self, path: Path) -> None:
@@ -273,15 +283,17 @@ class _Reader:
         if self._byte_order == "reversed" and not is_own(notes):
             ends = [end.byteswap() for end in ends]
         self._note(noted_rollup(notes))
+        self._in_bytes.add(BYTES_NOTE.encode() in notes)
         self._add(Section.SRC4, join(*(end.astype(np.uint64) for end in ends)), numbers)
 
     def _add_batches(self, batches: Iterable[pa.RecordBatch]) -> None:
         for batch in filter(len, batches):
-            value = next((name for name in ("packets", "value") if name in batch.schema.names), None)
+            value = next((name for name in ("packets", "value", "bytes") if name in batch.schema.names), None)
             if value is None or not {"src", "dst"} <= set(batch.schema.names):
                 raise HypersumError("a table needs the columns src, dst, and packets or value")
             if any(batch[name].null_count for name in ("src", "dst", value)):
                 raise HypersumError("a row has an empty cell")
+            self._in_bytes.add(value == "bytes")
             src, dst = (batch[name].cast(pa.string()) for name in ("src", "dst"))
             numbers = batch[value].to_numpy(zero_copy_only=False)
             is_ipv6 = [pc.match_substring(end, ":").to_numpy(zero_copy_only=False) for end in (src, dst)]

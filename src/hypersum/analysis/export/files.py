@@ -124,7 +124,7 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
     digest = sha256(header := f"src,dst,{unit}\n".encode())
 
     def notes() -> list[str]:
-        return provenance.index_notes(view.selection.rollup, other_packets, digest.hexdigest())
+        return provenance.index_notes(view.selection, other_packets, digest.hexdigest())
 
     def fitting(rest: BinaryIO | None) -> Iterator[Cells]:
         cell_count = 0

@@ -8,7 +8,8 @@ from msgspec.structs import asdict
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.notation import range_text
-from hypersum.analysis.selection import Rollup, parse_lengths
+from hypersum.analysis.selection import Rollup, Selection, parse_lengths
+from hypersum.analysis.services import service_text
 from hypersum.analysis.times import hours_text
 from hypersum.analysis.view import View
 
@@ -17,6 +18,7 @@ REST_SUFFIX = ".rest.csv"
 GRB_MARK = "hypersum: index = numeric IPv4 address."
 MTX_MARK = "Index = numeric IPv4 address + 1."
 _REST_NOTE = f"IPv6 and unaddressed packets are in the {REST_SUFFIX} file."
+BYTES_NOTE = "All counts are wire bytes."
 _DIGEST_NOTE = "Its SHA-256 is"
 
 
@@ -33,6 +35,7 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
         "min_packets": chosen.min_packets,
         "so_far": chosen.so_far,
         **({"tap": list(chosen.taps)} if chosen.taps else {}),
+        **({"service": service_text(chosen.service)} if chosen.service is not None else {}),
         **({"new_since": view.earlier.selection.range_text} if view.earlier else {}),
     }
     gaps = {caveat.day: caveat.gaps for caveat in view.notes() if caveat.gaps}
@@ -46,9 +49,11 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
     }
 
 
-def index_notes(rollup: Rollup, other_packets: int, rest_digest: str) -> list[str]:
+def index_notes(chosen: Selection, other_packets: int, rest_digest: str) -> list[str]:
     """An index by number doesn't show that it stands for a prefix, nor that some cells have none."""
+    rollup = chosen.rollup
     notes = [] if rollup == Rollup() else [f"hypersum --rollup-src {rollup.src} --rollup-dst {rollup.dst}"]
+    notes += [BYTES_NOTE] * chosen.of_bytes
     return notes + [f"{other_packets} {_REST_NOTE} {_DIGEST_NOTE} {rest_digest}."] * bool(other_packets)
 
 
