@@ -43,3 +43,26 @@ Either way the walk sums each second's bytes and their fingerprint for the recei
 
 - Keys of two and five words have no vector loops and no tile index, so a pass reads each tile that gains a cell.
 - A lost tile of bytes counts as a loss of the day's matrix.
+
+## What a test found
+
+The truth came from a packet writer that shares no code with hypersum.
+
+| Tried | Result |
+| --- | --- |
+| About 250 random questions through commands, exports and Python, in a folder and a cluster | One wrong answer: `--service none` gave nothing, though `--by-service` lists such rows. It is now refused |
+| Six nodes with 15 kills and 6 pauses, growing files, and captures that expire at once | Ten readings were exact. One gave up after 51 s and said why: once captures have gone, a pass needs every copy of its result to answer |
+| Days of 0.6.0 and their `rebuild`, an archive, killed builds, and the console in Chromium | Right |
+| A scan of every port of 48 hosts | Right, with under 240 MB in each node's main process |
+| `send` and `publish` of a late file of about 500,000 packets, on three nodes that share three busy cores | Medians of eight: 1.05 s in 0.6.0, 0.90 s when timed to meet a pass, and 1.01 s after one. `publish` alone took 0.40, 0.43 and 0.50 s. The noise is over a tenth, so the target is neither shown nor refuted |
+
+Also mended:
+
+- `hypersum.read` refused an `mtx` or `grb` of bytes that had a second file, and otherwise called its values packets.
+- Parquet didn't record `--service`, so one service passed for the whole day.
+- After `--packets-only`, a plain `build` of the same files added no bytes, and `rebuild` couldn't if earlier files had gone. Its advice in a folder spoke of nodes.
+
+What remains: a `d4m` of bytes has no place to say so, and is read back as packets. With `tile_cells=300` on busy cores, passes took 40 s where the rebuild took 2 s, and the cause wasn't sought.
+
+Of the changed tests, the judge, `promised` and the lost pages are stricter. `test_answers_end_with_the_captures` had lost its drill by protocol, which is back with hours and with taps.
+The test of a day's record now allows up to 300 more bytes for each snapshot's `measured` and for the first close, and still bounds its growth.
