@@ -62,7 +62,8 @@ Also mended:
 - Parquet didn't record `--service`, so one service passed for the whole day.
 - After `--packets-only`, a plain `build` of the same files added no bytes, and `rebuild` couldn't if earlier files had gone. Its advice in a folder spoke of nodes.
 
-What remains: a `d4m` of bytes has no place to say so, and is read back as packets. With `tile_cells=300` on busy cores, passes took 40 s where the rebuild took 2 s, and the cause wasn't sought.
+What remains: with captures gone and one of five nodes down, a late file's version had no bytes until the node came back.
+A `d4m` of bytes has no place to say so, and is read back as packets. With `tile_cells=300` on busy cores, passes took 40 s where the rebuild took 2 s, and the cause wasn't sought.
 
 Of the changed tests, the judge, `promised` and the lost pages are stricter. `test_answers_end_with_the_captures` had lost its drill by protocol, which is back with hours and with taps.
 The test of a day's record now allows up to 300 more bytes for each snapshot's `measured` and for the first close, and still bounds its growth.
