@@ -210,6 +210,12 @@ class Redundancy:
         self.to_read[day.day] = urgent or self.to_read.get(day.day, False)
         return False
 
+    def are_read(self, days: Sequence[Day]) -> bool:
+        """Ask that urgently of each. The first ones stay trusted meanwhile, or it might never hold of all."""
+        read = [day for day in days if self.is_read(day, urgent=True)]
+        self._read_s |= {day.newest.roots: monotonic() for day in read if day.newest}
+        return len(read) == len(days)
+
     def follow_reading(self) -> None:
         """Now and then, audit the days that are being read. One that lacks copies is first repaired."""
         if self.to_read and monotonic() > self._asked_s + READ_AGAIN_S:

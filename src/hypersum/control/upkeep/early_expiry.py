@@ -6,7 +6,6 @@ has the files that wait for room.
 
 from collections import Counter
 from collections.abc import Callable
-from itertools import takewhile
 from math import inf
 from time import monotonic
 
@@ -169,5 +168,5 @@ class RoomMaker:
             return []  # Its sender has yet to show that it still waits.
         days, sizes = self._expirable(self._redundancy.is_redundant)
         days = days[: room_estimates.days_to_go(self._state, self._garbage, sizes, file)]
-        read = {day.day for day in days if self._redundancy.is_read(self._index.day(day.day), urgent=True)}
-        return list(takewhile(lambda day: day.day in read, days))
+        # They go together, since the wait begins afresh once any has gone.
+        return days if self._redundancy.are_read([self._index.day(day.day) for day in days]) else []
