@@ -30,3 +30,26 @@ Single runs on three cores of a busy machine, which the client shared with three
 
 That is 140 to 180 MB/s, which fills a link of 1 Gbit/s and projects to five or six minutes for a full day. It is a seventh of a 10 Gbit/s link, and more cores weren't tried.
 I guessed that faults on new buffers were the system time, but keeping freed memory gained little. The next things to try are a profile, reading each blob into one buffer, and several processes.
+
+## What a test found
+
+An independent test set up three enrolled sites on loopback from the manual, one of them upgraded from 0.6.0, with MinIO and tinyproxy.
+Every addressed cell equalled the generator's truth after expiry, a restore of the lost catalog, taking back and late files, and one day's bytes equalled those of `capinfos`.
+Killed runs, dead and paused nodes while copying, wrong addresses, a stale second archive, dead and paused proxies, enrolling in turn, revocation and an expired token all went as documented. Four things did not:
+
+| Fault | Rule now |
+| --- | --- |
+| After a whole site went back to old disks, a small late file made another version 2 of the same life. It hid the archive's larger one, with no caveat, and `--from` said that the cluster had the day already | A version continues a life only if it has each file of that life's last entry. Otherwise it begins `LIFE.1`. `--from` asks the same |
+| A node that died while a day was taken back failed that day at its end, since nothing repairs blobs that no day names yet | The commit needs one copy of each blob, and the audit makes the rest, as if the node had died a moment later |
+| With `keep_days`, a run with a `read` token read every old day back and then exited 1, each time | It says that the day stays, and reads nothing |
+| After the loss of every disk, `cluster restore BACKUP` advised `--without 6`, which then gave no answer in 150 s: an unfounded catalog's term never takes a plan up | It is refused, and names the archive |
+
+What remains:
+
+- A day that is taken back loses its `unsigned` caveat at its next version, unless the new cluster lists that tap.
+- A version that is archived seconds after its publication lacks its bytes until the next run, and the message blames an earlier release or a replacement.
+- `publish` and `rebuild` of an expired day say that it has no captures. A killed run leaves hidden temporary files in a folder.
+- Taking back 82 MB in over 2,000 small blobs took 51 s, and longer with a node dead, on three cores of an overloaded machine. That wasn't profiled.
+- Not tried: a full bucket, and an old catalog that serves for a while across an expiry.
+
+The changed tests are as strict. `test_monitoring.py` now keeps every label, and the expected failure in `test_secrets.py` is a passing test in `test_keys.py`.

@@ -317,3 +317,14 @@ def test_two_dead_nodes_cost_a_restore_no_mark_and_an_override_only_if_all_other
         assert (status.receipts, status.doubtful) == (2, False)
 
     simulate(scenario(), 0)
+
+
+def test_a_restore_of_a_site_that_lost_every_disk_ends_and_names_the_archive():
+    async def scenario():
+        await publish(cluster := await started("abc" * 2), FILES[:2], DAY)
+        await stop(cluster, cluster.members, 5)
+        lose_catalog(cluster, cluster.members)
+        await start(cluster, cluster.members)
+        assert "archive --from" in await refusal(cluster, api.Restore(without=6))
+
+    simulate(scenario(), 0)

@@ -1,6 +1,7 @@
 """Copying days to a folder and to a real S3 server, reading them there, and taking them back."""
 
 import os
+import shutil
 import socket
 import time
 
@@ -11,7 +12,7 @@ from hypersum.analysis.query.verify import verify
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
-from hypersum.archive import objects
+from hypersum.archive import objects, taking_back
 from hypersum.archive.objects import ArchiveFailure
 from hypersum.archive.reading import Archive
 from hypersum.deploy import local
@@ -20,7 +21,7 @@ from hypersum.errors import HypersumError, NotFound, Refused
 from hypersum.plan.pages import tiles_of
 from hypersum.protocol import api
 from tests.client.commands import Traffic, cells_of, json_lines, run
-from tests.ops.days import connect, wait_for_all_copies
+from tests.ops.days import connect, end, wait_for_all_copies
 from tests.site.programs import needs, serving
 
 
@@ -235,3 +236,57 @@ def test_an_old_day_expires_only_into_an_archive_and_refuses_uploads_until_it_is
     send(old, day, 1)
     wait_for_all_copies(client)
     assert cells_of(old.client_file, day) == cells and client.manifest(day).version == 2
+
+
+@pytest.mark.slow
+def test_a_site_that_went_back_to_old_disks_hides_nothing_that_it_had_archived(start_cluster, tmp_path):
+    cluster, day, place = start_cluster(1), "2026-01-07", tmp_path / "archive"
+    first, nodes = send(cluster, day, 1), cluster.directory
+    local.down(cluster.directory)
+    shutil.copytree(nodes, tmp_path / "image")
+    local.up(cluster.directory)
+    whole = first + send(cluster, day, 2)
+    store(cluster).archive(day, to=place)
+    local.down(cluster.directory)
+    shutil.rmtree(nodes)
+    shutil.copytree(tmp_path / "image", nodes)
+    local.up(cluster.directory)
+
+    small = first + send(cluster, day, 3, size=10)
+    store(cluster).archive(day, to=place)
+    assert cells_of(place, day) == whole
+    small += send(cluster, day, 4, size=10)
+    store(cluster).day(day, with_bytes=True)
+    assert [bool(store(cluster).archive(day, to=place)[0].copied_bytes) for _ in "12"] == [True, False]
+    [other] = Archive(place).manifest(day).other_lives
+    assert (cells_of(place, day), cells_of(other, day)) == (whole, small)
+    assert store(cluster).take_back(day, source=other)[0].copied_bytes == 0
+    with pytest.raises(HypersumError, match="has other captures"):
+        store(cluster).take_back(day, source=f"{place}#{Archive(place).newest(day)[0].life}")
+
+
+def test_a_read_token_archives_a_day_that_may_expire_and_leaves_it(old, tmp_path):
+    send(old, day := "2026-01-08", 1)
+    connect(old).call(api.Delete(day, captures_only=True), busy_s=60)
+    reader = tmp_path / "reader.toml"
+    run("token", "create", "reader", "--role", "read", "--out", reader, "--store", old.client_file)
+    for _ in range(2):
+        [outcome] = hypersum.open(reader).archive(day, to=tmp_path / "archive")
+        assert not outcome.expired and not outcome.checked_bytes and "admin" in outcome.stays
+
+
+@pytest.mark.slow
+def test_a_day_comes_back_though_a_node_dies_while_it_is_copied(old, start_cluster, tmp_path, monkeypatch):
+    cells, place = send(old, day := "2026-01-09", 1), tmp_path / "archive"
+    store(old).archive(day, to=place)
+    cluster, copy = start_cluster(4), taking_back._Writer.snapshot
+
+    def copy_and_lose_a_holder(*arguments):
+        snapshot = copy(*arguments)
+        holder = connect(cluster).node_of(snapshot.manifest.ref.holders[0])
+        end(*(node for node in cluster.nodes if node.id == holder))
+        return snapshot
+
+    monkeypatch.setattr(taking_back._Writer, "snapshot", copy_and_lose_a_holder)
+    store(cluster).take_back(day, source=place)
+    assert cells_of(cluster.client_file, day) == cells

@@ -7,11 +7,12 @@ from functools import partial
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.archive.objects import ArchiveFailure
-from hypersum.archive.reading import BLOBS, ENTRIES, Archive, Entry, checked_blob, refs_of
+from hypersum.archive.reading import BLOBS, ENTRIES, Archive, Entry, checked_blob, goes_on_from, refs_of
 from hypersum.client.cluster import Cluster
-from hypersum.errors import Corrupt, HypersumError, NotFound
+from hypersum.errors import Corrupt, Denied, HypersumError, NotFound
 from hypersum.periods import parse_day
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
@@ -70,7 +71,7 @@ def copy_days(cluster: Cluster, days: str, archive: Archive, *, check: bool = Fa
     Days that `keep_days` lets go are handled too, whatever their dates, if the archive has some version.
     """
     (first, last), entries = parse_range(days), archive.entries()
-    held = {one.day: one for one in cluster.call(api.ListVersions())}
+    held = {one.day: one for one in _held_days(cluster)}
     if not (
         asked := {day for day, one in held.items() if first <= day <= last and (one.version or one.off_site)}
     ):
@@ -97,6 +98,34 @@ def copy_days(cluster: Cluster, days: str, archive: Archive, *, check: bool = Fa
     return for_each_day(sorted(wanted), work)
 
 
+def _held_days(cluster: Cluster) -> list[api.HeldDay]:
+    """Return the cluster's days, of which none may expire unless the caller is an admin."""
+    days = cluster.call(api.ListVersions())
+    try:
+        if any(day.may_expire for day in days):
+            cluster.call(api.ListTokens())
+    except Denied:
+        why = "only an admin's token removes it"
+        return [replace(day, may_expire=False, stays=why) if day.may_expire else day for day in days]
+    return days
+
+
+def _entry_for(cluster: Cluster, archive: Archive, version: api.Version, entries: list[Entry]) -> Entry:
+    """Return a version's entry. If it would hide files of its life, it is in `LIFE.1`, `LIFE.2` and so on."""
+    new, newest, branch = Entry.of(version), {entry.life: entry for entry in entries}, 0
+    while (last := newest.get(new.life)) and last.digest != new.digest:
+        try:
+            follows = goes_on_from(
+                version.snapshot, cluster.part, archive.version(last).snapshot, archive.part
+            )
+        except (Corrupt, NotFound):  # Only its name is left to go by.
+            follows = new.version >= last.version and new.packets >= last.packets
+        if follows:
+            break
+        new = new._replace(life=f"{version.life}.{(branch := branch + 1)}")
+    return new
+
+
 def _copy(
     cluster: Cluster,
     archive: Archive,
@@ -109,7 +138,7 @@ def _copy(
 ) -> Entry:
     """Return the version's entry, once the archive has it. With `check`, all has just been read back."""
     assert day.version
-    new = Entry.of(day.version)
+    new = _entry_for(cluster, archive, day.version, entries)
 
     def blobs_of(entry: Entry) -> set[str]:
         return {ref.blob for ref in refs_of(archive.version(entry).snapshot, archive.part, pool.map)}

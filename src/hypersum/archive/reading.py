@@ -31,7 +31,7 @@ K = TypeVar("K")
 ENTRIES, BLOBS, MENDED = "versions", "days", "mended"
 LISTING_S = 2.0  # For so long, one list of the entries serves all who ask.
 _ENTRY = re.compile(
-    r"([0-9]{4}-[0-9]{2}-[0-9]{2})_([0-9a-f]+-[0-9]+)_v([0-9]+)_([0-9]+)_([0-9]+)_([0-9a-f]+)"
+    r"([0-9]{4}-[0-9]{2}-[0-9]{2})_([0-9a-f]+-[0-9.]+)_v([0-9]+)_([0-9]+)_([0-9]+)_([0-9a-f]+)"
 )
 
 
@@ -64,7 +64,7 @@ class Entry(NamedTuple):
 
 def split_address(address: str | Path) -> tuple[str, str]:
     """Return the folder or URL, and the life or cluster that an ending such as `#3fa91c07d2e4-0` chooses."""
-    found = re.fullmatch(r"(.*)#([0-9a-f]{12}(?:-[0-9]+)?)", str(address))
+    found = re.fullmatch(r"(.*)#([0-9a-f]{12}(?:-[0-9.]+)?)", str(address))
     return (found[1], found[2]) if found else (str(address), "")
 
 
@@ -113,6 +113,25 @@ def refs_of(
         for data in each(read, manifest.tile_lists()):
             yield from (ref for tile in pages.tiles_of(data) for ref in tile.refs)
         yield from (part.ref for part in (*manifest.parts(), root))
+
+
+def goes_on_from(
+    new: Snapshot, read_new: Callable[[Part], bytes], old: Snapshot, read_old: Callable[[Part], bytes]
+) -> bool:
+    """Whether `new` is no earlier version than `old`, and has each of its files at no less a length.
+
+    That holds within a life of a day, unless the cluster has gone back, as to old disks or a backup.
+    """
+
+    def lengths(snapshot: Snapshot, read: Callable[[Part], bytes]) -> dict[bytes, int]:
+        lists = records.decode_manifest(read(snapshot.manifest), snapshot.manifest.ref).lists
+        segments = (r.segment for run in lists for r in records.each_listed(read(run.part)))
+        return dict(sorted((segment.head, segment.end) for segment in segments))
+
+    if new.manifest == old.manifest:
+        return True
+    has, had = lengths(new, read_new), lengths(old, read_old)
+    return new.version >= old.version and all(has.get(head, 0) >= end for head, end in had.items())
 
 
 def without_captures(listed: bytes) -> list[Receipt]:

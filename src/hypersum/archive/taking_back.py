@@ -14,7 +14,7 @@ from itertools import count
 from msgspec.structs import replace
 
 from hypersum.archive.copying import Outcome, for_each_day, parse_range
-from hypersum.archive.reading import Archive, Entry, mapped, with_checksum, without_captures
+from hypersum.archive.reading import Archive, Entry, goes_on_from, mapped, with_checksum, without_captures
 from hypersum.client.cluster import Cluster
 from hypersum.errors import HypersumError, NotFound
 from hypersum.plan import pages, records
@@ -38,7 +38,13 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
     def work(outcome: Outcome, pool: Executor) -> None:
         day = held.get(outcome.day) or api.HeldDay(outcome.day)
         version = archive.version(entry := _chosen(archive, day, entries[day.day]))
-        if day.version and (day.version.life == entry.life or day.version.taken_from == entry.name):
+        if (own := day.version) and (
+            own.taken_from == entry.name
+            or (
+                own.life == version.life
+                and goes_on_from(own.snapshot, cluster.part, version.snapshot, archive.part)
+            )
+        ):
             outcome.version = day.last_version
             return
         if day.has_captures:

@@ -80,10 +80,10 @@ class Archiving:
         manifest = await read_manifest(term.storage, root := snapshot.manifest)
         if (manifest.day, manifest.version, manifest.cutoff) != (name, snapshot.version, snapshot.cutoff):
             raise HypersumError(f"{root.ref.blob} is not the manifest of that version of {name}")
+        # Each blob was written with all its copies. Those on a node that has died since are made again only
+        # once the day names them, so waiting for them here would never end.
         for own in snapshot.roots:
-            await require_whole(
-                term, name, await read_contents(term.storage, own), term.state.layout.copies, own
-            )
+            await require_whole(term, name, await read_contents(term.storage, own), root=own)
         day, owner, now_s, count = (
             self._index.day(name),
             owner_of(root.ref.blob),

@@ -80,5 +80,10 @@ class Restoring:
             restored = await plan_restore(self._term, self._heartbeats, call, self._admin_token)
         except HypersumError as error:
             raise HypersumError(f"the catalog is not recovered: {error}") from error
+        if self._state.is_trusted and not self._state.founded:  # Its term would never take the plan up.
+            raise HypersumError(
+                "no disk remembers this cluster, and a backup holds no matrices: start the nodes that have "
+                "its data, or make a new cluster with `hypersum cluster init` and `hypersum archive --from`"
+            )
         if not self.restored.done():
             self.restored.set_result(restored)
