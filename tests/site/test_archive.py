@@ -256,7 +256,7 @@ def test_a_site_that_went_back_to_old_disks_hides_nothing_that_it_had_archived(s
     store(cluster).archive(day, to=place)
     assert cells_of(place, day) == whole
     small += send(cluster, day, 4, size=10)
-    store(cluster).day(day, with_bytes=True)
+    run("stats", day, "--bytes", "--store", cluster.client_file)  # Else a later run would copy those.
     assert [bool(store(cluster).archive(day, to=place)[0].copied_bytes) for _ in "12"] == [True, False]
     [other] = Archive(place).manifest(day).other_lives
     assert (cells_of(place, day), cells_of(other, day)) == (whole, small)
