@@ -32,7 +32,7 @@ Times are in seconds, and are from [the runs on 120 nodes](../docs/benchmarks.md
 | Disk for captures with their leaves, over their size | 1.7 | 1.60 | Met |
 | A node's memory, MiB | 1,024 | 912 | Met |
 | A tiny file, in ms of the nodes' CPU | 10 | 50, with the rounds of a published day; [7.2 to 9.8](../docs/benchmarks.md#reading-and-sending-captures) on 18 nodes and a new day | Missed on a large day |
-| `build` on one core | As 0.4.0 | 0.5.0 was [level for zstd](earlier-figures.md#050-against-040-on-one-machine), and 0.6.0 is [up to a fifth slower](../docs/benchmarks.md#against-050-on-one-machine) | Missed |
+| `build` on one core | As 0.4.0 | 0.5.0 was [level for zstd](earlier-figures.md#050-against-040-on-one-machine), and 0.6.0 is [up to a fifth slower](cost-of-0.6.0.md#against-050-on-one-machine) | Missed |
 
 ## The close on 120 nodes
 
