@@ -33,3 +33,24 @@ A page of an earlier release is taken for the page of one band that has all keys
 ## A wrong guess
 
 Records under 4 KiB were first left uncompressed. A tiny day stores each summary twice, for its band and its period, and so a test's rebuild no longer fitted its disk. Now all over 256 bytes are compressed.
+
+## What a test found
+
+Random files of 1 to a million packets, with IPv6, scans, floods, repeated cells and earlier hours, were added in about 400 rounds. After each, the nine quantities and all five top lists of 100 and 1,000
+were compared with a plain recount, for the day and one or two hours, and often the distributions too. None differed. The days had at most 3.4 million cells and the machine was overloaded, so this says nothing about speed.
+
+| Tried | With |
+| --- | --- |
+| 3 to 5 nodes of up to three cores | Kills, pauses, damaged and removed indexes, full disks, rebuilds, expired captures, `send --watch` |
+| 30 to 40 nodes | Kills, pauses, damaged indexes, added nodes, rebuilds |
+| Days that an earlier release began | A folder, 3, 4 and 40 nodes, and a bare snapshot of 0.6.0 |
+| Every copy of a page or a tile removed, or damaged | A late file. The day was added up again each time, but see below |
+
+**Mended.** After a late file, `verify` called a sound day's services damaged. Their top cells are keyed by link, which several cells share, and a band that skips idle tiles joins its lists by key. Nothing read that list, so it is gone.
+
+**Remains.**
+
+- If every copy of an indexed tile is damaged, a late file still makes a version, which can't be read there. The day is added up again once something reads the tile, as `verify` and the check before expiry do.
+- A node of two cores that paused during a small upload held it for 2 to 4 s, and up to 21 s if only its front process paused. In that case 0.6.0 took at most 2.7 s. The cause was not traced.
+
+**Changed tests.** The replacements are as strict, but for two. The check that a round without indexes reads only the tiles that gain cells had been dropped, and is back. No test reads a bare snapshot from end to end; by hand it gave right answers.
