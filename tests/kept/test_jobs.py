@@ -16,9 +16,10 @@ from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.selection import Filter
 from hypersum.analysis.sites import Nodes
 from hypersum.analysis.teams import Forget, Team
-from hypersum.errors import DiskFull, HypersumError
+from hypersum.errors import DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node import precedence
 from hypersum.plan import records
+from hypersum.plan.stored import Ref
 from hypersum.server import jobs
 from hypersum.store.blob_names import SCRATCH
 from hypersum.store.blobs import Blobs
@@ -144,3 +145,20 @@ def test_a_job_of_release_0_5_is_refused_since_its_reader_would_misread_the_resu
 def test_others_do_the_jobs_of_two_nodes_that_have_no_room(full, is_done):
     team = Team(dict.fromkeys("abcde", 1), lambda node, job: DiskFull("no room") if node in full else job)
     assert (team.try_all(list(enumerate("abcde"))) == [0, 1, 2, 3, 4]) == is_done
+
+
+@pytest.mark.parametrize(("down", "error"), [({"holder"}, Unavailable), (set(), NotFound)])
+def test_a_blob_is_gone_only_if_every_node_that_may_have_it_says_so(down, error):
+    def lacks(*_):
+        raise NotFound("it is not here")
+
+    async def call(*_):
+        lacks()
+
+    members = [SimpleNamespace(id=name, endpoint=None) for name in ("holder", "successor")]
+    node = node_with(
+        lambda _, site: site.read(Ref("a", (), 0, 1)), read_local=lacks, sources=lambda _: members
+    )
+    node.storage.follower = SimpleNamespace(down=down, peers=SimpleNamespace(call=call))
+    with pytest.raises(error):
+        asyncio.run(jobs.Jobs(node).run(QUERY, b""))

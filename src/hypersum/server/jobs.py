@@ -18,6 +18,7 @@ from hypersum.node.transport import first_answer, outcome
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
 from hypersum.plan.stored import Ref
+from hypersum.protocol.api import Member
 from hypersum.protocol.jobs import JOBS_PER_CORE, JobRunner, Queue, Runnable, result_of
 from hypersum.protocol.messages import PieceSource, Read
 from hypersum.protocol.placement import Layout
@@ -150,10 +151,12 @@ class _Site:
 
     def _fetch_all(self, calls: Sequence[Read]) -> list[bytes]:
         async def fetch(call: Read) -> None:
-            members = [member for member in self._storage.sources(call.ref) if member.id not in follower.down]
-            asks = (partial(follower.peers.call, member.endpoint, call) for member in members)
-            if not members:
-                raise Unavailable(f"{call.ref.blob}: the nodes that have it are down")
+            async def ask(member: Member) -> bytes:
+                if member.id in follower.down:  # It may have the blob, whatever the others say.
+                    raise Unavailable(f"{call.ref.blob}: the nodes that may have it are down")
+                return await follower.peers.call(member.endpoint, call)
+
+            asks = (partial(ask, member) for member in self._storage.sources(call.ref))
             found[call] = await first_answer(asks, SLOW_READ_S)
 
         async def fetch_rest() -> None:
