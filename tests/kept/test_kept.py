@@ -260,7 +260,7 @@ def test_every_reader_takes_a_tap(store, tmp_path, monkeypatch):
     assert queried(store, "--tap west") == cells_of(own)
     assert queried(store, "--tap west --tap east") == cells_of(TODAY)
     assert read(store, f"stats {DAY} --tap west") == oracle.quantities(cells_of(own)) | {"n_bytes": None}
-    build([write(tmp_path / "in") / "west"], tmp_path / "west", jobs=1)
+    build([write(tmp_path / "in") / "west"], tmp_path / "west", jobs=1, packets_only=True)
     for line in (
         f"top {DAY} --by links --hour 22",
         f"host 10.0.1.1 {DAY}",
