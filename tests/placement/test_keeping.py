@@ -11,7 +11,7 @@ from hypersum.control.audit import index_loader
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.protocol import api
 from hypersum.store import layout
-from hypersum.store.blob_names import owner_of
+from hypersum.store.blob_names import folder_of, owner_of
 from hypersum.store.blobs import Blobs
 from tests.faults.captures import record
 from tests.placement.disks import at_risk, kept_captures, promised, spread, until, until_exact, until_safe
@@ -338,16 +338,18 @@ def test_drains_and_expiry_go_on_while_a_node_keeps_rebooting(tmp_path):
                 site.boot(machines[4])
                 await asyncio.sleep(15)
 
-        while any(day.owes_measures for day in layout.days(await site.ask(api.Backup())).values()):
-            await asyncio.sleep(5)  # A day's bytes and services are new manifests, which must be read.
+        owing = {name for name, day in layout.days(await site.ask(api.Backup())).items() if day.owes_measures}
         await asyncio.sleep(15)
+        assert kept_captures(site)
         rebooting = asyncio.ensure_future(reboot())
         with patch.object(
             index_loader._Pages, "manifest", autospec=True, side_effect=index_loader._Pages.manifest
         ) as reads:
             await site.drain(machines[8], patience_s=60)
             await no_captures_are_left(site, 150)
-        assert reads.call_count == 0
+        # A day's manifests are read once when it gains its bytes and services, and never for a reboot.
+        blobs = [call.args[1].ref.blob for call in reads.call_args_list]
+        assert len(blobs) == len(set(blobs)) and set(map(folder_of, blobs)) <= owing
         rebooting.cancel()
 
     run(scenario, tmp_path, keep_captures_s=100, give_up_node_s=300)
