@@ -6,6 +6,7 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.control.audit.copy_check import are_in_place
+from hypersum.control.state import spreading
 from hypersum.control.upkeep.janitor import Janitor
 from hypersum.node.storage import Storage
 from tests.placement.disks import at_risk, promised, sound_copies
@@ -77,8 +78,9 @@ def test_a_stripes_added_copies_are_all_given_back_before_a_capture_goes_early(t
 
 @pytest.mark.slow
 @pytest.mark.parametrize("shape", ["aa a a", "aa aa aa"])
-def test_uploads_get_the_room_that_they_would_have_had_and_then_go_on(tmp_path, shape):
-    """If nothing is moved apart, the uneven one takes 16 files before a capture goes."""
+def test_uploads_get_the_room_that_they_would_have_had_and_then_go_on(tmp_path_factory, shape):
+    """The room is measured in a run that moves nothing apart, since it depends on how the first data fell."""
+    taken = []
 
     async def scenario(site):
         await upgraded(site, shape, 0.62)
@@ -88,9 +90,13 @@ def test_uploads_get_the_room_that_they_would_have_had_and_then_go_on(tmp_path, 
             await site.fill([-1], sizes=[300])
             await asyncio.sleep(25)
             files += 1
-        assert files >= 14
+        taken.append(files)
 
-    run(scenario, tmp_path, keep_captures_s=1e8)
+    with patch.object(spreading, "MARGIN", 1):  # No disk has so much to spare.
+        run(scenario, tmp_path_factory.mktemp("unmoved"), keep_captures_s=1e8)
+    run(scenario, tmp_path_factory.mktemp("moved"), keep_captures_s=1e8)
+    unmoved, moved = taken
+    assert moved >= max(10, unmoved * 7 / 8)
 
 
 def test_copies_that_had_to_share_a_machine_count_as_stored_for_a_compaction(tmp_path):
