@@ -15,6 +15,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from hypersum.client.cluster import Cluster
 from hypersum.deploy.setup import ALERTS
 from hypersum.protocol import api
+from hypersum.store import layout
 from tests.client.commands import Traffic, wait_for
 
 DAY, PACKETS, QUOTA_BYTES = "2020-01-01", 300, 10**9
@@ -91,6 +92,8 @@ def scrapes(start_module_cluster):
         client.call(api.SetTap("north", listed=True))
         client.upload("north", "a.pcap", Traffic(DAY, PACKETS).pcap())
         client.publish(DAY)
+        # If the capture were lost before this, `late-bytes` would rightly raise one more alert.
+        wait_for(lambda: not layout.days(client.call(api.Backup()))[DAY].owes_measures, "the day's bytes")
         sound = scrape_when(client, nodes, sizes_are_true_and_nothing_is_amiss)
         lost = scrape_when(client, nodes, the_capture_is_lost)
         client.call(api.SetTap("silent", listed=True))
