@@ -50,6 +50,16 @@ Now it asks by node whether a group can hold a stripe, where the machines are to
 
 At first a move could be called off like an added copy. On machines with 2, 1 and 1 nodes, one blob then just fitted the budget, left its disk just under the margin, was given back, and fitted again, every few seconds.
 
+A test held the uneven shape to a fixed 14 files, and failed with 13 once days stored more. We suspected spreading, but the full disks had given back every moved copy. Files until a capture went, for seeds 0 to 4:
+
+| Machines | Files |
+| --- | --- |
+| Named | 13, 16, 20, 16, 13 |
+| Named, with nothing ever moved apart | 12, 15, 18, 13, 12 |
+| Not named | 19, 21, 25, 17, 16 |
+
+The last row is higher because with names each new blob has a copy on both small machines, which fill first. The test now measures the second row itself, and allows no file fewer.
+
 ## Limits
 
 - The budget rests on the nodes' reports, and an order can't be recalled. So an audit may add a little too much, which the next gives back.

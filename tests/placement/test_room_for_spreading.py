@@ -6,7 +6,7 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.control.audit.copy_check import are_in_place
-from hypersum.control.state import spreading
+from hypersum.control.state.spreading import SpreadingRoom
 from hypersum.control.upkeep.janitor import Janitor
 from hypersum.node.storage import Storage
 from tests.placement.disks import at_risk, promised, sound_copies
@@ -76,27 +76,34 @@ def test_a_stripes_added_copies_are_all_given_back_before_a_capture_goes_early(t
     run(scenario, tmp_path, keep_captures_s=1e8)
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("shape", ["aa a a", "aa aa aa"])
-def test_uploads_get_the_room_that_they_would_have_had_and_then_go_on(tmp_path_factory, shape):
-    """The room is measured in a run that moves nothing apart, since it depends on how the first data fell."""
-    taken = []
+def files_until_a_capture_goes(folder, shape):
+    files = 0
 
     async def scenario(site):
+        nonlocal files
         await upgraded(site, shape, 0.62)
         await asyncio.sleep(60)
-        files = 0
         while not await expired(site):
             await site.fill([-1], sizes=[300])
             await asyncio.sleep(25)
             files += 1
-        taken.append(files)
 
-    with patch.object(spreading, "MARGIN", 1):  # No disk has so much to spare.
-        run(scenario, tmp_path_factory.mktemp("unmoved"), keep_captures_s=1e8)
-    run(scenario, tmp_path_factory.mktemp("moved"), keep_captures_s=1e8)
-    unmoved, moved = taken
-    assert moved >= max(10, unmoved * 7 / 8)
+    folder.mkdir()
+    run(scenario, folder, keep_captures_s=1e8)
+    return files
+
+
+@pytest.mark.slow
+def test_uploads_get_the_room_that_they_would_have_had_and_then_go_on(tmp_path):
+    """That room depends on where the first files fell and on what a day stores, so it is measured too."""
+    with patch.object(SpreadingRoom, "spreads", lambda *_: False):
+        with_nothing_moved = files_until_a_capture_goes(tmp_path / "unmoved", "aa a a")
+    assert files_until_a_capture_goes(tmp_path / "moved", "aa a a") >= with_nothing_moved >= 10
+
+
+@pytest.mark.slow
+def test_uploads_get_the_room_of_added_copies_and_then_go_on(tmp_path):
+    assert files_until_a_capture_goes(tmp_path / "even", "aa aa aa") >= 14
 
 
 def test_copies_that_had_to_share_a_machine_count_as_stored_for_a_compaction(tmp_path):
