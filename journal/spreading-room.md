@@ -60,6 +60,8 @@ A test held the uneven shape to a fixed 14 files, and failed with 13 once days s
 
 The last row is higher because with names each new blob has a copy on both small machines, which fill first. The test now measures the second row itself, and allows no file fewer.
 
+A shard's added copies went to the next slots on other machines. So of two neighbouring slots on one machine the first got nearly all: 46 shards against 28, and a stripe waited for room that its machine had. A machine's nodes now take turns.
+
 ## Limits
 
 - The budget rests on the nodes' reports, and an order can't be recalled. So an audit may add a little too much, which the next gives back.

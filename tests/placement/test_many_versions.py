@@ -80,7 +80,7 @@ def test_a_days_record_stays_small_however_often_it_is_published(tmp_path, monke
         day = records.decode(record := (backup := await site.ask(api.Backup()))[f"day/{DAY}"], Day)
         # Its first close, and each snapshot's bytes, add a fixed size.
         fixed = [len(records.encode(one)) for one in (day.first_close, *(s.measured for s in day.snapshots))]
-        assert len(record) - sum(fixed) < 1000 and max(fixed) < 300
+        assert len(record) - sum(fixed) < 800 and max(fixed) < 300
         assert len([key for key in backup if key.startswith(layout.SHELVES)]) == 3
         await asyncio.sleep(5)  # The last gains its bytes.
         found = [await site.ask(api.FindManifest(DAY, version=number)) for number in range(1, 21)]

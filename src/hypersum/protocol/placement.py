@@ -242,7 +242,17 @@ class Layout:
         """Return the group's nodes, starting at a place that differs from one set of slots to the next."""
         members = list(self.slots(group_of(holders)).values())
         turn = sum(map(index_of, holders)) % max(1, len(members))
-        return members[turn:] + members[:turn]
+        spares = members[turn:] + members[:turn]
+        if len(holders) > 1:
+            return spares
+
+        def is_due(member: Member) -> bool:
+            """A machine's nodes take turns at the added copies of the other machines' shards."""
+            siblings = [other for other in members if other.machine == member.machine]
+            earlier = sum(other.machine != member.machine for other in members[:turn])
+            return member == siblings[earlier % len(siblings)]
+
+        return sorted(spares, key=lambda member: not is_due(member))
 
     def copy_homes(self, holders: Sequence[str]) -> tuple[str, ...]:
         """Return the nodes that should now hold a blob that was written to these slots."""
