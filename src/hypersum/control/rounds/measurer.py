@@ -1,10 +1,11 @@
-"""When the coordinator has the days' bytes and services added up. One pass runs at a time, beside rounds."""
+"""When the coordinator has the days' bytes and services added up. The passes run beside rounds."""
 
 import asyncio
 import logging
 from collections import defaultdict
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
+from itertools import takewhile
 from time import monotonic
 
 from msgspec.structs import replace
@@ -23,11 +24,13 @@ from hypersum.work.gathering import CapturesMissing
 from hypersum.work.measuring import measure, step_end
 from hypersum.work.pieces import Pieces
 from hypersum.work.round import Round
+from hypersum.work.site import all_of
 
 log = logging.getLogger(__name__)
 
 GATHER_S = 60.0  # From a new snapshot to its pass, unless a reader waits. Few passes cost less than many.
 PUBLISHED_S = 2.0  # The same for a publication, whose first readers have the nodes to themselves.
+TINY_PACKETS, TINY_DAYS_AT_ONCE = 100, 8  # Such days hold the stray packets of a wrong clock.
 RETRY_S, MAX_RETRY_S = 1.0, 300.0
 ANSWER_S = 1.0  # How long a reader's call is held.
 
@@ -74,9 +77,16 @@ class Measurer:
                     del self._owed[name]
             due = [day.day for day in self._index.unsettled_days.values() if self._is_due(day)]
             if due and not self._term.state.halted:
-                await self._attempt(min(due, key=self._rank))
+                self._rounds.is_measuring = True
+                await all_of(map(self._attempt, self._next_days(due)))
+                self._rounds.is_measuring = False
             else:
                 await asyncio.sleep(TICK_S)
+
+    def _next_days(self, due: list[str]) -> list[str]:
+        """Return the most urgent day. Tiny ones go together, since their passes mostly wait for replies."""
+        first = sorted(due, key=self._rank)[:TINY_DAYS_AT_ONCE]
+        return list(takewhile(lambda name: self._index.day(name).packets <= TINY_PACKETS, first)) or first[:1]
 
     def _rank(self, name: str) -> tuple[bool, bool, int]:
         """Thousands of stray days mustn't stand before a real one."""
@@ -94,7 +104,6 @@ class Measurer:
 
     async def _attempt(self, name: str) -> None:
         owed, started_s = self._owed[name], monotonic()
-        self._rounds.is_measuring = True
         try:
             if await self._pass(name, owed):
                 del self._owed[name]
@@ -105,7 +114,6 @@ class Measurer:
             rest_s = max(RETRY_S, monotonic() - started_s) * owed.tries
             owed.retry_s = monotonic() + min(rest_s, MAX_RETRY_S)
             log.warning("the bytes and services of %s wait: %s", name, owed.reason)
-        self._rounds.is_measuring = False
         self._rounds.ended.add(name)
         self._ended.set()
         self._ended.clear()
