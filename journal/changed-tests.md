@@ -280,3 +280,13 @@ The simulation's judge also found a bug, in seed 13 of `drains`: a file was refu
 The test now looks at the disks after that answer. It demands 0 while any capture is on one machine, and never allows more than they show.
 
 Four fault tests on real processes failed for another reason. Their probe cached snapshots by the coordinator's answer, which had gained a dictionary and couldn't be hashed. The key is now the snapshot's place and digest, and the probe lists the same blobs.
+
+## Scripts that bytes, services and machine keys changed
+
+| Script | What happens now |
+| --- | --- |
+| C4 | It sets its quota before the day has its bytes, which then fill the disks, so an upload is refused. That is a real wait, and a known issue. A copy that first waits for the bytes is right |
+| T19 | Its disk is too small for bytes and services. A copy with `--packets-only` is right |
+| C17 | It waits for one manifest, and a day has three. A copy that waits for three is right |
+| O8 | Its set-up failed once, since the nodes that it killed lost no capture. A second run was right |
+| C18 | Its set-up can't verify a certificate. It has not been adapted, so it checks nothing |
