@@ -28,12 +28,43 @@ def store(tmp_path_factory):
 
 
 @pytest.mark.parametrize("options", [[], ["--src", "0.0.0.0/0"], ["--rollup", "24,48"]])
-@pytest.mark.parametrize("kind", ["mtx", "grb"])
+@pytest.mark.parametrize("kind", ["mtx", "grb", "d4m"])
 def test_a_matrix_of_bytes_is_read_back_as_one(store, tmp_path, kind, options):
     run("export", DAY, "--bytes", *options, "--out", out := tmp_path / f"a.{kind}", "--store", store)
     total = sum(packet.wire for packet, _ in PACKETS if "--src" not in options or "." in packet.pair[0])
     table = hypersum.read(out).to_pandas()
     assert table["bytes"].sum() == hypersum.read(table).sum() == total
+
+
+@pytest.mark.parametrize("unit", ["packets", "bytes"])
+@pytest.mark.parametrize("kind", ["csv", "parquet", "mtx", "grb", "d4m"])
+def test_every_export_names_its_service_and_reads_back_in_its_unit(store, tmp_path, kind, unit):
+    options = ["--service", "tcp/445", *["--bytes"] * (unit == "bytes")]
+    run("export", DAY, *options, "--out", out := tmp_path / f"a.{kind}", "--store", store)
+    if kind == "parquet":
+        assert set(pyarrow.parquet.read_table(out)["service"].to_pylist()) == {"tcp/445"}
+    else:
+        assert b"tcp/445" in out.read_bytes()
+    day = hypersum.open(store).day(DAY).service("tcp/445")
+    expected = day.bytes if unit == "bytes" and kind not in ("csv", "parquet") else day
+    assert expected.nnz and hypersum.read(out).to_arrow() == expected.to_arrow()
+
+
+def test_triples_of_no_bytes_are_still_of_bytes(store, tmp_path):
+    run("export", DAY, "--bytes", "--src", "240.0.0.1", "--out", out := tmp_path / "a.d4m", "--store", store)
+    assert hypersum.read(out).to_arrow().to_pydict() == {"src": [], "dst": [], "bytes": []}
+
+
+def test_no_report_calls_bytes_packets(store, tmp_path):
+    day = hypersum.open(store).day(DAY).bytes
+    for report in day.series, lambda: day.host(HOST), lambda: day.seen(HOST):
+        with pytest.raises(hypersum.HypersumError, match="reports packets"):
+            report()
+    (groups := tmp_path / "groups.csv").write_text("0.0.0.0/0,old\n::/0,new\n")
+    assert day.group(groups).to_pandas()["bytes"].sum() == day.sum()
+    ipv4 = day["0.0.0.0/0", :]
+    for matrix in ipv4.to_graphblas(), ipv4.to_scipy():
+        assert hypersum.read(matrix).to_arrow() == ipv4.to_arrow()
 
 
 def test_parquet_records_that_it_has_one_service(store, tmp_path):

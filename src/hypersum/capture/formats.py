@@ -73,7 +73,7 @@ _MATRIX_FORMS = {
     rb"PAR1": "a Parquet file",
     rb"%%MatrixMarket": "a Matrix Market file",
     rb"src,dst,packets": "a CSV export",
-    rb"(unaddressed|[0-9.]{15}|[0-9a-f:]{39})[/0-9]*,[^,\n]+,[0-9]+\n": "a D4M export",
+    rb"(hypersum|unaddressed|[0-9.]{15}|[0-9a-f:]{39})[/0-9]*,[^,\n]+,[0-9]+\n": "a D4M export",
     rb"[^\0]{1,96}\.grb\0": "a tar of GraphBLAS matrices, as the Graph Challenge has",
 }
 TEXT_BYTES = bytes(range(32, 256)) + b"\t\n\f\r\x1b"

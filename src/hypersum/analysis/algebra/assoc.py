@@ -253,13 +253,15 @@ class Assoc(Array["Assoc", tuple[str, str]]):
         """Index by numeric IPv4 address, or with `compact` by place in `row_keys` and `column_keys`."""
         gb = extra("graphblas")
         indexes, data, (height, width) = self._coordinates(compact)
-        return gb.Matrix.from_coo(*indexes, data, nrows=height, ncols=width)
+        return gb.Matrix.from_coo(*indexes, data, nrows=height, ncols=width, name=self._term.unit)
 
     def to_scipy(self, *, compact: bool = False) -> "scipy.sparse.coo_array":
         """Index as `to_graphblas` does. Only a compact array is small enough for `tocsr()`."""
         sparse = extra("scipy.sparse")
         indexes, data, shape = self._coordinates(compact)
-        return sparse.coo_array((data, tuple(indexes)), shape=tuple(shape))
+        matrix = sparse.coo_array((data, tuple(indexes)), shape=tuple(shape))
+        matrix.name = self._term.unit  # As in GraphBLAS, so that `hypersum.read` knows bytes again.
+        return matrix
 
     def _packets(self) -> View | None:
         """Return the view that this is, if it is one, since the nodes can then do the work."""

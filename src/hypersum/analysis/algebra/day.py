@@ -104,7 +104,7 @@ class Day(Assoc):
         return Records(windows(self._view, parse_sizes(sizes), degrees=degrees), Window)
 
     def host(self, address: str, *, each: Each = "hour") -> host.Host:
-        return host.host(self._view, str(address), each=each)
+        return host.host(self._in_packets("host"), str(address), each=each)
 
     def new(self, since: str | date) -> "Day":
         """Keep the links that the time before lacks: `"30d"`, `"48h"`, or all from a day on."""
@@ -112,11 +112,11 @@ class Day(Assoc):
 
     def series(self, each: Each = "hour") -> Records[Point]:
         """Return the totals of every hour or day, also of those with no packet."""
-        return Records(series(self._view, each), Point)
+        return Records(series(self._in_packets("series"), each), Point)
 
     def seen(self, keys: Keys, *, links: bool = False, n: int = MAX_PEERS) -> Records[Any]:
         """Say when each of these was at either end of a packet, or with `links` with whom, as `seen` does."""
-        asked: Any = self._view, listed(keys), ("src", "dst")
+        asked: Any = self._in_packets("seen"), listed(keys), ("src", "dst")
         batches = contacts(*asked, most_peers=index(n)) if links else seen(*asked, unseen=False)  # type: ignore[misc]
         return Records(chain.from_iterable(batches), Contact if links else Sighting)
 
@@ -128,7 +128,12 @@ class Day(Assoc):
             raise HypersumError(
                 'give a file of groups, as in group("sites.csv") or group(dst="geo.mmdb:country")'
             )
-        return ByGroup(Grouped.of(self._view, *files), self._max_cells)
+        return ByGroup(Grouped.of(self._view, *files), self._max_cells, self._term.unit)
+
+    def _in_packets(self, method: str) -> View:
+        if self._view.selection.of_bytes:
+            raise HypersumError(f"{method} reports packets: ask the day itself, or use .bytes.hour(N).sum()")
+        return self._view
 
     def _announced(self) -> Self:
         for caveat in () if self._view.selection.so_far else self._view.shortfalls():
@@ -196,8 +201,8 @@ class Day(Assoc):
 class ByGroup(Public):
     """A matrix with the names of groups at one end or both. It is read anew for each result."""
 
-    def __init__(self, grouped: Grouped, max_cells: int) -> None:
-        self._grouped, self._max_cells = grouped, max_cells
+    def __init__(self, grouped: Grouped, max_cells: int, unit: str) -> None:
+        self._grouped, self._max_cells, self._unit = grouped, max_cells, unit
 
     def __iter__(self) -> Iterator[tuple[str, str, int]]:
         return chain.from_iterable(zip(*batch, strict=True) for batch in self._grouped.batches())
@@ -208,7 +213,7 @@ class ByGroup(Public):
     def to_pandas(self) -> Any:
         rows = list(islice(self, self._max_cells // OBJECT_COST + 1))
         check_size(len(rows), self._max_cells // OBJECT_COST)
-        return extra("pandas").DataFrame(rows, columns=["src", "dst", "packets"])
+        return extra("pandas").DataFrame(rows, columns=["src", "dst", self._unit])
 
 
 def _name(days: Days) -> str:

@@ -25,6 +25,7 @@ from hypersum.analysis.export.notes import read_notes
 from hypersum.analysis.export.pairs import digest_of, find_rest, is_leftover, rest_of
 from hypersum.analysis.export.provenance import (
     BYTES_NOTE,
+    D4M_MARK,
     REST_SUFFIX,
     is_own,
     noted_digest,
@@ -179,12 +180,13 @@ class _Reader:
             self._add_csv(path)
 
     def add_object(self, source: Any) -> None:
+        notes = BYTES_NOTE.encode() * (str(getattr(source, "name", "")) == "bytes")
         if type(source).__module__.startswith("graphblas."):
             matrix = source.new() if hasattr(source, "new") else source
-            self._add_indexed(matrix.shape, matrix.to_coo())
+            self._add_indexed(matrix.shape, matrix.to_coo(), notes)
         elif hasattr(source, "tocoo"):
             matrix = source.tocoo()
-            self._add_indexed(matrix.shape, (*matrix.coords, matrix.data))
+            self._add_indexed(matrix.shape, (*matrix.coords, matrix.data), notes)
         elif hasattr(source, "__arrow_c_stream__"):
             self._add_batches(pa.RecordBatchReader.from_stream(source))
         else:
@@ -206,8 +208,11 @@ class _Reader:
             return
         if b"\0" in head:
             raise HypersumError("this is no CSV, Parquet, Matrix Market, GraphBLAS or tar file")
-        names = None if b"src" in head.partition(b"\n")[0] else ["src", "dst", "packets"]
-        options = pyarrow.csv.ReadOptions(column_names=names, block_size=16 << 20)
+        unit = "bytes" if head.startswith(f"{D4M_MARK}bytes".encode()) else "packets"
+        names = None if b"src" in head.partition(b"\n")[0] else ["src", "dst", unit]
+        if is_labelled := head.startswith(D4M_MARK.encode()):
+            self._in_bytes.add(unit == "bytes")  # It may have no other line.
+        options = pyarrow.csv.ReadOptions(column_names=names, skip_rows=is_labelled, block_size=16 << 20)
         self._add_batches(pyarrow.csv.open_csv(path, read_options=options))
 
     def _add_rest(self, path: Path, notes: bytes) -> None:

@@ -71,6 +71,8 @@ def _write(
     by_service: bool,
 ) -> Path | None:
     rollup, names = view.selection.rollup, names_of(with_bytes=with_bytes, by_service=by_service)
+    if (service := None if by_service or kind == "d4m" else view.selection.service) is not None:
+        names.append("service")
 
     def cells_of(view: View) -> Iterator[Cells]:
         if key is None:
@@ -88,6 +90,8 @@ def _write(
         for (day, hour), part in parts:
             period = day if day is None or hour is None else hour_text(day, hour)
             for rows in sized(part, with_bytes=with_bytes, by_service=by_service, cells_of=batched):
+                if service is not None:
+                    rows = rows._replace(services=np.full(len(rows.cells), service, np.uint64))
                 yield rows, period
 
     if kind in ("mtx", "grb"):
@@ -105,6 +109,8 @@ def _write(
         else:
             if kind == "csv":
                 file.write(",".join(["src", "dst", *names, *filter(None, [each])]).encode() + b"\n")
+            else:
+                file.write(provenance.d4m_label(view.selection).encode())
             # D4M's ranges compare keys as text, so addresses need a fixed width.
             _write_text(dated(TEXT_WORDS), lambda batch: _lines(*batch, rollup, kind == "d4m"), file)
     return None
@@ -114,13 +120,13 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
     ipv4 = view.where(filter=view.selection.filter.within(src=Addresses.parse(["0.0.0.0/0"]))).totals()
     other_packets = view.totals().packets - ipv4.packets
     rest_path = None if out is None or is_stream(out) else rest_of(out)
+    unit = provenance.unit_of(view.selection)
     if other_packets and not rest_path:
         raise HypersumError(
-            f"{kind} holds only IPv4, and {other_packets:,} selected packets are IPv6 or unaddressed: "
+            f"{kind} holds only IPv4, and {other_packets:,} selected {unit} are IPv6 or unaddressed: "
             f"write to a file, which gets a FILE{REST_SUFFIX} for them, or add --src 0.0.0.0/0"
         )
 
-    unit = "bytes" if view.selection.of_bytes else "packets"
     digest = sha256(header := f"src,dst,{unit}\n".encode())
 
     def notes() -> list[str]:

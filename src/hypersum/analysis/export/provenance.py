@@ -19,6 +19,7 @@ GRB_MARK = "hypersum: index = numeric IPv4 address."
 MTX_MARK = "Index = numeric IPv4 address + 1."
 _REST_NOTE = f"IPv6 and unaddressed packets are in the {REST_SUFFIX} file."
 BYTES_NOTE = "All counts are wire bytes."
+D4M_MARK = "hypersum,"
 _DIGEST_NOTE = "Its SHA-256 is"
 
 
@@ -49,11 +50,22 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
     }
 
 
+def unit_of(chosen: Selection) -> str:
+    return "bytes" if chosen.of_bytes else "packets"
+
+
+def d4m_label(chosen: Selection) -> str:
+    """Triples have no header, so unless they hold all packets, a first one with the value 0 says what."""
+    of_service = "" if chosen.service is None else f" of {service_text(chosen.service)}"
+    return f"{D4M_MARK}{unit_of(chosen)}{of_service},0\n" if chosen.of_bytes or of_service else ""
+
+
 def index_notes(chosen: Selection, other_packets: int, rest_digest: str) -> list[str]:
     """An index by number doesn't show that it stands for a prefix, nor that some cells have none."""
     rollup = chosen.rollup
     notes = [] if rollup == Rollup() else [f"hypersum --rollup-src {rollup.src} --rollup-dst {rollup.dst}"]
     notes += [BYTES_NOTE] * chosen.of_bytes
+    notes += [] if chosen.service is None else [f"Only the service {service_text(chosen.service)}."]
     return notes + [f"{other_packets} {_REST_NOTE} {_DIGEST_NOTE} {rest_digest}."] * bool(other_packets)
 
 
