@@ -130,3 +130,4 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [watchers-notes](watchers-notes.md) | A watcher's holds outlast a new authority, a shared home and damage, and a stopped pipe is acknowledged |
 | [watching-tcpdump](watching-tcpdump.md) | A read lease from the kernel shows that a file is closed, so the watcher never removes one that is still being written |
 | [window-order](window-order.md) | Windows merge a tap's overlapping files by time, in slices, and their jobs are sized by bytes, which took an IPv6 block from 562 to 205 MiB |
+| [thousand-machines](thousand-machines.md) | What separate machines showed of the close, the backlog, faults and questions |

@@ -6,11 +6,12 @@ import subprocess
 import sys
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache
-from importlib.util import find_spec
 from ipaddress import IPv4Address
+from operator import itemgetter
 from typing import Any
 
 import numpy as np
@@ -25,7 +26,7 @@ from hypersum.errors import HypersumError
 from hypersum.generate import check
 from hypersum.generate.flows import SCANNER, Flows, Network
 from hypersum.generate.laws import Words
-from hypersum.generate.traffic import Traffic
+from hypersum.generate.traffic import Kind, Traffic
 from hypersum.generate.truth import Truth, sampled_hosts
 
 READER_PAUSE_S = 0.25
@@ -33,6 +34,8 @@ READER_ERRORS = 5  # One is enough to fail the run.
 LONG_TOP = 1000  # The longest list that is stored. One more entry needs every cell of the day.
 LISTED_RANKS = range(1_000_000, 1_250_000, 100)  # 2,500 ordinary hosts, as sources and as destinations.
 FILTER_BITS = 20
+WIRE_LENGTH_AT = 12  # In a record of a pcap file.
+Commands = dict[str, tuple[list[str], Callable[[Any], Any]]]  # The words, and what to keep of the output.
 
 
 def ask(cluster: Cluster, traffic: Traffic) -> tuple[View, check.Answers]:
@@ -101,12 +104,36 @@ class ListTally:
                 self.ends += int(packets[src].sum() + packets[dst & (ends[0] != ends[1])].sum())
 
 
+class ByteTally:
+    """Adds up the wire lengths that the generated records state."""
+
+    def __init__(self) -> None:
+        self.totals: Counter[str] = Counter()
+
+    def count(self, drawn: list[Flows], groups: list[np.ndarray]) -> None:
+        for flows, records in zip(drawn, groups, strict=True):
+            field = {"wire": ("<u4", WIRE_LENGTH_AT), "last": ("u1", records.itemsize - 1)}
+            size = int(records.view(np.dtype(field))["wire"].sum())
+            self.totals["bytes"] += size * (flows.kind != Kind.ARP)
+            self.totals["a service's bytes"] += size * (flows.kind == Kind.UDP)
+
+
+def byte_commands(day: str) -> Commands:
+    return {
+        "bytes": (["stats", day, "--bytes"], itemgetter("n_bytes")),
+        "a service's bytes": (["stats", day, "--bytes", "--service", "udp/443"], itemgetter("n_bytes")),
+    }
+
+
 def _sizes(cells: list[dict[str, Any]]) -> list[int]:
     return [len(cells), sum(cell["packets"] for cell in cells)]
 
 
-def _commands(traffic: Traffic, listed: str) -> dict[str, tuple[list[str], Callable[[Any], Any]]]:
-    """Return each command's words, and what to keep of its output."""
+def packet_commands(machine: Machine) -> Commands:
+    """Write the list of addresses that some of the commands name, and return them all."""
+    traffic, list_file = machine.job.traffic, machine.folder / "listed.txt"
+    list_file.write_text("".join(f"{IPv4Address(int(host))}\n" for host in _listed(traffic)))
+    listed = f"@{list_file}"
     day, ((source, *_), (destination, *_)) = traffic.day, sampled_hosts(traffic)
 
     def totals(found: dict[str, Any]) -> list[int]:
@@ -129,12 +156,10 @@ def _commands(traffic: Traffic, listed: str) -> dict[str, tuple[list[str], Calla
     }
 
 
-def run_commands(machine: Machine, timeout_s: float) -> Iterator[reports.Asked | reports.Failed]:
-    traffic, listed = machine.job.traffic, machine.folder / "listed.txt"
-    listed.write_text("".join(f"{IPv4Address(int(host))}\n" for host in _listed(traffic)))
-    for name, (words, brief) in _commands(traffic, f"@{listed}").items():
-        if name == "seen" and not find_spec("hypersum.analysis.query"):  # Release 0.4.0 has neither.
-            continue
+def run_commands(
+    machine: Machine, commands: Commands, timeout_s: float
+) -> Iterator[reports.Asked | reports.Failed]:
+    for name, (words, brief) in commands.items():
         command = [sys.executable, "-m", "hypersum", *words, "--store", machine.client_file]
         started_s = time.time()
         try:

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from bench.day import reports
 from bench.day.job import Job, Machine
 from bench.day.meeting import PORT_OFFSET, sleep_until
-from hypersum.client.cluster import Cluster, api  # Release 0.4.0 has `api` elsewhere, and is driven too.
+from hypersum.client.cluster import Cluster, api
 from hypersum.errors import HypersumError
 
 FAULTS = ("kill", "pause", "zone", "slow", "cut", "repair")

@@ -4,6 +4,7 @@ import functools
 import os
 import threading
 import zlib
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -11,7 +12,7 @@ from pathlib import Path
 import msgspec
 import zstandard
 
-from bench.day.analysts import ListTally
+from bench.day.analysts import ByteTally, ListTally
 from bench.day.job import Capture, Machine
 from bench.day.reports import Offered
 from hypersum.generate.flows import Flows, Network
@@ -40,7 +41,7 @@ def _is_made(machine: Machine, capture: Capture) -> bool:
 def _generate(machine: Machine, capture: Capture, may_run: threading.Event) -> None:
     network, target = _network(machine.job.traffic), path(machine, capture)
     target.parent.mkdir(parents=True, exist_ok=True)
-    tally, listed = Tally(network.traffic), ListTally(network.traffic)
+    tally, listed, sizes = Tally(network.traffic), ListTally(network.traffic), ByteTally()
 
     def count(batch: Stretch, drawn: list[Flows]) -> None:
         may_run.wait()
@@ -48,14 +49,15 @@ def _generate(machine: Machine, capture: Capture, may_run: threading.Event) -> N
         listed.count(drawn)
 
     is_zstd = capture.compression == Compression.ZSTD
-    chunks = stream(network, capture.file, Compression.NONE if is_zstd else capture.compression, count)
+    compression = Compression.NONE if is_zstd else capture.compression
+    chunks = stream(network, capture.file, compression, count, sizes.count)
     packer = zstandard.ZstdCompressor(level=capture.level, write_checksum=True)
     with target.open("wb") as file, packer.stream_writer(file) if is_zstd else file as output:
         for chunk in chunks:
             output.write(chunk)
     tally.truth.files = 1
     (done := _truth_path(machine, capture).with_suffix(".part")).write_bytes(
-        msgspec.json.encode(Offered(tally.truth, (listed.packets, listed.ends)))
+        msgspec.json.encode(Offered(tally.truth, (listed.packets, listed.ends), sizes.totals))
     )
     done.replace(_truth_path(machine, capture))
 
@@ -96,11 +98,13 @@ class Maker:
 
 def offered(machine: Machine, captures: Sequence[Capture]) -> Offered:
     total, packets, ends = Truth(machine.job.traffic), 0, 0
+    wire_bytes: Counter[str] = Counter()
     for capture in captures:
         found = msgspec.json.decode(_truth_path(machine, capture).read_bytes(), type=Offered)
         total.add(found.truth)
+        wire_bytes.update(found.wire_bytes)
         packets, ends = packets + found.listed[0], ends + found.listed[1]
-    return Offered(total, (packets, ends))
+    return Offered(total, (packets, ends), wire_bytes)
 
 
 def cache(target: Path) -> None:

@@ -88,6 +88,7 @@ class Judge:
         self._truth = Truth(run[0].job.traffic)
         self._sent_bytes = 0
         self._listed = 0, 0
+        self._wire_bytes: Counter[str] = Counter()
         self._counts: Counter[str] = Counter()
         self._before = ""  # The name of the last step.
         self._has_backlog = False
@@ -107,6 +108,7 @@ class Judge:
         nodes, before = step.used(step.job.nodes), sum(self._truth.packets)
         for offered in step.all(reports.Offered):
             self._truth.add(offered.truth)
+            self._wire_bytes.update(offered.wire_bytes)
             self._listed = self._listed[0] + offered.listed[0], self._listed[1] + offered.listed[1]
         self._has_backlog |= step.text in ("backlog", "steady")
         row: Row = {
@@ -136,7 +138,7 @@ class Judge:
             row |= self._close(step)
         if "round_s" in row and "acknowledged_s" in row:
             row["after_ack_s"] = row["seconds"] - row["acknowledged_s"]
-        if step.name == "ask":
+        if step.name in ("ask", "bytes"):
             row["commands"] = self._commands(step)
         steps.advance(self._counts, step.text)
         self._before = step.name
@@ -219,7 +221,7 @@ class Judge:
         return {"from_s": from_s - step.at_s, "until_s": until_s - step.at_s}
 
     def _commands(self, step: Step) -> Row:
-        right = analysts.right_answers(self._truth, self._listed)
+        right = analysts.right_answers(self._truth, self._listed) | dict(self._wire_bytes)
         for asked in step.all(reports.Asked):
             got = asked.answer
             if asked.command == "hunt":  # Only of the planted scanners is it known that they must be found.

@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -18,6 +19,7 @@ from bench.day.job import Machine
 from bench.day.reports import Used
 
 SLOW_FACTOR = 10
+SAMPLE_S = 0.1
 TICK_S = 1 / os.sysconf("SC_CLK_TCK")
 
 
@@ -112,6 +114,16 @@ class Meter:
         self._device = _device(machine.host(0))
         self._pid, self._before = node.pid, self._counters()
         self._log_at = node.log.stat().st_size if node.log.exists() else 0
+        self._memory, self._is_read = 0, threading.Event()
+        if machine.is_node:
+            threading.Thread(target=self._watch_memory, daemon=True).start()
+
+    def _watch_memory(self) -> None:
+        """Sample the node's own memory, since the kernel's peak includes mapped files."""
+        while not self._is_read.wait(SAMPLE_S):
+            with suppress(OSError):
+                status = f"/proc/{self._node.pid}/status"
+                self._memory = max(self._memory, _field(status, "RssAnon") * 1024)
 
     def _counters(self) -> tuple[int, int, int, int, int]:
         ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
@@ -129,7 +141,7 @@ class Meter:
         ticks, stolen, sent, node_ticks, written = (
             now - then for now, then in zip(self._counters(), before, strict=True)
         )
-        memory = _field(f"/proc/{pid}/status", "VmHWM") * 1024 if (pid := self._node.pid) else 0
+        self._is_read.set()
         lines: list[str] = []
         if self._node.log.exists():
             with self._node.log.open(errors="replace") as log:
@@ -137,7 +149,7 @@ class Meter:
                 lines = [line for line in log if line.startswith('{"time"') and line.endswith("}\n")]
         events = (json.loads(line) for line in lines if '"info"' not in line.lower())
         warnings = Counter(re.sub(r"\S*\d\S*", "N", event["message"])[:120] for event in events)
-        used = ticks * TICK_S, sent, node_ticks * TICK_S, written, memory
+        used = ticks * TICK_S, sent, node_ticks * TICK_S, written, self._memory
         terms = sum("coordinating term" in line for line in lines)
         return Used(
             self._machine.index, *used, dict(warnings), terms, lines if with_log else [], stolen * TICK_S

@@ -36,6 +36,7 @@ class Sent(Struct, tag=True):
 class Offered(Struct, tag=True):
     truth: Truth
     listed: tuple[int, int]  # Packets with a listed address at either end, and such ends.
+    wire_bytes: dict[str, int]  # What each command of the step `bytes` should find.
 
 
 class Probed(Struct, tag=True):
@@ -94,7 +95,7 @@ class Used(Struct, tag=True):
     sent_bytes: int
     node_cpu_s: float
     written_bytes: int  # By its node, as are the rest.
-    memory_bytes: int  # The peak since it started.
+    memory_bytes: int  # The step's peak, without mapped files.
     warnings: dict[str, int]
     terms: int  # How often it became the coordinator.
     log: list[str]  # Only in a close.

@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from itertools import chain, pairwise
 from pathlib import Path
 
@@ -15,11 +15,12 @@ from bench.day.meeting import Go, Meeting, sleep_until
 from bench.day.node import Meter, OwnNode
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
-from hypersum.client.cluster import Cluster, api  # Release 0.4.0 has `api` elsewhere, and is driven too.
+from hypersum.client.cluster import Cluster, api
+from hypersum.deploy.founding import found
 from hypersum.errors import HypersumError
 from hypersum.generate import check
 
-PLAIN_STEPS = ("start", "restart", "stop", "steady", "live", "tiny", "publish", "rebuild", "verify")
+PLAIN_STEPS = ("start", "restart", "stop", "steady", "live", "tiny", "publish", "rebuild", "verify", "bytes")
 CONDITIONS = ("", *faults.FAULTS, "restart", "readers", "heavy")
 FLOOR_TRIES = 3
 AHEAD_S = {"slow": 10.0, "repair": 10.0, "readers": 3.0, "heavy": 3.0, "live": 10.0}  # Before the close.
@@ -144,10 +145,7 @@ class Run:
         self._report_file.unlink(missing_ok=True)
         self._restart()
         if self._machine.is_client:
-            with suppress(ImportError):  # The earlier releases are driven too, and need no founding.
-                from hypersum.deploy.founding import found
-
-                found(self._machine.config, self._timeout_s)
+            found(self._machine.config, self._timeout_s)
             with self._cluster() as cluster:
                 for tap in self._job.taps:
                     cluster.call(api.SetTap(self._job.last_file(tap, "equal", 0).file.tap, listed=True))
@@ -362,8 +360,15 @@ class Run:
         crowd = (self._job.analysts or self._job.taps)[:READERS]
         with self._together() as go:
             if self._machine.index in (crowd if who else [self._job.client]):
+                commands = analysts.packet_commands(self._machine)
                 sleep_until(go.at_s)
-                self._reports += analysts.run_commands(self._machine, self._timeout_s)
+                self._reports += analysts.run_commands(self._machine, commands, self._timeout_s)
+
+    def _bytes(self) -> None:
+        with self._together():
+            if self._machine.is_client:
+                commands = analysts.byte_commands(self._day)
+                self._reports += analysts.run_commands(self._machine, commands, self._timeout_s)
 
     def _verify(self) -> None:
         """Read this machine's share of the newest version's tiles."""

@@ -31,7 +31,7 @@ def test_the_demo_finds_the_scanner_and_leaves_nothing(tmp_path):
 def benchmark(tmp_path_factory):
     folder = tmp_path_factory.mktemp("bench")
     sizes = "--packets-each=5e4", "--file-packets=2e4", "--largest-mixed=3e4"
-    steps = "--steps=start floor:equal backlog close:equal close:mixed close:flood ask rebuild verify"
+    steps = "--steps=start floor:equal backlog close:equal close:mixed close:flood ask rebuild verify bytes"
     machines = "--nodes=2", "--controls=1", "--taps=2"
     output = run(
         "bench.day", "local", *machines, *sizes, steps, "--keep", "--json", "--dir", folder, cwd=ROOT
@@ -58,6 +58,7 @@ def test_the_benchmark_times_and_checks_each_step(benchmark):
         ("Verified", lambda report: report.update(sums=report["sums"][1:])),
         ("Asked", lambda report: report.update(answer=[])),
         ("Offered", lambda report: report["listed"].__setitem__(0, report["listed"][0] + 1)),
+        ("Offered", lambda report: report["wire_bytes"].update(bytes=report["wire_bytes"]["bytes"] + 1)),
         ("Verified", lambda report: report.update(manifest_cells=1)),
         ("Sent", lambda report: report.update(type="Faulted")),
     ],

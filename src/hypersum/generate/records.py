@@ -54,6 +54,7 @@ def layout(*parts: str) -> _Layout:
     return _Layout(bytes(blank), fields)
 
 
+OnRecords = Callable[[list[Flows], list[npt.NDArray[np.void]]], None]  # Sees each kind's flows and records.
 _IPV4 = "0800 4500 length:2 id:2 4000 ttl:1 {} sum:2 key:8"
 _TCP = "port:2 01bb numbers:8 8010 window:2 check:2 0000 0101080a stamps:8 payload:6"
 _SYN4 = layout(_IPV4.format("06"), "port:2 0050 sequence:4 00000000 5002 0400 check:2 0000")
@@ -130,7 +131,7 @@ def _records(flows: Flows, times_us: Counts, random: np.random.Generator) -> npt
     return fill(form, count, known, random)
 
 
-def _encode(network: Network, batch: Stretch, drawn: list[Flows]) -> memoryview:
+def _encode(network: Network, batch: Stretch, drawn: list[Flows], on_records: OnRecords) -> memoryview:
     random = network.random(batch, purpose=1)
     bursts = np.concatenate([flows.packets for flows in drawn])
     span_us = max(1, batch.end_us - batch.start_us)
@@ -142,7 +143,9 @@ def _encode(network: Network, batch: Stretch, drawn: list[Flows]) -> memoryview:
     times_us += start_s(network.traffic.day) * 10**6 + batch.start_us
 
     times = np.split(times_us, np.cumsum([len(batch.kinds[flows.kind]) for flows in drawn])[:-1])
-    return interleave([_records(*kind, random) for kind in zip(drawn, times, strict=True)], order)
+    groups = [_records(*kind, random) for kind in zip(drawn, times, strict=True)]
+    on_records(drawn, groups)
+    return interleave(groups, order)
 
 
 def capture_of(records: Iterable[memoryview], compression: Compression) -> Iterator[bytes]:
@@ -166,6 +169,7 @@ def stream(
     file: File,
     compression: Compression = Compression.ZSTD,
     on_batch: Callable[[Stretch, list[Flows]], None] = lambda batch, drawn: None,
+    on_records: OnRecords = lambda drawn, groups: None,
 ) -> Iterator[bytes]:
     """Yield a capture file's bytes, the same each time. `on_batch` sees the flows that went in."""
 
@@ -177,6 +181,6 @@ def stream(
         for batch in file.batches():
             drawn = network.draw(batch)
             on_batch(batch, drawn)
-            yield _encode(network, batch, drawn)
+            yield _encode(network, batch, drawn, on_records)
 
     return capture_of(records(), compression)
