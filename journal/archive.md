@@ -35,7 +35,7 @@ I guessed that faults on new buffers were the system time, but keeping freed mem
 
 An independent test set up three enrolled sites on loopback from the manual, one of them upgraded from 0.6.0, with MinIO and tinyproxy.
 Every addressed cell equalled the generator's truth after expiry, a restore of the lost catalog, taking back and late files, and one day's bytes equalled those of `capinfos`.
-Killed runs, dead and paused nodes while copying, wrong addresses, a stale second archive, dead and paused proxies, enrolling in turn, revocation and an expired token all went as documented. Four things did not:
+Killed runs, dead and paused nodes while copying, wrong addresses, a stale second archive, dead and paused proxies, enrolling in turn, revocation and an expired token all went as documented. Five things did not:
 
 | Fault | Rule now |
 | --- | --- |
@@ -43,10 +43,10 @@ Killed runs, dead and paused nodes while copying, wrong addresses, a stale secon
 | A node that died while a day was taken back failed that day at its end, since nothing repairs blobs that no day names yet | The commit needs one copy of each blob, and the audit makes the rest, as if the node had died a moment later |
 | With `keep_days`, a run with a `read` token read every old day back and then exited 1, each time | It says that the day stays, and reads nothing |
 | After the loss of every disk, `cluster restore BACKUP` advised `--without 6`, which then gave no answer in 150 s: an unfounded catalog's term never takes a plan up | It is refused, and names the archive |
+| A day that was taken back lost its `unsigned` caveat at its next version, which went by the new cluster's list of taps. Sign-offs that came after the manifest, and allowed silences, were lost too | The day's record keeps its own taps and silences, and an entry has the later sign-offs. A tap that withdraws becomes one of the day's own, in any cluster |
 
 What remains:
 
-- A day that is taken back loses its `unsigned` caveat at its next version, unless the new cluster lists that tap.
 - A version that is archived seconds after its publication lacks its bytes until the next run, and the message blames an earlier release or a replacement.
 - `publish` and `rebuild` of an expired day say that it has no captures. A killed run leaves hidden temporary files in a folder.
 - Taking back 82 MB in over 2,000 small blobs took 51 s, and longer with a node dead, on three cores of an overloaded machine. That wasn't profiled.

@@ -189,6 +189,32 @@ def test_a_day_comes_back_with_its_receipts_and_caveats(old, new, tmp_path):
     assert cells_of(tmp_path, day) == cells and not Archive(tmp_path).manifest(day).other_lives
 
 
+def test_caveats_and_sign_offs_outlast_the_versions_after_a_day_came_back(old, new, tmp_path):
+    day, client = "2026-01-10", connect(old)
+
+    def told(cluster):
+        manifest = view(cluster.client_file, day).manifests[day]
+        return manifest.unsigned_taps, manifest.signed_off, view(cluster.client_file, day).shortfalls()
+
+    client.call(api.SetTap("absent", True, ("tap12",)))
+    client.call(api.SetTap("tap11", True, silence_s=86400))
+    for tap in "tap11", "tap13":
+        client.call(api.SignOff(tap, day))
+    send(old, day, 11, 12, 13)
+    client.call(api.SignOff("tap12", day))  # No manifest has this one.
+    client.call(api.WithdrawSignOff("tap13", day))
+    store(old).archive(day, to=tmp_path)
+    store(new).take_back(day, source=tmp_path)
+    for cluster in old, new, old, new:
+        send(cluster, day, 13 + connect(cluster).manifest(day).version)
+    client.call(api.SetTap("absent", False, ("tap11", "tap12")))
+    assert told(new)[:2] == (("absent", "tap13"), ("tap11", "tap12")) and told(new) == told(old)
+    for tap in "absent", "tap13":
+        connect(new).call(api.SignOff(tap, day))
+    send(new, day, 16)
+    assert not told(new)[0]
+
+
 def test_a_small_late_day_hides_no_whole_one(old, new, tmp_path):
     whole = send(old, day := "2026-01-05", 1, 2)
     small = send(new, day, 3, size=10) + send(new, day, 4, size=10)

@@ -95,6 +95,9 @@ class Day(Struct, frozen=True, omit_defaults=True):
     taken_version: int = 0
     signed_s: tuple[tuple[str, int], ...] = ()  # When each tap's sign-off came.
     first_close: FirstClose | None = None
+    # Taps whose sign-off it needs even if they aren't listed: they withdrew one, or its archive names them.
+    own_taps: tuple[str, ...] = ()
+    silences: dict[str, int] = {}  # From its archive: the seconds for which each of those may fall silent.
 
     @property
     def newest(self) -> Snapshot | None:
@@ -248,6 +251,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
         return replace(
             self,
             signed_off=tuple(other for other in self.signed_off if other != tap),
+            own_taps=tuple(sorted({*self.own_taps, tap})),
             snapshots=tuple(
                 replace(one, withdrawn=tuple(sorted({*one.withdrawn, tap}))) for one in self.snapshots
             ),
@@ -262,6 +266,10 @@ class Day(Struct, frozen=True, omit_defaults=True):
             return True
         # A day that is sent late gets its time too.
         return now_s >= max(start_s(self.day) + DAY_S, self.first_received_s) + publish_after_s
+
+    def expected_taps(self, listed_taps: Iterable[str]) -> set[str]:
+        """Return those without whose sign-off its readers are warned."""
+        return {*listed_taps, *self.own_taps}
 
     def unsigned(
         self, listed_taps: Iterable[str], *, at_cutoff: "Day", sent_since: Collection[str]

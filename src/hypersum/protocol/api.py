@@ -560,6 +560,7 @@ class Version(Struct, frozen=True, omit_defaults=True):
     doubtful: bool
     silences: dict[str, int]
     taken_from: str = ""  # The archive's entry that this life of the day began as.
+    signed_off: tuple[str, ...] = ()  # Taps that vouch for it, some perhaps since its manifest was written.
 
 
 class HeldDay(Struct, frozen=True, omit_defaults=True):

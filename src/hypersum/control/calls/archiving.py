@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from hypersum.control.audit.copy_check import require_whole
 from hypersum.control.audit.findings import Redundancy
+from hypersum.control.calls.days import allowed_silences
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.incomplete_days import Doubts
 from hypersum.control.state.term import Term
@@ -38,10 +39,13 @@ class Archiving:
             return held
         measured = snapshot.measured if snapshot.is_measured else None  # A later copy adds them.
         state, snapshot = self._term.state, replace(snapshot, committed_s=0.0, weak=False, measured=measured)
-        silences = {name: tap.silence_s for name, tap in sorted(state.taps.items()) if tap.silence_s}
+        silences = allowed_silences(day, state.taps)
+        signed_off = day.signed_off if day.published == day.receipts else ()  # Else some are for later files.
         life, doubtful = f"{self._cluster}-{day.deleted}", self._doubts.covers(day)
         is_as_taken = (
-            snapshot.version == day.taken_version and not snapshot.withdrawn and doubtful == day.doubtful
+            snapshot.version == day.taken_version
+            and not (snapshot.withdrawn or day.signed_s)
+            and doubtful == day.doubtful
         )
         # One that was taken back is kept as long as a new one.
         since_s = max(start_s(day.day) + DAY_S, day.first_received_s if day.taken_from else 0)
@@ -49,7 +53,7 @@ class Archiving:
         stays = self._why_kept(day) if is_old else ""
         return replace(
             held,
-            version=api.Version(day.day, life, snapshot, doubtful, silences, day.taken_from),
+            version=api.Version(day.day, life, snapshot, doubtful, silences, day.taken_from, signed_off),
             same_as=day.taken_from if is_as_taken else "",
             may_expire=is_old and not stays,
             stays=stays,
@@ -98,6 +102,7 @@ class Archiving:
             raise HypersumError(
                 "the copying stood still for too long, or the day has changed: run this again"
             )
+        signed_off = {*manifest.signed_off, *call.version.signed_off}
         self._rounds.forget(name)
         self._index.evict(name)
         self._index.edits[name] += 1
@@ -113,7 +118,10 @@ class Archiving:
                 last_received_s=now_s,
                 snapshots=(replace(snapshot, committed_s=now_s),),
                 last_version=snapshot.version,
-                signed_off=manifest.signed_off,
+                signed_off=tuple(sorted(signed_off)),
+                signed_s=(),
+                own_taps=tuple(sorted(signed_off.union(manifest.unsigned_taps))),
+                silences=call.version.silences,
                 doubtful=call.version.doubtful,
                 off_site="",
                 taken_from=call.version.taken_from,

@@ -1,6 +1,7 @@
 """The coordinator's answers about days: their progress, their publication, and who has signed them off."""
 
 import asyncio
+from collections.abc import Mapping
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -24,6 +25,12 @@ LATE_S = 600
 CLOSES_SHOWN = 8  # Days, back from today. So a wrong clock's stray days raise no alert.
 EARLY_S = 10  # A tap's clock may be this far ahead without delaying its sign-off.
 RECEIPTS_PAGE = 2000
+
+
+def allowed_silences(day: Day, taps: Mapping[str, api.Tap]) -> dict[str, int]:
+    """Return the seconds by tap. The cluster's own word goes before that of the day's archive."""
+    own = {name: tap.silence_s for name, tap in taps.items() if tap.silence_s}
+    return dict(sorted((day.silences | own).items()))
 
 
 class Days:
@@ -88,7 +95,7 @@ class Days:
         whole = call.measured_from and await self._measurer.first_whole(call.day, call.measured_from)
         day = self._index.day(call.day)
         found = whole or day.find(version=call.version, so_far=call.so_far)
-        silences = {name: tap.silence_s for name, tap in self._state.taps.items() if tap.silence_s}
+        silences = allowed_silences(day, self._state.taps)
         ref, digest = found.manifest.ref, found.manifest.digest
         return api.Found(
             ref, digest, self._doubts.covers(day), found.withdrawn, day.expired, silences, found.measured
@@ -148,7 +155,7 @@ class Days:
             requested=day.awaited,
             late=day.awaited and self._term.now_s() - day.requested_s > LATE_S,
             signed_off=day.signed_off,
-            unsigned_taps=tuple(tap for tap in self._state.listed_taps if tap not in signed_off),
+            unsigned_taps=tuple(sorted(day.expected_taps(self._state.listed_taps) - signed_off)),
             waiting_for=failure.reason,
             alarm=failure.alarm,
             left_out=day.newest.left_out if day.newest else (),

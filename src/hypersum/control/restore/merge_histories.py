@@ -285,6 +285,7 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         signed_off=tuple(sorted(signed)),
         withdrawals=tuple(sorted({tap for version in alive + told for tap in version.day.withdrawals})),
         withdrawal_ids=tuple(dict.fromkeys(pair for v in alive + told for pair in v.day.withdrawal_ids)),
+        own_taps=tuple(sorted({*day.own_taps, *(tap for version in alive for tap in version.day.own_taps)})),
         doubtful=any(version.day.doubtful for version in alive + anew),
     )
     if rivals := [v.day for v in versions if v.has_deleted(base) and base.has_deleted(v)]:

@@ -171,7 +171,8 @@ class Runner:
         # Once a day is published, every later snapshot is a new version.
         satisfies = 0 < day.requested <= contents.cutoff and not contents.left_out
         publishes = running.awaited or day.publication or satisfies
-        taps = {*state.listed_taps, *day.signed_off}
+        expected = day.expected_taps(state.listed_taps)
+        taps = expected.union(day.signed_off)
         at_cutoff = replace(running.day, signed_off=()) if running.is_step else running.day
         unsigned = day.unsigned(sorted(taps), at_cutoff=at_cutoff, sent_since=sent_since)
 
@@ -183,7 +184,7 @@ class Runner:
         writing = round_.write(
             contents,
             version=day.last_version + 1 if publishes else 0,
-            unsigned_taps=[tap for tap in unsigned if tap in state.listed_taps],
+            unsigned_taps=[tap for tap in unsigned if tap in expected],
             signed_off=sorted(taps.difference(unsigned)),
             now_s=self._term.now_s(),
         )
