@@ -77,11 +77,11 @@ These were mended, each with a test in `tests/analysis/test_hunt_overlaps.py`. `
 | "At most 4 on earlier days" held only for that time of like days. A subnet's `baseline` added its busiest host's lowest day, and so was about half of an ordinary hour | The words name what was compared, and a subnet's figures leave that host out |
 | Python, and `--follow` for earlier days, didn't say what was lacking. Nothing said that no day was like, though a first working day after a weekend gave 84 findings | `on_lack` tells every reader |
 | In a range, an incident ranked by its first day's part | It has its highest score |
+| A host that scanned the internet at 03:00 and its neighbours at 18:00 got one finding, which showed one of the two | The rules about peers judge each side of an inside host by itself, and `--known` takes a direction. Splitting by runs of hours was not built: a scanner that pauses would be many findings, with ids that change as files arrive |
+| Ten sources whose victim answered with twice their packets were ten transfers from the victim | A rise in what a host gets, of which no link has half, is a flood unless it sends over ten times as much. An even upload to several addresses has the same counts, so `why` gives both directions |
 
 Not mended:
 
-- A host that scans the internet at 03:00 and its neighbours at 18:00 gets one finding, which shows only one of the two. So `--known scan` for the one dismisses both. Likely for an infected host, which is still named.
-- Ten sources whose victim answers with twice their packets are ten transfers from the victim, and no flood. The counts are those of ten downloads. Likely for a flood of web requests.
 - Two hosts that upload to one new address in one hour are an outbound `flood` of it. A host's smaller upload in the hour of a larger one may be listed only once `--known` has dismissed that. Occasional.
 - A transfer's `hours` are all those in which its host rose, so they may include another incident's. Seen once in eight incidents.
 - A scan of ports that is answered in full may name the server as `address`, and the scanner as `peer`. Likely.

@@ -5,7 +5,7 @@ import pytest
 
 import hypersum
 from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.hunt.site import Site
+from hypersum.analysis.hunt.site import Known, Site
 from hypersum.periods import HOURS
 from tests.analysis.stores import publish
 from tests.analysis.test_follow import DAY, USUAL
@@ -36,6 +36,46 @@ def test_long_replies_to_a_flood_are_no_transfers():
     bots = (40 << 24) + 65537 * np.arange(200)
     store = on_the_last_day({9: [cells(bots, "10.1.1.80", 3000), cells("10.1.1.80", bots, 6000)]})
     assert [f.address for f in news(store, site=HOME)] == ["10.1.1.80"]
+
+
+@pytest.mark.parametrize("days", [DAYS[-1:], DAYS])
+@pytest.mark.parametrize(("sources", "answers"), [(10, 6000), (10, 4000), (3, 24_000), (40, 3000)])
+def test_a_few_sources_are_a_flood_though_their_victim_answers_with_more(days, sources, answers):
+    bots = (40 << 24) + 65537 * np.arange(sources)
+    store = on_the_last_day({9: [cells(bots, "10.1.1.80", 3000), cells("10.1.1.80", bots, answers)]}, days)
+    (found,) = news(store, site=HOME)
+    assert (found.kind, found.address, found.direction) == ("flood", "10.1.1.80", "inbound")
+    assert found.why.endswith(f"{sources} sources, and it sent {sources * answers:,}") == (answers > 3000)
+
+
+def test_uploads_that_are_only_acknowledged_are_no_flood():
+    sinks = (40 << 24) + 65537 * np.arange(3)
+    store = on_the_last_day({9: [cells("10.1.1.80", sinks, 20_000), cells(sinks, "10.1.1.80", 1000)]})
+    assert [(f.kind, f.address) for f in news(store, site=HOME)] == [("transfer", "10.1.1.80")] * 3
+
+
+@pytest.mark.parametrize(
+    ("days", "outside", "inside", "hour"),
+    [(DAYS, 5000, 150, 18), (DAYS, 5000, 12, 18), (DAYS, 200, 3000, 3), (DAYS[-1:], 300, 2000, 18)],
+)
+def test_a_host_s_scans_of_the_internet_and_of_its_neighbours_are_two(tmp_path, days, outside, inside, hour):
+    talks = {3: [cells("10.2.0.1", (40 << 24) + 4099 * np.arange(outside), 1)]}
+    talks.setdefault(hour, []).append(cells("10.2.0.1", ip("10.30.0.0") + np.arange(inside), 1))
+    found = news(store := on_the_last_day(talks, days), site=HOME)
+    assert sorted((f.kind, f.direction, f.hours, f.value) for f in found) == [
+        ("scan", "internal", [hour], inside),
+        ("scan", "outbound", [3], outside),
+    ]
+    assert len({f.id for f in found}) == 2
+    (tmp_path / "known").write_text("scan,10.2.0.1,internal")
+    site = Site(HOME.home, Known.read(tmp_path / "known"))
+    assert [f.direction for f in news(store, site=site)] == ["outbound"]
+
+
+def test_a_scan_of_random_addresses_is_one_though_a_few_lie_inside():
+    targets = np.random.default_rng(1).integers(2**32, size=40_000)
+    (found,) = news(on_the_last_day({3: [cells("10.2.0.1", targets, 1)]}), site=HOME)
+    assert found.direction == "outbound"
 
 
 def test_a_subnet_s_rise_in_packets_does_not_hide_a_sweep_from_it():

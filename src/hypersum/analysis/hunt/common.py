@@ -10,7 +10,8 @@ from statistics import median_low
 
 from msgspec.structs import replace
 
-from hypersum.analysis.hunt.events import Event, Frame
+from hypersum.analysis.hunt.events import PEER_RULES, Event, Frame
+from hypersum.periods import WHOLE_DAY
 
 COMMON_TIMES = 2  # News has so many times the score of an ordinary day's strongest.
 FEW = 3  # So many events of a class in a day may all be incidents,
@@ -18,7 +19,7 @@ CROWD_TIMES = 16  # and one with so many times the score of the next is out of t
 SMALL = 4  # A score.
 MIN_DAYS = 3  # With fewer earlier days, their strongest event may well be an incident.
 EVEN = 0.8  # With this share of the other direction or more, the counts don't say which is the reply.
-PEER_RULES = ("peers", "thin", "new-peers", "new-neighbours")
+ANSWER_TIMES = 10  # A host that sends more for each packet that it gets is only being acknowledged.
 
 
 def without_replies(events: Sequence[Event], has_home: bool) -> list[Event]:
@@ -37,14 +38,28 @@ def _causes(events: Sequence[Event], has_home: bool) -> Iterable[Event]:
         yield max(events, key=lambda e: (e.is_inside, not e.is_resident, e.packets, e.address))
         return
     for event in events:
-        if not any(
-            other.by_destination != event.by_destination
+        causes = [
+            other
+            for other in events
+            if other.by_destination != event.by_destination
             and not set(event.hours).isdisjoint(other.hours)
             and (event.is_recurring or not other.is_recurring)
             and _answers(event, other, events, has_home)
-            for other in events
-        ):
+        ]
+        if not causes:
             yield event
+        elif all(_is_answered_flood(event, other, has_home) for other in causes):
+            yield replace(event, answers=causes[0].value)
+
+
+def _is_answered_flood(got: Event, sent: Event, has_home: bool) -> bool:
+    """Whether several sources set upon a host at once, which is a flood though it answers with more.
+
+    Inside hosts that do so to an outside one are downloading.
+    """
+    is_host = not got.is_prefix and (got.is_inside or not has_home)
+    is_flood = got.rule == sent.rule == "packets" and got.by_destination and got.peak != WHOLE_DAY
+    return is_host and is_flood and sent.peak in got.hours and sent.excess <= ANSWER_TIMES * got.value
 
 
 def _answers(event: Event, other: Event, events: Sequence[Event], has_home: bool) -> bool:

@@ -29,6 +29,7 @@ HOUR_RATIO = 8  # A day's ordinary swing between night and afternoon is 2 to 4 t
 ONGOING_DAYS = 3  # What began on one of so many days before is still news.
 
 Rule = Literal["peers", "packets", "new-peers", "new-neighbours", "thin", "silence", "beacon"]
+PEER_RULES = ("peers", "thin", "new-peers", "new-neighbours")
 # What sets an event apart from others of its rule. Each manner has its own idea of what is common.
 Manner = Literal["", "one-link", "two-way", "carpet", "slow", "days-long"]
 
@@ -87,6 +88,7 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
     peer: bytes | None = None
     is_of_peer: bool = False  # `value` and `usual` are those of a transfer's peer.
     busiest: tuple[int, int] = 0, 0  # What a prefix's busiest host has of `value`, and of `usual`.
+    answers: int = 0  # The packets that a flood's victim sent in the peak, if they are more than it got.
 
     @property
     def group(self) -> Hashable:
@@ -112,6 +114,12 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
     @property
     def is_transfer(self) -> bool:
         return self.rule == "packets" and self.peer is not None
+
+    @property
+    def is_sweep(self) -> bool:
+        """Whether an inside host tried many others."""
+        is_scan = self.rule in PEER_RULES and not self.by_destination and not self.is_prefix
+        return is_scan and self.is_inside and self.has_inside_peers
 
     @property
     def lacks_peer(self) -> bool:

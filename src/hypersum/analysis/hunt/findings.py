@@ -84,12 +84,14 @@ class Writer:
         peer = None if event.peer is None else address_text(event.peer)
         ends = {"dst" if event.by_destination else "src": address}
         sides = [event.is_inside, event.has_inside_peers][:: -1 if event.by_destination and not peer else 1]
-        identity = [address]
+        identity = [address, *["inside"] * event.is_sweep]
         if peer:
             ends, identity = {"src": address, "dst": peer}, [address, peer]
         elif kind == "change":
             identity = ["to" if event.by_destination else "from", address]
         why = self._why(event, peer)
+        if event.answers:
+            why += f"; they came from {event.links:,} sources, and it sent {event.answers:,}"
         if event.run:
             why += f"; it began on {name(event.run)}"
         if not is_news:
@@ -135,7 +137,7 @@ class Writer:
         elif event.is_prefix:
             did = f"its hosts sent on {value:,} {'new ' * (event.rule == 'new-peers')}links"
         else:
-            new = {"new-peers": "new ", "new-neighbours": "new inside "}.get(event.rule, "")
+            new = "new " * event.rule.startswith("new-") + "inside " * event.is_sweep
             did = (
                 f"heard from {value:,} {new}sources"
                 if event.by_destination

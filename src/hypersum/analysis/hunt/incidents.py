@@ -8,8 +8,7 @@ from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses, packed, words_of
 from hypersum.analysis.hunt.beacons import KNOWN_CALLERS
-from hypersum.analysis.hunt.common import PEER_RULES
-from hypersum.analysis.hunt.events import Event, hours_of
+from hypersum.analysis.hunt.events import PEER_RULES, Event, hours_of
 from hypersum.analysis.hunt.findings import Kind, kind_of
 from hypersum.analysis.hunt.history import History, between, look_up, section_of
 from hypersum.analysis.hunt.rules import CARPET_LINKS, MIN_NEW_NEIGHBOURS, SHARED_TIMES, SUBNET, WIDER
@@ -24,6 +23,7 @@ UNHEARD_OF = 0.25  # Stands for the bar of a class that earlier days lack, so su
 STRAY_SHARE = 0.03  # Of a carpet's packets, at each side, that the named prefix may leave out.
 MAX_SILENT_CAUSES = 10  # So many of the largest silences are tried as the cause of the others.
 REPLY_TIMES = 100  # A victim's replies on one link have at most so many times what its sources average.
+CHANCE_SHARE = 0.01  # Of random addresses, fewer than this lie inside.
 MAX_NEIGHBOURS = 1000  # So many new ones are enough to tell the hours.
 _RULES = ("peers", "new-neighbours", "new-peers", "thin", "packets", "silence", "beacon")
 
@@ -38,7 +38,7 @@ def one_each(events: Iterable[Event], bars: Mapping[Hashable, float]) -> list[tu
         apart = event.peer and (event.peer, event.rule), event.rule == "silence"
         alike[event.address, event.bits, event.by_destination, apart].append(event)
     found = []
-    for own in alike.values():
+    for own in (side for both in alike.values() for side in _sides(both)):
         news = [event for event in own if not event.is_recurring and event.score >= bars.get(event.group, 0)]
         # A rule may describe news although it is common by itself, if it is of the same hours.
         hours = {hour for event in news for hour in event.hours}
@@ -47,6 +47,16 @@ def one_each(events: Iterable[Event], bars: Mapping[Hashable, float]) -> list[tu
         scores = [event.score / max(bars.get(event.group, 0), UNHEARD_OF) for event in news] or [best.score]
         found.append((replace(best, score=max(scores)), bool(news)))
     return found
+
+
+def _sides(events: Sequence[Event]) -> Iterable[list[Event]]:
+    """Set a host's sweep apart from its other events. Its packets go with the strongest scan of the time."""
+    sides = defaultdict[bool, list[Event]](list)
+    for event in events:
+        scans = [e for e in events if e.rule in PEER_RULES and not set(e.hours).isdisjoint(event.hours)]
+        lead = max(scans, key=lambda scan: (not scan.is_recurring, scan.score), default=event)
+        sides[(event if event.rule in PEER_RULES else lead).is_sweep].append(event)
+    return sides.values()
 
 
 def _telling(event: Event) -> tuple[bool, bool, int]:
@@ -86,7 +96,9 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
     scans += (event for event in lateral if event.is_stranger)  # A forged source may lie inside.
     scans = _unexplained(history, scans, [*carpets, *floods])
     scans += (event for event in lateral if not event.is_stranger)
-    changes = _outside(kinds["change"], [*carpets, *subnets])
+    answers = {(flood.address, flood.answers) for flood in floods}
+    changes = [event for event in kinds["change"] if (event.address, event.value) not in answers]
+    changes = _outside(changes, [*carpets, *subnets])
     transfers = list(_transfers(kinds["transfer"], [*carpets, *floods], kinds["beacon"]))
     changes = _unexplained(history, changes, [*carpets, *floods, *scans, *scanners, *_both_ends(transfers)])
     trickles = [event for event in changes if event.peak == WHOLE_DAY]  # Beacons add up to no more than that.
@@ -94,11 +106,11 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
     changes += _unexplained(history, trickles, _both_ends(kinds["beacon"]))
     senders = [event for event in changes if event.is_prefix and not event.by_destination]
     others = [event for event in changes if event.by_destination or not event.is_prefix]
+    narrowed = [*filter(None, each(lambda event: _among_neighbours(history, event), scans[:most]))]
     return [
         *named,
         *floods,
-        *filter(None, each(lambda event: _among_neighbours(history, event), scans[:most])),
-        *scans[most:],
+        *_without_strays([*narrowed, *scans[most:]]),
         *transfers,
         *kinds["beacon"],
         *senders,
@@ -109,6 +121,20 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
 
 def _both_ends(links: Sequence[Event]) -> list[Event]:
     return [*links, *(replace(link, address=link.peer) for link in links)]
+
+
+def _without_strays(scans: Sequence[Event]) -> list[Event]:
+    """Drop the sweeps that are only the inside addresses which a scan of the whole internet came upon."""
+    outward = {(scan.address, scan.bits): scan for scan in scans if not scan.is_sweep}
+
+    def targets(scan: Event) -> float:
+        return scan.excess / scan.days * (1 if scan.peak == WHOLE_DAY else len(scan.hours))
+
+    def is_stray(sweep: Event) -> bool:
+        scan = outward.get((sweep.address, sweep.bits), sweep)
+        return set(sweep.hours) <= set(scan.hours) and targets(sweep) < CHANCE_SHARE * targets(scan)
+
+    return [scan for scan in scans if not is_stray(scan)]
 
 
 def _is_internal(event: Event) -> bool:

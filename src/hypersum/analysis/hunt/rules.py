@@ -85,26 +85,30 @@ def events_of(table: Table, frame: Frame, section: Section, lengths: Lengths) ->
     """Apply every rule. Each looks only at the rows that have its least size."""
     is_source = not section.by_destination
 
-    def rows(marks: Marks) -> _Rows:
-        return _Rows(table[np.flatnonzero(marks)], frame, section, lengths)
+    def rows(marks: Marks, of: Table = table) -> _Rows:
+        return _Rows(of[np.flatnonzero(marks)], frame, section, lengths)
 
-    packets, peers = table.counts[Measure.PACKETS], table.counts[Measure.PEERS]
+    packets = table.counts[Measure.PACKETS]
     is_heavy = packets[:, :WHOLE_DAY].max(axis=(0, 1)) >= MIN_PACKETS
     yield from rows(is_heavy | (packets[:, WHOLE_DAY].max(axis=0) >= DAY_TIMES * MIN_PACKETS)).rises(
         "packets"
     )
-    yield from rows(peers[:, :WHOLE_DAY].max(axis=(0, 1)) >= MIN_PEERS).rises("peers")
-    if lengths in WIDER:
-        return
-    yield from rows(packets[:, WHOLE_DAY].max(axis=0) >= SILENT_TOTAL).silences()
-    if lengths == SUBNET and not is_source:
-        return
-    yield from rows(table.new[New.PROBED].sum(axis=0) >= MIN_NEW_PEERS).new_peers("new-peers")
-    if lengths == HOST:
-        yield from rows(peers[0, WHOLE_DAY] >= MIN_PEERS // 5).thin()
-    if lengths == HOST and is_source:
+    if lengths not in WIDER:
+        yield from rows(packets[:, WHOLE_DAY].max(axis=0) >= SILENT_TOTAL).silences()
+    sides = [table]
+    if lengths == HOST and is_source and (is_inside := frame.inside.holds(table.addresses)).any():
         has_neighbours = table.new[New.INSIDE_PEERS].sum(axis=0) >= MIN_NEW_NEIGHBOURS
-        yield from rows(has_neighbours & frame.inside.holds(table.addresses)).new_peers("new-neighbours")
+        yield from rows(has_neighbours & is_inside).new_peers("new-neighbours")
+        # A sweep of the site and a scan of the internet are two incidents, so each is judged by itself.
+        own = table[np.flatnonzero(is_inside)]
+        sides = [table[np.flatnonzero(~is_inside)], own.side(True), own.side(False)]
+    for side in sides:
+        peers = side.counts[Measure.PEERS]
+        yield from rows(peers[:, :WHOLE_DAY].max(axis=(0, 1)) >= MIN_PEERS, side).rises("peers")
+        if lengths == HOST or (lengths == SUBNET and is_source):
+            yield from rows(side.new[New.PROBED].sum(axis=0) >= MIN_NEW_PEERS, side).new_peers("new-peers")
+        if lengths == HOST:
+            yield from rows(peers[0, WHOLE_DAY] >= MIN_PEERS // 5, side).thin()
 
 
 class _Rows:

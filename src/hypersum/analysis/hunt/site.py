@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import NamedTuple, get_args
 
 from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.hunt.findings import Finding, Kind
+from hypersum.analysis.hunt.findings import Direction, Finding, Kind
 from hypersum.analysis.notation import Range, parse_range
 from hypersum.errors import HypersumError
 
@@ -21,7 +21,7 @@ PRIVATE = ("10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "fc00::/7")
 
 class Dismissal(NamedTuple):
     address: Range | str  # A name for a tap.
-    peer: Range | None
+    peer: Range | str | None  # Or a direction.
     until: date  # Its last day.
 
 
@@ -60,7 +60,9 @@ class Known:
             return any(row.address == finding.address and day <= row.until for row in rows)
         address, peer = parse_range(finding.address), finding.peer and parse_range(finding.peer)
         return any(
-            day <= row.until and _holds(row.address, address) and (row.peer is None or _holds(row.peer, peer))
+            day <= row.until
+            and _holds(row.address, address)
+            and (row.peer in (None, finding.direction) or _holds(row.peer, peer))
             for row in rows
         )
 
@@ -92,17 +94,17 @@ def _dismissal(kind: str, address: str, peer: str, until: str) -> Dismissal:
         raise HypersumError(
             f"{kind[:80]!r} is no kind of finding: write {','.join(COLUMNS)}, with one of {kinds}"
         )
-    if peer and kind not in ("transfer", "beacon", "contact"):
+    direction = peer.lower() if peer.lower() in get_args(Direction) else None
+    if peer and not direction and kind not in ("transfer", "beacon", "contact"):
         raise HypersumError(
-            f"a {kind} has no peer: leave the third column empty, and put a date in the fourth"
+            f"a {kind} has no peer: the third column may hold a direction, and the fourth a date"
         )
     try:
         last = date.fromisoformat(until) if until else date.max
     except ValueError:
         raise HypersumError(f"{until[:80]!r} is not a date: write it as 2027-01-31") from None
-    return Dismissal(
-        address if kind == "quiet-tap" else parse_range(address), parse_range(peer) if peer else None, last
-    )
+    other = direction or (parse_range(peer) if peer else None)
+    return Dismissal(address if kind == "quiet-tap" else parse_range(address), other, last)
 
 
 def _holds(outer: Range | str, inner: Range | str | None) -> bool:

@@ -25,8 +25,10 @@ class Measure(IntEnum):
     PACKETS = 0
     PEERS = 1  # For a prefix, its links.
     HOSTS = 2  # Of a prefix.
-    TOP_PACKETS = 3  # Those of a host's busiest link, or of a prefix's busiest host.
-    TOP_PEERS = 4  # Those of a prefix's widest host.
+    INSIDE_PACKETS = 3  # Of an inside host, to inside destinations.
+    INSIDE_PEERS = 4
+    TOP_PACKETS = 5  # Those of a host's busiest link, or of a prefix's busiest host.
+    TOP_PEERS = 6  # Those of a prefix's widest host.
 
 
 class New(IntEnum):
@@ -36,6 +38,7 @@ class New(IntEnum):
     PEERS = 1
     INSIDE_PEERS = 2
     PROBED = 3  # Peers with a few packets at most. People meet new ones all day, but have more to say.
+    INSIDE_PROBED = 4
 
 
 class Table(Struct, frozen=True, array_like=True):
@@ -54,6 +57,16 @@ class Table(Struct, frozen=True, array_like=True):
         counts, tops = self.counts + other.counts, slice(Measure.TOP_PACKETS, None)
         counts[tops] = np.maximum(self.counts[tops], other.counts[tops])
         return Table(self.addresses, counts, self.new + other.new)
+
+    def side(self, is_inside: bool) -> "Table":
+        """Count only the inside peers of these inside hosts, or only their outside ones."""
+        counts, new = self.counts.copy(), self.new.copy()
+        for own, whole, inner in (
+            (counts, [Measure.PACKETS, Measure.PEERS], [Measure.INSIDE_PACKETS, Measure.INSIDE_PEERS]),
+            (new, [New.PEERS, New.PROBED], [New.INSIDE_PEERS, New.INSIDE_PROBED]),
+        ):
+            own[whole], own[inner] = (own[inner], own[inner]) if is_inside else (own[whole] - own[inner], 0)
+        return Table(self.addresses, counts, new)
 
     def with_host(self, host: "Table") -> "Table":
         """Let a prefix know the whole of a host of which each scan saw a part."""
@@ -83,6 +96,8 @@ class Layers:
         self._new = [taken(union, tags == (1 << _DAYS_SHIFT) + at) for at in range(len(self.days))]
         self._new_inside = [taken(new, inside.holds(column_of(new.keys))) for new in self._new]
         self._probes = [taken(new, new.counts <= PROBE_PACKETS) for new in self._new]
+        self._inside_probes = [taken(new, new.counts <= PROBE_PACKETS) for new in self._new_inside]
+        self._inside = inside
 
     def table(self, addresses: Words, bits: int, periods: Sequence[int]) -> Table:
         """Tabulate these periods for distinct prefixes of one length, which are in order."""
@@ -95,6 +110,7 @@ class Layers:
         ends = comparable(addresses), comparable(addresses | spare)
         counts = np.zeros((len(Measure), len(self.days), len(periods), len(addresses)), np.uint64)
         new = np.zeros((len(New), len(self.days), len(addresses)), np.uint64)
+        has_sides = not self.section.by_destination and self._inside.holds(addresses).any()
         for at, day in enumerate(self.days):
             for column, period in enumerate(periods):
                 cells, out = day[period], counts[:, at, column]
@@ -108,10 +124,16 @@ class Layers:
                     runs = _Runs(cells.keys, keys)
                     out[Measure.PEERS], out[Measure.PACKETS] = runs.sizes, runs.reduce(np.add, cells.counts)
                     out[Measure.TOP_PACKETS] = runs.reduce(np.maximum, cells.counts)
+                    if has_sides:
+                        cells = taken(cells, self._inside.holds(column_of(cells.keys)))
+                        runs = _Runs(cells.keys, keys)
+                        out[Measure.INSIDE_PEERS] = runs.sizes
+                        out[Measure.INSIDE_PACKETS] = runs.reduce(np.add, cells.counts)
             runs = _Runs(self._new[at].keys, keys)
             new[New.PEERS, at], new[New.PACKETS, at] = runs.sizes, runs.reduce(np.add, self._new[at].counts)
             new[New.INSIDE_PEERS, at] = _Runs(self._new_inside[at].keys, keys).sizes
             new[New.PROBED, at] = _Runs(self._probes[at].keys, keys).sizes
+            new[New.INSIDE_PROBED, at] = _Runs(self._inside_probes[at].keys, keys).sizes
         return Table(addresses, counts, new)
 
 
