@@ -30,7 +30,7 @@ from hypersum.control.state.machine import LINEAGE, MIGRATING
 from hypersum.control.state.term import Term
 from hypersum.control.upkeep.janitor import Janitor
 from hypersum.control.uploads.stripe_placement import Slots
-from hypersum.errors import Busy, HypersumError, NotFound, Refused, Stale
+from hypersum.errors import Busy, HypersumError, NotFound, Stale
 from hypersum.node.follower import first_digest
 from hypersum.node.storage import Storage
 from hypersum.node.transport import outcome
@@ -315,9 +315,6 @@ class Coordinator:
             if self.state.watermark.is_aborted(segment.upload):
                 raise Busy("the upload was given up on while its nodes were silent: send the file again")
             self._admin.require_grant(call.grant)
-            for day in map(self.index.day, segment.days):
-                if day.off_site:  # Without its receipts, nothing could tell whether this has been counted.
-                    raise Refused(day.off_site_text)
             # A sender that is still there starts afresh. One that has gone may have been long overtaken.
             began, refusal = (epoch_of(segment.upload), Busy) if call.began is None else (call.began, Stale)
             if any(self.index.day(day).was_deleted_after(began) for day in segment.days):

@@ -249,6 +249,9 @@ def judge(
 
     `around` has the days of its parent too, and the `neighbours` of its own.
     """
+    for day, _, _ in days.values():
+        if day.off_site:  # Without its receipts, nothing could tell whether this has been counted.
+            raise Refused(day.off_site_text)
     around = {**(around or {}), **{name: (day, ledger) for name, (day, ledger, _) in days.items()}}
     segment, shared = offer.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
     if offer.old_head is None and not segment.parent and any(one.olds for _, one, _ in days.values()):

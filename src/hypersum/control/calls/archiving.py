@@ -122,7 +122,7 @@ class Archiving:
                 signed_s=(),
                 own_taps=tuple(sorted(signed_off.union(manifest.unsigned_taps))),
                 silences=call.version.silences,
-                doubtful=call.version.doubtful,
+                doubtful=call.version.doubtful or day.doubtful,
                 off_site="",
                 taken_from=call.version.taken_from,
                 taken_version=snapshot.version,

@@ -83,6 +83,21 @@ class _Version:
             other.day.deleted if parted is None else parted
         )
 
+    def shares_deletion(self, other: "_Version") -> bool:
+        """Whether the last deletion or expiry of both is the same one, from before they parted."""
+        parted = self.parted_from(other)
+        is_since = parted is not None and self.day.was_deleted_after(parted)
+        return self.day.deleted == other.day.deleted and not is_since
+
+    def has_reopened(self, other: "_Version") -> bool:
+        """Whether it has taken the day back from the archive in which the other has it, or given that up."""
+        is_open = self.sound and self.history.told and not self.day.off_site
+        return is_open and bool(other.day.off_site) and self.shares_deletion(other)
+
+    def has_seen_expiry(self, other: "_Version") -> bool:
+        """Whether the other's expiry into an archive is in its own past, and it has gone on from there."""
+        return self.has_reopened(other) or (self.has_deleted(other) and not other.has_deleted(self))
+
     def has_added_up(self, other: "_Version") -> bool:
         """Whether its newest snapshot is from after they parted."""
         newest = self.day.newest
@@ -227,12 +242,12 @@ def _by_day(entries: Mapping[str, bytes]) -> dict[str, dict[str, bytes]]:
 
 
 def _base(versions: Sequence[_Version]) -> _Version:
-    """Return the first that is sound or published, unless another deleted, outweighs or succeeds it."""
+    """Return the first that is sound or published, unless another has deleted it or is ahead of it."""
     base, *others = versions
     for other in others:
         ends_it = other.has_deleted(base) and other.parted_from(base) != 0
         is_better = other.sound and not base.sound and not base.day.publication
-        is_ahead = other.outweighs(base) or other.succeeds(base)
+        is_ahead = other.outweighs(base) or other.succeeds(base) or other.has_reopened(base)
         if (ends_it or is_better or is_ahead) and not base.has_deleted(other):
             base = other
     return base
@@ -287,13 +302,29 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         withdrawal_ids=tuple(dict.fromkeys(pair for v in alive + told for pair in v.day.withdrawal_ids)),
         own_taps=tuple(sorted({*day.own_taps, *(tap for version in alive for tap in version.day.own_taps)})),
         doubtful=any(version.day.doubtful for version in alive + anew),
+        silences={tap: s for version in (*alive, base) for tap, s in version.day.silences.items()},
+        neighbours=tuple(sorted({other for version in versions for other in version.day.neighbours})),
+        signed_s=tuple(dict(pair for version in (*versions, base) for pair in version.day.signed_s).items()),
+        first_close=next((v.day.first_close for v in (base, *alive, *anew) if v.day.first_close), None),
     )
+    if expiries := [v.day for v in versions if v.day.off_site and not base.has_seen_expiry(v)]:
+        day = _with_expiries(day, expiries, base)
     if rivals := [v.day for v in versions if v.has_deleted(base) and base.has_deleted(v)]:
         day = _with_deletions(day, rivals, base.common_loss, under(base.history.entries, DOUBT, Doubt))
     record, old = layout.split(day)
     written = {layout.day_key(day.day): record, **layout.shelves(day.day, old)}
     merged = {key: value for key, value in merged.items() if not key.startswith(layout.SHELVES)}
     return merged | {key: records.encode(value) for key, value in written.items()}
+
+
+def _with_expiries(day: Day, expiries: Sequence[Day], base: _Version) -> Day:
+    """The day stays in the archive, unless the base has captures of it that no such expiry has covered."""
+    if not base.day.receipts:
+        day = replace(day, off_site=max(expiries, key=lambda one: one.last_version).off_site)
+    # A version from after they parted may have captures that are in no other, and its receipts are gone.
+    shared = _day_in(base.common, day.day).last_version
+    passed_over = (one for one in expiries if one.off_site not in (day.off_site, day.taken_from))
+    return replace(day, doubtful=day.doubtful or any(one.last_version > shared for one in passed_over))
 
 
 def _with_deletions(
@@ -341,4 +372,5 @@ def _start_of(day: Day) -> Day:
         cutoff = day.newest.cutoff
         packets = day.newest.packets
         return replace(day, receipts=cutoff, archived=cutoff, packets=packets, requested=0, shares=())
-    return Day(day.day, signed_off=day.signed_off, deleted=day.deleted, lost=day.lost)
+    day = replace(day, receipts=0, packets=0, archived=0, expired=0, unkept=0, credits=(), shares=())
+    return replace(day, snapshots=(), secured=(), requested=0, rebuild=0)

@@ -1,0 +1,121 @@
+"""A restore finds two histories, and a day has expired into an archive in one of them or in both."""
+
+import asyncio
+from collections import Counter
+from dataclasses import replace as with_fields
+from itertools import permutations
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.control.restore.histories import History, Past
+from hypersum.control.restore.merge_histories import merge
+from hypersum.errors import Refused
+from hypersum.plan import records
+from hypersum.plan.changes import Changes
+from hypersum.plan.day import Day
+from hypersum.plan.first_close import FirstClose
+from hypersum.protocol.witness import Lineage, Witness
+from hypersum.store import layout
+from hypersum.store.journal import Batch
+from hypersum.work.intake import admit
+from tests.records.model import DAYS
+from tests.records.test_compaction import PACKETS, chain_of
+from tests.records.test_forks import join, take_in
+
+DAY = DAYS[0]
+KEPT = Day(DAY, last_version=1)
+
+
+def merged(common, *days):
+    """Yield the day for each order of histories that parted after commit 10."""
+    shared = Batch(
+        "shared", 0, 10, records.encode(Lineage()), Changes({layout.day_key(DAY): records.encode(common)})
+    )
+    for order in permutations(days):
+        pasts = (
+            Past(Lineage((Witness("shared", 10),)), Witness(f"term {at}", 30)) for at in range(len(days))
+        )
+        found = [History({layout.day_key(DAY): records.encode(day)}, next(pasts)) for day in order]
+        yield layout.days(merge([with_fields(one, batches=[shared]) for one in found], 100))[DAY]
+
+
+@pytest.mark.parametrize("expired_in", ["main", "side"])
+def test_a_late_file_of_the_other_history_is_named_and_makes_no_small_day(expired_in):
+    async def history():
+        async with chain_of(200) as world:
+            await world.commits.flush()
+            common, ends = dict(world.catalog.entries), {}
+            for name in "side", "main":
+                world.catalog.entries, world.truth, world.cells = dict(common), [set()], [Counter()]
+                await world.take_over()
+                if name == expired_in:
+                    world.index.delete(DAY)
+                    world.index.put(replace(world.index.day(DAY), off_site="entry"))
+                else:
+                    await world.upload(((0, name),) * 200)
+                await world.commits.flush()
+                ends[name] = dict(world.catalog.entries)
+            await join(world, common, ends)
+            is_kept = await take_in(world, world.read)
+            day = world.index.day(DAY)
+            assert (day.off_site, day.receipts, day.doubtful, is_kept) == ("entry", 0, True, True)
+            with pytest.raises(Refused, match="expired into an archive"):
+                await admit(world.pieces.segment(PACKETS[:200], []), world.pieces, world.index.offer)
+
+    asyncio.run(history())
+
+
+@pytest.mark.parametrize("deleted", [15, 20, 25])
+def test_an_expiry_outweighs_a_deletion_in_the_other_history(deleted):
+    days = replace(KEPT, deleted=20, off_site="v1"), replace(KEPT, deleted=deleted)
+    assert [(day.off_site, day.doubtful) for day in merged(KEPT, *days)] == [("v1", False)] * 2
+
+
+@pytest.mark.parametrize(("other", "doubtful"), [(1, False), (2, True)])
+def test_of_two_entries_the_later_stands_and_is_doubted_if_the_other_has_files_of_its_own(other, doubtful):
+    days = (Day(DAY, last_version=n, deleted=30 - n, off_site=f"v{n}") for n in (other, 3))
+    assert [(day.off_site, day.doubtful) for day in merged(KEPT, *days)] == [("v3", doubtful)] * 2
+
+
+def test_an_archive_that_was_given_up_after_they_parted_stays_given_up():
+    gone = replace(KEPT, deleted=5, off_site="v1")
+    assert [day.off_site for day in merged(gone, gone, replace(gone, off_site=""))] == [""] * 2
+
+
+# These say which receipts a day has, or what was made or is asked of them. They go where the receipts go.
+OF_RECEIPTS = {
+    *("receipts", "packets", "snapshots", "requested", "rebuild", "secured", "archived", "expired", "unkept"),
+    *("draft", "credits", "shares", "shelved"),
+}
+OTHERS = {
+    **dict.fromkeys(("first_received_s", "last_received_s", "requested_s"), 1.0),
+    **dict.fromkeys(("last_version", "deleted", "recounted_for", "rebuilt", "step", "halvings"), 2),
+    **dict.fromkeys(("expired_at", "wrong_version", "taken_version"), 2),
+    **dict.fromkeys(("called_off", "off_site", "taken_from"), "text"),
+    "day": DAY,
+    "doubtful": True,
+    "unasked": True,
+    "signed_off": ("east",),
+    "signed_s": (("east", 7),),
+    "own_taps": ("west",),
+    "silences": {"west": 60},
+    "withdrawals": ("west",),
+    "withdrawal_ids": (("west", "3-a"),),
+    "lost": {"east": (1, 5)},
+    "neighbours": (DAYS[1],),
+    "first_close": FirstClose(1, 2, False, (), {}, {}),
+}
+
+
+def test_a_day_whose_receipts_fell_into_a_gap_keeps_every_other_field():
+    assert {*OF_RECEIPTS, *OTHERS} == set(Day.__struct_fields__), "say what a restore does with a new field"
+    assert list(merged(KEPT, Day(**OTHERS, receipts=2, packets=9))) == [Day(**OTHERS)]
+
+
+def test_what_either_history_knows_of_deletions_and_sign_offs_is_kept():
+    first = Day(DAY, deleted=20, lost={}, neighbours=("a",), signed_off=("east",), signed_s=(("east", 7),))
+    second = Day(DAY, deleted=21, lost={}, neighbours=("b",), signed_off=("west",), signed_s=(("west", 8),))
+    for day in merged(KEPT, first, replace(second, first_close=OTHERS["first_close"])):
+        assert (day.neighbours, dict(day.signed_s)) == (("a", "b"), {"east": 7, "west": 8})
+        assert day.first_close == OTHERS["first_close"]
