@@ -2,6 +2,7 @@
 
 import gzip
 import os
+import threading
 
 import pytest
 
@@ -279,3 +280,32 @@ def test_a_day_is_signed_off_on_nfs_where_every_lease_is_refused(tap, monkeypatc
     tap.add("a.pcap1", pcap(TUESDAY))
     tap.wait()
     assert (tap.sent, tap.signed) == ([("a.pcap", 20)], [("east", MONDAY)])
+
+
+@pytest.mark.parametrize("goes", [False, True])
+def test_appends_go_on_while_a_closed_file_is_being_sent(tap, goes):
+    appended, upload = threading.Event(), tap.upload
+
+    def over_a_slow_link(own, name, body, **options):
+        if name == "closed.pcap":
+            if goes:
+                (tap.folder / name).unlink()
+            for _ in range(100):
+                tap.now_s += not appended.wait(0.02)
+        ack = upload(own, name, body, **options)
+        appended.set()
+        return ack
+
+    tap.upload, traffic = over_a_slow_link, Traffic(TUESDAY, 300)
+    with tap.open("open.pcap", traffic.pcap(200)) as file:
+        tap.wait()
+        appended.clear()
+        tap.add("closed.pcap", pcap(MONDAY))
+        tap.watcher.step()
+        tap.now_s += files.SETTLE_S
+        threading.Timer(0.1, file.write, [traffic.pcap()[len(traffic.pcap(200)) :]]).start()
+        while len(tap.sent) < 3:
+            tap.watcher.step()
+        tap.wait(60)
+    assert tap.sent == [("open.pcap", 200), ("open.pcap", 300), ("closed.pcap", 20)]
+    assert tap.signed == [("east", MONDAY)]

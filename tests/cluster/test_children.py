@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack, closing
 from http.client import HTTPSConnection
 from pathlib import Path
+from select import select
 
 import pytest
 from msgspec.structs import replace
@@ -32,6 +33,7 @@ from hypersum.plan import records
 from hypersum.plan.manifest import Page, TileEntry
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api, cutting
+from hypersum.protocol.uploads import AwaitReady
 from hypersum.store.blobs import Blobs
 from tests.client.commands import Traffic, wait_for
 from tests.cluster.plain import request
@@ -159,6 +161,26 @@ def test_the_children_end_with_the_front_even_if_paused(alone, how):
     with connect(cluster) as client:
         client.publish(DAY)
         day.check(client)
+
+
+def test_a_node_whose_front_is_paused_falls_silent_so_that_senders_turn_to_others(alone):
+    cluster, node = alone
+    context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
+    headers = {"Authorization": f"Bearer {cluster.config.admin_token}"}
+    with closing(HTTPSConnection(node.address, context=context, timeout=60)) as link:
+
+        def is_silent():
+            link.request("POST", AwaitReady.route(), records.encode(AwaitReady(wait=False)), headers)
+            return not (select([link.sock], [], [], 1)[0] and link.getresponse().read())
+
+        link.request("GET", "/v1/metrics", headers=headers)
+        link.getresponse().read()
+        os.kill(node.pid, signal.SIGSTOP)
+        try:
+            wait_for(is_silent, "the child stands still too")
+        finally:
+            os.kill(node.pid, signal.SIGCONT)
+        assert link.getresponse().read()
 
 
 def test_the_node_ends_with_a_child_and_says_why(alone):

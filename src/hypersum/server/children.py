@@ -8,6 +8,7 @@ import ctypes
 import logging
 import os
 import signal
+import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -24,6 +25,7 @@ from hypersum.node.transport import peer_route
 from hypersum.protocol import api, messages, uploads
 from hypersum.server.door import Door
 from hypersum.server.links import (
+    POLL_S,
     Child,
     Condemn,
     CountAcknowledged,
@@ -54,6 +56,7 @@ LOCAL = (
     messages.KeepCopies,
 )
 PR_SET_PDEATHSIG = 1
+FRONT_STILL_S = 1.0
 
 
 def fork_children(node: Node, front: ProcessLink) -> list[Child]:
@@ -81,6 +84,14 @@ def _tether(front_pid: int) -> None:
         os._exit(1)
     for number in signal.SIGTERM, signal.SIGINT:
         signal.signal(number, signal.SIG_IGN)
+
+
+async def _pause_with_the_front(child: Child) -> None:
+    """Callers turn from a silent node. Signs of life would keep them waiting on work that needs the front."""
+    while True:
+        await asyncio.sleep(FRONT_STILL_S / 4)
+        while time.monotonic() - child.supervised_s.value > FRONT_STILL_S:
+            time.sleep(POLL_S)  # The whole event loop is to stand still.
 
 
 async def _serve(node: Node, front: ProcessLink, child: Child, children: Sequence[Child]) -> None:
@@ -114,6 +125,7 @@ async def _serve(node: Node, front: ProcessLink, child: Child, children: Sequenc
         loop.add_reader(child.dealt, take)
         group.create_task(node.peers.watch())
         group.create_task(front.watch())
+        group.create_task(_pause_with_the_front(child))
         group.create_task(node.keep_indexes())
         group.create_task(memory.give_back())
         while True:

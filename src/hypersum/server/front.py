@@ -4,8 +4,8 @@ One interpreter keeps only about two cores busy, since its event loop does all t
 queue for one lock. So the children serve every connection, and move, count, add and scan the data. The front
 has all that a node may have only once: heartbeats, the disk's label, repairs and the coordinator.
 
-To the cluster they are one node, with one address and one disk. They also fail as one: the children die
-with the front, and the front ends when a child does.
+To the cluster they are one node, with one address and one disk. They also fail as one: the children pause
+and die with the front, and the front ends when a child does.
 """
 
 import asyncio
@@ -17,6 +17,7 @@ from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from time import monotonic
 from typing import Any, TypeVar
 
 from aiohttp import web
@@ -154,6 +155,8 @@ class Front(Node):
     async def _supervise(self) -> None:
         """Take back what a stalled child was dealt, and stop the node when a child has ended."""
         while not any(os.waitid(os.P_PID, child.pid, ENDED) for child in self._children):
+            for child in self._children:
+                child.supervised_s.value = monotonic()
             for child in set(self._children).difference(awake(self._children)):
                 for connection in child.take_dealt():
                     self._queue(connection)

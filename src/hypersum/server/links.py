@@ -100,6 +100,7 @@ class Child:
         self.dealing, self.dealt = socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
         self.pid = self.jobs = self.acknowledged_packets = 0
         self.report: api.NodeReport | None = None
+        self.supervised_s = _forking.RawValue("d", inf)  # When the front last looked after it.
         self._unanswered_since_s = _forking.RawValue("d", inf)  # The other children see it too.
 
     @property

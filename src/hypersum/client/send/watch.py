@@ -7,6 +7,7 @@ Only a refused token ends a watcher. Any other trouble is reported, and sending 
 """
 
 import os
+import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing, suppress
@@ -15,6 +16,7 @@ from functools import cache
 from itertools import chain
 from math import inf
 from pathlib import Path
+from queue import Empty, SimpleQueue
 from typing import TypeVar
 
 from hypersum.capture.files import find_captures, uncompressed_name
@@ -24,6 +26,7 @@ from hypersum.client.send.compressed import Compressing
 from hypersum.client.send.open_files import Following, Unsent
 from hypersum.client.send.removal import Removal
 from hypersum.client.send.sending import Outcome, Sender, Vanished
+from hypersum.client.send.workers import in_background
 from hypersum.client.spool import files as tapfiles
 from hypersum.client.spool.day_end import MovingOn
 from hypersum.client.spool.files import AHEAD_S, IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
@@ -45,7 +48,6 @@ PEEK_S = 0.125
 PAUSE_S = 5.0  # After an outage.
 UNDER_WAY_S = 0.25  # Between tries of a sign-off, while another upload of its tap holds that up.
 DENIED_S = 30.0  # A refusal of the token must last this long, since a node may not have heard of it yet.
-REMOVE_S = 1.0  # Between removals while a backlog is being sent.
 COVERED_S = 60  # A writer whose file ends so near midnight may have rotated there.
 
 
@@ -85,13 +87,17 @@ class Watcher:
         self._changes: dict[Path, int] = {}
         self._notes: set[str] = set()
         self._note_once = cache(sender.on_note)
-        self._scan_cost_s = 0.0
+        self._rest_s = 0.0
         self._finished: set[tuple[str, str]] = set()
         self._refusals: dict[tuple[str, str], _Refusal] = {}
         self._scans, self._stepped_s, self._ticked_s = 0, clock(), time.monotonic()
         self._denied_s: float | None = None
+        # While closed files are being sent: each one's outcome, what a scan knew of it, and the time.
+        self._outcomes: SimpleQueue[tuple[Outcome, WatchedFile, float] | Exception | None] | None = None
+        self._closed = threading.Event()
 
     def close(self) -> None:
+        self._closed.set()
         self._following.close()
         self._log.close()
 
@@ -102,9 +108,10 @@ class Watcher:
                 if failure := self.step():
                     self._sender.on_note(f"{failure}; will keep trying")
                     time.sleep(PAUSE_S)
-                # A folder of many thousand files is scanned less often, rather than all the time.
+                if self._outcomes:
+                    continue  # The step has rested, while it waited for those.
                 least_s = 0 if self._following.is_busy and not self._finished else BUSY_SCAN_S
-                time.sleep(rest_s := min(max(least_s, 10 * self._scan_cost_s), 10 * SCAN_S))
+                time.sleep(rest_s := max(least_s, self._rest_s))
                 if not (self._following.is_busy or self._finished):
                     self._wait_for_rotation(min(self._following.due_s - self._clock(), SCAN_S - rest_s))
 
@@ -124,11 +131,14 @@ class Watcher:
         try:
             started_s = time.thread_time()
             self._scan()
-            self._scan_cost_s = time.thread_time() - started_s
+            # A folder of many thousand files is scanned less often, rather than all the time.
+            self._rest_s = 10 * min(time.thread_time() - started_s, SCAN_S)
             self._follow()
             self._remove()
-            self._sign_off()
-            self._send()
+            if not self._outcomes:
+                self._sign_off()
+                self._start_sending()
+            self._take_outcomes()
             self._log.catch_up()
         except Denied as error:
             self._denied_s = self._clock() if denied_s is None else min(denied_s, self._clock())
@@ -252,16 +262,16 @@ class Watcher:
         }
         for path, mark in self._following.step(unsent):
             self._files[path].mark = mark
-            self._acknowledge(path, self._files[path], mark.ack)
+            self._acknowledge(path, self._files[path], mark.ack, self._clock())
 
-    def _acknowledge(self, path: Path, file: WatchedFile, ack: Ack) -> None:
-        file.state, file.ack, file.confirmed_s = "acknowledged", ack, self._clock()
+    def _acknowledge(self, path: Path, file: WatchedFile, ack: Ack, at_s: float) -> None:
+        file.state, file.ack, file.confirmed_s = "acknowledged", ack, at_s
         self._rotations.note(file.sight.beginning, file.last_s, file.confirmed_s)
         self._moving.note_arrival(self._sender.tap_of(path), path, ack.receipt, file.seen_s)
         self._owed.settle(file.sight, cut_short=ack.cut_short)
         self._log.record(path, file.stamp)
 
-    def _send(self) -> None:
+    def _start_sending(self) -> None:
         now_s = self._clock()
         # While gzip writes x.pcap.gz, sending x.pcap would move the same packets at several times the size.
         compressing = {uncompressed_name(path) for path, file in self._files.items() if file.state == "new"}
@@ -274,19 +284,29 @@ class Watcher:
             and now_s - file.seen_s >= (SETTLE_S if file.closed and path not in compressing else IDLE_S)
         ]
         originals = set(map(uncompressed_name, due))
-        due = [path for path in due if path not in originals]
-        if not due:
-            return
-        for outcome in self._sender.upload(due):
-            if not isinstance(outcome.result, Vanished):
-                self._on_outcome(outcome, self._files[outcome.path])
-                self._sender.on_file(outcome.result)
-            if abs(self._clock() - now_s) >= REMOVE_S:
-                self._remove()
-                now_s = self._clock()
-        self._remove()
+        if files := {path: self._files[path] for path in due if path not in originals}:
+            outcomes = ((one, files[one.path], self._clock()) for one in self._sender.upload(list(files)))
+            self._outcomes = in_background(outcomes, self._closed)
 
-    def _on_outcome(self, outcome: Outcome, file: WatchedFile) -> None:
+    def _take_outcomes(self) -> None:
+        """Wait for the closed files that are being sent, but only until an append or a scan is due."""
+        began_s = self._clock()
+        due_in_s = 0 if self._following.is_busy else min(self._following.due_s - began_s, SCAN_S)
+        while self._outcomes and abs(self._clock() - began_s) < max(BUSY_SCAN_S, self._rest_s, due_in_s):
+            try:
+                sent = self._outcomes.get(timeout=BUSY_SCAN_S)
+            except Empty:
+                continue
+            if not isinstance(sent, tuple):
+                self._outcomes = None
+                if sent:
+                    raise sent
+                self._remove()
+            elif not isinstance(result := sent[0].result, Vanished):
+                self._on_outcome(*sent)
+                self._sender.on_file(result)
+
+    def _on_outcome(self, outcome: Outcome, file: WatchedFile, at_s: float) -> None:
         if isinstance(outcome.result, Refused):
             file.state = "refused"
             self._owed.note_refusal(file.sight)
@@ -303,9 +323,9 @@ class Watcher:
                 file.closed, file.retry_s = False, inf  # Until it changes, or is closed.
             elif outcome.stamp == file.stamp:
                 original = self._original_of(outcome.path, file)
-                self._acknowledge(outcome.path, file, outcome.result)
+                self._acknowledge(outcome.path, file, outcome.result, at_s)
                 if original:
-                    self._acknowledge(original, self._files[original], outcome.result)
+                    self._acknowledge(original, self._files[original], outcome.result, at_s)
 
     def _note_reached(self, tap: str, path: Path, stamp: Stamp, ack: Ack) -> None:
         """Only a file of several days has to be read for its end, and only if that may be news."""

@@ -9,11 +9,29 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
+from itertools import takewhile
 from queue import SimpleQueue
 from typing import TypeVar
 
 J = TypeVar("J")
 T = TypeVar("T")
+
+
+def in_background(items: Iterator[T], stop: threading.Event) -> SimpleQueue[T | Exception | None]:
+    """Return a queue that gets the items as they come, and last the error that ended them, or None."""
+    queue = SimpleQueue[T | Exception | None]()
+
+    def work() -> None:
+        try:
+            for item in takewhile(lambda _: not stop.is_set(), items):
+                queue.put(item)
+        except Exception as error:
+            queue.put(error)
+        else:
+            queue.put(None)
+
+    threading.Thread(target=work, daemon=True).start()
+    return queue
 
 
 def each(attempt: Callable[[J], T], jobs: Sequence[J], threads: int) -> Iterator[T]:
