@@ -58,7 +58,7 @@ def questions(seed: int) -> Iterator[Question]:
     def by_hour(found: Any) -> Any:
         sides = ((row.hour, *astuple(row)[at : at + 2]) for at in (2, 4) for row in found.hours)
         total, best = astuple(found.total), (*found.top_destinations, *found.top_sources)
-        return [*(row for row in sides if row[1]), total[2:4], total[4:], *([one.value] for one in best)]
+        return [*(row for row in sides if row[1]), total[2:4], total[4:6], *([one.value] for one in best)]
 
     def hours_of(address: int) -> list[str]:
         text = (

@@ -11,6 +11,7 @@ from msgspec.structs import astuple
 from netaddr import IPSet
 
 import hypersum
+from hypersum.analysis import view
 from hypersum.analysis.query import contacts, seen
 from hypersum.analysis.store import open_source
 from hypersum.analysis.times import parse_time, time_text
@@ -210,6 +211,15 @@ def test_missing_days_are_skipped_only_on_request_and_then_named(store):
     if store.is_dir():
         line = f"--either {SCANNER} --skip-missing"
         assert rows(store, f"seen 600d..{DAYS[-1]} {line}") == rows(store, f"seen {ALL} {line}")
+
+
+@pytest.mark.filterwarnings("ignore:.*incomplete")
+def test_python_looks_for_a_list_in_more_days_than_it_can_add(store, monkeypatch):
+    monkeypatch.setattr(view, "MAX_PERIODS", len(DAYS) - 1)
+    days = hypersum.open(store).day(ALL)
+    assert list(map(astuple, days.seen(SCANNER))) == rows(store, f"seen {ALL} --either {SCANNER}")
+    with pytest.raises(HypersumError, match="separate hours at most"):
+        days.stats()
 
 
 def test_questions_past_a_limit_are_refused(store, monkeypatch):

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from hypersum.analysis import asking, scan
+from hypersum.analysis import asking, requests, scan
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.events import Day, Frame
 from hypersum.analysis.hunt.survey import Survey
@@ -214,8 +214,8 @@ def test_the_fit_recovers_a_known_law(alpha, delta):
 
 def test_a_node_remembers_costly_scans_within_its_bound_and_never_a_check(hours, monkeypatch):
     store, reads = Memory().publish(DAY, hours), []
-    monkeypatch.setattr(scan, "REMEMBER_CPU_S", 0)
-    monkeypatch.setattr(scan, "_answers", Recent(20_000))
+    monkeypatch.setattr(requests, "REMEMBER_CPU_S", 0)
+    monkeypatch.setattr(requests, "_answers", Recent(20_000))
 
     def reads_for(request):
         reads.clear()
@@ -223,9 +223,9 @@ def test_a_node_remembers_costly_scans_within_its_bound_and_never_a_check(hours,
         assert on_a_node == answer(request, store.slice)
         return len(reads)
 
-    requests = [pack(((b"\x01", b"\x01\0\0\0" + bytes([n])),), REFS, Take(1)) for n in range(99)]
-    assert [reads_for(request) for request in (*requests, requests[-1], requests[0])] == [1] * 99 + [0, 1]
-    monkeypatch.setattr(scan, "_answers", Recent(2**30))
+    asked = [pack(((b"\x01", b"\x01\0\0\0" + bytes([n])),), REFS, Take(1)) for n in range(99)]
+    assert [reads_for(request) for request in (*asked, asked[-1], asked[0])] == [1] * 99 + [0, 1]
+    monkeypatch.setattr(requests, "_answers", Recent(2**30))
     check = scan.Check(view_of(store).pages()[0].tiles[0], {}).encoded()
     assert [reads_for(check), reads_for(check)] == [1, 1]
 

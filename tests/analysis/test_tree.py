@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hypersum.analysis import asking, sweep, teams
+from hypersum.analysis import asking, requests, scan_plans, sweep, teams
 from hypersum.analysis.addresses import ends_of
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.lists.reader import entries
@@ -29,6 +29,7 @@ from hypersum.analysis.sites import Here
 from hypersum.analysis.store import open_source
 from hypersum.analysis.threads import cancel_check, each
 from hypersum.analysis.view import View
+from hypersum.client.net.hedged_call import Race, Suspects
 from hypersum.client.net.transport import Transport
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.matrix.add import summarize_sum
@@ -74,7 +75,7 @@ class Fleet(Memory):
     def live_teams(self, fresh=True):
         return self.teams
 
-    def run_job(self, _, job, on_reply, check):
+    def run_job(self, _, job, on_reply, *_more):
         reply = self.run_on("n0", job)
         self.reader.update(calls=1, bytes=len(reply))
         self.reader["largest"] = max(self.reader["largest"], len(reply))
@@ -133,6 +134,12 @@ LARGE_ANSWERS = {
 }
 
 
+@pytest.fixture(autouse=True)
+def forgetful(monkeypatch):
+    """These stores' blobs share their names, and all their nodes one process."""
+    monkeypatch.setattr(requests, "REMEMBER_CPU_S", 1e9)
+
+
 @pytest.fixture(scope="module")
 def stores():
     """A day in a folder and on 4 nodes, and one that is ten times as large on 100."""
@@ -182,6 +189,62 @@ def test_periods_with_more_cells_than_a_lead_may_plan_are_asked_for_in_parts(sto
     monkeypatch.setattr(asking, "MAX_LED_CELLS", 1)
     assert SMALL_ANSWERS["host"](fleet) == expected
     assert fleet.reader["calls"] > calls
+
+
+def test_a_sweep_plans_only_so_many_tiles_at_a_time(stores, monkeypatch):
+    questions, planned, plan_scans = SMALL_ANSWERS | LARGE_ANSWERS, [], sweep.plan_scans
+
+    def counted(layers, *rest):
+        planned.append(sum(len(tiles) - 1 for layer in layers for tiles in layer))
+        return plan_scans(layers, *rest)
+
+    expected = {name: ask(stores[0]) for name, ask in questions.items()}
+    monkeypatch.setattr(scan_plans, "MAX_TILES", 4)
+    monkeypatch.setattr(sweep, "plan_scans", counted)
+    for store in Fleet(4, 500), Fleet(8, 500):
+        store.publish(DAY, traffic(4000))
+        assert {name: ask(store) for name, ask in questions.items()} == expected
+    assert max(planned) == 4
+
+
+def test_a_root_that_only_says_that_it_is_at_work_is_overtaken():
+    answered = threading.Event()
+
+    def ask(address, signal):
+        for _ in range(1000 if address == "slow" else 0):
+            signal("working")
+            answered.wait(0.01)
+        return address
+
+    race = Race("the question", ask, Suspects())
+    assert (
+        race.run(lambda _: ["slow", "sound"], silence_s=30, patience_s=30, handshake_s=30, late_s=0)
+        == "sound"
+    )
+    answered.set()
+
+
+def test_a_team_s_cores_get_a_few_errands_at_a_time_and_a_silent_node_s_go_to_others():
+    running, most = Counter(), Counter()
+
+    def run(node, job):
+        running[node] -= 1
+        if node == "silent":
+            raise Unavailable("it is down")
+        return job
+
+    def start(node, job, _):
+        running[node] += 1
+        most[node] = max(most[node], running[node])
+        return pool.submit(run, node, job)
+
+    errands = [teams.Errand(-1, ["silent"]), *map(teams.Errand, range(200))]
+    with ThreadPoolExecutor(1) as pool:
+        pinned, *free = teams.try_errands(
+            SimpleNamespace(start=start), errands, {"a": 1, "b": 3, "silent": 1}
+        )
+    assert isinstance(pinned, Unavailable) and free == list(range(200))
+    assert most["a"] <= 2 and most["b"] <= 6
 
 
 def test_only_a_late_node_s_errand_is_attempted_again(monkeypatch):

@@ -3,6 +3,7 @@
 import asyncio
 import io
 import threading
+from concurrent.futures import Future
 from contextlib import contextmanager
 from itertools import count
 from types import SimpleNamespace
@@ -15,7 +16,7 @@ from hypersum.analysis.kept import packets
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.selection import Filter
 from hypersum.analysis.sites import Nodes
-from hypersum.analysis.teams import Forget, Team
+from hypersum.analysis.teams import Errand, Forget, try_errands
 from hypersum.errors import DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node import precedence
 from hypersum.plan import records
@@ -120,10 +121,18 @@ def test_a_job_that_fails_closes_its_piece_before_the_error_leaves_it(monkeypatc
     assert (events, str(failure.value)) == (["closed"], "no room")
 
 
+def ended(result):
+    (future := Future()).set_result(result)
+    return future
+
+
 def test_the_end_of_a_query_reaches_a_node_that_came_up_after_it_began():
     told = []
     root = SimpleNamespace(
-        forget=lambda: None, teams=[{"a": 1}, {"b": 1}], ask=lambda node, _: told.append(node)
+        forget=lambda: None,
+        teams=[{"a": 1}, {"b": 1}],
+        me="a",
+        start=lambda node, *_: ended(told.append(node)),
     )
     cluster = SimpleNamespace(
         live_teams=lambda: [{"a": 1}], run_job=lambda query, job, take: requests.run_job(job, root)
@@ -143,8 +152,9 @@ def test_a_job_of_release_0_5_is_refused_since_its_reader_would_misread_the_resu
 
 @pytest.mark.parametrize(("full", "is_done"), [("ab", True), ("abc", False)])
 def test_others_do_the_jobs_of_two_nodes_that_have_no_room(full, is_done):
-    team = Team(dict.fromkeys("abcde", 1), lambda node, job: DiskFull("no room") if node in full else job)
-    assert (team.try_all(list(enumerate("abcde"))) == [0, 1, 2, 3, 4]) == is_done
+    site = SimpleNamespace(start=lambda node, job, _: ended(DiskFull("no room") if node in full else job))
+    errands = [Errand(job, [node]) for job, node in enumerate("abcde")]
+    assert (try_errands(site, errands, dict.fromkeys("abcde", 1)) == [0, 1, 2, 3, 4]) == is_done
 
 
 @pytest.mark.parametrize(("down", "error"), [({"holder"}, Unavailable), (set(), NotFound)])

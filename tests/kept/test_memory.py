@@ -52,13 +52,13 @@ def test_a_block_takes_a_few_times_its_bytes(tmp_path, monkeypatch, is_v6):
 
 
 def test_a_lead_holds_neither_its_blocks_rows_nor_all_its_strips(tmp_path, monkeypatch):
-    day, batches, run_all = flood(tmp_path, is_v6=False), [], spans.Team.run_all
+    day, batches, run_all = flood(tmp_path, is_v6=False), [], spans.MeasureSpan._run_all
 
-    def counted(team, own, *nodes):
-        batches.append((own, results := run_all(team, own, *nodes)))
+    def counted(span, site, own):
+        batches.append((own, results := run_all(span, site, own)))
         return results
 
-    monkeypatch.setattr(spans.Team, "run_all", counted)
+    monkeypatch.setattr(spans.MeasureSpan, "_run_all", counted)
     monkeypatch.setattr(jobs, "INLINE_BYTES", 0)
     monkeypatch.setattr(shapes, "BLOCK_PACKETS", 1 << 13)
     monkeypatch.setattr(shapes, "SAMPLE_WORDS", 1 << 10)

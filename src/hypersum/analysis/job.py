@@ -20,6 +20,7 @@ LAYOUT = 4  # Of all jobs and their results. A reader with another is refused, o
 class Job(Struct, Generic[R], frozen=True, tag=lambda name: f"{name}-{LAYOUT}"):
     # Where it waits for its turn. One that mostly waits for other jobs must not keep them from a core.
     queue: ClassVar[Queue | None] = "core"
+    is_shared: ClassVar[bool] = False  # Whether its answer will do for anybody who asks the same.
 
     def run(self, site: JobSite) -> R:
         raise NotImplementedError

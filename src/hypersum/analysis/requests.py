@@ -1,6 +1,10 @@
 """Every job that a node runs for a reader. A request comes from any reader, so it is validated."""
 
 import struct
+import threading
+import time
+from hashlib import sha256
+from weakref import WeakValueDictionary
 
 import msgspec
 import zstandard
@@ -15,6 +19,7 @@ from hypersum.analysis.kept.packets import Copy
 from hypersum.analysis.kept.planning import Plan, ReadPlans
 from hypersum.analysis.kept.shapes import AddBlock, AddTiles
 from hypersum.analysis.kept.spans import MeasureSpan
+from hypersum.analysis.recent import Recent
 from hypersum.analysis.scan import Check, JoinSummaries, Scans
 from hypersum.analysis.sweep import Sweep
 from hypersum.analysis.teams import Fetch, Forget, ShareOut
@@ -32,11 +37,31 @@ Request = (
 )
 _REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 
+REMEMBER_BYTES = 16 << 20
+REMEMBER_CPU_S = 0.01
+
+
+class _UnderWay:
+    """A job that some readers wait for. One of them works it out, and the others then find its reply."""
+
+    def __init__(self) -> None:
+        self.lock, self.reply = threading.Lock(), b""
+
+
+_answers = Recent[bytes, bytes](REMEMBER_BYTES)
+_under_way: WeakValueDictionary[bytes, _UnderWay] = WeakValueDictionary()
+_asking = threading.Lock()
+
 
 def run_job(request: bytes, site: JobSite) -> bytes:
     """The `JobRunner` of every node."""
     try:
-        return pack(_REQUESTS.decode(request).perform(site))
+        job = _REQUESTS.decode(request)
+        return (
+            _shared(job, sha256(request).digest() + site.me.encode(), site)
+            if job.is_shared
+            else pack(job.perform(site))
+        )
     except (
         msgspec.DecodeError,
         struct.error,
@@ -48,3 +73,17 @@ def run_job(request: bytes, site: JobSite) -> bytes:
         raise HypersumError(
             f"a job is malformed, or of another release ({error}): install the nodes' version"
         ) from None
+
+
+def _shared(job: Request, key: bytes, site: JobSite) -> bytes:
+    """Tiles never change, and analysts ask much the same. So does a root that stands in for a slow one."""
+    with _asking:
+        same = _under_way.setdefault(key, _UnderWay())
+    with same.lock:
+        if known := same.reply or _answers.get(key):
+            return known
+        began_s = time.thread_time()
+        same.reply = pack(job.perform(site))
+        if time.thread_time() - began_s >= REMEMBER_CPU_S and len(same.reply) <= REMEMBER_BYTES // 64:
+            _answers.put(key, same.reply, len(same.reply))
+        return same.reply

@@ -4,13 +4,9 @@ A job comes from any reader, so it is validated, and it may only read. A scan ho
 tiles' worth of cells: given more, it answers with the keys at which to split it instead.
 """
 
-import threading
-import time
 from collections.abc import Sequence
-from hashlib import sha256
 from itertools import chain, product
 from typing import Annotated, ClassVar
-from weakref import WeakValueDictionary
 
 import msgspec
 from msgspec import Meta, Struct
@@ -18,8 +14,7 @@ from msgspec import Meta, Struct
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.grouping import Regroup
 from hypersum.analysis.hunt.survey import Survey
-from hypersum.analysis.job import Job, pack, unpack
-from hypersum.analysis.recent import Recent
+from hypersum.analysis.job import Job, pack
 from hypersum.analysis.reductions import Bin, Compare, Peers, Piece, Summarize, Tabulate, Take, Tally
 from hypersum.analysis.rows import both_ways, filtered, lacked_by, rolled_up
 from hypersum.analysis.selection import Count, Filter, Rollup
@@ -47,8 +42,6 @@ MAX_LAYERS = 1 + HARD.additions  # Of one tile, whose additions don't count towa
 MAX_SCANS = 4096  # In one job.
 LIGHT_BYTES = 1 << 18
 FETCHED_TOGETHER = 8  # Slices.
-REMEMBER_BYTES = 16 << 20
-REMEMBER_CPU_S = 0.01
 
 # Threads overlap their waits for slices, but compute in turn: passing the interpreter's lock around
 # made four of them a quarter slower than one. So a process also holds one scan's cells at a time.
@@ -131,17 +124,17 @@ class Scans(Job[list[Answer]], frozen=True):
     """One core's share of a sweep. They share a request, since that costs as much as ten narrow slices."""
 
     queue: ClassVar[None] = None  # Each scan takes a turn of its own, so that other readers get in between.
+    is_shared: ClassVar[bool] = True
     recipe: Recipe
     scans: Annotated[tuple[Scan, ...], Meta(max_length=MAX_SCANS)]
     room: Annotated[int, Meta(ge=0, le=1 << 26)] | None = None  # For the answers. None takes one of any size.
 
     def run(self, site: JobSite) -> list[Answer]:
         answers, held = list[Answer](), 0
-        recipe = sha256(pack(self.recipe)).digest()
         for scan in self.scans:
             _validate(self.recipe, scan)
         for scan in self.scans:
-            answer = self._remembered(recipe, scan, site) if site.me else self._work_out(scan, site)
+            answer = self._work_out(scan, site)
             size = sum(map(size_of, answer.found))
             fits = not held or not size if self.room is None else held + size <= self.room
             answers.append(answer if fits else Answer(withheld_bytes=size))
@@ -154,26 +147,6 @@ class Scans(Job[list[Answer]], frozen=True):
             if not is_narrow:
                 site.pause()
             return evaluate(self.recipe, scan, site.slices)
-
-    def _remembered(self, recipe: bytes, scan: Scan, site: JobSite) -> Answer:
-        """Tiles never change, and a cluster's analysts ask much the same in the same morning."""
-        key = sha256(recipe + pack(scan)).digest()  # One reader must not be able to plant another's answer.
-        with _asking:
-            same = _under_way.setdefault(key, threading.Lock())
-        with same:  # Whoever asks the same meanwhile waits for this answer.
-            if known := _answers.get(key):
-                return unpack(known, Answer)
-            began_s = time.thread_time()
-            answer = self._work_out(scan, site)
-            is_costly = time.thread_time() - began_s >= REMEMBER_CPU_S
-            if is_costly and sum(map(size_of, answer.found)) <= REMEMBER_BYTES // 64:
-                _answers.put(key, data := pack(answer), len(data))
-            return answer
-
-
-_answers = Recent[bytes, bytes](REMEMBER_BYTES)
-_under_way: WeakValueDictionary[bytes, threading.Lock] = WeakValueDictionary()
-_asking = Lock()
 
 
 def _validate(recipe: Recipe, scan: Scan) -> None:

@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import cache, lru_cache
-from itertools import accumulate, chain, pairwise
+from itertools import accumulate, chain, islice, pairwise
 from operator import attrgetter, itemgetter
 from typing import TypeVar
 from zlib import crc32
@@ -16,14 +16,15 @@ from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.recent import Recent
 from hypersum.analysis.scan import MAX_SLICES, Recipe, Scan, Span, after, moved_span, section_end
 from hypersum.analysis.selection import Filter
-from hypersum.analysis.threads import each
-from hypersum.matrix.keys import Section
+from hypersum.analysis.threads import READERS, each
+from hypersum.matrix.keys import LAST, Section
 from hypersum.plan.manifest import Part, TileEntry
 from hypersum.plan.pages import tiles_of
 from hypersum.protocol.jobs import JobSite
 
 MAX_SPANS = 32  # With more in one tile, it is cheaper to read through the gaps.
 MAX_RANGES = 16_384  # A longer list is planned as if its narrowest gaps were closed.
+MAX_TILES = 16_384  # That one sweep plans. They and their scans take about 20 MB.
 PLAN_SHARE = 0.7  # Of the cells that a scan may hold, since the plan is a guess.
 NARROW_SHARE = 12  # A request costs about as much as so many narrow scans, so a node gets them by the dozen.
 _REF_BYTES = 500  # What a decoded list takes for each layer of a tile.
@@ -97,24 +98,33 @@ def moved(items: Sequence[Ranged], old: Section, new: Section) -> Sequence[Range
     return [replace(item, lo=lo, hi=hi) for item, (lo, hi) in zip(inside, spans, strict=True)]
 
 
-def read_lists(site: JobSite, recipe: Recipe, layers: Sequence[Layer]) -> list[list[Tiles]]:
-    """Return the tiles of each period of each layer."""
+def read_lists(
+    site: JobSite, recipe: Recipe, layers: Sequence[Layer], spans: Sequence[Span]
+) -> tuple[list[list[Tiles]], bytes]:
+    """Return the first tiles that the spans need of each period of each layer, and the key that all reach.
 
-    def read(record: Part | bytes) -> Tiles:
-        tiles = tiles_of(record if isinstance(record, bytes) else site.part(record))
-        _lists.put(record, tiles, _REF_BYTES * sum(len(tile.refs) for tile in tiles))
+    They are about MAX_TILES at most, so that a plan's memory doesn't grow with the days.
+    """
+    sections = recipe.sections(len(layers))
+    periods = [(period, own) for layer, own in zip(layers, sections, strict=True) for period in layer]
+    most = MAX_TILES // (len(periods) or 1) + 1
+
+    def listed(record: Part | bytes) -> Tiles:
+        if (tiles := _lists.get(record)) is None:
+            tiles = tiles_of(record if isinstance(record, bytes) else site.part(record))
+            _lists.put(record, tiles, _REF_BYTES * sum(len(tile.refs) for tile in tiles))
         return tiles
 
-    known = {one.record: _lists.get(one.record) for layer in layers for one in chain(*layer)}
-    missing = [record for record, tiles in known.items() if tiles is None]
-    known.update(zip(missing, each(read, missing) if site.me else map(read, missing), strict=True))
-    return [
-        [
-            moved([*chain(*(known[one.record] or () for one in period))], own, recipe.section)
-            for period in layer
-        ]
-        for layer, own in zip(layers, recipe.sections(len(layers)), strict=True)
-    ]
+    def read(period: Period, own: Section) -> tuple[Tiles, bytes]:
+        hull = moved_span((spans[0][0], spans[-1][1]), recipe.section, own)
+        lists = (moved(overlapping(listed(one.record), *hull), own, recipe.section) for one in period)
+        needed = (tile for tiles in lists for tile in tiles if touches(spans, tile.lo, tile.hi))
+        return list(islice(needed, most)), next((tile.lo for tile in needed), LAST)
+
+    is_at_hand = not site.me or all(_lists.get(one.record) for period, _ in periods for one in period)
+    found = each(lambda pair: read(*pair), periods, workers=1 if is_at_hand else READERS)
+    tiles = (own for own, _ in found)
+    return [list(islice(tiles, len(layer))) for layer in layers], min((end for _, end in found), default=LAST)
 
 
 def plan_scans(layers: Sequence[Sequence[Tiles]], recipe: Recipe, spans: Sequence[Span]) -> list[Scan]:

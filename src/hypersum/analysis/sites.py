@@ -3,7 +3,7 @@
 import os
 import threading
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Executor, Future
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from itertools import chain
 from typing import TYPE_CHECKING, Any, BinaryIO, Protocol, TypeGuard, TypeVar, runtime_checkable
@@ -13,7 +13,17 @@ from msgspec.structs import replace
 from hypersum.analysis.job import Job
 from hypersum.analysis.scan import Check, Scans
 from hypersum.analysis.spill import Spill
-from hypersum.analysis.teams import Fetch, Forget, ShareOut, Team, unless_failed
+from hypersum.analysis.teams import (
+    ANYWHERE,
+    LATE_S,
+    Errand,
+    Fetch,
+    Forget,
+    ShareOut,
+    try_errands,
+    unless_failed,
+    unless_lost,
+)
 from hypersum.analysis.threads import cancel_check, each, helpers
 from hypersum.errors import HypersumError, Unavailable, from_status
 from hypersum.forks import per_process
@@ -29,6 +39,7 @@ if TYPE_CHECKING:
     from hypersum.protocol.messages import PieceSource
 
 R = TypeVar("R")
+Placed = Sequence[tuple[Runnable[R], str | None]]  # Jobs, each with the node that had best run it.
 
 FORGET_S = 2.0
 SHARED_BYTES = 16 << 20  # Of the jobs in one request.
@@ -52,7 +63,7 @@ def ask(source: Source, job: Job[R], *, patient: bool = True) -> R:
 
     if is_cluster(source):
         query = f"{hash((_MACHINE, os.getpid(), id(source))) % 2**64:016x}"
-        return unless_failed(source.run_job(query, job.encoded(), take, cancel_check()))
+        return unless_failed(source.run_job(query, job.encoded(), take, cancel_check(), LATE_S))
     return source.perform(job) if isinstance(source, Performs) else perform_here(source, job)
 
 
@@ -91,9 +102,14 @@ class Here:
         self._closed = True
         self.forget()
 
-    @property
-    def everyone(self) -> Team:
-        return Team(self.cores, self.ask)
+    def try_all(self, jobs: Placed[R], *, until_failure: bool = False) -> list[R | HypersumError]:
+        """See `try_errands`."""
+        return try_errands(self, [Errand(job) for job, _ in jobs], self.cores, until_failure=until_failure)
+
+    def run_all(self, jobs: Sequence[Job[R]], nodes: Sequence[str | None] = ()) -> list[R]:
+        """Run each on the node given for it, or anywhere."""
+        placed = list(zip(jobs, nodes or [ANYWHERE] * len(jobs), strict=True))
+        return unless_lost(self.try_all(placed, until_failure=True))
 
     def lead_all(self, jobs: Sequence[Job[R]]) -> list[R]:
         """Run jobs that have a `team`, one for each team at a time."""
@@ -101,7 +117,7 @@ class Here:
         for at in range(0, len(jobs), len(self.teams)):
             some = list(zip(jobs[at:], self.teams, strict=False))
             leads = [next(iter(team)) for _, team in some]
-            results += self.everyone.run_all([replace(job, team=team) for job, team in some], leads)
+            results += self.run_all([replace(job, team=team) for job, team in some], leads)
         return results
 
     def turn(self, queue: Queue) -> AbstractContextManager[object]:
@@ -148,9 +164,9 @@ class Here:
         except HypersumError as error:
             return error
 
-    def start(self, node: str, job: Runnable[R], core: int) -> Future[R | HypersumError]:
-        assert self._pool
-        return self._pool.submit(self.ask, node, job)
+    def start(self, node: str, job: Runnable[R], core: int | None) -> Future[R | HypersumError]:
+        """Without a pool each has a thread of its own, since it may wait for others."""
+        return (self._pool or ThreadPoolExecutor(1)).submit(self.ask, node, job)
 
 
 class Nodes(Here):
@@ -163,9 +179,19 @@ class Nodes(Here):
         self._cluster, self._query, self._pid = cluster, os.urandom(8).hex(), os.getpid()
         self._asked = False
 
-    @property
-    def everyone(self) -> Team:
-        return _ThroughRoot(self.cores, self.ask)
+    def try_all(self, jobs: Placed[R], *, until_failure: bool = False) -> list[R | HypersumError]:
+        def send(some: Placed[R]) -> list[Any]:
+            replies = self.ask("", ShareOut([(job.encoded(), node) for job, node in some], until_failure))
+            if isinstance(replies, HypersumError):
+                return [replies] * len(some)
+            return [
+                job.decoded(reply) if isinstance(reply, bytes) else reply and from_status(*reply)
+                for (job, _), reply in zip(some, replies, strict=True)
+            ]
+
+        largest = max((len(job.encoded()) for job, _ in jobs), default=1)
+        step = min(SHARED_BYTES // largest + 1, SHARED_JOBS)
+        return list(chain(*each(send, [jobs[at : at + step] for at in range(0, len(jobs), step)], workers=4)))
 
     def read(self, ref: Ref) -> bytes:
         return unless_failed(self.ask("", Fetch(ref))) if ref.blob else super().read(ref)
@@ -197,24 +223,6 @@ class Nodes(Here):
         if self._asked and os.getpid() == self._pid:  # A forked child leaves the scratch to its owner.
             (thread := threading.Thread(target=tell, daemon=True)).start()
             thread.join(FORGET_S)
-
-
-class _ThroughRoot(Team):
-    def try_all(
-        self, jobs: Sequence[tuple[Runnable[R], str | None]], *, until_failure: bool = False
-    ) -> list[R | HypersumError]:
-        def send(some: Sequence[tuple[Runnable[R], str | None]]) -> list[Any]:
-            replies = self._ask("", ShareOut([(job.encoded(), node) for job, node in some], until_failure))
-            if isinstance(replies, HypersumError):
-                return [replies] * len(some)
-            return [
-                job.decoded(reply) if isinstance(reply, bytes) else reply and from_status(*reply)
-                for (job, _), reply in zip(some, replies, strict=True)
-            ]
-
-        largest = max((len(job.encoded()) for job, _ in jobs), default=1)
-        step = min(SHARED_BYTES // largest + 1, SHARED_JOBS)
-        return list(chain(*each(send, [jobs[at : at + step] for at in range(0, len(jobs), step)], workers=4)))
 
 
 def open_site(source: Source) -> Here:

@@ -25,6 +25,7 @@ from hypersum.analysis.scan_plans import (
     MAX_SPANS,
     Layer,
     choose_nodes,
+    clip,
     overlapping,
     plan_scans,
     read_lists,
@@ -78,6 +79,7 @@ Wave = Callable[[Sequence[_Step], int], list[list[Entry]]]
 
 class Sweep(Job[list[Item]], frozen=True):
     queue: ClassVar[None] = None
+    is_shared: ClassVar[bool] = True
     recipe: Recipe
     layers: Annotated[tuple[Layer, ...], Meta(min_length=1)]
     apart: bool = False  # Reduce each layer by itself, so that no tile crosses the network.
@@ -101,11 +103,12 @@ class Sweep(Job[list[Item]], frozen=True):
         with site.turn(queues[is_small]):  # type: ignore[arg-type]
             if self.is_root and len(bands := self._bands(site, spans)) > 1:
                 return self._collect(bands, partial(self._hand_out, site))
-            layers = read_lists(site, self.recipe, self.layers)
+            layers, end = read_lists(site, self.recipe, self.layers, spans)
             sums = [[layer] for layer in layers] if self.apart else [layers]
-            plans = (plan_scans(own, self.recipe, spans) for own in sums)
+            plans = (plan_scans(own, self.recipe, clip(spans, FIRST, end)) for own in sums)
             steps = [_step(layer, scan) for layer, scans in enumerate(plans) for scan in scans]
-            return self._collect(steps, partial(self._scan, site))
+            later = Rest(end, self.hi, layers=len(sums))
+            return self._collect(steps, partial(self._scan, site)) + [Item(0, later)] * (end < spans[-1][1])
 
     def _bands(self, site: JobSite, spans: Sequence[Span]) -> list[_Step]:
         """Cut at the bands of the period that has the most. Each goes to the team that wrote its tiles."""

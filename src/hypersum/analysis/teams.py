@@ -1,10 +1,10 @@
 """Share jobs out among some nodes. The reader's node does so among the leads, and each lead in its team."""
 
 import random
-from collections import defaultdict, deque
-from collections.abc import Callable, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from collections import Counter, defaultdict, deque
+from collections.abc import Mapping, Sequence
+from concurrent.futures import Future
+from itertools import chain
 from queue import Empty, SimpleQueue
 from statistics import median_low
 from time import monotonic
@@ -13,78 +13,44 @@ from typing import Annotated, Any, ClassVar, NamedTuple, TypeVar
 from msgspec import Meta
 
 from hypersum.analysis.job import Job
-from hypersum.analysis.threads import each
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.plan.stored import Ref
 from hypersum.protocol.jobs import JOBS_PER_CORE, JobSite, Queue, Runnable
 
 R = TypeVar("R")
 Cores = Annotated[dict[str, Annotated[int, Meta(ge=1, le=4096)]], Meta(min_length=1)]  # Of each node.
-Ask = Callable[[str, Any], Any]  # As `JobSite.ask`.
 
-MAX_REQUESTS = 2048  # At once. Each has a thread and a connection.
-ANYWHERE = None
+MAX_REQUESTS = 2048  # That a reader may have shared out at once.
+ANYWHERE = None  # In place of a node: whichever of the team is free first.
 MAX_FULL = 2
 MAX_FETCHED_BYTES = 32 << 20
-MAX_TRIES = 4  # Nodes that are asked, one after another, when a job's own falls silent.
+MAX_TRIES = 4  # Nodes that are asked for one errand.
 LATE_S, LATE_TIMES = 1.0, 3  # An attempt is late after so long, and so many times as long as the others take.
 _LOOK_S = 0.1
 
 
 class Errand(NamedTuple):
-    job: Job[Any]
-    nodes: Sequence[str]  # That may run it, best first.
-    core: int
+    job: Runnable[Any]
+    nodes: Sequence[str | None] = (ANYWHERE,)  # That may run it, best first.
+    core: int | None = None  # The same number gives the same core of a node.
 
 
-def run_errands(site: JobSite, errands: Sequence[Errand]) -> list[Any]:
-    """Run them all at once. One whose node fails or is late is attempted again, so none may keep scratch.
+def try_errands(
+    site: JobSite, errands: Sequence[Errand], team: Mapping[str, int] = {}, *, until_failure: bool = False
+) -> list[Any]:
+    """Return each one's result or its error, or None if another's failure ended the work first.
 
-    Lateness is judged by the other nodes, so a cluster that is busy everywhere isn't given its work twice.
+    `team` has the cores of the nodes that may run any errand. They get a few at a time, and others get all
+    of theirs at once. An errand goes to its next node if one fails, and also if one is late.
     """
     if len(errands) == 1 and not site.me:  # A small question of a folder starts no thread.
-        return [unless_failed(site.ask(site.me, errands[0].job))]
-    untried = [deque(errand.nodes[:MAX_TRIES]) for errand in errands]
-    running, ended = dict[Future[Any], tuple[int, str, float]](), SimpleQueue[Future[Any]]()
-    results, took_s, late = dict[int, Any](), list[float](), set[Future[Any]]()
+        return [site.ask(site.me, errands[0].job)]
+    return _Attempts(site, errands, team).run(until_failure)
 
-    def attempt(at: int) -> None:
-        future = site.start(node := untried[at].popleft(), errands[at].job, errands[at].core)
-        running[future] = at, node, monotonic()
-        future.add_done_callback(ended.put)
 
-    def is_late(node: str, began_s: float) -> bool:
-        if (age_s := (now_s := monotonic()) - began_s) < LATE_S:
-            return False
-        others_s = [now_s - since_s for _, other, since_s in running.values() if other != node]
-        return age_s > LATE_TIMES * median_low([*took_s, *others_s] or [0.0])
-
-    try:
-        for at in range(len(errands)):
-            attempt(at)
-        while len(results) < len(errands):
-            try:
-                at, _, began_s = running.pop(future := ended.get(timeout=_LOOK_S))
-            except Empty:
-                for future, (at, node, began_s) in list(running.items()):
-                    if untried[at] and at not in results and future not in late and is_late(node, began_s):
-                        late.add(future)
-                        attempt(at)
-                continue
-            if at in results:
-                continue
-            try:
-                results[at] = unless_failed(future.result())
-                took_s.append(monotonic() - began_s)
-            except Unavailable:
-                if untried[at]:
-                    attempt(at)
-                elif all(other != at for other, _, _ in running.values()):
-                    raise
-    finally:
-        for future in running:
-            future.cancel()
-    return [results[at] for at in range(len(errands))]
+def run_errands(site: JobSite, errands: Sequence[Errand], team: Mapping[str, int] = {}) -> list[Any]:
+    """Like `try_errands`, but it raises the first error."""
+    return list(map(unless_failed, try_errands(site, errands, team, until_failure=True)))
 
 
 def unless_failed(result: R | HypersumError) -> R:
@@ -93,78 +59,111 @@ def unless_failed(result: R | HypersumError) -> R:
     return result
 
 
-class Team:
-    def __init__(self, cores: Mapping[str, int], ask: Ask) -> None:
-        self.cores, self._ask = cores, ask
-        self._silent: dict[str, Unavailable] = {}
-        self._full: dict[str, DiskFull] = {}  # They can't write scratch, so others do their jobs.
+def unless_lost(results: Sequence[R | HypersumError]) -> list[R]:
+    """For jobs that read scratch. If a node restarted and lost some, the question can be asked again."""
+    if lost := next((one for one in results if isinstance(one, NotFound | Corrupt)), None):
+        raise Unavailable(f"{lost}: ask again")
+    return [unless_failed(result) for result in results]
 
-    def try_all(
-        self, jobs: Sequence[tuple[Runnable[R], str | None]], *, until_failure: bool = False
-    ) -> list[R | HypersumError]:
-        """Keep every core busy, each with its own node's jobs first and then with those for any node.
 
-        No node takes over another's: sending a piece costs its holder more than reading it.
-        """
-        results: list[Any] = [None] * len(jobs)
-        queues, ended = defaultdict[str | None, deque[int]](deque), False
-        for at, (_, node) in enumerate(jobs):
-            queues[node].append(at)
-        anywhere = queues.pop(ANYWHERE, deque())
+class _Attempts:
+    """One call of `try_errands`. An errand goes by its position."""
 
-        def drain(node: str) -> None:
-            nonlocal ended
-            for queue in queues.get(node, deque()), anywhere:
-                with suppress(IndexError):
-                    while not ended and node not in self._silent and node not in self._full:
-                        at = queue.popleft()
-                        try:
-                            results[at] = self._ask(node, jobs[at][0])
-                            if isinstance(results[at], DiskFull) and self._passes_over(node, results[at]):
-                                anywhere.append(at)
-                                return
-                            ended |= until_failure and isinstance(results[at], HypersumError)
-                        except Unavailable as error:
-                            self._silent[node] = error
-                            queue.appendleft(at)
+    def __init__(self, site: JobSite, errands: Sequence[Errand], team: Mapping[str, int]) -> None:
+        self._site, self._errands, self._team = site, errands, team
+        self._untried = [deque(errand.nodes[:MAX_TRIES]) for errand in errands]
+        self._waiting = defaultdict[str | None, deque[int]](deque)  # By node.
+        self._running = dict[Future[Any], tuple[int, str, float]]()  # The errand, its node and its start.
+        self._ended, self._load = SimpleQueue[Future[Any]](), Counter[str]()
+        self._passed_over = dict[str, Unavailable]()  # Nodes that are silent, or can't write scratch.
+        self._results, self._took_s, self._late = dict[int, Any](), list[float](), set[Future[Any]]()
+        self._has_failed = False
 
-        pool = ThreadPoolExecutor(MAX_REQUESTS)
+    def run(self, until_failure: bool) -> list[Any]:
+        for at, nodes in enumerate(self._untried):
+            self._waiting[nodes.popleft()].append(at)
         try:
-            while not ended and (drains := self._drains(queues, len(anywhere))):
-                list(pool.map(drain, drains))
-                for node in self._full:
-                    anywhere.extend(queues.pop(node, ()))
+            self._start_waiting()
+            while len(self._results) < len(self._errands) and not (until_failure and self._has_failed):
+                try:
+                    self._take(self._ended.get(timeout=_LOOK_S))
+                except Empty:
+                    self._repeat_late()
+                self._start_waiting()
         finally:
-            ended = True
-            pool.shutdown(wait=False, cancel_futures=True)  # After Ctrl-C, closing ends those that run.
-        for node, queue in (*queues.items(), (ANYWHERE, anywhere)):
-            error = self._silent.get(node) if node else next(iter((self._full | self._silent).values()), None)
-            for at in queue:
-                results[at] = error
-        return results
+            for future in self._running:
+                future.cancel()
+        return [self._results.get(at) for at in range(len(self._errands))]
 
-    def _passes_over(self, node: str, error: DiskFull) -> bool:
-        """If many have no room, the result is too large, and more tries would only fill the others."""
-        if len(self._full) < max(MAX_FULL, len(self.cores) // 4):
-            self._full[node] = error
-        return node in self._full
+    def _start_waiting(self) -> None:
+        """A node's own errands come first. No core gets a second free one while another has none."""
 
-    def _drains(self, queues: Mapping[Any, deque[int]], free_jobs: int) -> list[str]:
-        """Name a node for each request at once. No core gets a second free job while another has none."""
-        live = {n: cores for n, cores in self.cores.items() if n not in self._silent and n not in self._full}
-        turns = [node for node, cores in live.items() for _ in range(cores)]
-        own = ([node] * min(JOBS_PER_CORE * cores, len(queues.get(node, ()))) for node, cores in live.items())
-        return sum(own, (random.sample(turns, len(turns)) * JOBS_PER_CORE)[:free_jobs])
+        def has_room(node: str) -> bool:
+            return node not in self._team or self._load[node] < JOBS_PER_CORE * self._team[node]
 
-    def run_all(self, jobs: Sequence[Job[R]], nodes: Sequence[str | None] = ()) -> list[R]:
-        """Run each on the node given for it, or anywhere."""
-        results = self.try_all(
-            list(zip(jobs, nodes or [ANYWHERE] * len(jobs), strict=True)), until_failure=True
-        )
-        if failure := next((result for result in results if isinstance(result, HypersumError)), None):
-            lost = isinstance(failure, NotFound | Corrupt)  # Scratch, with a node that restarted.
-            raise Unavailable(f"{failure}: ask again") if lost else failure
-        return results  # type: ignore[return-value]
+        while node := next(filter(self._waiting.get, self._passed_over), None):
+            self._move_on(self._waiting[node].popleft(), self._passed_over[node], is_passed_over=True)
+        for node, queue in self._waiting.items():
+            while queue and node is not None and has_room(node):
+                self._start(queue.popleft(), node)
+        queue = self._waiting[ANYWHERE]
+        live = [node for node in self._team if node not in self._passed_over] if queue else []
+        random.shuffle(live)
+        while queue and not live:
+            self._fail(queue.popleft(), next(iter(self._passed_over.values())))
+        while queue and has_room(idlest := min(live, key=lambda n: self._load[n] / self._team[n])):
+            self._start(queue.popleft(), idlest)
+
+    def _start(self, at: int, node: str) -> None:
+        future = self._site.start(node, self._errands[at].job, self._errands[at].core)
+        self._running[future] = at, node, monotonic()
+        self._load[node] += 1
+        future.add_done_callback(self._ended.put)
+
+    def _take(self, future: Future[Any]) -> None:
+        at, node, began_s = self._running.pop(future)
+        self._load[node] -= 1
+        try:
+            result = future.result()
+        except Unavailable as silence:
+            result = self._passed_over[node] = silence
+        # If many have no room, the result is too large, and more tries would only fill the others.
+        full = sum(isinstance(error, DiskFull) for error in self._passed_over.values())
+        if node and isinstance(result, DiskFull) and full < max(MAX_FULL, len(self._team) // 4):
+            self._passed_over[node] = result
+        if at in self._results:
+            return
+        if isinstance(result, Unavailable):
+            self._move_on(at, result, is_passed_over=node in self._passed_over)
+        else:
+            self._results[at] = result
+            self._has_failed |= isinstance(result, HypersumError)
+            self._took_s.append(monotonic() - began_s)
+
+    def _move_on(self, at: int, error: Unavailable, *, is_passed_over: bool) -> None:
+        may_roam = ANYWHERE in self._errands[at].nodes or isinstance(error, DiskFull)
+        if self._untried[at]:
+            self._waiting[self._untried[at].popleft()].append(at)
+        elif is_passed_over and may_roam:
+            self._waiting[ANYWHERE].append(at)
+        else:
+            self._fail(at, error)
+
+    def _fail(self, at: int, error: Unavailable) -> None:
+        if all(other != at for other, _, _ in self._running.values()):
+            self._results[at], self._has_failed = error, True
+
+    def _repeat_late(self) -> None:
+        """Lateness is judged by the other nodes, so a cluster that is busy everywhere gets no work twice."""
+        now_s = monotonic()
+        for future, (at, node, began_s) in self._running.items():
+            is_due = at not in self._results and future not in self._late and now_s - began_s >= LATE_S
+            if not is_due or next(iter(self._untried[at]), ANYWHERE) is ANYWHERE:
+                continue  # Any other node would have to fetch from the late one.
+            others_s = [now_s - since_s for _, other, since_s in self._running.values() if other != node]
+            if now_s - began_s > LATE_TIMES * median_low([*self._took_s, *others_s] or [0.0]):
+                self._late.add(future)
+                self._waiting[self._untried[at].popleft()].append(at)
 
 
 class _Encoded(NamedTuple):
@@ -183,7 +182,7 @@ Reply = bytes | tuple[int, str] | None  # A result, a status and a message, or n
 
 
 class ShareOut(Job[list[Reply]], frozen=True):
-    """`Team.try_all` for a reader, which then needs one link however many nodes there are."""
+    """`try_errands` for a reader, which then needs one link however many nodes there are."""
 
     queue: ClassVar[None] = None
     jobs: Annotated[list[tuple[bytes, str | None]], Meta(max_length=MAX_REQUESTS)]
@@ -192,39 +191,25 @@ class ShareOut(Job[list[Reply]], frozen=True):
 
     def run(self, site: JobSite) -> list[Reply]:
         teams = [self.team] if self.team else random.sample(site.teams, len(site.teams))
-        if len(self.jobs) > 2 * len(teams) > 2:
-            return self._through_leads(site, teams)
         cores = {node: count for team in teams for node, count in team.items()} or {site.me: 1}
-
-        def ask(node: str, job: _Encoded) -> bytes | HypersumError:
-            return _ask_any(site, [node, *random.sample(list(cores), min(MAX_TRIES, len(cores)))], job)
-
-        everyone = Team({node: 1 for _, node in self.jobs if node} | cores, ask)
-        jobs = [(_Encoded(job), node) for job, node in self.jobs]
-        results = everyone.try_all(jobs, until_failure=self.until_failure)
+        if len(self.jobs) > 2 * len(teams) > 2:
+            return self._through_leads(site, teams, cores)
+        errands = [
+            Errand(_Encoded(job), (node, ANYWHERE) if node else (ANYWHERE,)) for job, node in self.jobs
+        ]
+        results = try_errands(site, errands, cores, until_failure=self.until_failure)
         return [(one.status, str(one)) if isinstance(one, HypersumError) else one for one in results]
 
-    def _through_leads(self, site: JobSite, teams: Sequence[dict[str, int]]) -> list[Reply]:
+    def _through_leads(self, site: JobSite, teams: Sequence[Cores], cores: Cores) -> list[Reply]:
         numbers = {node: number for number, team in enumerate(teams) for node in team}
-        places, replies = defaultdict[int, list[int]](list), dict[int, Reply]()
+        places, errands = defaultdict[int, list[int]](list), []
         for at, (_, node) in enumerate(self.jobs):
             places[numbers.get(node or "", at % len(teams))].append(at)
-
-        def lead(number: int) -> None:
-            share = ShareOut([self.jobs[at] for at in places[number]], self.until_failure, teams[number])
-            own = unless_failed(_ask_any(site, list(teams[number]), share))
-            replies.update(zip(places[number], own, strict=True))
-
-        each(lead, list(places), workers=len(places))
+        for number, own in places.items():
+            share = ShareOut([self.jobs[at] for at in own], self.until_failure, teams[number])
+            errands.append(Errand(share, (next(iter(teams[number])), ANYWHERE)))
+        replies = dict(zip(chain(*places.values()), chain(*run_errands(site, errands, cores)), strict=True))
         return [replies[at] for at in range(len(self.jobs))]
-
-
-def _ask_any(site: JobSite, nodes: Sequence[str], job: Runnable[R]) -> R | HypersumError:
-    *firsts, last = nodes[:MAX_TRIES]
-    for node in firsts:
-        with suppress(Unavailable):
-            return site.ask(node, job)
-    return site.ask(last, job)
 
 
 class Fetch(Job[bytes], frozen=True):
@@ -247,10 +232,6 @@ class Forget(Job[None], frozen=True):
     teams: tuple[tuple[str, ...], ...] | None = None
 
     def run(self, site: JobSite) -> None:
-        def tell(team: Sequence[str]) -> None:
-            with suppress(Unavailable):
-                _ask_any(site, team, Forget(tuple(zip(team)) if len(team) > 1 else ()))
-
         site.forget()
         teams = tuple(map(tuple, site.teams)) if self.teams is None else self.teams
-        each(tell, teams, workers=min(len(teams), MAX_REQUESTS))
+        try_errands(site, [Errand(Forget(tuple(zip(team)) if len(team) > 1 else ()), team) for team in teams])

@@ -53,11 +53,8 @@ class View:
     skipped: tuple[Caveat, ...] = ()  # One for each day that `skip_missing` has passed over.
 
     @classmethod
-    def open(cls, source: Source, selection: Selection, *, summed: bool = True) -> "View":
-        """Raises NotFound if a day is missing, and not skipped, since the rest would pass for the whole.
-
-        Only a reader that takes the days one by one, and not `summed`, may have over MAX_PERIODS.
-        """
+    def open(cls, source: Source, selection: Selection) -> "View":
+        """Raises NotFound if a day is missing, and not skipped, since the rest would pass for the whole."""
 
         def find(day: str) -> Manifest | NotFound:
             try:
@@ -68,14 +65,6 @@ class View:
                 return error
 
         before = _earlier_selection(selection)
-        if (
-            summed
-            and (count := selection.period_count + (before.period_count if before else 0)) > MAX_PERIODS
-        ):
-            raise HypersumError(
-                f"a selection may add {MAX_PERIODS} days or separate hours at most, and this has {count:,}: "
-                "use whole days, or fewer"
-            )
         found = dict(zip(selection.days, each(find, selection.days), strict=True))
         manifests = {day: manifest for day, manifest in found.items() if isinstance(manifest, Manifest)}
         errors = {day: error for day, error in found.items() if isinstance(error, NotFound)}
@@ -270,6 +259,7 @@ class View:
         return sweep(self.source, pages, recipe_of(self.selection, section, reduction))
 
     def _outlines(self) -> list[Outline]:
+        _require_few(sum(view.selection.period_count for view in (self, self.earlier) if view))
         periods = (
             m.periods.get(n) for day, m in self.manifests.items() for n in self.selection.periods_of(day)
         )
@@ -281,6 +271,20 @@ def _earlier_selection(chosen: Selection) -> Selection | None:
         return None
     before = Selection((), so_far=chosen.so_far, skip_missing=chosen.skip_missing)
     return before.during(parse_since(chosen.new_since, chosen.start))
+
+
+def require_summable(chosen: Selection) -> None:
+    """Only a reader that takes the days one by one, as `seen` does, may have more."""
+    before = _earlier_selection(chosen)
+    _require_few(chosen.period_count + (before.period_count if before else 0))
+
+
+def _require_few(periods: int) -> None:
+    if periods > MAX_PERIODS:
+        raise HypersumError(
+            f"a selection may add {MAX_PERIODS} days or separate hours at most, and this has {periods:,}: "
+            "use whole days, or fewer"
+        )
 
 
 def pages_of(views: Sequence[View]) -> list[list[Outline]]:

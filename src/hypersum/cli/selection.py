@@ -120,12 +120,14 @@ class Choice:
         from msgspec.structs import replace
 
         from hypersum.analysis.store import open_source
-        from hypersum.analysis.view import View
+        from hypersum.analysis.view import View, require_summable
         from hypersum.matrix.cells import reuse_memory
 
         selection = self.selection()
+        if summed:  # At once, and not when the days have been found.
+            require_summable(selection)
         reuse_memory()
-        view = View.open(open_source(self.store), replace(selection, taps=(), service=None), summed=summed)
+        view = View.open(open_source(self.store), replace(selection, taps=(), service=None))
         if self.waits or self.service is not None:
             replace(selection, of_bytes=True)  # It refuses what no wait would bring.
             view = view.measured(may_move=True)

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache, partial
 from itertools import chain, count
+from math import inf
 from pathlib import Path
 from time import monotonic
 from typing import TYPE_CHECKING, BinaryIO, NamedTuple, Self, TypeVar, cast
@@ -45,7 +46,7 @@ from hypersum.plan.receipt import VOID, Ack, Parent, Receipt
 from hypersum.plan.stored import Ref, Stored
 from hypersum.protocol import api
 from hypersum.protocol.config import ClientConfig, load
-from hypersum.protocol.uploads import OpenUpload
+from hypersum.protocol.uploads import PAD, OpenUpload
 from hypersum.store.blob_names import SCRATCH
 
 if TYPE_CHECKING:
@@ -248,12 +249,17 @@ class Cluster:
         return self._read(ref, self._asker(_blob_path(ref), None), patience_s=patience_s)
 
     def run_job(
-        self, query: str, job: bytes, on_reply: Callable[[bytes], T], check: Callable[[], None] = lambda: None
+        self,
+        query: str,
+        job: bytes,
+        on_reply: Callable[[bytes], T],
+        check: Callable[[], None] = lambda: None,
+        late_s: float = inf,
     ) -> T:
         """Run it on the node that takes all of this reader's jobs, or on another. See `protocol.jobs`.
 
         `on_reply` also gets the reply of a node that was overtaken, whenever that comes. `check` is called
-        twice a second, and ends the job by raising.
+        twice a second, and ends the job by raising. After `late_s`, a second node gets the job too.
         """
         post, passes = self._asker(f"/v1/jobs/{query}", job, check), count()
 
@@ -269,6 +275,7 @@ class Cluster:
             roots,
             silence_s=JOB_SILENCE_S,
             handshake_s=JOB_SILENCE_S / 2,
+            late_s=late_s,
             patience_s=self._patience_s,
             local_errors=(NotFound, Corrupt, InvariantError),
         )
@@ -420,7 +427,7 @@ class Cluster:
                 chunks.append(chunk)
                 if monotonic() > told_s + READ_SILENCE_S / 4:
                     told_s = monotonic()
-                    signal("receiving")
+                    signal("receiving" if chunk.lstrip(PAD) else "working")
             return b"".join(chunks)
 
         return ask

@@ -78,7 +78,7 @@ class JobSite(Protocol):
     def ask(self, node: str, job: Runnable[R]) -> R | HypersumError:
         """Return a job's result or its error. Raises Unavailable if the node doesn't answer."""
 
-    def start(self, node: str, job: Runnable[R], core: int) -> "Future[R | HypersumError]":
+    def start(self, node: str, job: Runnable[R], core: int | None) -> "Future[R | HypersumError]":
         """Begin to `ask`. The same number gives the same core, and cancelling the future ends the job."""
 
 

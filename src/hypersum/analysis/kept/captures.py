@@ -98,7 +98,7 @@ class Kept:
                     nodes.append(min(holders, key=load.__getitem__, default=None))
                     load[nodes[-1] or ""] += 1
                 first += listed.count
-        found = site.everyone.try_all(list(zip(jobs, nodes, strict=True)), until_failure=True)
+        found = site.try_all(list(zip(jobs, nodes, strict=True)), until_failure=True)
         if failure := next((plans for plans in found if isinstance(plans, HypersumError)), None):
             raise failure
         self._plans = [plans for plans in found if isinstance(plans, Plans)]
@@ -155,7 +155,7 @@ class Kept:
             raise error if origin in str(error) else type(error)(f"{origin}: {error}") from None
 
     def _run(self, job: Job[T], node: str) -> T:
-        (result,) = self.site.everyone.try_all([(job, node if node in self.site.cores else None)])
+        (result,) = self.site.try_all([(job, node if node in self.site.cores else None)])
         if isinstance(result, HypersumError):
             raise result
         return result

@@ -135,9 +135,9 @@ def _add(site: Here, group: Group, runs: list[Run], rank: Callable[..., Rank]) -
         last += [rank(group, own[0]) for own in batches if len(own) == 1]
         if not (batches := [own for own in batches if len(own) > 1]):
             break
-        merged = iter(site.everyone.run_all([Merge(group, batch, depth) for own in batches for batch in own]))
+        merged = iter(site.run_all([Merge(group, batch, depth) for own in batches for batch in own]))
         ranges = [[run for added in islice(merged, len(own)) for run in added.runs] for own in batches]
-    return site.everyone.run_all(last)
+    return site.run_all(last)
 
 
 def _narrower(runs: Sequence[Run]) -> list[list[Run]]:

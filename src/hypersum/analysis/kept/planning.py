@@ -27,7 +27,7 @@ from hypersum.analysis.kept.jobs import (
 )
 from hypersum.analysis.kept.order import Capture
 from hypersum.analysis.selection import Count, Filter
-from hypersum.analysis.teams import Cores, Team
+from hypersum.analysis.teams import Cores, Errand, try_errands
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.plan import records
@@ -176,38 +176,39 @@ class ReadPlans(Job[Outcome], Generic[C], frozen=True):
     def run(self, site: JobSite) -> Outcome:
         pieces = fetch_plans(site, self.plans)
         outsiders = {node: 1 for piece in pieces for node in (piece.node, piece.leaves_node)}
-        team = Team(outsiders | self.team, site.ask)
+        team = outsiders | self.team
         if self.filter != Filter():
-            pieces = self._probed(team, pieces)
+            pieces = self._probed(site, team, pieces)
         spared = [p.stretch.selected for p in pieces if not _must_read(p)]
         batches = _batches(team, [(p.node, p) for p in pieces if _must_read(p)], _packets_of, JOB_PACKETS)
-        jobs = [
-            (ReadPieces(tuple(p.stretch for p in own), self.filter, self.conditions, self.collector), node)
-            for node, own in batches
-        ]
+        asked = self.filter, self.conditions, self.collector
+        errands = [Errand(ReadPieces(tuple(p.stretch for p in own), *asked), [node]) for node, own in batches]
         outcomes = [Outcome(sum(filter(None, spared)), 0, set(), [])]
-        for (job, _), outcome in zip(jobs, team.try_all(jobs), strict=True):
+        for (_, own), outcome in zip(batches, try_errands(site, errands, team), strict=True):
             if isinstance(outcome, NotFound | Corrupt) or type(outcome) is Unavailable:
-                outcome = Outcome(0, 0, set(), [], [stretch.share for stretch in job.stretches])
+                outcome = Outcome(0, 0, set(), [], [piece.stretch.share for piece in own])
             elif isinstance(outcome, HypersumError):
                 raise outcome
             outcomes.append(outcome)
         return Outcome.of_all(outcomes)
 
-    def _probed(self, team: Team, pieces: list[Planned]) -> list[Planned]:
+    def _probed(self, site: JobSite, team: Cores, pieces: list[Planned]) -> list[Planned]:
         """Ask the leaves how many packets are selected, which for one host is none in nearly all."""
         counts: dict[Share, int | None] = {}
         useful = [p for p in pieces if p.leaves and not (p.timely and self.filter.keeps_unaddressed)]
         batches = _batches(team, [(piece.leaves_node, piece) for piece in useful], lambda _: 1, MAX_PIECES)
-        jobs = [(Probe([[leaf.ref for leaf in p.leaves] for p in own], self.filter), n) for n, own in batches]
-        for (_, own), found in zip(batches, team.try_all(jobs), strict=True):
+        errands = [
+            Errand(Probe([[leaf.ref for leaf in p.leaves] for p in own], self.filter), [node])
+            for node, own in batches
+        ]
+        for (_, own), found in zip(batches, try_errands(site, errands, team), strict=True):
             if not isinstance(found, HypersumError):
                 counts.update(zip((piece.stretch.share for piece in own), found, strict=True))
         return [replace(p, stretch=replace(p.stretch, selected=counts.get(p.stretch.share))) for p in pieces]
 
 
 def _batches(
-    team: Team, pieces: Sequence[tuple[str, Planned]], size: Callable[[Planned], int], most: int
+    team: Cores, pieces: Sequence[tuple[str, Planned]], size: Callable[[Planned], int], most: int
 ) -> list[tuple[str, list[Planned]]]:
     """Share out each node's pieces among its cores. A folder's are whole files, so they go one by one."""
     by_node = defaultdict[str, list[Planned]](list)
@@ -216,7 +217,7 @@ def _batches(
         by_node[node].append(piece)
     for node, own in by_node.items():
         sizes = list(map(size, own))
-        step = min(-(-sum(sizes) // (JOBS_PER_CORE * team.cores[node])), most) if node else 1
+        step = min(-(-sum(sizes) // (JOBS_PER_CORE * team[node])), most) if node else 1
         for before, piece in zip(accumulate(sizes, initial=0), own, strict=False):
             batches[node, before // step].append(piece)
     return [(node, own) for (node, _), own in batches.items()]

@@ -44,7 +44,7 @@ class Reading(Kept):
             ReadPlans(team, [r.part(*r.marks[at : at + 2]) for r in runs], by, self._conditions, collector)
             for at, team in enumerate(teams)
         ]
-        outcome = Outcome.of_all(self.site.everyone.run_all(jobs, [next(iter(team)) for team in teams]))
+        outcome = Outcome.of_all(self.site.run_all(jobs, [next(iter(team)) for team in teams]))
         expected = in_matrix.result()
         # A capture that can't be read doesn't matter if the others have all of the matrix's packets.
         failed = [*outcome.failed, *(share for plans in self._plans for share in plans.strays)]

@@ -3,7 +3,7 @@
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from itertools import accumulate, groupby, pairwise
-from typing import Annotated, ClassVar
+from typing import Annotated, Any, ClassVar
 
 from msgspec import Meta
 
@@ -20,7 +20,7 @@ from hypersum.analysis.kept.shapes import (
     Size,
     Strip,
 )
-from hypersum.analysis.teams import Cores, Team
+from hypersum.analysis.teams import Cores, Errand, try_errands, unless_lost
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import LAST, Section
 from hypersum.plan import records
@@ -66,24 +66,27 @@ class MeasureSpan(Job[list[list[Run]]], frozen=True):
         return sum(end - start for _, start, end in self.parts)
 
     def run(self, site: JobSite) -> list[list[Run]]:
-        team, keys, output = Team(self.team, site.ask), Keys(self.parts), Output(site)
+        keys, output = Keys(self.parts), Output(site)
         small = tuple(size for size in self.sizes if size <= self.block_packets)
         large = self.sizes[len(small) :]
         bounds = list(self._blocks(keys.packets, small, large))
         summed = keys.packets - keys.packets % large[0] if large else 0
-        blocks = team.run_all(
-            [AddBlock(keys.between(*own), small, self.measure, keep=own[0] < summed) for own in bounds]
+        blocks = self._run_all(
+            site, [AddBlock(keys.between(*own), small, self.measure, keep=own[0] < summed) for own in bounds]
         )
         if large:
             groups = groupby(zip(bounds, blocks, strict=True), lambda block: block[0][0] // large[0])
             smallest = [[block for _, block in own] for _, own in groups][: summed // large[0]]
-            for of_size in self._larger(site, team, smallest, large):
+            for of_size in self._larger(site, smallest, large):
                 output.put(records.encode(of_size), len(of_size))
         of_small = [[block.rows[at] for block in blocks] for at in range(len(small))]
         return of_small + [[run] for run in output.runs]
 
+    def _run_all(self, site: JobSite, jobs: Sequence[Job[Any]]) -> list[Any]:
+        return unless_lost(try_errands(site, list(map(Errand, jobs)), self.team, until_failure=True))
+
     def _larger(
-        self, site: JobSite, team: Team, smallest: list[list[Block]], sizes: Sequence[int]
+        self, site: JobSite, smallest: list[list[Block]], sizes: Sequence[int]
     ) -> Iterator[list[Row]]:
         samples = sorted(key for own in smallest for block in own for key in block.samples)
         cuts = {*samples[RANGE_SAMPLES::RANGE_SAMPLES], *(section.prefix for section in tuple(Section)[1:])}
@@ -95,7 +98,9 @@ class MeasureSpan(Job[list[list[Run]]], frozen=True):
         at_once = max(HELD_STRIPS // len(windows), 1)
         for start in range(0, len(jobs), at_once):
             batch = jobs[start : start + at_once]
-            for number, own in groupby(zip(batch, team.run_all(batch), strict=True), lambda p: p[0].lo[0]):
+            for number, own in groupby(
+                zip(batch, self._run_all(site, batch), strict=True), lambda p: p[0].lo[0]
+            ):
                 section, (done, results) = Section(number), zip(*own, strict=True)
                 is_all = done[-1].hi[:1] != section.prefix
                 for at, n in windows:

@@ -132,7 +132,7 @@ class _Sums:
         outcome, missing = self._kept.retry(shares, Recount(epoch_hour))
         Found(outcome.selected, outcome.chosen, 0, outcome.captures, outcome.runs, missing).require_all()
         refs = [run.data for run in outcome.runs if isinstance(run.data, Ref)]
-        sampled = self._site.everyone.run_all([AddRange([ref], FIRST, LAST) for ref in refs])
+        sampled = self._site.run_all([AddRange([ref], FIRST, LAST) for ref in refs])
         if any(one.lost for one in sampled):
             raise Unavailable(f"{self._day}: a node that counted a piece again has failed: ask again")
         return sampled
@@ -141,7 +141,7 @@ class _Sums:
         step = max(1, len(samples) * RANGE_CELLS // max(1, sum(tile.cells for tile in tiles)))
         ranges = pairwise([FIRST, *sorted(set(sorted(samples)[step::step])), LAST])
         jobs = [AddRange([tile.ref for tile in _overlapping(tiles, *ends)], *ends) for ends in ranges]
-        parts = self._site.everyone.run_all(jobs)
+        parts = self._site.run_all(jobs)
         if lost := [ref for part in parts for ref in part.lost]:
             return Summed(lost=lost)
         page = Page(merge([p.page.summary for p in parts]), tuple(t for p in parts for t in p.page.tiles))

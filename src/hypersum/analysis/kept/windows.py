@@ -114,7 +114,7 @@ def _in_order(reading: Reading, runs: Sequence[Run]) -> dict[str, list[Run]]:
         files[file[0].tap].append([run for capture in file for run in by_capture[capture.number]])
     steps = {tap: list(in_time_order(own)) for tap, own in files.items()}
     jobs = [step for own in steps.values() for step in own if isinstance(step, SortSlice)]
-    merged = iter(reading.site.everyone.run_all(jobs))
+    merged = iter(reading.site.run_all(jobs))
     return {
         tap: [run for step in own for run in ([step] if isinstance(step, Run) else next(merged))]
         for tap, own in steps.items()

@@ -102,7 +102,8 @@ class Search:
             for end in self._ends:
                 for _, piece in self._sweep(periods, end, long & wide, Take()):
                     yield from piece.cells()
-            self._count_on_nodes(long & ~wide)
+            if (singles := long & ~wide).count():
+                self._count_on_nodes(singles)
 
         for cells in summed(chain.from_iterable(map(self._by_entry, all_rows()))):
             rows = rows_of(cells)

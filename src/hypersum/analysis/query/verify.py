@@ -93,7 +93,7 @@ def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> 
             holders = ([n for n in map(site.node_of, tile.ref.holders) if n in site.cores] for tile in batch)
             checks = map(Check, batch, (longest[n].floors() for n in periods))
             jobs = [(check, next(iter(own), None)) for check, own in zip(checks, holders, strict=True)]
-            found = site.everyone.try_all(jobs)
+            found = site.try_all(jobs)
         return [str(one) if isinstance(one, _FAULTS) else unless_failed(one) for one in found]
 
     names = {n: manifest.day if n == WHOLE_DAY else f"{manifest.day} hour {n}" for n in pages}

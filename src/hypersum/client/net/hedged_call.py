@@ -17,8 +17,9 @@ from hypersum.client.net.transport import Unreachable, Untrusted
 from hypersum.errors import Busy, HypersumError, NotFound, Unavailable
 
 T = TypeVar("T")
-# What an attempt reports on its way: that it has a connection, or that some of the answer came.
-Sign = Literal["connected", "receiving"]
+# What an attempt reports on its way: that it has a connection, that its node says it is at work, or that
+# some of the answer came.
+Sign = Literal["connected", "working", "receiving"]
 Ask = Callable[[str, Callable[[Sign], None]], T]
 
 HANDSHAKE_SILENCE_S = 0.25
@@ -66,6 +67,7 @@ class Race(Generic[T]):
         silence_s: float,
         patience_s: float,
         busy_s: float = 0,
+        late_s: float = inf,
         handshake_s: float = HANDSHAKE_SILENCE_S,
         local_errors: tuple[type[HypersumError], ...] = (),
         final_errors: tuple[type[HypersumError], ...] = (),
@@ -75,6 +77,7 @@ class Race(Generic[T]):
         `local_errors` speak of one node only, and are raised once every node has given one twice.
         `final_errors` are raised at once.
         Nodes that reply "not yet" are waited for up to `busy_s`, if that exceeds `patience_s`.
+        If the only attempt is still at work after `late_s`, one more is made, since its node may be slow.
         """
         queue = self._suspects.last(find(False))
         started = next_s = monotonic()
@@ -99,7 +102,9 @@ class Race(Generic[T]):
             now = monotonic()
             if isinstance(event, str):
                 next_s = now + silence_s * self._stretch
-                if event == "receiving":
+                if event == "working" and len(self._running) == 1 and now >= started + late_s:
+                    next_s, late_s = now, inf
+                if event != "connected":
                     give_up_s = max(give_up_s, now + patience_s)
                 continue
             self._running.remove(address)
