@@ -216,6 +216,7 @@ def test_missing_days_are_skipped_only_on_request_and_then_named(store):
 @pytest.mark.filterwarnings("ignore:.*incomplete")
 def test_python_looks_for_a_list_in_more_days_than_it_can_add(store, monkeypatch):
     monkeypatch.setattr(view, "MAX_PERIODS", len(DAYS) - 1)
+    monkeypatch.setattr(seen, "MAX_PERIODS", len(DAYS) - 1)
     days = hypersum.open(store).day(ALL)
     assert list(map(astuple, days.seen(SCANNER))) == rows(store, f"seen {ALL} --either {SCANNER}")
     with pytest.raises(HypersumError, match="separate hours at most"):

@@ -40,16 +40,8 @@ _REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 REMEMBER_BYTES = 16 << 20
 REMEMBER_CPU_S = 0.01
 
-
-class _UnderWay:
-    """A job that some readers wait for. One of them works it out, and the others then find its reply."""
-
-    def __init__(self) -> None:
-        self.lock, self.reply = threading.Lock(), b""
-
-
 _answers = Recent[bytes, bytes](REMEMBER_BYTES)
-_under_way: WeakValueDictionary[bytes, _UnderWay] = WeakValueDictionary()
+_under_way: WeakValueDictionary[bytes, threading.Lock] = WeakValueDictionary()
 _asking = threading.Lock()
 
 
@@ -78,12 +70,12 @@ def run_job(request: bytes, site: JobSite) -> bytes:
 def _shared(job: Request, key: bytes, site: JobSite) -> bytes:
     """Tiles never change, and analysts ask much the same. So does a root that stands in for a slow one."""
     with _asking:
-        same = _under_way.setdefault(key, _UnderWay())
-    with same.lock:
-        if known := same.reply or _answers.get(key):
+        same = _under_way.setdefault(key, threading.Lock())
+    with same:  # Whoever asks the same meanwhile waits for this answer.
+        if known := _answers.get(key):
             return known
         began_s = time.thread_time()
-        same.reply = pack(job.perform(site))
-        if time.thread_time() - began_s >= REMEMBER_CPU_S and len(same.reply) <= REMEMBER_BYTES // 64:
-            _answers.put(key, same.reply, len(same.reply))
-        return same.reply
+        reply = pack(job.perform(site))
+        if time.thread_time() - began_s >= REMEMBER_CPU_S and len(reply) <= REMEMBER_BYTES // 64:
+            _answers.put(key, reply, len(reply))
+        return reply
