@@ -113,8 +113,23 @@ A filter of 16 threads' merged files has a sixteenth of its packets in each, so 
 
 A receipt records the tracers that it showed to be there twice, which for ordinary files is none. The upload that would complete some capture's set is refused. Only a capture with a first match is read for, and one whose lowest mark is just beyond another's sample.
 
-**No rule can refuse earlier.** After the filter and one thread's file, the day has two files with a sixteenth in common. That is byte for byte what two threads behind a mirror write, and those must need no option.
+**No rule can refuse earlier.** Take four sets of packets, a, b, c and d, from the same minutes.
+
+| | First upload | Second upload | Third upload | The right answer to the second |
+| --- | --- | --- | --- | --- |
+| A tap whose two writers both see c, such as a mirror's duplicates or broadcasts | a and c | b and c | None | Take it |
+| A filter for a and c, and then the two threads that it was made from | a and c | b and c | a and d | Refuse it |
+
+Until the third upload the two histories are the same byte for byte, whatever share c has. So no richer receipt and no reading can part them, and a rule can only choose which row to get wrong.
+Refusing would stop every sign-off of a tap behind such a mirror, and its `--separate` would then switch off all the other comparisons. Waiting for a third upload is refusing, since none comes in the first row.
+Dropping the filter once it shows would subtract on the word of 16 tracers, and lose any packets of its own that they missed.
 So if the filter comes first, the threads before the refused one have counted its packets again. The refusal says that, names the filter, and holds the sign-off, and `build` publishes nothing.
+
+**Each day judges a file by its own tracers.** One set of tracers for all of a file's days looks simpler, but is weaker: the first day would be signed off, with the filter counted twice, before the next day's threads had come.
+A day's tracers stand for the file if they are eight, or half of its packets, and aren't all within a beginning that it has in common with an unrelated file.
+
+**Filters of under 100 packets** counted twice with status 0 in two cases (16,054 for 16,000). One whose first packet was a thread's first passed for that thread's beginning, and wasn't traced there.
+One that crossed midnight had only "first packets" in both days. Both now go by what the comparison of the two beginnings found.
 
 **A converted copy that goes on with other packets** had too little in common too. The share is now also taken over each beginning of the rare packets, with ten matches, or one if the two files have the same first 100 packets.
 The first try took all marks, and failed: one second's burst of a single unaddressed frame had 14 of the 64, and such a frame can't be matched once its time has changed. The random histories of copies no longer leave any case out.

@@ -170,6 +170,20 @@ def test_a_filter_of_merged_threads_never_passes_beside_them(place, every):
     with_days(scenario)
 
 
+@pytest.mark.parametrize("place", [0, 16])
+@pytest.mark.parametrize("every", [75, 401])
+@pytest.mark.parametrize(("first", "after_s"), [(3, 0), (3, 43_140), (20, 43_140)])
+def test_nor_does_a_tiny_one_that_begins_as_a_thread_does_or_crosses_midnight(first, after_s, every, place):
+    async def scenario(days):
+        files = dealt(packets := link(4000, start_us=NOON_US + after_s * 10**6))
+        files.insert(place, packets[first::every])
+        with pytest.raises(Refused, match=r"shares packets with (a/1-0 |several)"):
+            for own in files:
+                await days.send(wire.pcap(own))
+
+    with_days(scenario)
+
+
 @pytest.mark.parametrize("order", [1, -1])
 @pytest.mark.parametrize("common", [3000, 6000])
 def test_a_converted_beginning_is_refused_whatever_follows_it(common, order):

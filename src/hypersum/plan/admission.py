@@ -16,7 +16,7 @@ from hypersum.periods import DAY_S, day_of
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
-from hypersum.plan.scattered import Lookup, Sighting, Tracing
+from hypersum.plan.scattered import Lookup, Sighting, Tracing, are_one_file
 from hypersum.plan.sharing import Search, searches
 from hypersum.plan.stored import Piece
 
@@ -206,9 +206,7 @@ def _lookups(
 
     def beside_of(one: Receipt) -> list[Receipt]:
         indexes = ledger.at_same_time(one.segment, _other_observers(one.tap, listed_taps))
-        return [
-            other for at in indexes if not one.segment.begins_like((other := ledger.receipts[at]).segment)
-        ]
+        return [other for at in indexes if not are_one_file(one, other := ledger.receipts[at])]
 
     for lookup in tracing.lookups(beside, beside_of) if (beside := beside_of(new)) else ():
         index = ledger.index_of(lookup.holder.key)
