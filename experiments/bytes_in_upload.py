@@ -13,13 +13,14 @@ import shutil
 import subprocess
 import sys
 import time
-from functools import partial
+from functools import partialmethod
 from pathlib import Path
 
 from hypersum.capture.census import Kind
 from hypersum.control.rounds import measurer
 from hypersum.node.counting import Counting
 from hypersum.plan import stored
+from hypersum.work.measuring import Pass
 
 
 def count_in_the_upload():
@@ -33,7 +34,7 @@ def count_in_the_upload():
 
     Counting.count, Counting.on_leaves = count_all, property(lambda self: self._push, set_on_leaves)
     stored._unmarked = lambda piece: unmarked(piece.with_leaves([*piece.leaves, *piece.measures]))
-    measurer.measure = partial(measurer.measure, has_leaf=lambda _: True)
+    Pass.run = partialmethod(Pass.run, has_leaf=lambda _: True)
 
 
 def run_once(way, captures, day, folder):

@@ -42,7 +42,7 @@ from hypersum.work.band import lead
 from hypersum.work.crew import HERE, Crew, FileCount
 from hypersum.work.folder_intake import take_in
 from hypersum.work.gathering import CapturesMissing, gather
-from hypersum.work.measuring import measure
+from hypersum.work.measuring import Pass, Step, check, reach_of
 from hypersum.work.pages import snapshot_refs
 from hypersum.work.round import Contents, Round, read_contents
 from hypersum.work.site import all_of
@@ -386,12 +386,14 @@ class _Builder:
             return
         receipts = (await self.index.ledger(name)).receipts[: day.included]
         for start in () if self.kinds == ONLY_PACKETS else dict.fromkeys([base, Measured()]):
-            rounds = [Round(self.crew, day=name, round_id=new_owner(0), shape=self.shape) for _ in MEASURES]
+            ids = tuple(new_owner(0) for _ in MEASURES)
+            step = Step(name, ids, self.shape, start, receipts[start.cutoff :], reach_of(receipts))
             try:
-                done = await measure(
-                    self.crew, rounds, day, receipts, start, self._workers, self._lead, self._has
-                )
-                return self.index.put(self.index.day(name).with_measured(day, done))
+                done = await Pass(self.crew, self.crew, step).run(self._workers, self._lead, self._has)
+                if done.missing:
+                    raise CapturesMissing(done.missing)
+                await check(self.crew, name, done.measured, receipts)
+                return self.index.put(self.index.day(name).with_measured(day, done.measured))
             except (*_DAMAGE, CapturesMissing, InvariantError) as error:
                 reason = "some of its files have gone" if isinstance(error, CapturesMissing) else str(error)
         self.result.notices += [f"{name} has no bytes or services, since {reason}"] * (

@@ -11,6 +11,7 @@ import pytest
 
 from hypersum.control.rounds.runner import Runner
 from hypersum.errors import Unavailable
+from hypersum.node.recounting import NodePieces
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.captures import File, file_of
@@ -91,5 +92,50 @@ def test_a_day_says_so_if_a_capture_is_lost_before_its_pass():
             cluster.lose_everywhere(cluster.judge.receipts(DAY)[0].segment.upload)
         await asyncio.sleep(40)
         assert "was lost before" in cluster.judge.day(DAY).newest.measured.lacks
+
+    simulate(scenario(), 0)
+
+
+def test_a_late_file_gains_its_bytes_while_a_node_is_down_and_the_other_captures_have_expired():
+    async def scenario():
+        first, late = file_of(1, start_s=0, packets=20), file_of(2, start_s=7200, packets=20)
+        cluster = Cluster([first, late], "abcab", Settings(audit_every_s=2, keep_captures_s=0))
+        await cluster.start_all()
+        await cluster.send(first)
+        await cluster.publish(api.Publish, DAY)
+        await asyncio.sleep(30)
+        day = cluster.judge.day(DAY)
+        assert day.expired == 1
+        layout = cluster.host(cluster.members[0]).node.follower.layout
+        cluster.host(layout.member(day.newest.measured.roots[0].ref.holders[0])).kill(silent=True)
+        await asyncio.sleep(10)
+        await cluster.send(late)
+        await cluster.publish(api.Publish, DAY)
+        await asyncio.sleep(20)
+        assert cluster.judge.day(DAY).newest.measured.cutoff == 2
+
+    simulate(scenario(), 0)
+
+
+def test_a_holder_that_falls_silent_costs_a_pass_only_its_own_pieces():
+    async def scenario():
+        files = [file_of(number, start_s=60 * number, packets=20) for number in range(12)]
+        cluster, counted = Cluster(files, "abcabcab", Settings()), []
+        count = NodePieces.count
+
+        async def count_then_fail(self, jobs, prefix):
+            pieces = await count(self, jobs, prefix)
+            counted.append([piece.measures[0].ref.holders[0] for piece in pieces])
+            if len(counted) == 1:
+                cluster.host(cluster.members[int(max(counted[0]))]).kill(silent=True)
+            return pieces
+
+        await cluster.start_all()
+        await asyncio.gather(*map(cluster.send, files))
+        await cluster.publish(api.Publish, DAY)
+        with patch.object(NodePieces, "count", count_then_fail):
+            await asyncio.sleep(60)
+        assert cluster.judge.day(DAY).newest.is_measured
+        assert list(map(len, counted)) == [12, counted[0].count(max(counted[0]))]
 
     simulate(scenario(), 0)

@@ -5,16 +5,18 @@ reads the pieces a second time for those, so that no upload or close waits (jour
 """
 
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.capture.census import MEASURES, Kind
 from hypersum.plan import snapshot
-from hypersum.plan.bands import Band, Worker
+from hypersum.plan.bands import Band, Shape, Worker
 from hypersum.plan.compaction import SMALL_BYTES
-from hypersum.plan.day import Day
-from hypersum.plan.manifest import Measured
+from hypersum.plan.manifest import Measured, Period
 from hypersum.plan.receipt import Receipt, Recount
+from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.store.pacing import paced
@@ -22,8 +24,12 @@ from hypersum.work.gathering import RECEIPTS_A_TURN, CapturesMissing
 from hypersum.work.pages import read_manifest
 from hypersum.work.pieces import Pieces
 from hypersum.work.round import Contents, Round
+from hypersum.work.site import Site
 
 UNRECORDED = "some of its captures were received before release 0.7.0"
+TRIES = 4
+Workers = Callable[[], Sequence[Worker]]
+Lead = Callable[[Band], Awaitable[BandResult]]
 
 
 def reach_of(receipts: Sequence[Receipt]) -> dict[int, int]:
@@ -46,53 +52,96 @@ def step_end(receipts: Sequence[Receipt], start: int, wanted: int) -> int:
     return max((number for number, receipt in later if 0 < receipt.compacts_from <= start), default=wanted)
 
 
-async def measure(
-    pieces: Pieces,
-    rounds: Sequence[Round],
-    day: Day,
-    receipts: Sequence[Receipt],
-    base: Measured,
-    workers: Callable[[], Sequence[Worker]],
-    lead: Callable[[Band], Awaitable[BandResult]],
-    has_leaf: Callable[[Ref], bool] = lambda _: False,
-) -> Measured:
-    """Return the matrices of the day's first `receipts`, going on from `base`. Each needs one of `rounds`."""
-    site, roots = rounds[0].site, []
-    if any(hour.bytes is None for receipt in receipts[base.cutoff :] for hour in receipt.hours):
-        return replace(base, lacks=UNRECORDED)
-    old = [await read_manifest(site, root) for root in base.roots]
-    reach = old[0].reach if old else {}
-    leaves = await _leaves(pieces, day, receipts[base.cutoff :], reach, rounds[0].prefix, has_leaf)
-    reach = await site.compute(lambda: reach_of(receipts))
-    for at, (kind, round_) in enumerate(zip(MEASURES, rounds, strict=True)):
-        own = [leaf for leaf in leaves if leaf.kind is kind]
-        if kind is Kind.SERVICES:
-            own, reach = [replace(leaf, epoch_hour=-1) for leaf in own], {}
-        periods = await round_.add_leaves(old[at].periods if old else {}, own, workers(), lead, merge=True)
-        await site.compute(lambda: snapshot.check(day.day, periods, receipts, kind=kind))  # noqa: B023
-        pointer, _ = await round_.write(Contents(len(receipts), periods, reach=reach), version=0)
-        roots.append(pointer.manifest)
-    return Measured(len(receipts), tuple(roots))
+class Step(Struct, frozen=True):
+    """All that a pass needs to know. Its size follows the new receipts."""
+
+    day: str
+    round_ids: tuple[str, ...]  # One for each of `MEASURES`.
+    shape: Shape
+    base: Measured
+    receipts: Sequence[Receipt]  # Those after the base's cutoff.
+    reach: dict[int, int]  # Of all up to the last of those.
+    merge: bool = True
 
 
-async def _leaves(
-    pieces: Pieces,
-    day: Day,
-    receipts: Sequence[Receipt],
-    reach: dict[int, int],
-    prefix: str,
-    has_leaf: Callable[[Ref], bool],
-) -> list[LeafEntry]:
-    leaves, jobs = list[LeafEntry](), list[tuple[Receipt, Recount]]()
-    async for receipt in paced(receipts, stride=RECEIPTS_A_TURN):
-        for index, skip in receipt.segment.added_from(reach.get(receipt.compacts_from, receipt.first)):
-            piece = receipt.segment.counted(index, skip)
-            if piece and piece.measures and all(has_leaf(leaf.ref) for leaf in piece.measures):
-                leaves += piece.measures
-            else:
-                jobs.append((receipt, Recount(receipt.segment, index, skip, MEASURES)))
-    counted = await pieces.count([job for _, job in jobs], prefix) if jobs else []
-    pairs = zip(jobs, counted, strict=True)
-    if missing := {receipt.segment.key: receipt for (receipt, _), piece in pairs if not piece}:
-        raise CapturesMissing(list(missing.values()))
-    return leaves + [leaf for piece in counted if piece for leaf in piece.within(day.day).measures]
+class Outcome(Struct, frozen=True):
+    measured: Measured
+    copies: frozenset[int] = frozenset()  # How many its new blobs got.
+    missing: Sequence[Receipt] = ()  # If there are any, their captures are gone, and nothing was added.
+
+
+class Pass:
+    def __init__(self, site: Site, pieces: Pieces, step: Step) -> None:
+        self._site, self._pieces, self._step = site, pieces, step
+        self._jobs = list[tuple[Receipt, Recount]]()
+        self._leaves = dict[int, tuple[LeafEntry, ...]]()  # By job.
+
+    async def run(
+        self, workers: Workers, lead: Lead, has_leaf: Callable[[Ref], bool] = lambda _: False
+    ) -> Outcome:
+        """Return the matrices with the step's receipts added. They have yet to pass `check`."""
+        site, step, roots, copies = self._site, self._step, [], set[int]()
+        if any(hour.bytes is None for receipt in step.receipts for hour in receipt.hours):
+            return Outcome(replace(step.base, lacks=UNRECORDED))
+        old = [await read_manifest(site, root) for root in step.base.roots]
+        await self._list_jobs(old[0].reach if old else {}, has_leaf)
+        cutoff = step.base.cutoff + len(step.receipts)
+        for at, (kind, round_id) in enumerate(zip(MEASURES, step.round_ids, strict=True)):
+            round_ = Round(site, day=step.day, round_id=round_id, shape=step.shape)
+            try:
+                periods = await self._add(round_, kind, old[at].periods if old else {}, workers, lead)
+            except CapturesMissing as error:
+                return Outcome(step.base, missing=[r for r in step.receipts if r.segment.key in error.keys])
+            pointer, _ = await round_.write(
+                Contents(cutoff, periods, reach={} if at else step.reach), version=0
+            )
+            roots.append(pointer.manifest)
+            pages = (page.tiles for band in round_.bands for page in band.stored.values())
+            copies.update(len(part.ref.holders) for part in (pointer.manifest, *pages))
+            copies.update(*(band.copies for band in round_.bands))
+        return Outcome(Measured(cutoff, tuple(roots)), frozenset(copies))
+
+    async def _list_jobs(self, reach: dict[int, int], has_leaf: Callable[[Ref], bool]) -> None:
+        async for receipt in paced(self._step.receipts, stride=RECEIPTS_A_TURN):
+            for index, skip in receipt.segment.added_from(reach.get(receipt.compacts_from, receipt.first)):
+                piece = receipt.segment.counted(index, skip)
+                if piece and piece.measures and all(has_leaf(leaf.ref) for leaf in piece.measures):
+                    self._leaves[len(self._jobs)] = piece.measures
+                self._jobs.append((receipt, Recount(receipt.segment, index, skip, MEASURES)))
+
+    async def _count(self, prefix: str) -> None:
+        """Count the pieces that have no leaves."""
+        jobs = {at: job for at, (_, job) in enumerate(self._jobs) if at not in self._leaves}
+        counted = zip(jobs, await self._pieces.count([*jobs.values()], prefix) if jobs else (), strict=True)
+        self._leaves |= {at: piece.within(self._step.day).measures for at, piece in counted if piece}
+        if missing := [self._jobs[at][0] for at in jobs if at not in self._leaves]:
+            raise CapturesMissing(missing)
+
+    async def _add(
+        self, round_: Round, kind: Kind, old: dict[int, Period], workers: Workers, lead: Lead
+    ) -> dict[int, Period]:
+        """A leaf has one copy. If its node falls silent, only that node's pieces are counted again."""
+        tries = 0
+        while True:
+            await self._count(round_.prefix)
+            leaves = [leaf for own in self._leaves.values() for leaf in own if leaf.kind is kind]
+            if kind is Kind.SERVICES:
+                leaves = [replace(leaf, epoch_hour=-1) for leaf in leaves]
+            try:
+                return await round_.add_leaves(old, leaves, workers(), lead, merge=self._step.merge)
+            except InputLost as error:
+                if (tries := tries + 1) == TRIES or all(leaf.ref != error.ref for leaf in leaves):
+                    raise
+                absent = {*error.ref.holders, *(worker.id for worker in workers() if not worker.cores)}
+                self._leaves = {
+                    at: own
+                    for at, own in self._leaves.items()
+                    if all(absent.isdisjoint(leaf.ref.holders) for leaf in own)
+                }
+
+
+async def check(site: Site, day: str, measured: Measured, receipts: Sequence[Receipt]) -> None:
+    """Raise unless what a pass has stored is the sum of the day's receipts up to its cutoff."""
+    for kind, root in zip(MEASURES, () if measured.lacks else measured.roots, strict=False):
+        periods = (await read_manifest(site, root)).periods
+        await site.compute(partial(snapshot.check, day, periods, receipts[: measured.cutoff], kind=kind))

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections import defaultdict
+from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from itertools import takewhile
@@ -19,11 +20,11 @@ from hypersum.errors import Busy, Corrupt, InvariantError, NotFound, Unavailable
 from hypersum.node.transport import as_error
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.manifest import Measured
+from hypersum.plan.receipt import Receipt
 from hypersum.store.index import DayIndex
 from hypersum.work.gathering import CapturesMissing
-from hypersum.work.measuring import measure, step_end
+from hypersum.work.measuring import Outcome, Pass, Step, check, reach_of, step_end
 from hypersum.work.pieces import Pieces
-from hypersum.work.round import Round
 from hypersum.work.site import all_of
 
 log = logging.getLogger(__name__)
@@ -136,33 +137,41 @@ class Measurer:
         if start.lacks or start.cutoff == day.included:
             return True
         shape, cores = shape_of(term.state.settings), sum(member.cores for member in term.state.layout.ring)
-        step = step_of(receipts[start.cutoff :], cores, shape.tile_cells)
-        receipts = receipts[: step_end(receipts, start.cutoff, start.cutoff + step)]
+        wanted = start.cutoff + step_of(receipts[start.cutoff :], cores, shape.tile_cells)
+        receipts = receipts[: step_end(receipts, start.cutoff, wanted)]
         with ExitStack() as owners:
-            ids = (owners.enter_context(term.owner()) for _ in MEASURES)
-            rounds = [Round(term.storage, day=name, round_id=id_, shape=shape) for id_ in ids]
-            try:
-                if start.cutoff < max(day.expired, day.unkept):
-                    measured = replace(base, lacks="some of its captures were let go without them")
-                else:
-                    measured = await measure(
-                        self._pieces, rounds, day, receipts, start, runner.workers, runner.lead_giving_way
-                    )
-                    # Once captures have gone, it replaces all that is left of their bytes.
-                    await runner.require_measures(
-                        name, measured, 1 if day.keeps_all else term.state.layout.copies
-                    )
-            except CapturesMissing as error:
-                missing = (one for one in receipts if one.segment.key in error.keys)
-                if not (lost := next((one for one in missing if runner.is_lost(name, one)), None)):
-                    raise
-                measured = replace(base, lacks=f"{lost.segment.origin} was lost before they were counted")
+            if start.cutoff < max(day.expired, day.unkept):
+                measured = replace(base, lacks="some of its captures were let go without them")
+            else:
+                ids = tuple(owners.enter_context(term.owner()) for _ in MEASURES)
+                reach = await term.storage.compute(lambda: reach_of(receipts))
+                outcome = await self._run(Step(name, ids, shape, start, receipts[start.cutoff :], reach))
+                measured = await self._accepted(name, base, outcome, receipts)
             if term.state.halted:
                 raise Unavailable(term.state.halted)
             self._index.put(self._index.day(name).with_measured(day, measured))
         fields = {"day": name, "cutoff": measured.cutoff, "seconds": round(monotonic() - started_s, 3)}
         log.info("measured", extra={"fields": fields | {"lacks": measured.lacks}})
         return measured.cutoff == day.included
+
+    async def _run(self, step: Step) -> Outcome:
+        runner = self._rounds.runner
+        return await Pass(self._term.storage, self._pieces, step).run(runner.workers, runner.lead_giving_way)
+
+    async def _accepted(
+        self, name: str, base: Measured, outcome: Outcome, receipts: Sequence[Receipt]
+    ) -> Measured:
+        """Return what is to replace `base`, or raise if the pass must be tried again."""
+        if outcome.missing:
+            if lost := next((one for one in outcome.missing if self._rounds.runner.is_lost(name, one)), None):
+                return replace(base, lacks=f"{lost.segment.origin} was lost before they were counted")
+            raise CapturesMissing(outcome.missing)
+        await check(self._term.storage, name, outcome.measured, receipts)
+        # Once captures have gone, its new blobs may replace all that is left of their bytes.
+        copies = self._term.state.layout.copies
+        if min(outcome.copies, default=copies) < copies and not self._index.day(name).keeps_all:
+            raise Unavailable(f"too few nodes are up for {copies} copies: see `hypersum health`")
+        return outcome.measured
 
 
 def _can_go_on(day: Day) -> bool:
