@@ -322,6 +322,7 @@ def test_the_oldest_captures_go_early_when_nothing_else_makes_room(tmp_path):
     run(scenario, tmp_path)
 
 
+@pytest.mark.slow
 def test_drains_and_expiry_go_on_while_a_node_keeps_rebooting(tmp_path):
     async def scenario(site):
         machines = await site.found(NINE)

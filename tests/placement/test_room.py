@@ -13,6 +13,7 @@ from hypersum.client import health
 from hypersum.client.upload.room_request import request_for
 from hypersum.control.audit.room_estimates import would_make_room
 from hypersum.control.rounds.runner import Runner
+from hypersum.control.state import events
 from hypersum.control.state.fullness import can_upload
 from hypersum.errors import HypersumError, Refused, Unavailable
 from hypersum.node.repair import Repairer
@@ -468,12 +469,21 @@ def test_days_that_free_nothing_do_not_put_off_the_one_that_makes_room(tmp_path)
     run(scenario, tmp_path)
 
 
+async def swap_slots(site, one, other):
+    term, swap = (await site.coordinator()).host.node.election.coordinator.term, {one: other, other: one}
+    groups = dict(term.state.groups)
+    swapped = {n: replace(g, nodes=tuple(swap.get(x, x) for x in g.nodes)) for n, g in groups.items()}
+    term.handle(events.SlotsPlanned(swapped, groups, "to even out disks"))
+
+
 @pytest.mark.parametrize("zones", ["aaaaa", "abcabcabc"])
 def test_room_is_made_though_a_move_has_lost_the_room_that_it_counted_on(tmp_path, zones):
     async def scenario(site):
         machines = await stocked(site, zones[:-1], range(-4, 0), [2000, 12_000])
         with patch.object(Repairer, "_provide", side_effect=Unavailable("it is slow")):
             machines += await site.add(zones[-1])
+            fullest = max((m for m in machines[:-1] if m.zone == zones[-1]), key=lambda m: m.used_bytes())
+            await swap_slots(site, fullest.id, machines[-1].id)  # The balancer may find no move that helps.
             await asyncio.sleep(20)
             assert (await site.ask(api.GetStatus())).upkeep.moving_bytes
             await fill_evenly(site, machines)

@@ -2,7 +2,7 @@
 
 import asyncio
 import io
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from functools import partial
 from typing import Any, BinaryIO, cast
@@ -42,7 +42,7 @@ class Captures:
             asyncio.get_running_loop().run_in_executor(None, self._blobs.evict, blob)
 
     async def piece_after(
-        self, carry: Awaitable[bytes | None], blob: str, checksum: bytes, size: int
+        self, carry: Callable[[], Awaitable[bytes | None]], blob: str, checksum: bytes, size: int
     ) -> tuple[BinaryIO, bytes | None]:
         """Return a shard of this disk, and its carry. If few others wait, it is prepared while that comes."""
         load = partial(self._blobs.load, blob, checksum, size)
@@ -50,12 +50,12 @@ class Captures:
 
         async def awaited() -> bytes | None:
             try:
-                return await carry
+                return await carry()
             finally:
                 piece.is_awaited = True
 
         if self._early >= EARLY_LOADS:
-            return cast(BinaryIO, piece), await carry
+            return cast(BinaryIO, piece), await carry()
         self._early += 1
         try:
             both: list[Any] = [awaited(), asyncio.to_thread(piece.prepare)]

@@ -162,7 +162,7 @@ class Shards:
             return await self.carries.wait_for(upload, call.index) if call.index else first_carry(call.parent)
 
         async def count() -> tuple[bytes | None, Piece]:
-            stream, carry = await self._captures.piece_after(earlier(), kept.blob, kept.checksum, kept.size)
+            stream, carry = await self._captures.piece_after(earlier, kept.blob, kept.checksum, kept.size)
             times.append(time.time())
             work: list[Any] = [walk(stream, carry)]
             if call.index and carry:

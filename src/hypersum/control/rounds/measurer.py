@@ -79,8 +79,7 @@ class Measurer:
             due = [day.day for day in self._index.unsettled_days.values() if self._is_due(day)]
             if due and not self._term.state.halted:
                 self._rounds.is_measuring = True
-                days = self._next_days(due)
-                await (all_of(map(self._attempt, days)) if len(days) > 1 else self._attempt(days[0]))
+                await all_of(map(self._attempt, self._next_days(due)))
                 self._rounds.is_measuring = False
             else:
                 await asyncio.sleep(TICK_S)
