@@ -31,7 +31,8 @@ class Outlines(dict[Section, Records]):
     def __missing__(self, section: Section) -> Records:
         self[section] = outline = np.zeros(1, OUTLINE)
         outline["transposed"] = section.by_destination
-        for name, floor in zip(_LISTS, self._floors.get(section, (0, 0, 0)), strict=True):
+        floors = [2**64] * 3 if section.has_service else self._floors.get(section, (0, 0, 0))
+        for name, floor in zip(_LISTS, floors, strict=True):
             outline[name]["length"], outline[name]["to_beat"] = self._top, max(0, floor - 1)
         return outline
 
@@ -69,6 +70,8 @@ def fold_rows(cells: Cells) -> tuple[Words, Words, Words]:
 
 
 def section_summary(section: Section, outline: np.void) -> SectionSummary:
+    if section.has_service:  # Nothing ranks across services, and totals grow without a look at old cells.
+        return SectionSummary.bare(*(int(outline[name]) for name in ("cells", "packets", "fingerprint")))
     size, histogram = section.address_size, outline["histogram"].tolist()
     while histogram and not histogram[-1]:
         histogram.pop()
@@ -80,8 +83,7 @@ def section_summary(section: Section, outline: np.void) -> SectionSummary:
         cells=int(outline["cells"]),
         packets=int(outline["packets"]),
         fingerprint=int(outline["fingerprint"]),
-        # A list names each key once, and a link has several cells with services.
-        top_cells=() if section.has_service else _ranking(outline["by_count"], 2 * size),
+        top_cells=_ranking(outline["by_count"], 2 * size),
         first=first if first.degree else last,
         inner=Rows(
             _ranking(outline["by_packets"], size), _ranking(outline["by_degree"], size), tuple(histogram)

@@ -56,6 +56,11 @@ class SectionSummary(Struct, frozen=True, array_like=True):
     inner: Rows
     last: Row | None  # None if `first` is the only row.
 
+    @classmethod
+    def bare(cls, cells: int, packets: int, fingerprint: int) -> "SectionSummary":
+        """Return one of totals alone. It has all in one row without an address, so it merges like others."""
+        return cls(cells, packets, fingerprint, (), Row(b"", packets, cells), Rows(), None)
+
     @property
     def lists(self) -> tuple[Ranking, Ranking, Ranking]:
         return self.top_cells, self.inner.by_packets, self.inner.by_degree

@@ -22,7 +22,13 @@ class TileEntry(Struct, frozen=True, array_like=True, gc=False):
     ref: Ref  # The base.
     cells: int  # Of the sum, over all sections.
     additions: tuple[Ref, ...] = ()  # Oldest first. Each is in the tile format, with keys in [lo, hi).
-    sums: Sums | None = None  # Only in a bare page of release 0.6.0. `cells` is then an upper bound.
+    # Of a tile of services, or of a bare page of release 0.6.0. `cells` is then an upper bound.
+    sums: Sums | None = None
+
+    def with_totals(self, summary: Summary) -> "TileEntry":
+        sums = tuple((at, one.cells, one.packets, one.fingerprint) for at, one in summary.sections.items())
+        is_bare = sums and self.lo >= Section.SRC4_SERVICE.prefix
+        return replace(self, cells=summary.stored_cells, sums=sums if is_bare else None)
 
     @property
     def refs(self) -> tuple[Ref, ...]:

@@ -14,7 +14,7 @@ from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
 from hypersum.matrix.add import Tile, add_apart, add_tiles, summarize_sum
 from hypersum.matrix.block import StoredBlock
 from hypersum.matrix.cells import fingerprint
-from hypersum.matrix.summary import Summary
+from hypersum.matrix.summary import SectionSummary, Summary, merge
 from hypersum.matrix.tile import assemble, block_index, decode, interleave
 from hypersum.plan.cuts import Mark, block_mark, thin
 from hypersum.plan.manifest import TileEntry
@@ -120,8 +120,13 @@ async def _write(site: Site, order: Order, new: Sequence[bytes]) -> Result:
 
     tiles, marks = await site.compute(add)
     refs = await all_of(site.save(_name(order), tile.data, durable=order.final) for tile in tiles)
-    entries = tuple(TileEntry(t.lo, t.hi, ref, t.cells) for t, ref in zip(tiles, refs, strict=True))
-    return Result(entries, tuple(tile.summary for tile in tiles if tile.summary), tuple(marks))
+    summaries = tuple(tile.summary for tile in tiles if tile.summary)
+    return Result(tuple(map(_entry, tiles, refs)), summaries, tuple(marks))
+
+
+def _entry(tile: Tile, ref: Ref) -> TileEntry:
+    entry = TileEntry(tile.lo, tile.hi, ref, tile.cells)
+    return entry.with_totals(tile.summary) if tile.summary else entry
 
 
 async def _extend(
@@ -171,8 +176,7 @@ async def _extend(
     work: list[Any] = [save(), _summaries(site, growths, indexes), write(), write()]
     holders, summaries, *_ = await all_of(work)
     for at, summary in zip(grown, summaries, strict=True):
-        tile = replace(extended(at, holders), cells=summary.stored_cells, sums=None)
-        results[at] = Result((tile,), (summary,))
+        results[at] = Result((extended(at, holders).with_totals(summary),), (summary,))
     return [results[at] for at in range(len(steps))]
 
 
@@ -212,7 +216,7 @@ def _within_limits(step: Order, new: Sequence[StoredBlock]) -> Order:
 
 
 async def _summaries(site: Site, growths: Sequence[Growth], indexes: Indexes | None) -> list[Summary]:
-    """Degrees and top lists don't add, so a tile that has no index is read."""
+    """Degrees and top lists don't add, so a tile that has no index is read. Services have only totals."""
     found = dict[int, Summary]()
     if indexes and growths:
         known = await site.compute(lambda: list(map(indexes.summary, growths)))
@@ -221,6 +225,11 @@ async def _summaries(site: Site, growths: Sequence[Growth], indexes: Indexes | N
 
     async def read() -> None:
         for at, (tile, _, blocks, floors) in unread:
+            if tile.sums and tile.sums[0][0].has_service:
+                old = Summary({section: SectionSummary.bare(*totals) for section, *totals in tile.sums})
+                new = await site.compute(partial(summarize_sum, [assemble(blocks)], tile.lo, tile.hi))
+                found[at] = merge([old, new])
+                continue
             layers = [*await _fetch(site, tile.refs, tile.lo, tile.hi), assemble(blocks)]
             found[at] = await site.compute(partial(summarize_sum, layers, tile.lo, tile.hi, floors))
 

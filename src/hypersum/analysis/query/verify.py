@@ -15,7 +15,7 @@ from hypersum.analysis.sites import core_count, is_cluster, open_site
 from hypersum.analysis.teams import unless_failed
 from hypersum.analysis.threads import each
 from hypersum.analysis.view import View
-from hypersum.capture.census import MEASURES
+from hypersum.capture.census import MEASURES, Kind
 from hypersum.errors import Corrupt, InvariantError, NotFound, Refused
 from hypersum.matrix.summary import Summary, merge
 from hypersum.periods import WHOLE_DAY
@@ -61,6 +61,8 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
         for kind in MEASURES if manifest.is_measured and not taps else ():
             own, name = as_kind(source, manifest, kind), f"the {kind.name.lower()} of {day}"
             pages = {n: read_page(source.part, period) for n, period in own.periods.items()}
+            if kind is Kind.SERVICES:  # They state their cells only as an upper bound.
+                own = replace(own, periods={n: replace(one, cells=None) for n, one in own.periods.items()})
             report.problems += _check_tiles(source, replace(own, day=name), pages)
             snapshot.check(name, pages, receipts, kind=kind)
             report.bytes = sum(hour.bytes or 0 for receipt in receipts for hour in receipt.hours)
