@@ -149,7 +149,7 @@ def run_machine(args: argparse.Namespace) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     logging.disable(logging.WARNING)
     gc.disable()  # Each node would otherwise pay for the objects of all.
-    with patch("hypersum.server.node._time_a_probe", lambda: 0.0):
+    with patch("hypersum.node.probes.Probes.run"):
         uvloop.run(run_workers(args, config))
 
 

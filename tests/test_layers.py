@@ -94,6 +94,7 @@ def test_plans_are_made_without_clocks_disks_or_sockets():
         "state/machine",
         "state/tables",
         "state/liveness",
+        "state/slowness",
         "state/events",
         "state/clock",
         "state/slot_plans",

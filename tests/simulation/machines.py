@@ -47,7 +47,7 @@ def on_network(network, stored, piece_bytes):
         "EtcdMember": lambda *_: idle,
         "Peers": lambda address, _secret, _context, handlers: MemoryPeers(network, address, handlers),
         "open_catalog": lambda _config, _folder, own: MemoryCatalog(network, f"{own.host}:1", stored),
-        "_time_a_probe": lambda: 0.0,
+        "Probes": lambda _: SimpleNamespace(times_s={}, run=idle.run),
         "Usage": lambda: SimpleNamespace(share=0.0, sample=lambda: None),
     }
     with ExitStack() as stack:

@@ -72,12 +72,13 @@ ROOTS_TRIED = 3  # In one pass.
 class _Map(NamedTuple):
     layout: "Layout"
     down: frozenset[str]
+    quiet: frozenset[str]  # These are asked last.
 
     @classmethod
     def of(cls, roster: api.Roster) -> "_Map":
         from hypersum.protocol.placement import Layout  # It brings NumPy, which a sender needn't wait for.
 
-        return cls(Layout(roster.members, roster.groups), roster.down)
+        return cls(Layout(roster.members, roster.groups), roster.down, roster.quiet)
 
 
 class Cluster:
@@ -265,8 +266,9 @@ class Cluster:
 
         def roots(again: bool) -> list[str]:
             check()
-            layout, down = self._get_map(again)
-            up = [member.address for member in layout.ring if member.id not in down]
+            layout, down, quiet = self._get_map(again)
+            absent = down if again else down | quiet
+            up = [member.address for member in layout.ring if member.id not in absent]
             up = up[:: max(len(up) // ROOTS, 1)] or self._addresses
             first = self._root + ROOTS_TRIED * next(passes)
             return [up[(first + n) % len(up)] for n in range(ROOTS_TRIED)]
@@ -282,8 +284,8 @@ class Cluster:
 
     def live_teams(self, *, fresh: bool = True) -> list[dict[str, int]]:
         """Return the cores of each team's nodes that are up, and that do bulk work."""
-        layout, down = self._get_map(fresh)
-        return layout.working_teams(down)
+        layout, down, quiet = self._get_map(fresh)
+        return layout.working_teams(down | quiet) or layout.working_teams(down)
 
     def whole_blob(self, ref: Ref, checked: Callable[[bytes], bytes]) -> bytes:
         """Return a day's blob and its checksum, from the first holder whose copy passes `checked`."""
@@ -294,7 +296,7 @@ class Cluster:
         """Have a node store a blob in all its copies. Equal numbers for `place` choose the same node."""
 
         def nodes(again: bool) -> list[str]:
-            layout, down = self._get_map(again)
+            layout, down, _ = self._get_map(again)
             up = [member.address for member in layout.ring if member.id not in down] or self._addresses
             return up[place % len(up) :] + up[: place % len(up)]
 
@@ -450,8 +452,8 @@ class Cluster:
 
     def _near(self, ref: Ref, any_node: bool, only_up: bool = False) -> Callable[[bool], list[str]]:
         def find(again: bool) -> list[str]:
-            layout, down = self._get_map(again or only_up)
-            members = layout.candidates(ref, down)
+            layout, down, quiet = self._get_map(again or only_up)
+            members = sorted(layout.candidates(ref, quiet), key=lambda member: member.id in down)
             if only_up and all(member.id in down for member in members):
                 raise Unavailable(f"{ref.blob}: the node that has it is down: ask again")
             holders = [member.address for member in members]

@@ -36,7 +36,7 @@ KINDS = (  # Those of `judge`, each of which has a metric.
     ),
     *("unexplained", "missing-copies", "shared-machine", "lost-node", "catalog", "failing-disk", "hung-disk"),
     *("mute-node", "bad-link", "stalled-process", "damage", "filling-disk", "full-disk", "unfit-file"),
-    *("wrong-clock", "settings", "certificate", "lagging-tap", "silent-tap"),
+    *("slow-node", "wrong-clock", "settings", "certificate", "lagging-tap", "silent-tap"),
 )
 
 
@@ -259,6 +259,9 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
     if links := [f"from {node} to {up[at]}" for node, r in callers for at in r.unreached if at in up]:
         message = f"calls fail {_some(links)}, which slows or refuses some uploads: check the network"
         yield Reason(Severity.WARNING, "bad-link", message)
+    if slow := [f"{node} ({resource})" for node, resource in status.slow.items()]:
+        message = f"work goes round what is far slower than its peers: check {_some(slow)}"
+        yield Reason(Severity.WARNING, "slow-node", message)
     if stalled := [node for node, report in _live_reports(status).items() if report.stalled]:
         message = f"a process of {_some(stalled)} has stopped answering: restart the node if that lasts"
         yield Reason(Severity.WARNING, "stalled-process", message)

@@ -368,6 +368,7 @@ class Coordinator:
             halted=self._restoring.obstacle or self._halt(),
             upkeep=self.janitor.upkeep(),
             closes=self._days.closes(),
+            slow=state.slowness.named,
         )
 
     async def _restore(self, call: api.Restore) -> list[api.DayStatus]:

@@ -39,7 +39,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "hypersum health reports {{ $labels.kind }}, and says what to do."}
       - alert: HypersumWarning
-        expr: hypersum_health{kind!~"lost-node|missing-copies|silent-tap|wrong-clock|unsigned-day"} == 1
+        expr: hypersum_health{kind!~"lost-node|slow-node|missing-copies|silent-tap|wrong-clock|unsigned-day"} == 1
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "hypersum health reports {{ $labels.kind }}, and says what to do."}
@@ -48,6 +48,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} nodes don't answer. Start them, or drain those that are gone for good."}
+      - alert: HypersumSlowNode
+        expr: hypersum_slow_node == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.resource }} of {{ $labels.node }} is far slower than its peers'. Check it."}
       - alert: HypersumEtcdWaiting
         expr: hypersum_etcd_waiting == 1
         for: 2m

@@ -77,6 +77,7 @@ class Follower:
         self.layout = Layout([self.me])
         self.down: frozenset[str] = frozenset()
         self.quiet: frozenset[str] = frozenset()  # Worth asking only when no other node will do.
+        self.slow: frozenset[str] = frozenset()  # They count as quiet too, but for this node itself.
         self.full: frozenset[str] = frozenset()
         self.view: View | None = None
         self.heartbeat: Heartbeat | None = None
@@ -147,7 +148,8 @@ class Follower:
         view = self.require_view()
         welcome = (member for member in view.members if member.address not in self.peers.barred)
         members = tuple(m for m in welcome if not (m.drained and m.id in self.down))
-        return api.Roster(members, self.down & {m.id for m in members}, self.quiet, view.groups, self.full)
+        down = self.down & {m.id for m in members}
+        return api.Roster(members, down, self.quiet | self.slow, view.groups, self.full)
 
     def some_workers(self, count: int) -> list[api.Member]:
         """Draw up to so many nodes that answer their heartbeats, and aren't control nodes."""
@@ -252,13 +254,14 @@ class Follower:
             self._grants = {grant.digest: grant.token for grant in view.grants}
             self._shut_out(view)
         if view is not self.view or not self.heartbeat or heartbeat.liveness != self.heartbeat.liveness:
-            down, quiet, self.full = view.unpack(heartbeat.liveness, 3)
-            self.down, self.quiet = down - {self.me.id}, quiet - {self.me.id}
-            # A dead node's address may have gone to its replacement.
-            up = {m.address for m in view.members if m.id not in self.down and m.id not in self.quiet}
+            down, quiet, self.full, self.slow = view.unpack(heartbeat.liveness, 4)
+            self.down, self.quiet = down - {self.me.id}, (quiet | self.slow) - down - {self.me.id}
+            # A dead node's address may have gone to its replacement. A slow node's calls are not cut short.
+            quiet &= self.quiet
+            up = {m.address for m in view.members if m.id not in self.down and m.id not in quiet}
             self.peers.down, self.peers.quiet = (
                 frozenset(self.layout.members[node].address for node in nodes) - up
-                for nodes in (self.down, self.quiet)
+                for nodes in (self.down, quiet)
             )
         self.view, self.heartbeat, self.heard_s = view, heartbeat, monotonic()
         if heartbeat.follows_s <= running_s():  # Or it is from before the machine's last boot.

@@ -49,7 +49,8 @@ async def ask_each(follower: Follower, calls: Mapping[str, Call[T]]) -> dict[str
         return address, await follower.peers.call(address, relay)
 
     async def ask(team: Sequence[str]) -> None:
-        relays = [members[n].endpoint for n in team[:RELAY_TRIES]] if has_relays else [follower.me.address]
+        best = sorted(team, key=follower.quiet.__contains__)[:RELAY_TRIES]
+        relays = [members[n].endpoint for n in best] if has_relays else [follower.me.address]
         while relays:
             try:
                 # A relay that is merely slow is waiting for slow work, which another would only repeat.

@@ -219,7 +219,8 @@ class Storage:
                     raise Corrupt(f"{blob} was damaged on its way from node {member.id}")
                 await asyncio.to_thread(draft.commit, blob)
 
-        order = sorted(members.keys() & nodes, key=lambda n: (n in self.follower.down, random.random()))
+        down, quiet = self.follower.down, self.follower.quiet
+        order = sorted(members.keys() & nodes, key=lambda n: (n in down, n in quiet, random.random()))
         await first_answer((partial(fetch_from, members[node]) for node in order), None)
 
     @asynccontextmanager

@@ -179,6 +179,9 @@ class Upload(Struct, frozen=True, gc=False):
     tap: str
 
 
+Resource = Literal["cpu", "disk", "link"]
+
+
 class NodeReport(Struct, frozen=True, gc=False):
     """What a node says of itself in each heartbeat."""
 
@@ -192,7 +195,7 @@ class NodeReport(Struct, frozen=True, gc=False):
     certificate_expires_s: float
     memory_bytes: int  # Its peak resident size.
     cpu_s: float
-    probe_s: float = 0  # How long a fixed small computation has lately taken there.
+    probes_s: dict[Resource, float] = field(default_factory=dict)  # See `node/probes.py`.
     spare_bytes: int = 0  # What it can take before it is full, or how far it is beyond that.
     clock_s: float = 0  # What its clock says.
     failing: bool = False  # Its disk can't be written, though it has room.
@@ -227,7 +230,7 @@ class Roster(Struct, frozen=True):
 
     members: tuple[Member, ...]
     down: frozenset[str]
-    quiet: frozenset[str] = frozenset()  # Not down, but they missed the last heartbeat or are very slow.
+    quiet: frozenset[str] = frozenset()  # Not down, but they missed the last heartbeat or are slow.
     groups: tuple[Group, ...] = ()
     full: frozenset[str] = frozenset()  # They take no uploads, for lack of room or a disk that fails.
 
@@ -289,6 +292,7 @@ class ClusterStatus(Struct, frozen=True):
     halted: str  # Why deletion and publication have stopped; or empty.
     upkeep: Upkeep = Upkeep()
     closes: tuple[Close, ...] = ()  # Of the last week's days.
+    slow: dict[str, Resource] = field(default_factory=dict)  # The nodes that work goes round, and why.
 
 
 class Tap(Struct, frozen=True):

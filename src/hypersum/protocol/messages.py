@@ -44,7 +44,7 @@ class Echo(Struct, frozen=True):
 
     def digest(self) -> int:
         """Hash all but the clocks and meters, which never stand still and may be a few seconds old."""
-        report = replace(self.report, clock_s=0, cpu_s=0, memory_bytes=0, probe_s=0, busy=0, unread_s=None)
+        report = replace(self.report, clock_s=0, cpu_s=0, memory_bytes=0, busy=0, unread_s=None)
         return xxh3_64_intdigest(msgpack.encode(replace(self, report=report, sent_s=0)))
 
 
@@ -53,7 +53,7 @@ class Heartbeat(Signed[Echo], frozen=True):
     witness: Witness
     view: int  # The number of the newest cluster view.
     via: str  # The address of a node that has it.
-    liveness: bytes  # Its members that are down, quiet and full: see `View.pack`.
+    liveness: bytes  # Its members that are down, quiet, full and slow: see `View.pack`.
     halted: bool
     closing: bool = False  # Someone is waiting for a publication, so background work holds back.
     journalled: int = 0  # Every change up to this commit is in the journal.

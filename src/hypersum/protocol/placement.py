@@ -307,6 +307,9 @@ class Layout:
     def has_relays(self) -> bool:
         return len(self._teams) > 1
 
+    def team_of(self, node: str) -> list[str]:
+        return self._teams[self._seats[node][0]] if node in self._seats else []
+
     def teams(self, nodes: Iterable[str]) -> list[list[str]]:
         """Arrange nodes for relaying. Rounds have the same teams, and so find their connections open."""
         seats = self._seats

@@ -69,6 +69,7 @@ class Front(Node):
 
     def fork(self) -> None:
         self._children = self.follower.children = fork_children(self, self._link)
+        self.probes.pids += [child.pid for child in self._children]
         self.handlers.update(dict.fromkeys(JOBS, self._give))
         self.handlers[Condemn] = self._on_condemn
         self.handlers[Remember] = lambda call: self.follower.remember(call.witness)

@@ -120,7 +120,7 @@ class _Site:
     @property
     def teams(self) -> list[dict[str, int]]:
         follower = self._storage.follower
-        return _working_teams(follower.layout, frozenset(follower.down))
+        return _working_teams(follower.layout, follower.down | follower.slow)
 
     def turn(self, queue: Queue) -> AbstractContextManager[None]:
         return self._jobs.queues[queue].taken(self.query, self._require_reader)

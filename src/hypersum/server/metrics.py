@@ -71,6 +71,9 @@ async def render(node: Node) -> bytes:
         lag = Gauge(
             "hypersum_tap_lag_seconds", "The age of a tap's newest packet.", ["tap"], registry=registry
         )
+        slow = Gauge("hypersum_slow_node", "1 for each slow node.", ["node", "resource"], registry=registry)
+        for name, resource in status.slow.items():
+            slow.labels(name, resource).set(1)
         term = node.election.coordinator.term
         # The worst of each kind comes last.
         reasons = reversed(health.judge(status, list(term.state.taps.values()), term.now_s()))

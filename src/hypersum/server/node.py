@@ -4,14 +4,10 @@ import asyncio
 import errno
 import fcntl
 import logging
-import random
 import resource
 import signal
 import socket
-import statistics
 import time
-import zlib
-from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -38,6 +34,7 @@ from hypersum.node.counting import Counting
 from hypersum.node.follower import Follower
 from hypersum.node.ingest import Ingest
 from hypersum.node.own_sums import on_add_own
+from hypersum.node.probes import Probes
 from hypersum.node.pushing import Pushing
 from hypersum.node.readiness import Readiness
 from hypersum.node.recounting import NodePieces
@@ -76,13 +73,6 @@ KEEP_QUARANTINE_S = 86400
 NAMED_LINKS = 3
 
 
-def _time_a_probe() -> float:
-    """Time some milliseconds of work, which tells a slow machine from a fast one."""
-    data, started_s = random.Random(0).randbytes(2**17).hex().encode(), time.monotonic()
-    zlib.compress(data, 1)
-    return time.monotonic() - started_s
-
-
 async def start(app: web.Application, is_stuck: Callable[[], bool] = lambda: False) -> web.AppRunner:
     """Return what serves `app` once it is given connections."""
     app[IS_STUCK] = is_stuck
@@ -117,7 +107,6 @@ class Node:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise HypersumError(f"{folder} is in use by another node: stop that one first") from None
-        self._probes_s = deque([_time_a_probe()], maxlen=5)
         self._failing, self.budget = False, Budget()
         self._scratch_bytes = 0
         self.run_job: JobRunner | None = None  # Readers' jobs are of a higher layer, which sets this.
@@ -138,7 +127,7 @@ class Node:
         self._indexes = Indexes(self.storage.cache)
         self.pieces = NodePieces(self.storage, self.captures, self.counting)
         self.ingest = Ingest(self.storage, self.captures, self.counting, self.pieces, config.secret)
-        self._usage = Usage()
+        self._usage, self.probes = Usage(), Probes(self.storage)
         self.repairer = Repairer(self.storage, self.captures.rebuild_shard)
         bundles = Bundles(self.ingest, self.counting, shape_of(config.settings).sample_stride)
         importer = Importer(self.ingest)
@@ -238,7 +227,7 @@ class Node:
             etcd_waiting=self.etcd.waiting,
             etcd_members=self.etcd.count,
             busy=self._usage.share,
-            probe_s=statistics.median(self._probes_s),
+            probes_s=self.probes.times_s,
             spare_bytes=spare_bytes,
             volume=self.storage.volume,
             volume_free_bytes=max(0, limits.on_volume),
@@ -308,8 +297,6 @@ class Node:
             await asyncio.sleep(ROUTINE_S)
             self.pushing.forget_old()
             self._usage.sample()
-            if not self.report().uploads and not self.storage.precedence.is_working:
-                self._probes_s.append(await self.storage.compute(_time_a_probe))
             await self._probe_disk()
             try:
                 self.identity.renew_if_due()
@@ -357,7 +344,7 @@ class Node:
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         own = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._routine()]
         own += self.repairer.run(), self.repairer.scrub(lambda: self.report().damaged)
-        own += self.repairer.read_condemned(), self.keep_indexes()
+        own += self.repairer.read_condemned(), self.keep_indexes(), self.probes.run()
         return [*own, self.election.run()] if self.election else own
 
     async def run(

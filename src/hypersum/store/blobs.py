@@ -19,7 +19,7 @@ from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.store import durable
 from hypersum.store.blob_names import FOLDER, NAME, PARTIAL, SCRATCH, folder_of, purpose_of, section_of
 from hypersum.store.calls import Calls, InUse
-from hypersum.store.direct import bypassing_cache
+from hypersum.store.direct import aligned, bypassing_cache
 from hypersum.store.payload import (
     MAGIC,
     PROCESS_ERRORS,
@@ -130,6 +130,10 @@ class Draft:
         with self._growing(0) as file:
             durable.settle(file, self.path, path := folder / f"probe{DRAFT_SUFFIX}")
             path.unlink()
+
+    def sync(self) -> None:
+        with self._in_use:
+            os.fdatasync(self._file.fileno())
 
     def close(self) -> None:
         self._in_use.close()
@@ -355,6 +359,16 @@ class Blobs:
                     self.make_folder(folder)
                 draft.try_in(folder)
             self._refusing.discard(folder)
+
+    def exercise(self, size: int) -> None:
+        """Write, sync and read so many bytes, past the page cache, and leave nothing."""
+        blocks = aligned(size)
+        blocks[:] = bytes(len(blocks))  # The memory may have held secrets.
+        with self.draft("spare", size) as draft:
+            draft.write_direct(blocks)
+            draft.sync()
+            with draft.open() as payload:
+                payload.from_disk(0, size)
 
     def _in_quarantine(self, name: str) -> Path:
         return self.root / "quarantine" / name.replace("/", "_")

@@ -40,7 +40,7 @@ async def require_whole(
 
     async def show(holders: Holders) -> None:
         call = ShowCopies(day, tuple(lists[holders]), tuple(refs[holders]), copies)
-        leads = layout.candidates(call.refs[0], term.state.down | term.state.quiet)[: len(holders)]
+        leads = layout.candidates(call.refs[0], term.state.down | term.follower.quiet)[: len(holders)]
         try:
             await first_answer(
                 (partial(term.follower.peers.call, m.endpoint, call) for m in leads), SLOW_LEAD_S

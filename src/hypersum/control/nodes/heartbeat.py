@@ -16,7 +16,6 @@ from time import monotonic
 
 from hypersum.control.state import events
 from hypersum.control.state.liveness import DOWN_MISSES, DOWN_S
-from hypersum.control.state.speeds import STALLING, slower_than
 from hypersum.control.state.term import Term
 from hypersum.errors import Unavailable
 from hypersum.node.follower import SURE_S, running_s
@@ -144,8 +143,7 @@ class Heartbeats:
         self._term.commits.pause_s = backlog / COMMITS_A_SECOND
         await self._term.commits.flush()
         self._term.follower.offer_view(view)
-        quiet = (state.quiet | slower_than(STALLING, state.reports)) - state.down
-        liveness = view.pack(state.down, quiet, state.full)
+        liveness = view.pack(state.down, state.quiet - state.down, state.full, state.slow)
         beat = Heartbeat(
             me.address,
             self._term.witness,
@@ -205,7 +203,8 @@ class Heartbeats:
 
         def rank(node: str) -> tuple[int, bool, bool]:
             # Control nodes come last: in a large cluster they are kept free for this side of the work.
-            return state.misses.get(node, 0), node in self._poor_relays, state.members[node].control
+            is_poor = node in self._poor_relays or node in state.slow
+            return state.misses.get(node, 0), is_poor, state.members[node].control
 
         async def through(relay: str) -> TeamEchoes:
             echoes = await follower.peers.call(follower.me.address if direct else endpoints[relay], call)

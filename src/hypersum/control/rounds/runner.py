@@ -20,7 +20,6 @@ from hypersum.control.rounds.rebuild_steps import Drafts, Steps
 from hypersum.control.rounds.stand_ins import StandIns
 from hypersum.control.state import events
 from hypersum.control.state.machine import shape_of
-from hypersum.control.state.speeds import STALLING, slower_than
 from hypersum.control.state.term import Term
 from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
 from hypersum.node.own_sums import OwnSums
@@ -358,7 +357,7 @@ class Runner:
         state = self._state
         if not (up := {member.id for member in state.layout.ring} - state.down):
             raise Unavailable("no node is up to do the work")
-        able = up - slower_than(STALLING, state.reports) or up
+        able = up - state.slow or up
         return [Worker(member.id, member.cores * (member.id in able)) for member in state.layout.ring]
 
     async def _base(self, day: Day) -> Contents:
@@ -388,7 +387,7 @@ class Runner:
             await asyncio.sleep(0)
         leads = (
             state.members[worker.id].endpoint
-            for worker in sorted(band.team[:LEAD_TRIES], key=lambda worker: worker.id in state.quiet)
+            for worker in sorted(band.team[:LEAD_TRIES], key=lambda worker: state.is_asked_last(worker.id))
             if worker.id not in state.down
         )
         # A lead that is alive gives slow tasks second attempts itself, so only its silence replaces it.

@@ -19,6 +19,7 @@ from hypersum.control.state.fullness import Fullness, fullness
 from hypersum.control.state.liveness import Liveness
 from hypersum.control.state.silences import Silences
 from hypersum.control.state.slot_plans import grown
+from hypersum.control.state.slowness import Slowness
 from hypersum.control.state.tables import Tables, under
 from hypersum.errors import Unavailable
 from hypersum.plan.bands import Shape
@@ -75,6 +76,7 @@ class State:
         self.misses: Mapping[str, int] = liveness.misses
         self.heard_s: Mapping[str, float] = liveness.heard_s
         self.silence_s = liveness.silence_s
+        self.slowness = Slowness()
 
         self._ahead: dict[str, Echo] = {}
         self.ahead: Mapping[str, Echo] = self._ahead  # Of the nodes that saw commits which the catalog lacks.
@@ -100,6 +102,13 @@ class State:
     @property
     def layout(self) -> Layout:
         return self._tables.layout
+
+    @property
+    def slow(self) -> Set[str]:
+        return self.slowness.slow.keys()
+
+    def is_asked_last(self, node: str) -> bool:
+        return node in self.quiet or node in self.slow
 
     @property
     def honoured(self) -> tuple[Grant, ...]:
@@ -235,6 +244,7 @@ class State:
         else:
             self._unaware[node] = echo.term_id
         self.clock.heard(node, echo.report.clock_s, steady_s)
+        self.slowness.on_report(node, echo.report.probes_s)
         yield from self._liveness.on_report(node, echo.report, steady_s)
         if member.state == "out" and not echo.report.is_stuck:
             yield from self._tables.put_member(replace(member, state="in"))
@@ -282,6 +292,7 @@ class State:
         self.short_of_room, self.crowded = self.fullness.short, self.fullness.crowded
         self.clock.settle([node for node, member in self.members.items() if member.state == "in"])
         self._liveness.on_beat_end(self.members.values(), steady_s)
+        yield from self.slowness.on_beat_end(self.down, steady_s)
         yield from self._silences.save(self.settings.give_up_node_s)
         if self.halted:
             return

@@ -11,7 +11,6 @@ from typing import NamedTuple
 
 from hypersum.control.audit.room_estimates import least_stored, ring_reports
 from hypersum.control.state.loads import Loads
-from hypersum.control.state.speeds import STALLING, slowness
 from hypersum.control.state.term import Term
 from hypersum.control.uploads.append_placement import Lasting
 from hypersum.control.uploads.room_gate import Starts
@@ -58,7 +57,7 @@ class Slots:
     def __init__(self, term: Term) -> None:
         self._term, self._state = term, term.state
         self._loads, self._step = Loads(), 0
-        self._slowness, self._timed_s = dict[str, float](), -inf
+        self._timed_s = -inf
         self._weights: dict[str, float] = {}  # By node: see FULLER.
         self._starts, self._room = Starts(), 0
         self.lasting = Lasting(term.state)
@@ -93,7 +92,7 @@ class Slots:
     def _place_small(self, tap: str, step: int) -> Placement:
         return self.lasting.place(
             tap,
-            lambda member: self._is_usable(member) and member.id not in self._state.quiet,
+            lambda member: self._is_usable(member) and not self._state.is_asked_last(member.id),
             lambda: next(self._place(1, step, (), self._lasting_load)),
         )
 
@@ -103,7 +102,7 @@ class Slots:
             yield placement
 
     def _lasting_load(self, member: Member) -> float:
-        return self.lasting.load(member) + (member.id in self._state.quiet)
+        return self.lasting.load(member) + self._state.is_asked_last(member.id)
 
     def reserve(self, avoid: Collection[str]) -> str:
         """Return the address of a node that can act as a file's sender."""
@@ -126,7 +125,7 @@ class Slots:
             self._standings.clear()
             self._missed, self._absent_zones = missed, _absent_zones(layout, state.down | state.quiet)
         if monotonic() - self._timed_s > STEP_S:
-            self._slowness, self._timed_s = slowness(state.reports), monotonic()
+            self._timed_s = monotonic()
             self._loads.forget_before(step)
             self._room = int(sum(spare_shares(reports := ring_reports(state)).values()))
             is_backlog = self._term.leases.backlog or self._term.saturation.has_lasted(BACKLOG_S, monotonic())
@@ -144,12 +143,16 @@ class Slots:
         """Return the work that a usable node has besides what is planned, and a factor for all its work."""
         if not self._is_usable(member):
             return None
-        slowness = self._slowness.get(member.id, 1)
-        suspect = member.id in self._state.quiet or slowness > STALLING
+        suspect = self._state.is_asked_last(member.id)
         overdue = self._loads.overdue(member.id, self._state.reports[member.id], self._step)
         busy = max(overdue, self._uploads(member)) + member.control * CONTROL_WORK + suspect * SUSPECT_WORK
         # A whole file waits for each piece's walk, so slow machines are better given the parity.
-        return busy + PIECE_WORK, slowness * self._weights.get(member.id, 1)
+        return busy + PIECE_WORK, self._cpu_factor(member.id) * self._weights.get(member.id, 1)
+
+    def _cpu_factor(self, node: str) -> float:
+        """Return how many times as long as the median node it takes over a computation."""
+        report, usual_s = self._state.reports.get(node), self._state.slowness.usual_s.get("cpu")
+        return report.probes_s.get("cpu", usual_s) / usual_s if report and usual_s else 1
 
     def _ranks(self, slots: dict[str, Member], step: int, avoid: Collection[str]) -> dict[str, _Rank]:
         ranks, standings, planned = {}, self._standings, self._loads.planned(step)
@@ -228,7 +231,8 @@ class Slots:
                 machines.add(machine)
         limit = layout.zone_limit(len(chosen), striped=not choice.copied)
         for slot, member in members.items():
-            slow = max(self._slowness.get(member.id, 1), self._weights.get(member.id, 1)) > SLOW
+            factor = max(self._cpu_factor(member.id), self._weights.get(member.id, 1))
+            slow = factor > SLOW or member.id in self._state.slow
             if slot not in self._targets or self._targets[slot].slow != slow:
                 self._targets[slot] = Target(slot, member.id, member.endpoint, member.zone, slow)
         targets, others = (tuple(map(self._targets.__getitem__, some)) for some in (chosen, spares))

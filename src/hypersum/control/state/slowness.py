@@ -1,0 +1,58 @@
+"""Which nodes are slow: a probe takes them far longer than it takes the median node (`node/probes.py`).
+
+Part of `State`, with no I/O. A slow node is only asked last, so a wrong verdict costs time and never a copy.
+"""
+
+from collections.abc import Iterator, Mapping, Set
+from logging import INFO, WARNING
+from math import ceil
+from statistics import median
+
+from hypersum.control.state.events import Effect, Log
+from hypersum.protocol.api import Resource
+
+FACTOR = 4  # Others would only wait for such a node.
+MOST_SHARE = 0.1  # Of the nodes that are up. The rest must have time for their work.
+CONFIRM_S = 2.0  # By then every node has probed again, so a load that has hit them all has raised the median.
+NAMED_S = 15.0  # A shorter spell needs no operator.
+
+
+class Slowness:
+    def __init__(self) -> None:
+        self.slow: dict[str, Resource] = {}
+        self.named: dict[str, Resource] = {}  # Those that `health` names.
+        self.usual_s: dict[Resource, float] = {}  # The medians.
+        self._times_s: dict[str, Mapping[Resource, float]] = {}
+        self._judged_without: Set[str] | None = None  # The nodes then down. None if a time has changed since.
+        self._behind: dict[str, tuple[Resource, float]] = {}  # With since when. The furthest comes first.
+
+    def on_report(self, node: str, times_s: Mapping[Resource, float]) -> None:
+        if times_s != self._times_s.get(node):
+            self._times_s[node], self._judged_without = times_s, None
+
+    def on_beat_end(self, down: Set[str], steady_s: float) -> Iterator[Effect]:
+        if down != self._judged_without:
+            self._judge(down, steady_s)
+        slow, self.named = (self._behind_since(steady_s - for_s) for for_s in (CONFIRM_S, NAMED_S))
+        for node in sorted(self.slow.keys() - slow.keys() - down):
+            yield Log(INFO, f"node {node} is no longer slow")
+        for node in sorted(slow.keys() - self.slow.keys()):
+            yield Log(WARNING, f"node {node} has a slow {slow[node]}, so work goes round it")
+        self.slow = slow
+
+    def _behind_since(self, at_s: float) -> dict[str, Resource]:
+        return {node: resource for node, (resource, since_s) in self._behind.items() if since_s <= at_s}
+
+    def _judge(self, down: Set[str], steady_s: float) -> None:
+        up = {node: times_s for node, times_s in self._times_s.items() if node not in down}
+        behind: dict[str, tuple[float, Resource]] = {}
+        # A slow CPU delays the other probes too, and a slow disk may delay the link's. So the last is named.
+        resources: tuple[Resource, ...] = "link", "disk", "cpu"
+        for resource in resources:
+            if known_s := {node: times_s[resource] for node, times_s in up.items() if times_s.get(resource)}:
+                usual_s = self.usual_s[resource] = median(known_s.values())
+                behind |= {n: (s / usual_s, resource) for n, s in known_s.items() if s > FACTOR * usual_s}
+        worst = sorted(behind, key=behind.__getitem__, reverse=True)[: ceil(MOST_SHARE * len(up))]
+        since_s = {node: at_s for node, (_, at_s) in self._behind.items()}
+        self._behind = {node: (behind[node][1], since_s.get(node, steady_s)) for node in worst}
+        self._judged_without = frozenset(down)
