@@ -7,7 +7,9 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from hypersum.client.health import judge
 from hypersum.control.rounds import scheduler
+from hypersum.control.state.slowness import NAMED_S
 from hypersum.node import sending
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
@@ -49,12 +51,16 @@ def test_a_slow_nodes_group_counts_its_captures_in_a_rebuild(data_stripes):
     simulate(scenario(), 0)
 
 
-def test_a_stalling_node_is_offered_no_uploads_and_no_copies():
+def set_probes(cluster, slow, resource):
+    for host in cluster.network.hosts.values():
+        host.node.probes.times_s = {resource: 0.25 if host.node is slow else 0.025}
+
+
+@pytest.mark.parametrize("resource", ["cpu", "disk", "link"])
+def test_a_slow_node_is_named_and_gets_no_uploads_copies_or_tasks_until_it_recovers(resource):
     async def scenario():
         cluster, slow = await started()
-        for member in cluster.members:
-            node = cluster.host(member).node
-            node._probes_s = [0.05 if node is slow else 0.005] * 100
+        set_probes(cluster, slow, resource)
         await asyncio.sleep(5)
         offered = {await cluster.ask(ReserveFrom(())) for _ in range(12)}
         assert offered == {member.address for member in cluster.members} - {slow.me.address}
@@ -62,6 +68,39 @@ def test_a_stalling_node_is_offered_no_uploads_and_no_copies():
             if host.node is not slow:
                 saved = await cluster.on(host, host.node.storage.save(f"{DAY}/1-a.tile", b"x", durable=True))
                 assert slow.me.id not in map(slow.follower.layout.homes.get, saved.holders)
+        runner = cluster.host(await cluster.coordinator()).node.election.coordinator.rounds.runner
+        assert [worker.id for worker in runner.workers() if not worker.cores] == [slow.me.id]
+        await asyncio.sleep(NAMED_S)
+        assert f"{slow.me.id} ({resource})" in (await findings(cluster))["slow-node"]
+        set_probes(cluster, None, resource)
+        await asyncio.sleep(2)
+        assert slow.me.address in {await cluster.ask(ReserveFrom(())) for _ in range(12)}
+        assert all(worker.cores for worker in runner.workers()) and "slow-node" not in await findings(cluster)
+
+    simulate(scenario(), 0)
+
+
+async def findings(cluster):
+    return {one.kind: one.message for one in judge(await cluster.ask(api.GetStatus()), [], time.time())}
+
+
+@pytest.mark.parametrize("zones", ["abc", "abcabc", "aaab"])
+def test_a_slow_node_still_takes_what_no_other_may(zones):
+    async def scenario():
+        file = file_of(0, start_s=0, packets=60, cells=5)
+        shapes = []
+        for is_slow in False, True:
+            await (cluster := Cluster([file], zones, Settings(), piece_bytes=512)).start_all()
+            last, first = (cluster.host(cluster.members[at]) for at in (-1, 0))
+            set_probes(cluster, is_slow and last.node, "disk")
+            await asyncio.sleep(5)
+            assert bool(first.node.follower.slow) == is_slow
+            await cluster.send(file)
+            saved = await cluster.on(first, first.node.storage.save(f"{DAY}/1-a.tile", b"x", durable=True))
+            layout = first.node.follower.layout
+            assert layout.is_safe([*map(layout.member, saved.holders)])
+            shapes.append([len(one.holders) for one in cluster.judge.receipts(DAY)[0].stored.stripes])
+        assert shapes[0] == shapes[1]
 
     simulate(scenario(), 0)
 

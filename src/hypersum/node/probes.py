@@ -24,11 +24,12 @@ from hypersum.work.site import all_of
 EVERY_S, HURRIED_S = 2.0, 0.4  # The second is for the probe after a surprise.
 CHANGE, SURPRISE = 1.3, 2.5  # Times the reading, or as much below it.
 IN_A_ROW = 3
+COMPUTE_S = 0.01  # Linux lets a thread that has just woken run for about 3 ms, however crowded its core is.
 LEAST_S = 0.025  # A disk or a link that is quicker holds nobody up, so all such read the same.
 DISK_BYTES, LINK_BYTES = 2**18, 2**17  # So they are slow below about 2.5 MB/s, and 20 Mbit/s.
 MODEST_BYTES_PER_S = 50e6  # The node's own reads and writes are allowed as long as they take at this rate.
 PARTNERS = 3
-_TEXT = random.Random(0).randbytes(2**17).hex().encode()
+_TEXT = random.Random(0).randbytes(2**16).hex().encode()
 
 
 class Reading:
@@ -73,11 +74,12 @@ class Probes:
             await asyncio.sleep(HURRIED_S if hurries else EVERY_S)
 
     def _cpu(self) -> float:
-        """Return how long some milliseconds of work would have taken with all the node's share of a core."""
-        began_s, own_s, probe_s = monotonic(), self._own_cpu_s(), time.thread_time()
-        zlib.compress(_TEXT, 1)
-        probe_s, own_s = time.thread_time() - probe_s, self._own_cpu_s() - own_s
-        return (monotonic() - began_s) * (probe_s / own_s if own_s > probe_s else 1)
+        """Return how long a small computation would take with all that the node gets of a core."""
+        began_s, own_s, thread_s, count = monotonic(), self._own_cpu_s(), time.thread_time(), 0
+        while (used_s := time.thread_time() - thread_s) < COMPUTE_S or not count:
+            zlib.compress(_TEXT, 1)
+            count += 1
+        return (monotonic() - began_s) / count * used_s / max(used_s, self._own_cpu_s() - own_s)
 
     def _disk(self) -> float:
         """Writes count as they begin, so those of just before may still be ahead of the probe's."""
