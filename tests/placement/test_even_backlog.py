@@ -33,10 +33,12 @@ def test_fast_machines_get_more_pieces_but_no_more_bytes(tmp_path):
     async def scenario(site):
         with patch.object(Slots, "__init__", autospec=True, side_effect=Slots.__init__) as made:
             await site.found("abc" * 6)
+            for machine in site.machines:
+                machine.host.node.probes.times_s = {"cpu": slowness[machine.id]}
             await asyncio.sleep(10)
         clock = [asyncio.get_running_loop().time()]
         with (
-            patch.multiple(stripe_placement, slowness=lambda _: slowness, monotonic=lambda: clock[0]),
+            patch.object(stripe_placement, "monotonic", lambda: clock[0]),
             patch.object(Leases, "backlog", True),
         ):
             for _ in range(400):
