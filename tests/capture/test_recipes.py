@@ -2,6 +2,8 @@
 
 import gzip
 import io
+import random
+import tracemalloc
 import zlib
 from itertools import pairwise
 from unittest.mock import patch
@@ -88,15 +90,14 @@ def test_a_real_block_does_not_get_its_tables_from_a_false_one_before_it():
 
 
 @pytest.mark.parametrize("pack", [zstd, lambda data: gzip.compress(data, 1)], ids=["zstd", "gzip"])
-def test_recipes_that_wait_share_a_bounded_memory(pack, monkeypatch):
-    monkeypatch.setattr(loaded, "MOST_WAITING_BYTES", 2 << 20)
-    monkeypatch.setattr(loaded, "_waiting_bytes", waiting := {})
-    data = traffic("ordinary", 1_000_000) + bytes(40 << 20) + traffic("ordinary", 8_000_000)
-    packed = pack(data)
-    pieces = [prepared(packed[1000:]) for _ in range(3)]
-    assert 2 << 20 <= sum(waiting.values()) < 3 << 20
-    del pieces
-    assert not waiting
+def test_recipes_that_wait_take_a_bounded_memory(pack):
+    two_letters = random.Random(0).randbytes(32 << 20).translate(b"ab" * 128)
+    packed = pack(data := traffic("ordinary", 1_000_000) + bytes(40 << 20) + two_letters)
+    rest = packed[1000:]
+    tracemalloc.start()
+    _piece, (size, _) = prepared(rest), tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert abs(size - loaded.prepared_bytes(len(packed))) < 3 << 19
     assert decode(packed, [1000], wrap=prepared)[0] == data
 
 

@@ -106,7 +106,7 @@ class MemoryPeers(Peers):
     def __init__(self, network, address, handlers):
         super().__init__(address, "", None, handlers)
         self._network = network
-        self._session = SimpleNamespace(close=lambda: asyncio.sleep(0))
+        self._session = SimpleNamespace(close=lambda: asyncio.sleep(0), connector=None)
 
     async def exchange(self, line, method, route, body=None):
         if hasattr(body, "__aiter__"):

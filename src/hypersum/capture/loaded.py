@@ -4,22 +4,23 @@ Without the carry, nothing says where the piece's first block starts, or even wh
 guessed. A wrong guess only wastes time, since a decoder takes a recipe only if it arrives just at its start.
 """
 
-import weakref
 from collections import deque
 from collections.abc import Callable, Iterator
 
-from hypersum.capture.recipes import NO_TABLES, Recipe, Status, gzip_recipe, zstd_recipe
+from hypersum.capture.recipes import NO_TABLES, ROOM_BYTES, Recipe, Status, gzip_recipe, zstd_recipe
 from hypersum.capture.streams import without_zeros
 from hypersum.forks import cached
 from hypersum.native import _loops
 
-MOST_WAITING_BYTES = 128 << 20  # Of all recipes that a process has made ahead. A piece's take 1.7 times it.
 VIEW_BYTES = 2 << 20  # A decoder's Python runs once for each.
 GZIP_END_BYTES = 201 << 10  # More than the last step of `handover_gzip`, which the library must see whole.
 _SOUGHT_BYTES = 256 << 10  # Where no block starts within so many, guessing ends.
 _MOST_RECIPES, _MOST_FAILURES = 2048, 8
 
-_waiting_bytes: dict[int, int] = {}  # By each recipe's id. Threads share it, and each use is one step.
+
+def prepared_bytes(size: int) -> int:
+    """The most that a piece may take with its recipes. Those of a capture have about 1.7 times its size."""
+    return 3 * size + 2 * ROOM_BYTES
 
 
 def _recipes(codec: str, piece: memoryview) -> Iterator[Recipe]:
@@ -59,15 +60,13 @@ class LoadedPiece:
 
     def prepare(self) -> None:
         """Load the piece, and make recipes until it `is_awaited` or they have taken their share of memory."""
+        room_bytes = prepared_bytes(len(self._data)) - len(self._data)
         for codec in "zstd", "gzip":
             ready, rest = self._queue(codec)
-            while not self.is_awaited and sum(_waiting_bytes.values()) < MOST_WAITING_BYTES:
-                if not (recipe := next(rest, None)):
-                    break
+            while not self.is_awaited and room_bytes > 0 and (recipe := next(rest, None)):
                 if recipe.data:
                     ready.append(recipe)
-                    _waiting_bytes[id(recipe.data)] = recipe.data.obj.__sizeof__()
-                    weakref.finalize(recipe.data, _waiting_bytes.pop, id(recipe.data))
+                    room_bytes -= recipe.data.obj.__sizeof__()
             if ready:
                 return
 

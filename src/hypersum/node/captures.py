@@ -2,10 +2,10 @@
 
 import asyncio
 import io
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from functools import partial
-from typing import Any, BinaryIO, cast
+from typing import BinaryIO, cast
 
 from hypersum.capture.loaded import LoadedPiece
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
@@ -19,13 +19,10 @@ from hypersum.store.payload import CHUNK_BYTES, DIRECT_BYTES, Payload, trailer, 
 from hypersum.store.room import Purpose
 from hypersum.work.site import all_of
 
-EARLY_LOADS = 2  # Pieces that are in memory while they wait for their carries.
-
 
 class Captures:
     def __init__(self, storage: Storage) -> None:
         self._storage, self._blobs, self._follower = storage, storage.blobs, storage.follower
-        self._early = 0
 
     def open_local(self, blob: str, checksum: bytes, size: int) -> Payload:
         """This blocks."""
@@ -40,28 +37,6 @@ class Captures:
         """On a virtual machine, writing shards to fresh pages cost more than decompressing them."""
         if size >= DIRECT_BYTES:
             asyncio.get_running_loop().run_in_executor(None, self._blobs.evict, blob)
-
-    async def piece_after(
-        self, carry: Callable[[], Awaitable[bytes | None]], blob: str, checksum: bytes, size: int
-    ) -> tuple[BinaryIO, bytes | None]:
-        """Return a shard of this disk, and its carry. If few others wait, it is prepared while that comes."""
-        load = partial(self._blobs.load, blob, checksum, size)
-        piece = LoadedPiece(load)
-
-        async def awaited() -> bytes | None:
-            try:
-                return await carry()
-            finally:
-                piece.is_awaited = True
-
-        if self._early >= EARLY_LOADS:
-            return cast(BinaryIO, piece), await carry()
-        self._early += 1
-        try:
-            both: list[Any] = [awaited(), asyncio.to_thread(piece.prepare)]
-            return cast(BinaryIO, piece), (await all_of(both))[0]
-        finally:
-            self._early -= 1
 
     async def chunks_from(self, source: Member, blob: str) -> AsyncGenerator[bytes, None]:
         """Yield another node's blob, and then its trailer."""

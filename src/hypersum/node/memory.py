@@ -1,4 +1,4 @@
-"""Gives freed memory back to the system before a process outgrows its core's gibibyte.
+"""Keeps a process within its core's gibibyte. journal/backlog-memory.md adds up the parts.
 
 Freed buffers are kept for reuse, and the holes that they leave only add up. After a day's backlog
 they were two thirds of a node. Filling them again costs page faults, so a small process keeps them.
@@ -6,14 +6,33 @@ they were two thirds of a node. Filling them again costs page faults, so a small
 
 import asyncio
 import mmap
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from hypersum.native import _loops
 
-ROOMY_BYTES = 704 << 20  # A scan or a task may take 300 MiB more before the next look.
+LENT_BYTES = 256 << 20
+ROOMY_BYTES = 640 << 20  # A scan or a task may take 300 MiB more before the next look.
 GROWTH_BYTES = 64 << 20  # A process that really uses more than that isn't trimmed again until it has grown.
-LOOK_S = 0.5
+LOOK_S = 0.25
+
+
+class Loans:
+    """Memory for work that can be left undone: preparing a piece early, and making a sender's parity."""
+
+    def __init__(self) -> None:
+        self._lent_bytes = 0
+
+    @contextmanager
+    def of(self, size: int) -> Iterator[bool]:
+        """Yield whether the block may take so many bytes. Nothing ever waits for them."""
+        is_lent = self._lent_bytes + size <= LENT_BYTES
+        self._lent_bytes += size * is_lent
+        try:
+            yield is_lent
+        finally:
+            self._lent_bytes -= size * is_lent
 
 
 def resident_bytes() -> int:

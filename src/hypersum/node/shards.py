@@ -9,16 +9,18 @@ import logging
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import ExitStack, asynccontextmanager, contextmanager
 from functools import partial
 from threading import Event
-from typing import Any, BinaryIO
+from typing import Any, BinaryIO, cast
 
+from hypersum.capture.loaded import LoadedPiece, prepared_bytes
 from hypersum.capture.pieces import NoHandOver, PieceCensus
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.node.captures import Captures
 from hypersum.node.carries import Carries, commit_once
 from hypersum.node.counting import Counting
+from hypersum.node.memory import Loans
 from hypersum.node.parity import Parity
 from hypersum.node.receiving import BlockReader, read_blocks
 from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
@@ -34,8 +36,6 @@ from hypersum.work.site import all_of
 
 log = logging.getLogger(__name__)
 
-PARITY_JOBS = 3  # Each holds two shards in memory.
-
 
 class Shards:
     def __init__(self, storage: Storage, captures: Captures, counting: Counting, seals: Seals) -> None:
@@ -44,7 +44,7 @@ class Shards:
         self.carries, self.parity = Carries(storage, counting), Parity(storage, counting)
         self.kept = 0  # Shards of stripes, since this process started.
         self._calls: Counter[Ticket] = Counter()
-        self._coding = asyncio.Semaphore(PARITY_JOBS)
+        self._loans = Loans()
 
     def under_way(self) -> tuple[api.Upload, ...]:
         return tuple(api.Upload(ticket.upload, ticket.tap) for ticket in self._calls)
@@ -133,38 +133,42 @@ class Shards:
             )
 
     async def on_count_piece(self, call: CountPiece) -> PieceCount:
-        with self.working_on(call.ticket) as ticket:
+        with self.working_on(call.ticket) as ticket, ExitStack() as loan:
             try:
-                return await self._count(ticket.upload, call)
+                return await self._count(ticket, call, loan)
             except NoHandOver:
                 return PieceCount("uncuttable")
             except TimeoutError:
                 return PieceCount("no carry")
 
-    async def _count(self, upload: str, call: CountPiece) -> PieceCount:
+    async def _count(self, ticket: Ticket, call: CountPiece, loan: ExitStack) -> PieceCount:
+        upload, compacts, last = ticket.upload, ticket.tap == COMPACTION, call.next_node is None
         kept, times = self._seals.open(call.kept, Kept, upload), [time.time()]
         made: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
-        prefix, last, left, trace = (
-            f"{CAPTURES}/{upload}",
-            call.next_node is None,
-            Event(),
-            dict[str, float](),
-        )
-
-        compacts = self._seals.open(call.ticket, Ticket).tap == COMPACTION
+        prefix, left, trace = f"{CAPTURES}/{upload}", Event(), dict[str, float]()
 
         def on_carry(carry: bytes) -> None:
+            loan.close()  # The walk has used the recipes up.
             trace["walked_s"], trace["carry_bytes"] = round(time.time() - times[0], 3), len(carry)
             if not made.done():
                 made.set_result(carry)
 
-        async def earlier() -> bytes | None:
-            return await self.carries.wait_for(upload, call.index) if call.index else first_carry(call.parent)
+        async def earlier(piece: LoadedPiece) -> bytes | None:
+            try:
+                if not call.index:
+                    return first_carry(call.parent)
+                return await self.carries.wait_for(upload, call.index)
+            finally:
+                piece.is_awaited = True
 
         async def count() -> tuple[bytes | None, Piece]:
-            stream, carry = await self._captures.piece_after(earlier, kept.blob, kept.checksum, kept.size)
+            piece = LoadedPiece(partial(self._blobs.load, kept.blob, kept.checksum, kept.size))
+            work: list[Any] = [earlier(piece)]
+            if loan.enter_context(self._loans.of(prepared_bytes(kept.size))):
+                work.append(asyncio.to_thread(piece.prepare))  # Otherwise it stays on disk until its turn.
+            carry = (await all_of(work))[0]
             times.append(time.time())
-            work: list[Any] = [walk(stream, carry)]
+            work = [walk(cast(BinaryIO, piece), carry)]
             if call.index and carry:
                 work.append(asyncio.shield(self.carries.keep(upload, call.index, carry)))
             counted, *ref = await all_of(work)
@@ -202,19 +206,18 @@ class Shards:
         return PieceCount("done" if passed else "not passed", sealed, day)
 
     async def on_protect(self, call: Protect) -> tuple[bytes, ...]:
-        times, pieces = [time.time()], len(call.pieces)
-        if pieces > 1 and self._coding.locked():  # Those last as long as their senders like.
-            return ()
-        with self.working_on(call.ticket) as ticket:
-            shards = *call.pieces, *((node, max(size for _, size in call.pieces)) for node in call.nodes)
+        times, pieces, shard_bytes = [time.time()], len(call.pieces), max(size for _, size in call.pieces)
+        with self.working_on(call.ticket) as ticket, self._loans.of(min(2, pieces) * shard_bytes) as is_lent:
+            if not is_lent:
+                return ()
+            shards = *call.pieces, *((node, shard_bytes) for node in call.nodes)
             heads = [
                 (self._member(node), PutShard(call.ticket, node, call.first_piece, pieces, index, size))
                 for index, (node, size) in enumerate(shards)
             ]
             sources = [(member, head.blob(ticket.upload), head.size) for member, head in heads[:pieces]]
             sends = [partial(self.send, member.endpoint, head) for member, head in heads[pieces:]]
-            async with self._coding:
-                replies = await self.parity.make(sources, sends)
+            replies = await self.parity.make(sources, sends)
         _trace("protected", sources[0][1], times, "done_s")
         return tuple(replies)
 

@@ -32,3 +32,5 @@ async def all_of(awaitables: Iterable[Awaitable[T]]) -> list[T]:
     finally:
         for task in tasks:
             task.cancel()
+        # A failed one would keep its error in a cycle, and with it all that the callers' frames hold.
+        task = tasks = None  # type: ignore[assignment]

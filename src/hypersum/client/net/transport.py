@@ -7,7 +7,6 @@ import socket
 import ssl
 import sys
 import threading
-from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from http.client import HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
@@ -23,6 +22,7 @@ from hypersum.protocol.config import ClientConfig, host_of
 from hypersum.protocol.tokens import limited_form
 
 READ_BYTES = 1 << 20
+MAX_IDLE = 128  # Connections. Each takes 0.3 to 1 MiB of its node, and a thousand senders may use that node.
 _RTT_AT = 148  # Of `tcpi_min_rtt` in Linux's `struct tcp_info`.
 
 
@@ -103,7 +103,7 @@ class Transport:
         self.link = Link(len(os.sched_getaffinity(0)))
         self.leasing, self.renewing = threading.Lock(), threading.Lock()
         self.unanswered: Unreachable | None = None  # The latest call for a lease that no node answered.
-        self._idle: defaultdict[str, deque[HTTPSConnection]] = defaultdict(deque)
+        self._idle: dict[HTTPSConnection, str] = {}  # With their addresses, the longest unused first.
 
     def connect(self, address: str, timeout_s: float) -> HTTPSConnection:
         """Return a new connection. A paused node accepts one, but never ends the handshake."""
@@ -120,20 +120,18 @@ class Transport:
 
     def take(self, address: str, timeout_s: float) -> HTTPSConnection:
         await_this_thread()
-        idle = self._idle[address]
-        while True:
-            try:
-                connection = idle.pop()
-            except IndexError:
-                return self.connect(address, timeout_s)
-            if _still_open(connection):
-                connection.sock.settimeout(timeout_s)
-                return connection
-            connection.close()
+        for connection, own in reversed(self._idle.copy().items()):
+            if own == address and self._idle.pop(connection, ""):  # Unless another thread has taken it.
+                if _still_open(connection):
+                    connection.sock.settimeout(timeout_s)
+                    return connection
+                connection.close()
+        return self.connect(address, timeout_s)
 
     def give_back(self, address: str, connection: HTTPSConnection) -> None:
         if connection.sock is not None:
-            self._idle[address].append(connection)
+            self._idle[connection] = address
+            self.close(keep=MAX_IDLE)
 
     def stream(
         self, address: str, path: str, body: bytes | None, timeout_s: float, on_connect: Callable[[], None]
@@ -156,10 +154,10 @@ class Transport:
         finally:
             self.give_back(address, connection)
 
-    def close(self) -> None:
-        idle, self._idle = self._idle, defaultdict(deque)
-        for connections in list(idle.values()):
-            for connection in list(connections):
+    def close(self, keep: int = 0) -> None:
+        """Close the idle connections, but for so many of the latest."""
+        for connection in list(self._idle)[: -keep or None]:
+            if self._idle.pop(connection, None):
                 connection.close()
 
 

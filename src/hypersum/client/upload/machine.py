@@ -174,7 +174,7 @@ class Spreading:
         return run.delegated and self._can_be_fetched(run)
 
     def _can_be_fetched(self, run: Run) -> bool:
-        """A node may decline a stripe, but not copies. So only a stripe may keep it waiting for bytes."""
+        """A stripe's pieces are read as they arrive. A lone piece is copied once it is stored."""
         begun = {put.head.index for put in self._sending if put.offset == run.offset and len(run.sizes) > 1}
         return all(piece.kept or piece.index in begun for piece in run.pieces)
 

@@ -1,0 +1,83 @@
+"""What bounds a node's memory in a backlog, however many nodes and senders there are."""
+
+import asyncio
+import gc
+import socket
+import ssl
+import weakref
+from contextlib import suppress
+from http.client import HTTPSConnection
+
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from hypersum.client.cluster import Cluster
+from hypersum.client.net.transport import MAX_IDLE, Transport
+from hypersum.node import memory, transport
+from hypersum.work.site import all_of
+
+
+def test_a_loan_that_does_not_fit_is_declined_and_takes_nothing():
+    loans, half = memory.Loans(), memory.LENT_BYTES // 2
+    with loans.of(half) as first, loans.of(half + 1) as second, loans.of(half) as third:
+        assert (first, second, third) == (True, False, True)
+    with loans.of(2 * half) as whole, loans.of(1) as more:
+        assert whole and not more
+
+
+def test_a_piece_whose_carry_never_comes_is_freed_without_the_garbage_collector():
+    pieces = weakref.WeakSet()
+
+    async def no_carry():
+        raise TimeoutError
+
+    async def count():
+        pieces.add(_piece := asyncio.Event())
+        await all_of([asyncio.sleep(0), no_carry()])
+
+    async def scenario():
+        with suppress(TimeoutError):
+            await count()
+        await asyncio.sleep(0)
+        assert not pieces
+
+    gc.disable()
+    try:
+        asyncio.run(scenario())
+    finally:
+        gc.enable()
+
+
+def test_a_sender_keeps_only_its_latest_connections(cluster):
+    with Cluster(cluster.client_file) as client:
+        pool = Transport(client.config)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    links = [HTTPSConnection("127.0.0.1", context=context) for _ in range(MAX_IDLE + 9)]
+    for number, link in enumerate(links):
+        link.sock = socket.socket()
+        pool.give_back(f"node{number}", link)
+    assert [bool(link.sock) for link in links] == [False] * 9 + [True] * MAX_IDLE
+    pool.close()
+    assert not any(link.sock for link in links)
+
+
+def test_a_node_closes_its_surplus_connections_once_they_have_been_idle(monkeypatch):
+    monkeypatch.setattr(transport, "MANY_IDLE", 3)
+    monkeypatch.setattr(transport, "SURPLUS_IDLE_S", 0)
+    links = set()
+
+    async def answer(request):
+        links.add(request.transport)
+        return web.Response()
+
+    async def scenario():
+        peers = transport.Peers("", "", ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), {})
+        async with RawTestServer(answer) as server, asyncio.timeout(30):
+            await all_of(peers._session.get(server.make_url("/")) for _ in range(9))
+            watching = asyncio.create_task(peers.watch())
+            while (kept := sum(not link.is_closing() for link in links)) > 3:
+                await asyncio.sleep(0.05)
+            assert (len(links), kept) == (9, 3)
+            watching.cancel()
+
+    asyncio.run(scenario())
