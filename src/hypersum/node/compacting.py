@@ -14,7 +14,7 @@ from hypersum.store.payload import Payload
 SENT_SHARE = 1.5  # Of a file's bytes, with parity.
 OPENING_PACE = 6  # Checking the appends, and fetching those that lie elsewhere, costs that much less a byte.
 CREDIT_S = 3.0  # It makes up for so much of the time that it has left to a round.
-CLOSE_RESTS = 4  # So a close leaves it a fifth of its pace.
+CLOSE_RESTS = 4  # So a close leaves it a fifth of its pace. Its shards would be given up if it stood still.
 
 
 class Pace:
@@ -25,12 +25,8 @@ class Pace:
         self._free_s = asyncio.get_running_loop().time()
 
     async def wait_for(self, size: float) -> None:
-        heartbeat = self._storage.follower.heartbeat
-        closing = bool(heartbeat and heartbeat.closing)
-        now_s = asyncio.get_running_loop().time()
-        self._free_s = max(
-            self._free_s + size / self._bytes_per_s * (1 + closing * CLOSE_RESTS), now_s - CREDIT_S
-        )
+        now_s, rests = asyncio.get_running_loop().time(), self._storage.follower.stands_back * CLOSE_RESTS
+        self._free_s = max(self._free_s + size / self._bytes_per_s * (1 + rests), now_s - CREDIT_S)
         await asyncio.sleep(self._free_s - now_s)
         await self._storage.precedence.after_round()
 

@@ -26,7 +26,6 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 SLOW_SHARE = 0.25  # Of the repair rate: what a move gets, and what a repair gets during a close.
-HOLD_BACK_S = 30.0  # The longest that a move waits for a close to end.
 POLL_S = 0.2
 BATCH_BLOBS, BATCH_S = 16, 0.1  # At once: at most so many, and what the rate allows in so long.
 TRUST_CHECK_S = 3600.0
@@ -108,14 +107,10 @@ class Repairer:
         """Repairs may be held back for the network's sake, which reading doesn't use."""
         return max(self._rate(urgent=True), self._storage.settings.scrub_bytes_per_s)
 
-    async def _hold_back(self) -> None:
-        give_up_s = monotonic() + HOLD_BACK_S
-        while self._closing and not self._urgent and monotonic() < give_up_s:
-            await asyncio.sleep(POLL_S)
-
     async def run(self) -> None:
         while True:
-            await self._hold_back()
+            while self._follower.stands_back and not self._urgent:
+                await asyncio.sleep(POLL_S)
             if not (queue := self._urgent or self._moving):
                 self._wake.clear()
                 await self._wake.wait()

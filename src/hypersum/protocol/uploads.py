@@ -86,6 +86,7 @@ class OpenUpload(Call[Lease], frozen=True):
     wary: bool = False  # Some node has failed lately.
     day: Day | None = None  # Of the first packet. An upload holds up the sign-off of no earlier day.
     size: Annotated[int, Meta(ge=0)] = 0  # Of the file, if that is known.
+    is_append: bool = False
 
 
 class DropUpload(Call[None], frozen=True):

@@ -214,6 +214,7 @@ class Spreading:
             wary=wary,
             day=progress.day,
             size=self._size or 0,
+            is_append=bool(self._parent),
         )
 
     def _puts(self, run: Run, *, held: bool) -> Iterator[tuple[Shard, Put]]:

@@ -91,7 +91,7 @@ class Compactor:
                 await wait_at_most(self._stored, TICK_S)
                 self._stored.clear()
                 self._index.release(before_s=self._term.now_s() - state.settings.keep_snapshots_s)
-                if state.halted or state.closing or self._term.is_crowded:
+                if state.halted or state.stands_back or self._term.is_crowded:
                     continue
                 if monotonic() >= looked_s + TICK_S:  # A look passes over every append that is left.
                     queues, looked_s = self._queues(self._due()), monotonic()

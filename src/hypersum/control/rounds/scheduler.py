@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from hypersum.capture.census import TRUSTING_RULE
 from hypersum.control.rounds.priority import STEP_TILES, Need, choose, spans, standing
 from hypersum.control.rounds.runner import Failure, Runner, Running
+from hypersum.control.rounds.standing_back import StandingBack
 from hypersum.control.state.term import Term
 from hypersum.errors import Busy, Corrupt, DiskFull, InvariantError, NotFound, Unavailable
 from hypersum.node.transport import as_error
@@ -67,11 +68,18 @@ class Rounds:
         self._failed_s = self._ended_s = -inf
         self._due_s: dict[str, float] = {}  # When each day's next background round may start.
         self._signed_s: dict[str, float] = {}  # Of each day's latest sign-off, while that counts.
+        self._standing_back = StandingBack()
 
     @property
     def closing(self) -> bool:
         hopeful = (one for name, one in self._running.items() if self.failure(name).tries < QUICK_TRIES)
         return any((one.awaited or one.is_step) and one.need.asked for one in hopeful)
+
+    def stands_back(self) -> bool:
+        """Return whether work that can wait should do so now."""
+        if self._term.leases.has_large_file:
+            self._standing_back.on_sign()
+        return self._standing_back.holds(is_awaited=self.closing)
 
     @property
     def is_idle(self) -> bool:
@@ -117,6 +125,7 @@ class Rounds:
     def on_sign_off(self, day: str) -> None:
         recent = {name: at_s for name, at_s in self._signed_s.items() if at_s > monotonic() - CLOSING_S}
         self._signed_s = recent | {day: monotonic()}
+        self._standing_back.on_sign()
         self.wake.set()
 
     def cancel(self, day: str) -> None:
@@ -260,6 +269,8 @@ class Rounds:
                 await self.runner.run(running, lambda: owners.enter_context(self._term.owner()))
             if self._index.day(name).is_behind:
                 self._due_s[name] = running.started_s + GATHER_S * (not running.is_step)
+            if running.awaited and running.need.asked:  # Its first readers are part of the close.
+                self._standing_back.on_sign()
             self.swapped.set()
             self.swapped.clear()
             self._failures.pop(name, None)

@@ -115,6 +115,7 @@ class CloseAwaited(Struct, frozen=True):
     awaited: bool
     rebuilding: bool = False
     rebuilding_much: bool = False  # A large day.
+    stands_back: bool = False
 
 
 class BandsCut(Struct, frozen=True):

@@ -12,7 +12,7 @@ from time import monotonic
 
 from hypersum.plan import records
 from hypersum.protocol.api import Upload
-from hypersum.protocol.uploads import LEASE_S, RESUMABLE_LEASE_S, OpenUpload
+from hypersum.protocol.uploads import COMPACTION, LEASE_S, RESUMABLE_LEASE_S, OpenUpload
 from hypersum.store.blob_names import new_owner
 from hypersum.store.commits import Commits
 
@@ -32,6 +32,7 @@ class _Lease:
     day: str = ""  # Of its first packet, once that is known.
     term_s: float = 0  # As the catalog has it.
     nonce: bytes = b""
+    is_large_file: bool = False  # A tap's whole file, of several pieces.
 
 
 class Leases:
@@ -59,6 +60,11 @@ class Leases:
         least = BACKLOG_LEASES * max(1, len(self._by_tap) / BACKLOG_TAPS)
         return len(self._leases) >= least and monotonic() - self._changed_s < LEASE_S / 3
 
+    @property
+    def has_large_file(self) -> bool:
+        since_s = monotonic() - LEASE_S / 3
+        return any(lease.is_large_file and lease.asked_s > since_s for lease in self._leases.values())
+
     def begin(self, request: OpenUpload) -> str:
         """Return a new id, unless the request is a repeat: its twin's lease would hold up a sign-off."""
         upload = self._by_nonce.get((request.tap, request.nonce)) or new_owner(self._commits.head.commit)
@@ -85,6 +91,8 @@ class Leases:
             self._commits.stage({f"{LEASES}{upload}/": (request.tap, term_s)})
         lease.term_s, lease.day, lease.asked_s = term_s, request.day or "", monotonic()
         lease.expires_s, self._changed_s = lease.asked_s + term_s, lease.asked_s
+        is_file = not request.is_append and request.tap != COMPACTION
+        lease.is_large_file |= is_file and max(request.runs, default=1) > 1
 
     def save(self) -> None:
         """Stage the small files' leases that are still open."""

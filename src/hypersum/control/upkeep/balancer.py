@@ -144,7 +144,7 @@ class Balancer:
             self._changed_s, self._growing, self._spread, self._rest_until_s = now_s, True, inf, -inf
         unheard = joined - disks.keys() - state.down - state.full  # They count as new until they report.
         self._known = {member.id for member in layout.ring} - unheard
-        if not disks or state.closing or now_s < self._rest_until_s or self._must_wait(disks):
+        if not disks or state.stands_back or now_s < self._rest_until_s or self._must_wait(disks):
             return
         settled = now_s > self._changed_s + SETTLE_S
         if sum(disk.used for disk in disks.values()) < EMPTY_BYTES * len(disks):

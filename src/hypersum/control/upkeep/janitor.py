@@ -131,8 +131,10 @@ class Janitor:
             group.create_task(self._note_disks())
             while True:
                 await asyncio.sleep(TICK_S)
-                busy = self._state.closing or self._term.leases.backlog
-                yielding = busy and monotonic() < self._passed_s + YIELD_S
+                # Uploads may be waiting for room, and a loss mustn't wait for what only looks like a close.
+                can_wait = self._state.closing or (self.redundancy.is_current and not self._needs_room())
+                yielding = self._term.leases.backlog and monotonic() < self._passed_s + YIELD_S
+                yielding |= self._state.stands_back and can_wait
                 if not yielding and not self._state.halted:
                     started_s = monotonic()
                     try:
@@ -148,7 +150,8 @@ class Janitor:
         while True:
             rebuilt = [day for day in self._index.open_days.values() if day.rebuild > day.last_version]
             large = any(day.receipts >= LARGE_RECEIPTS for day in rebuilt)
-            self._term.handle(events.CloseAwaited(self._rounds.closing, bool(rebuilt), large))
+            closing, stands_back = self._rounds.closing, self._rounds.stands_back()
+            self._term.handle(events.CloseAwaited(closing, bool(rebuilt), large, stands_back))
             self._room.watch()
             await asyncio.sleep(TICK_S)
 

@@ -1,0 +1,56 @@
+"""Work that can wait stands back from a close's first signs, and is never starved."""
+
+import asyncio
+from itertools import groupby
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.control.rounds import standing_back
+from hypersum.node.repair import Repairer
+from tests.placement.site import STRIPED, capture, day_after, run
+
+
+def ticks(is_awaited):
+    """Return the rule's answer for each quarter second of signs that never stop."""
+    now_s, answers = 0, []
+    with patch.object(standing_back, "monotonic", lambda: now_s):
+        rule = standing_back.StandingBack()
+        while (now_s := now_s + 0.25) < 1000:
+            rule.on_sign()
+            answers.append(rule.holds(is_awaited=is_awaited(now_s)))
+    return answers
+
+
+@pytest.mark.parametrize("is_awaited", [lambda _: False, lambda _: True, lambda at_s: at_s % 3 < 1])
+def test_other_work_keeps_half_of_the_time_and_waits_half_a_minute_at_most(is_awaited):
+    answers = ticks(is_awaited)
+    assert 0.48 < sum(answers) / len(answers) < 0.52
+    assert max(sum(own) for _, own in groupby(answers)) <= 4 * 30
+
+
+def test_signs_leave_enough_for_a_publication_that_somebody_awaits():
+    for start_s in range(100, 140):
+        answers = ticks(lambda at_s, start_s=start_s: at_s > start_s)
+        assert all(answers[4 * start_s : 4 * (start_s + 14)])
+
+
+@pytest.mark.parametrize(("packets", "moves_meanwhile"), [(STRIPED, False), (20, True)])
+def test_nothing_moves_while_large_files_come(tmp_path, packets, moves_meanwhile):
+    async def scenario(site):
+        await site.found("a" * 6)
+        await site.fill(range(-6, 0), sizes=[STRIPED])
+        with patch.object(Repairer, "_provide", autospec=True, side_effect=Repairer._provide) as moves:
+            await site.add("aaa")
+            while not moves.called:
+                await asyncio.sleep(1)
+            for number in range(10):
+                await site.send(capture(day_after(0), number, packets))
+                await asyncio.sleep(1)
+                if not number:
+                    moves.reset_mock()
+            assert moves.called == moves_meanwhile
+            await asyncio.sleep(10)
+            assert moves.called
+
+    run(scenario, tmp_path, repair_bytes_per_s=10_000)
