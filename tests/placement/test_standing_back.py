@@ -17,8 +17,7 @@ def ticks(is_awaited):
     with patch.object(standing_back, "monotonic", lambda: now_s):
         rule = standing_back.StandingBack()
         while (now_s := now_s + 0.25) < 1000:
-            rule.on_sign()
-            answers.append(rule.holds(is_awaited=is_awaited(now_s)))
+            answers.append(rule.holds(now_s, is_awaited=is_awaited(now_s)))
     return answers
 
 

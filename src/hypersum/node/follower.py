@@ -123,6 +123,11 @@ class Follower:
         return bool(self.heartbeat and self.heartbeat.trusted)
 
     @property
+    def stands_back(self) -> bool:
+        """Whether work that can wait should, since a close may be under way. That never lasts long."""
+        return bool(self.is_following and self.heartbeat and self.heartbeat.stands_back)
+
+    @property
     def follows_lost_catalog(self) -> bool:
         return bool(self.is_following and self.heartbeat and self.heartbeat.halted and not self.is_trusting)
 

@@ -55,7 +55,7 @@ class Heartbeat(Signed[Echo], frozen=True):
     via: str  # The address of a node that has it.
     liveness: bytes  # Its members that are down, quiet, full and slow: see `View.pack`.
     halted: bool
-    closing: bool = False  # Someone is waiting for a publication, so background work holds back.
+    closing: bool = False  # Someone is waiting for a publication.
     journalled: int = 0  # Every change up to this commit is in the journal.
     bands: tuple[
         tuple[str, tuple[bytes, ...]], ...
@@ -67,6 +67,7 @@ class Heartbeat(Signed[Echo], frozen=True):
     follows_s: float = 0  # It was made after this time on its receiver's clock, however late it arrives.
     view_digest: bytes = b""  # These two are given if it is signed, and so extend that to the view.
     tokens_signature: bytes = b""
+    stands_back: bool = False  # Work that can wait does so: see `control/rounds/standing_back.py`.
 
 
 class TeamEchoes(Struct, frozen=True):

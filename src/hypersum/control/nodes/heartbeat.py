@@ -158,6 +158,7 @@ class Heartbeats:
             backlog or state.rebuilding_much,
             state.rebuilding,
             trusted=trusted,
+            stands_back=state.stands_back,
             follows_s=self._sent_s[me.id],
         )
         beat = self._term.follower.signing.heartbeat(beat, view)

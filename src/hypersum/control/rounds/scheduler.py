@@ -65,7 +65,7 @@ class Rounds:
         self._asked: set[str] = set()
         self._unfit: set[str] = set()  # Days whose rebuilds this term has called off.
         self._ready_s: dict[str, float] = {}  # Since when each day has waited for its turn.
-        self._failed_s = self._ended_s = -inf
+        self._failed_s = self._ended_s = self._answered_s = -inf
         self._due_s: dict[str, float] = {}  # When each day's next background round may start.
         self._signed_s: dict[str, float] = {}  # Of each day's latest sign-off, while that counts.
         self._standing_back = StandingBack()
@@ -77,9 +77,8 @@ class Rounds:
 
     def stands_back(self) -> bool:
         """Return whether work that can wait should do so now."""
-        if self._term.leases.has_large_file:
-            self._standing_back.on_sign()
-        return self._standing_back.holds(is_awaited=self.closing)
+        sign_s = max(self._term.leases.large_file_s, self._answered_s, *self._signed_s.values())
+        return self._standing_back.holds(sign_s, is_awaited=self.closing)
 
     @property
     def is_idle(self) -> bool:
@@ -125,7 +124,6 @@ class Rounds:
     def on_sign_off(self, day: str) -> None:
         recent = {name: at_s for name, at_s in self._signed_s.items() if at_s > monotonic() - CLOSING_S}
         self._signed_s = recent | {day: monotonic()}
-        self._standing_back.on_sign()
         self.wake.set()
 
     def cancel(self, day: str) -> None:
@@ -270,7 +268,7 @@ class Rounds:
             if self._index.day(name).is_behind:
                 self._due_s[name] = running.started_s + GATHER_S * (not running.is_step)
             if running.awaited and running.need.asked:  # Its first readers are part of the close.
-                self._standing_back.on_sign()
+                self._answered_s = monotonic()
             self.swapped.set()
             self.swapped.clear()
             self._failures.pop(name, None)

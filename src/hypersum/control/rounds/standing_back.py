@@ -6,7 +6,6 @@ comes out of a credit, which is earned by not standing back. Other work thus kee
 whoever waits needs no limit of their own: see `State.stands_back` and `Follower.stands_back`.
 """
 
-from math import inf
 from time import monotonic
 
 MOST_S = 30.0  # Of credit, and so the longest wait.
@@ -17,15 +16,12 @@ SIGN_S = 1.5  # A sign counts for so long. That bridges the gaps between a close
 
 class StandingBack:
     def __init__(self) -> None:
-        self._credit_s, self._asked_s, self._sign_s, self._holds = MOST_S, monotonic(), -inf, False
+        self._credit_s, self._asked_s, self._holds = MOST_S, monotonic(), False
 
-    def on_sign(self) -> None:
-        self._sign_s = monotonic()
-
-    def holds(self, *, is_awaited: bool) -> bool:
-        """Return whether to stand back now. Ask several times a second."""
+    def holds(self, sign_s: float, *, is_awaited: bool) -> bool:
+        """Return whether to stand back now, given the time of the last sign. Ask several times a second."""
         passed_s, self._asked_s = (now_s := monotonic()) - self._asked_s, now_s
         self._credit_s = min(MOST_S, self._credit_s + (-passed_s if self._holds else passed_s))
         needed_s = (0 if is_awaited else RESERVED_S) + (0 if self._holds else LEAST_S)
-        self._holds = (is_awaited or now_s < self._sign_s + SIGN_S) and self._credit_s > needed_s
+        self._holds = (is_awaited or now_s < sign_s + SIGN_S) and self._credit_s > needed_s
         return self._holds

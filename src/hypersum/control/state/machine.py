@@ -94,6 +94,7 @@ class State:
         self.fullness = Fullness()
         self.short_of_room = self.crowded = False  # As in that.
         self.closing = False  # Someone is waiting for a publication.
+        self.stands_back = False  # Work that can wait does so: see `control/rounds/standing_back.py`.
         self.rebuilding = self.rebuilding_much = False  # Any day, and a large one.
         self.bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # As in `Heartbeat`.
         self._grown: Layout | None = None
@@ -227,7 +228,7 @@ class State:
                 return self._on_resume(event) if self.halted == event.reason else ()
             case events.CloseAwaited():
                 self.closing, self.rebuilding = event.awaited, event.rebuilding
-                self.rebuilding_much = event.rebuilding_much
+                self.rebuilding_much, self.stands_back = event.rebuilding_much, event.stands_back
             case events.BandsCut():  # Around midnight, two days take files.
                 other = [pair for pair in self.bands if pair[0] != event.day][-1:]
                 self.bands = *other, (event.day, event.starts)
