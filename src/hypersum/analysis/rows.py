@@ -14,6 +14,7 @@ from hypersum.matrix.cells import Cells, add, count_keys
 from hypersum.matrix.keys import Section
 from hypersum.matrix.services import links_of
 from hypersum.matrix.summarize import fold_rows
+from hypersum.native import _loops
 
 Indexes = NDArray[np.intp]
 
@@ -62,24 +63,25 @@ def host_bits(addresses: Words, lengths: Lengths) -> Words:
     return np.asarray(mask_of(words, 8 * width) ^ mask_of(words, lengths.bits(width)))
 
 
+def key_ranges(prefixes: Words, bits: int) -> Words:
+    """Return the first and the last key of each prefix of rows."""
+    lasts, zeros = prefixes | host_bits(prefixes, Lengths(min(bits, 32), bits)), np.zeros_like(prefixes)
+    return np.hstack([join(prefixes, zeros), join(lasts, zeros | host_bits(prefixes, Lengths(0, 0)))])
+
+
+def range_sums(ranges: Words, layers: Sequence[Cells], *, by_row: bool = False) -> Words:
+    """Return [layer, measure, range] for disjoint, sorted ranges of keys. See `_loops.sum_cells`."""
+    loop, measures = (_loops.sum_rows, 5) if by_row else (_loops.sum_cells, 3)
+    sums = np.empty((len(layers), measures, len(ranges)), np.uint64)
+    for layer, out in zip(layers, sums, strict=True):
+        loop(layer.section.words, layer.keys, layer.counts, ranges, out)
+    return sums
+
+
 def look_up(prefixes: Words, bits: int, layers: Sequence[Cells]) -> Rows:
     """Tabulate distinct, sorted prefixes of rows. The degree of a shorter prefix counts its cells."""
-    spare = host_bits(prefixes, Lengths(bits, bits))
-    if prefixes.shape[1] == 1:
-        first, last = prefixes << np.uint64(32), (prefixes | spare) << np.uint64(32) | np.uint64(2**32 - 1)
-    else:
-        zeros = np.zeros_like(prefixes)
-        first, last = np.hstack([prefixes, zeros]), np.hstack([prefixes | spare, ~zeros])
-    out = Rows(prefixes, *np.zeros((2, len(prefixes), len(layers)), np.uint64))
-    first, last = comparable(first), comparable(last)
-    for n, layer in enumerate(layers):
-        keys = comparable(layer.keys)
-        starts, ends = keys.searchsorted(first), keys.searchsorted(last, "right")
-        if len(found := np.flatnonzero(starts < ends)):
-            bounds = np.column_stack([starts, ends])[found].ravel()
-            out.packets[found, n] = np.add.reduceat(layer.counts[: bounds[-1]], bounds[:-1])[::2]
-            out.degree[:, n] = ends - starts
-    return out
+    packets, degree, _ = range_sums(key_ranges(prefixes, bits), layers).transpose(1, 2, 0)
+    return Rows(prefixes, packets, degree)
 
 
 def table(prefixes: Sequence[Words], bits: int, layers: Sequence[Cells]) -> Rows:

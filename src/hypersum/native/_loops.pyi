@@ -43,6 +43,15 @@ def fingerprint_keys(words: int, keys: _Words, /) -> int: ...
 def fold_rows(words: int, keys: _Words, counts: _Words, ends: _Words, totals: _Words, /) -> int:
     """Write the running number of cells and of packets at the end of each row."""
 
+def sum_cells(words: int, keys: _Words, counts: _Words, ends: _Words, out: _Words, /) -> None:
+    """Write a column for each pair of a first and a last key: its packets, cells and largest count."""
+
+def sum_rows(words: int, keys: _Words, counts: _Words, ends: _Words, out: _Words, /) -> None:
+    """The same with packets, cells, the most of each that one row has, and rows."""
+
+def sum_new(words: int, keys: _Words, tags: _Words, ends: _Words, out: _Words, /) -> None:
+    """Add each `hunt.tables.New` of each day to the columns, given the days' union."""
+
 def outline(words: int, keys: _Words, counts: _Words, out: _Records, /) -> int:
     """Take cells into one `matrix.summarize.OUTLINE`, after those that it has."""
 

@@ -4,7 +4,7 @@
 
 extern PyMethodDef matrix_methods[], walk_methods[], repeats_methods[], text_methods[], handover_methods[];
 extern PyMethodDef parity_methods[], packets_methods[], recipe_methods[], recipe_zstd_methods[], recipe_gzip_methods[];
-extern PyMethodDef index_methods[];
+extern PyMethodDef ranges_methods[], index_methods[];
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loops", NULL, -1, matrix_methods};
 
@@ -20,5 +20,6 @@ PyMODINIT_FUNC PyInit__loops(void) {
     if (module && PyModule_AddFunctions(module, recipe_zstd_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, recipe_gzip_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, index_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, ranges_methods) < 0) Py_CLEAR(module);
     return module;
 }

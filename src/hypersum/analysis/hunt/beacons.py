@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hypersum.analysis.addresses import Words, packed
 from hypersum.analysis.hunt.events import ONGOING_DAYS, Event, Floats, Frame, hours_of
 from hypersum.analysis.hunt.tables import Layers
-from hypersum.analysis.rows import column_of, find, look_up, row_of
+from hypersum.analysis.rows import column_of, look_up, range_sums, row_of
 from hypersum.matrix.cells import Cells, add
 from hypersum.periods import HOURS, WHOLE_DAY
 
@@ -38,8 +38,13 @@ def beacons(layers: Layers, frame: Frame) -> Iterator[Event]:
         # What lasts six hours is in two of every third hour, and few other links are.
         sample = [*eve[-3::3], *periods[:WHOLE_DAY:3]]
         seen = add([Cells(hour.section, hour.keys, np.ones_like(hour.counts)) for hour in sample])
-        keys = seen.keys[np.flatnonzero(seen.counts >= 2)]
-        if day:  # An earlier day's beacons matter only if they were new, and most links are on every day.
+        at = np.flatnonzero(seen.counts >= 2)
+        # Most are on every day. Those matter only on the hunted day, and only if they last all of it.
+        is_wanted = layers.days_of(keys := seen.keys[at]) <= 1 + ONGOING_DAYS
+        if day == 0:
+            is_wanted |= seen.counts[at] + SLIPS >= sum(hour % 3 == 0 for hour in frame.full_hours)
+        keys = keys[is_wanted]
+        if day:  # An earlier day's beacons matter only if they were new.
             keys = keys[_counts(keys, [layers.days[day - 1][WHOLE_DAY]])[:, 0] == 0]
         for start in range(0, len(keys), _STEP):
             yield from _of_day(keys[start : start + _STEP], day, eve, layers, frame)
@@ -55,8 +60,8 @@ def _of_day(keys: Words, day: int, eve: Sequence[Cells], layers: Layers, frame: 
     keys, totals, runs, is_new = keys[kept], totals[kept], runs[kept], is_new[kept]
     packets, score = _counts(keys, layers.days[day][:WHOLE_DAY]), np.zeros(len(keys))
 
-    before = _counts(keys[is_new], eve)
-    both = np.hstack([before, packets[is_new]])
+    both = np.hstack([np.zeros_like(packets[is_new]), packets[is_new]])
+    both[runs[is_new] > 0, : len(HOURS)] = _counts(keys[is_new & (runs > 0)], eve)
     ends = len(HOURS) + HOURS[-1] - (packets[is_new, ::-1] > 0).argmax(axis=1)
     last_hours = np.take_along_axis(both, ends[:, None] + np.arange(-HOURS[-1], 1), axis=1)
     score[is_new] = np.maximum(_evenness(packets[is_new]), _evenness(last_hours))
@@ -131,11 +136,7 @@ def _called_its_subnet(link: Words, days: Sequence[Cells]) -> bool:
 
 
 def _counts(keys: Words, layers: Sequence[Cells]) -> Floats:
-    counts = np.zeros((len(keys), len(layers)))
-    for column, layer in enumerate(layers if len(keys) else ()):
-        wanted, found = find(keys, layer.keys)
-        counts[wanted, column] = layer.counts[found]
-    return counts
+    return range_sums(np.hstack([keys, keys]), layers)[:, 0].T.astype(float, order="C")
 
 
 def _evenness(packets: Floats) -> Floats:

@@ -10,14 +10,13 @@ from statistics import median_low
 
 from msgspec.structs import replace
 
-from hypersum.analysis.hunt.events import PEER_RULES, Event, Frame
+from hypersum.analysis.hunt.events import MIN_DAYS, PEER_RULES, Event, Frame
 from hypersum.periods import WHOLE_DAY
 
 COMMON_TIMES = 2  # News has so many times the score of an ordinary day's strongest.
 FEW = 3  # So many events of a class in a day may all be incidents,
 CROWD_TIMES = 16  # and one with so many times the score of the next is out of their crowd.
 SMALL = 4  # A score.
-MIN_DAYS = 3  # With fewer earlier days, their strongest event may well be an incident.
 EVEN = 0.8  # With this share of the other direction or more, the counts don't say which is the reply.
 ANSWER_TIMES = 10  # A host that sends more for each packet that it gets is only being acknowledged.
 

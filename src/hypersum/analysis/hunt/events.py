@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from hypersum.analysis.addresses import Addresses, packed
 from hypersum.analysis.notation import Range, address_text, prefix_range
 from hypersum.analysis.rows import column_of
+from hypersum.forks import cached
 from hypersum.matrix.cells import Cells
 from hypersum.periods import HOURS
 
@@ -23,9 +24,12 @@ Marks = NDArray[np.bool_]
 Hours = Annotated[tuple[Annotated[int, Meta(ge=0, lt=24)], ...], Meta(max_length=24)]
 
 MAX_EARLIER_DAYS = 35  # A scan reads every hour of each, and may have 1,024 layers.
-MAX_EVENTS = 20_000  # Of one class, on the hunted day.
-MAX_EARLIER_EVENTS = 200  # Of one class, on each earlier day. They only show what is common.
+# Of one class, so many events are kept:
+MAX_EVENTS = 20_000  # On the hunted day, if they may be listed,
+MAX_COMMON_EVENTS = 200  # or if they will only be counted.
+MAX_EARLIER_EVENTS = 40  # On each earlier day. They only show what is common.
 HOUR_RATIO = 8  # A day's ordinary swing between night and afternoon is 2 to 4 times.
+MIN_DAYS = 3  # With fewer earlier days, their strongest event may well be an incident.
 ONGOING_DAYS = 3  # What began on one of so many days before is still news.
 
 Rule = Literal["peers", "packets", "new-peers", "new-neighbours", "thin", "silence", "beacon"]
@@ -40,7 +44,7 @@ class Day(Struct, frozen=True, array_like=True):
     heard: Hours  # The others were not captured, or may still grow, so they say nothing of what is usual.
 
 
-class Frame(Struct, frozen=True):
+class Frame(Struct, frozen=True, dict=True):
     """What the rules need to know of the days as a whole."""
 
     # The hunted day, and then the earlier ones from the latest back.
@@ -48,6 +52,12 @@ class Frame(Struct, frozen=True):
     full_hours: Annotated[Hours, Meta(min_length=1)]  # The hunted day's hours of ordinary traffic.
     inside: Addresses
     beacon_chance: Annotated[float, Meta(gt=0, le=1)]
+    lists_recurring: bool = False
+
+    @cached
+    def heard(self) -> Marks:
+        """[day, hour, 1]"""
+        return np.array([np.isin(HOURS, day.heard) for day in self.days])[:, :, None]
 
     def like(self, day: int, others: Iterable[int]) -> list[int]:
         """Return those of the other days that are working days, or weekend days, as this one is."""
@@ -135,18 +145,26 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
         return abs(self.value - self.usual)
 
 
-def strongest(events: Iterable[Event]) -> list[Event]:
+def strongest(events: Iterable[Event], frame: Frame) -> list[Event]:
     """Keep the highest scores of each class and day. What recurs is a class apart, so it displaces nothing.
 
-    One more than the limit is kept, which shows that there was a cut.
+    An event that many of its class top on every like day can't be news. Few such are kept, so an ordinary
+    day gives as many events at any size. One more than each limit is kept, which shows that there was a cut.
     """
-    classes = defaultdict[Hashable, list[Event]](list)
+    classes = defaultdict[Hashable, list[list[Event]]](lambda: [[] for _ in frame.days])
     for event in events:
-        classes[event.day, event.group].append(event)
-    kept = []
-    for own in classes.values():
-        own.sort(key=lambda event: (-event.score, event.address, event.peer or b""))
-        kept += own[: 1 + (MAX_EARLIER_EVENTS if own[0].day else MAX_EVENTS)]
+        classes[event.group][event.day].append(event)
+    kept, earlier = list[Event](), frame.others(0)
+    like = frame.like(0, earlier) if len(frame.like(0, earlier)) > 1 else earlier
+    for days in classes.values():
+        for own in days:
+            own.sort(key=lambda event: (-event.score, event.address, event.peer or b""))
+        for own in filter(None, days[1:]):  # Beacons also show their hosts' habits.
+            kept += own[: 1 + (MAX_COMMON_EVENTS if own[0].rule == "beacon" else MAX_EARLIER_EVENTS)]
+        has_crowds = len(earlier) >= MIN_DAYS and all(len(days[day]) > MAX_EARLIER_EVENTS for day in like)
+        least = min(days[day][MAX_EARLIER_EVENTS].score for day in like) if has_crowds else 0
+        listed = sum(frame.lists_recurring or (e.score > least and not e.is_recurring) for e in days[0])
+        kept += days[0][: min(max(listed, 1 + MAX_COMMON_EVENTS), 1 + MAX_EVENTS)]
     return kept
 
 

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from hypersum.analysis.addresses import packed
+from hypersum.analysis.addresses import Words, packed
 from hypersum.analysis.hunt.events import (
     HOUR_RATIO,
     ONGOING_DAYS,
@@ -22,7 +22,7 @@ from hypersum.analysis.hunt.events import (
     Rule,
     hours_of,
 )
-from hypersum.analysis.hunt.tables import PROBE_PACKETS, Measure, New, Table
+from hypersum.analysis.hunt.tables import PROBE_PACKETS, TOTALS, Measure, New, Table
 from hypersum.analysis.selection import Lengths
 from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY
@@ -67,18 +67,33 @@ def rise(values: Floats, high: Floats, low: Floats, least: Floats | float) -> Ri
 
 def may_stand_out(days: Table, frame: Frame, section: Section, lengths: Lengths) -> Marks:
     """Say which rows need their hours looked at, given a table of only their whole days."""
-    packets, peers = days.counts[: Measure.HOSTS, :, 0].max(axis=1)
+    packets, peers = days.counts[TOTALS, :, 0].max(axis=1)
     if lengths in WIDER or (lengths == SUBNET and section.by_destination):
         return np.asarray(packets >= SILENT_TOTAL)
     marks = (packets >= SILENT_TOTAL) | (peers >= MIN_PEERS)
     if len(frame.days) > 1:
-        # What is new on every day alike is no rise. A scan of all the days has hardly any other peers.
+        # A scan of all the days has hardly any other peers.
         new, least = days.new[New.PROBED], DAY_TIMES * MIN_PEERS if section.by_destination else MIN_NEW_PEERS
-        is_even = (new.max(axis=0) < 2 * new.min(axis=0)) | (new.max(axis=0) < least / 5)
         is_roaming = new[0] >= ROAMING_SHARE * days.counts[Measure.PEERS, 0, 0]
-        marks |= (new.sum(axis=0) >= least) & (is_roaming | ~is_even)
+        marks |= _may_be_new(new, least) | (is_roaming & (new.sum(axis=0) >= least))
         marks |= days.new[New.INSIDE_PEERS].sum(axis=0) >= MIN_NEW_NEIGHBOURS
     return np.asarray(marks)
+
+
+def _may_be_new(new: Words, least: int) -> Marks:
+    """What is new on every day alike is no rise."""
+    return np.asarray(
+        (new.sum(axis=0) >= least) & (new.max(axis=0) >= np.maximum(2 * new.min(axis=0), least / 5))
+    )
+
+
+def _may_fall_silent(packets: Words, frame: Frame) -> Marks:
+    """With earlier days, one of them must have been busy for a few hours on end, which few small rows are."""
+    is_busy = ~frame.heard | (packets[:, :WHOLE_DAY] >= SILENT_HOUR)
+    days = (is_busy[:, 1:] & is_busy[:, :-1]).sum(axis=0, dtype=np.uint8).max(axis=0)
+    return np.asarray(
+        (packets[:, WHOLE_DAY].max(axis=0) >= SILENT_TOTAL) & (days >= min(len(packets) - 1, 2))
+    )
 
 
 def events_of(table: Table, frame: Frame, section: Section, lengths: Lengths) -> Iterator[Event]:
@@ -94,7 +109,7 @@ def events_of(table: Table, frame: Frame, section: Section, lengths: Lengths) ->
         "packets"
     )
     if lengths not in WIDER:
-        yield from rows(packets[:, WHOLE_DAY].max(axis=0) >= SILENT_TOTAL).silences()
+        yield from rows(_may_fall_silent(packets, frame)).silences()
     sides = [table]
     if lengths == HOST and is_source and (is_inside := frame.inside.holds(table.addresses)).any():
         has_neighbours = table.new[New.INSIDE_PEERS].sum(axis=0) >= MIN_NEW_NEIGHBOURS
@@ -106,16 +121,16 @@ def events_of(table: Table, frame: Frame, section: Section, lengths: Lengths) ->
         peers = side.counts[Measure.PEERS]
         yield from rows(peers[:, :WHOLE_DAY].max(axis=(0, 1)) >= MIN_PEERS, side).rises("peers")
         if lengths == HOST or (lengths == SUBNET and is_source):
-            yield from rows(side.new[New.PROBED].sum(axis=0) >= MIN_NEW_PEERS, side).new_peers("new-peers")
+            yield from rows(_may_be_new(side.new[New.PROBED], MIN_NEW_PEERS), side).new_peers("new-peers")
         if lengths == HOST:
-            yield from rows(peers[0, WHOLE_DAY] >= MIN_PEERS // 5, side).thin()
+            yield from _Rows(side, frame, section, lengths).thin()
 
 
 class _Rows:
     def __init__(self, table: Table, frame: Frame, section: Section, lengths: Lengths) -> None:
         self._table, self._frame, self._section, self._lengths = table, frame, section, lengths
         self._days = range(len(frame.days))
-        self._heard = np.array([np.isin(HOURS, day.heard) for day in frame.days])[:, :, None]
+        self._heard = frame.heard
         # A day that was captured in part would have had more.
         self._to_whole = len(HOURS) / np.maximum(self._heard.sum(axis=1), 1)
         self._to_whole[0] = 1  # The hunted day may simply not have ended.
@@ -164,7 +179,9 @@ class _Rows:
             for length in range(1, ONGOING_DAYS + 1) if day == 0 else ():
                 if not (others := list(self._days[length + 1 :])):
                     break
-                each = [against(earlier, others)[0] for earlier in range(length + 1)]
+                if not (each := [against(0, others)[0]])[0].marks[0].any():
+                    continue
+                each += (against(earlier, others)[0] for earlier in range(1, length + 1))
                 longer = self._midnights([own.marks for own in each]) == length
                 found = Rise(*(np.where(longer, *pair) for pair in zip(each[0], found, strict=True)))
                 run[longer] = length
@@ -266,7 +283,7 @@ class _Rows:
 
     def thin(self) -> Iterator[Event]:
         """Many peers with a packet or two each, or always other ones. It needs no history to stand out."""
-        packets, peers = self._table.counts[: Measure.HOSTS].astype(float)
+        packets, peers = self._table.counts[TOTALS]
         least = np.array([[THIN_PEERS]] * len(HOURS) + [[DAY_TIMES * THIN_PEERS]])
         marks = (peers[0] >= least) & (packets[0] < THIN_PACKETS * peers[0])
         is_wide, all_day = peers[0, :WHOLE_DAY] >= MIN_PEERS, peers[0, WHOLE_DAY]
@@ -280,7 +297,7 @@ class _Rows:
         if not has_history and not self._section.by_destination:  # All links are then new.
             swept = self._table.new[[New.INSIDE_PEERS, New.PROBED], 0].min(axis=0)
             marks[WHOLE_DAY] |= self._is_inside & (swept >= MIN_PEERS) & (2 * swept > all_day)
-        for at in np.flatnonzero(marks.any(axis=0)).tolist():
+        for at in np.flatnonzero(marks.any(axis=0) & (all_day >= MIN_PEERS // 5)).tolist():
             own, hours = peers[0, :, at], hours_of(marks[:, at])
             peak = hours[own[list(hours)].argmax()] if hours else WHOLE_DAY
             usual = int(peers[1:, peak, at].max(initial=0))

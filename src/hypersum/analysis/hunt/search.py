@@ -13,9 +13,15 @@ from functools import cache
 from msgspec.structs import replace
 
 from hypersum.analysis.hunt.beacons import with_habits
-from hypersum.analysis.hunt.common import MIN_DAYS, bars, without_replies
+from hypersum.analysis.hunt.common import bars, without_replies
 from hypersum.analysis.hunt.contacts import contacts
-from hypersum.analysis.hunt.events import MAX_EARLIER_DAYS, MAX_EVENTS, Event, Frame
+from hypersum.analysis.hunt.events import (
+    MAX_EARLIER_DAYS,
+    MAX_EVENTS,
+    MIN_DAYS,
+    Event,
+    Frame,
+)
 from hypersum.analysis.hunt.findings import Finding, Writer, kind_of
 from hypersum.analysis.hunt.history import History, Note, calendar, is_weekend, weekday
 from hypersum.analysis.hunt.incidents import causes, one_each
@@ -166,7 +172,9 @@ class _Search:
             counts = ", ".join(
                 f"{count:,} {kind}{'s' * (count != 1)}" for kind, count in summed.most_common()
             )
-            self.on_baseline(f"{day}: not listed without --all, since earlier days had the like: {counts}")
+            self.on_baseline(
+                f"{day}: not listed without --all, as earlier days had the like: at least {counts}"
+            )
         if dismissed:
             self.on_baseline(f"{day}: --known dismissed {dismissed:,}")
         return kept
@@ -204,6 +212,7 @@ class _Search:
             self.site.inside,
             # About one false alarm a day if every cell of an hour were a candidate. Few are.
             beacon_chance=1 / min(max(fewest_cells, 10**5), 10**8),
+            lists_recurring=self.lists_recurring,
         )
         if earlier:
             self._say_unlike(day, frame)

@@ -6,9 +6,11 @@ in its neighbours. Whoever joins two answers merges and judges those.
 
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Words
 from hypersum.analysis.hunt import rules
@@ -21,7 +23,6 @@ from hypersum.analysis.selection import Lengths
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section
-from hypersum.periods import WHOLE_DAY
 
 TABLE_SIZE = 500_000  # Rows times layers, in one table: 20 MB.
 HELD_EVENTS = 100_000  # So many more are gathered before the weakest are dropped.
@@ -52,15 +53,14 @@ class Survey(Reduction[Sightings], frozen=True):
         def found() -> Iterator[Event]:
             for lengths in _levels(section):
                 bits, step = lengths.bits(section.address_size), max(TABLE_SIZE // len(layers), 1)
-                addresses, ends = _candidates(cells, frame, lengths), []
-                for start in range(0, len(addresses), step):
-                    table = cells.table(addresses[start : start + step], bits, range(PERIODS))
-                    is_edge = np.isin(start + np.arange(len(table)), [0, len(addresses) - 1])
-                    ends.append(table[np.flatnonzero(is_edge)])
-                    yield from map(
-                        named, rules.events_of(table[np.flatnonzero(~is_edge)], frame, section, lengths)
-                    )
-                edges.append(stacked(ends))
+                ends, large = _candidates(cells, frame, lengths)
+                edges.append(cells.with_hours(cells.table(ends, bits), bits))
+                for some in _batches(large, PERIODS * step):
+                    days = cells.table(some, bits)
+                    able = np.flatnonzero(rules.may_stand_out(days, frame, section, lengths))
+                    for which in _batches(able, step):
+                        table = cells.with_hours(days[which], bits)
+                        yield from map(named, rules.events_of(table, frame, section, lengths))
             if section.by_destination:
                 yield from beacons(cells, frame)
 
@@ -71,7 +71,7 @@ class Survey(Reduction[Sightings], frozen=True):
             row = cells.days[event.day][event.peak].between(first, first + b"\xff" * (len(event.address) + 1))
             return with_busiest_peer(event, row, frame)
 
-        return Sightings(_strongest(found()) if len(cells.rows) else [], edges)
+        return Sightings(_strongest(found(), frame) if len(cells.rows) else [], edges)
 
     def merge(self, results: Iterable[Sightings], section: Section) -> Sightings:
         levels, step = _levels(section), max(TABLE_SIZE // (PERIODS * len(self.frame.days)), 2)
@@ -95,22 +95,23 @@ class Survey(Reduction[Sightings], frozen=True):
                     yield from judged(rows, lengths) if len(rows) > step else ()
             yield from chain(*map(judged, held, levels))
 
-        return Sightings(_strongest(found()), [stacked(rows) for rows in held if rows])
+        return Sightings(_strongest(found(), self.frame), [stacked(rows) for rows in held if rows])
 
 
 def gathered(parts: Iterable[Sightings], frame: Frame, section: Section) -> list[Event]:
     """Return the strongest events of a section, from its sweep's results in key order."""
     whole = Survey(frame).merge(parts, section)
     ends = zip(whole.edges, _levels(section), strict=False)
-    return strongest(chain(whole.events, *(rules.events_of(rows, frame, section, own) for rows, own in ends)))
+    last = (rules.events_of(rows, frame, section, lengths) for rows, lengths in ends)
+    return strongest(chain(whole.events, *last), frame)
 
 
 def _levels(section: Section) -> list[Lengths]:
     return [rules.HOST, rules.SUBNET, *(rules.WIDER if section.by_destination else ())]
 
 
-def _candidates(cells: Layers, frame: Frame, lengths: Lengths) -> Words:
-    """Return the first prefix, the last, and all that are large enough for some rule."""
+def _candidates(cells: Layers, frame: Frame, lengths: Lengths) -> tuple[Words, Words]:
+    """Return the first prefix with the last, and those between that are large enough for some rule."""
     rows, bits = cells.rows, lengths.bits(cells.section.address_size)
     addresses, packets, peers = rows.addresses, rows.packets, rows.degree
     least_peers = np.array(rules.MIN_NEW_PEERS)
@@ -120,23 +121,19 @@ def _candidates(cells: Layers, frame: Frame, lengths: Lengths) -> Words:
         addresses = addresses & mask_of(addresses.shape[1], bits)
         starts = run_starts(addresses)
         addresses, packets, peers = addresses[starts], *(np.add.reduceat(v, starts) for v in (packets, peers))
-    large, step = (
-        addresses[(packets >= rules.SILENT_TOTAL) | (peers >= least_peers)],
-        TABLE_SIZE // len(cells.days),
-    )
-    kept = [addresses[:1]]
-    for start in range(0, len(large), step):
-        days = cells.table(large[start : start + step], bits, [WHOLE_DAY])
-        kept.append(days.addresses[rules.may_stand_out(days, frame, cells.section, lengths)])
-    found = np.concatenate([*kept, addresses[-1:]])
-    return found[run_starts(found)]
+    is_large = (packets >= rules.SILENT_TOTAL) | (peers >= least_peers)
+    return addresses[sorted({0, len(addresses) - 1})], addresses[1:-1][is_large[1:-1]]
 
 
-def _strongest(events: Iterable[Event]) -> list[Event]:
+def _batches(items: NDArray[Any], size: int) -> Iterator[NDArray[Any]]:
+    return (items[start : start + size] for start in range(0, len(items), size))
+
+
+def _strongest(events: Iterable[Event], frame: Frame) -> list[Event]:
     held, limit = list[Event](), HELD_EVENTS
     for event in events:
         held.append(event)
         if len(held) > limit:
-            held = strongest(held)
+            held = strongest(held, frame)
             limit = len(held) + HELD_EVENTS
-    return strongest(held)
+    return strongest(held, frame)
