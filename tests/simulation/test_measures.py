@@ -5,15 +5,19 @@ The judge checks their cells and copies here, as it does under every other sched
 
 import asyncio
 from contextlib import closing
-from unittest.mock import patch
+from unittest.mock import PropertyMock, patch
 
 import pytest
 
-from hypersum.control.rounds.runner import Runner
 from hypersum.errors import Unavailable
+from hypersum.node.follower import Follower
+from hypersum.node.precedence import Precedence
 from hypersum.node.recounting import NodePieces
-from hypersum.protocol import api
+from hypersum.node.transport import peer_route
+from hypersum.protocol import api, messages
 from hypersum.protocol.config import Settings
+from hypersum.work import adding
+from hypersum.work.measuring import Pass
 from tests.simulation.captures import File, file_of
 from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate
@@ -21,7 +25,7 @@ from tests.simulation.whole_nodes import Cluster
 
 
 def failing_passes():
-    return patch.object(Runner, "lead_giving_way", side_effect=Unavailable("no lead answers"))
+    return patch.object(Pass, "run", side_effect=Unavailable("no lead answers"))
 
 
 @pytest.mark.parametrize("step", [1, 1500])
@@ -120,14 +124,15 @@ def test_a_late_file_gains_its_bytes_while_a_node_is_down_and_the_other_captures
 def test_a_holder_that_falls_silent_costs_a_pass_only_its_own_pieces():
     async def scenario():
         files = [file_of(number, start_s=60 * number, packets=20) for number in range(12)]
-        cluster, counted = Cluster(files, "abcabcab", Settings()), []
+        cluster, counted, silent = Cluster(files, "abcabcab", Settings()), [], []
         count = NodePieces.count
 
         async def count_then_fail(self, jobs, prefix):
             pieces = await count(self, jobs, prefix)
             counted.append([piece.measures[0].ref.holders[0] for piece in pieces])
             if len(counted) == 1:
-                cluster.host(cluster.members[int(max(counted[0]))]).kill(silent=True)
+                silent.append(max(set(counted[0]) - {self._follower.me.id}))
+                cluster.host(cluster.members[int(silent[0])]).kill(silent=True)
             return pieces
 
         await cluster.start_all()
@@ -136,6 +141,47 @@ def test_a_holder_that_falls_silent_costs_a_pass_only_its_own_pieces():
         with patch.object(NodePieces, "count", count_then_fail):
             await asyncio.sleep(60)
         assert cluster.judge.day(DAY).newest.is_measured
-        assert list(map(len, counted)) == [12, counted[0].count(max(counted[0]))]
+        assert list(map(len, counted)) == [12, counted[0].count(silent[0])]
+
+    simulate(scenario(), 0)
+
+
+def test_a_pass_that_has_begun_stands_still_for_a_close():
+    async def scenario():
+        cluster, calls, stored = await published(), [], []
+        cluster.network.note = lambda sender, _, route, size: calls.append((sender, route))
+        coordinator, write = (await cluster.coordinator()).address, adding._write
+
+        async def write_as_a_close_begins(*given):
+            stands_back.return_value = not stored
+            stored.append(await write(*given))
+            return stored[-1]
+
+        with (
+            patch.object(Follower, "stands_back", stands_back := PropertyMock(return_value=False)),
+            patch.object(adding, "_write", write_as_a_close_begins),
+        ):
+            await asyncio.sleep(20)
+            assert stands_back.return_value and not stored
+            stands_back.return_value = False
+            await asyncio.sleep(3)
+        assert cluster.judge.day(DAY).newest.is_measured
+        assert len(stored) == 3  # Bytes of the hour and of the day, and services. None was attempted twice.
+        own = {route for sender, route in calls if sender == coordinator}
+        assert peer_route(messages.Measure) in own
+
+    simulate(scenario(), 0)
+
+
+def test_a_node_that_is_never_idle_leaves_a_pass_half_of_the_time():
+    async def scenario():
+        precedence, loop, ended_s = Precedence(), asyncio.get_running_loop(), []
+        started_s = loop.time()
+        with precedence.working():
+            for _ in range(100):
+                await precedence.after_work(lambda: False)
+                await asyncio.sleep(1)
+                ended_s.append(loop.time() - started_s)
+        assert (ended_s[0], ended_s[-1]) == pytest.approx((31, 229), abs=0.5)
 
     simulate(scenario(), 0)

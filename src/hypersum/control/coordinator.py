@@ -126,7 +126,7 @@ class Coordinator:
             Rounds(term, index, pieces),
             Slots(term),
         )
-        self.measurer = Measurer(term, index, pieces, self.rounds)
+        self.measurer = Measurer(term, index, self.rounds)
         self.janitor = Janitor(term, self.heartbeats, index, journal, self.rounds)
         self._admin = admin = Admin(term, admin_token)
         self._decisions, self._holders = decisions, JournalHolders(term, journal.notes)

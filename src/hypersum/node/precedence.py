@@ -1,7 +1,7 @@
 """Uploads and rounds come before wide scans, which could otherwise take half of a node's core."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from math import inf
 from time import monotonic
@@ -16,6 +16,7 @@ BACKLOG_LOAD = 2  # So no new shard begins. Beside uploads, a step took seven ti
 HOLD_S = 2.0  # Longer than a close's round.
 BETWEEN_LEVELS_S = 0.15
 LONGEST_ROUND_S = 4.0  # That compaction waits for at a time.
+MOST_CREDIT_S = 30.0  # The longest that a pass waits for this process's work.
 
 
 class Precedence:
@@ -26,6 +27,7 @@ class Precedence:
         self._added_s = -inf
         self._worked_s = self._rest_until_s = -inf
         self._held_for = ""
+        self._waiting, self._credit_s, self._waited_s = asyncio.Lock(), 0.0, -inf
         self.walks: set[asyncio.Future[None]] = (
             set()
         )  # And carries on their way. A whole file waits for each.
@@ -78,16 +80,25 @@ class Precedence:
         while (self._tasks or monotonic() < self._added_s + BETWEEN_LEVELS_S) and monotonic() < until_s:
             await asyncio.sleep(2 * POLL_S)
 
-    async def after_work(self) -> None:
-        """Wait for a pause in this process's uploads and rounds, but not for long."""
-        until_s = monotonic() + LONGEST_ROUND_S
-        while (self._jobs or monotonic() < self._worked_s + PAUSE_S) and monotonic() < until_s:
-            await asyncio.sleep(5 * POLL_S)
+    async def after_work(self, stands_back: Callable[[], bool]) -> None:
+        """Wait while the cluster stands back, and for a pause in this process's uploads and rounds.
+
+        That pause may never come, so it is waited for only as long as has been spent in not waiting.
+        """
+        async with self._waiting:
+            self._credit_s = min(MOST_CREDIT_S, self._credit_s + monotonic() - self._waited_s)
+            while stands_back() or (self._credit_s > 0 and self._is_busy()):
+                self._credit_s -= 5 * POLL_S * (not stands_back())
+                await asyncio.sleep(5 * POLL_S)
+            self._waited_s = monotonic()
+
+    def _is_busy(self) -> bool:
+        return self.is_working or monotonic() < self._worked_s + PAUSE_S
 
     @asynccontextmanager
     async def giving_way(self) -> AsyncIterator[None]:
         """Wait while there is work, but only for a rest in proportion to the last such block."""
-        while monotonic() < self._rest_until_s and (self._jobs or monotonic() < self._worked_s + PAUSE_S):
+        while monotonic() < self._rest_until_s and self._is_busy():
             await asyncio.sleep(POLL_S)
         started_s = monotonic()
         try:

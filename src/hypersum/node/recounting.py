@@ -160,7 +160,7 @@ class NodePieces:
 
     async def on_count_stored(self, call: CountStored) -> Counted:
         if call.gives_way:
-            await self._storage.precedence.after_work()
+            await self._storage.give_way()
         try:
             async with self.open(source := call.source, whole=True) as (stream, carry):
                 census, leaves = await self._counting.count(

@@ -166,6 +166,10 @@ class Storage:
             await self.precedence.after_walks()
             return await asyncio.wrap_future(self.cores.submit(function))
 
+    async def give_way(self) -> None:
+        """Wait until a pass over bytes and services may go on."""
+        await self.precedence.after_work(lambda: self.follower.stands_back)
+
     def read_local(self, call: Read) -> bytes:
         if call.verified:
             self.blobs.verify(call.ref.blob)

@@ -15,6 +15,7 @@ import zstandard
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from hypersum.capture.census import Kind
 from hypersum.matrix.keys import LAST
 from hypersum.matrix.summary import Floors
 from hypersum.periods import WHOLE_DAY
@@ -90,7 +91,7 @@ class Band(Struct, frozen=True, dict=True):
     merge: bool = False  # Nobody waits for this round, so it may merge old additions.
     helpers: tuple[Worker, ...] = ()  # Guests that make the new tiles of a burst, such as a late scanner.
     idle: frozenset[str] = frozenset()  # The cluster's workers that take no work now.
-    gives_way: bool = False  # It adds bytes or services, so uploads and other rounds come first.
+    kind: Kind = Kind.PACKETS  # Bytes and services give way to uploads and to other rounds.
 
     def with_tiles(
         self, tiles: Mapping[int, Sequence[TileEntry]], worker_of: Callable[[str], Worker | None]

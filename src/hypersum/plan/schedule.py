@@ -63,6 +63,7 @@ class Schedule:
     ) -> None:
         """Guests only take tasks that are near them. A round that nobody awaits can be `patient`."""
         self._patience = BACKGROUND_PATIENCE if patient else 1
+        self.least_slow_s = SLOW_S  # No attempt on a worker that is up gets a second one sooner.
         self.results: dict[int, Result] = {}
         self._floors = defaultdict[int | None, RisingFloors](RisingFloors)  # By period.
         self.tasks: dict[int, Task] = {}
@@ -219,7 +220,7 @@ class Schedule:
         return max(limit_s, PINNED_SLOWNESS * SLOW_S) * self._patience if task.pinned else limit_s
 
     def _is_slow(self, attempts: Sequence[Attempt], now_s: float) -> bool:
-        limit_s = self._limit_s(attempts[0].task)
+        limit_s = max(self.least_slow_s, self._limit_s(attempts[0].task))
         absent = all(attempt.worker in self._down for attempt in attempts)
         return now_s - attempts[-1].started_s > (SLOW_S if absent else len(attempts) * limit_s)
 

@@ -9,6 +9,7 @@ from xxhash import xxh3_64_intdigest
 from hypersum.capture.census import COUNTING_RULE, ONLY_PACKETS, Kind
 from hypersum.capture.sample import Query
 from hypersum.plan.admission import Offer, Verdict
+from hypersum.plan.bands import Worker
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Parent, Segment
 from hypersum.plan.stored import Piece, Ref, Stored, Stripe
@@ -253,6 +254,13 @@ class Lead(Call[bytes], frozen=True):
         return self.is_short
 
 
+class Measure(Call[bytes], frozen=True):
+    """Drive a pass: a `measuring.Step` for its `Outcome`, both by `records.encode`."""
+
+    step: bytes
+    workers: tuple[Worker, ...]
+
+
 class FindStandIns(Call[list[Ref | None]], frozen=True):
     """Ask the coordinator for leaves with the same cells as these, which a round's task couldn't read."""
 
@@ -275,7 +283,7 @@ class Add(Call[list[Result]], frozen=True):
     orders: tuple[Order, ...]
     urgent: bool = False  # Somebody may be waiting for their round.
     is_backlog: bool = False  # Their round is so large that it must come before uploads, or fall behind.
-    gives_way: bool = False  # As in `Band`.
+    kind: Kind = Kind.PACKETS  # As in `Band`.
 
 
 class AddOwn(Call[list[Result]], frozen=True):

@@ -18,6 +18,7 @@ from typing import Any
 from aiohttp import web
 from msgspec.structs import replace
 
+from hypersum.capture.census import Kind
 from hypersum.control import coordinator
 from hypersum.control.election import Election
 from hypersum.control.state import catalog_proof
@@ -33,6 +34,7 @@ from hypersum.node.captures import Captures
 from hypersum.node.counting import Counting
 from hypersum.node.follower import Follower
 from hypersum.node.ingest import Ingest
+from hypersum.node.measuring import GivingWay, on_measure
 from hypersum.node.own_sums import on_add_own
 from hypersum.node.probes import Probes
 from hypersum.node.pushing import Pushing
@@ -152,6 +154,7 @@ class Node:
                 messages.Relay: partial(relay.pass_on, self.peers),
                 messages.Forward: self.ingest.funnel.on_forward,
                 messages.Lead: self._on_lead,
+                messages.Measure: partial(on_measure, self.storage, self.pieces),
                 messages.ShowCopies: partial(on_show_copies, self.storage),
                 messages.Add: self._on_add,
                 messages.AddOwn: partial(on_add_own, self.follower),
@@ -251,9 +254,11 @@ class Node:
         return self.ingest.acknowledged_packets
 
     async def _on_add(self, call: messages.Add) -> list[Result]:
-        if call.gives_way:  # Nor does it take the memory in which a close finds its tiles.
-            await self.storage.precedence.after_work()
-            return await perform_together(self.storage, call.orders)
+        if call.kind is not Kind.PACKETS:
+            await self.storage.give_way()
+            # Services need no index, and a backlog's next step would write the tiles again.
+            indexes = self._indexes if call.kind is Kind.BYTES and not call.is_backlog else None
+            return await perform_together(GivingWay(self.storage, self.pushing), call.orders, indexes)
         if call.urgent:
             self.storage.precedence.hold_for(call.orders[0].round_id)
         with self.storage.precedence.adding(ahead_of_uploads=call.is_backlog):
@@ -275,7 +280,7 @@ class Node:
             if not (member := self.follower.layout.members.get(worker)):
                 raise Unavailable(f"node {self.me.id} hasn't heard of node {worker} yet")
             return await self.peers.call(
-                member.endpoint, messages.Add(tuple(orders), not band.merge, band.is_backlog, band.gives_way)
+                member.endpoint, messages.Add(tuple(orders), not band.merge, band.is_backlog, band.kind)
             )
 
         def worker_of(holder: str) -> Worker | None:

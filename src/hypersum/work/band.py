@@ -8,6 +8,7 @@ from itertools import starmap
 
 from msgspec.structs import replace
 
+from hypersum.capture.census import Kind
 from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.matrix.summary import TOP, Summary
 from hypersum.plan import records
@@ -15,7 +16,7 @@ from hypersum.plan.bands import Band, Worker
 from hypersum.plan.first_close import slowest
 from hypersum.plan.manifest import SHORT_TOP, BandPage, Page, TileEntry
 from hypersum.plan.pages import BandSummary, highest_floors, next_page, shortened
-from hypersum.plan.schedule import Attempt, InputLost, Schedule
+from hypersum.plan.schedule import SLOW_S, Attempt, InputLost, Schedule
 from hypersum.plan.snapshot import BandResult, Level
 from hypersum.plan.stored import Ref
 from hypersum.plan.task import Order, Result
@@ -26,6 +27,7 @@ from hypersum.work.pages import read_tiles, save_pages
 from hypersum.work.site import Site, all_of
 
 TICK_S = 0.1  # How often to look for slow attempts when nothing ends.
+STILL_S = 30.0  # A task of bytes or services may stand still for so long, to give way.
 Dispatch = Callable[[str, Order], Awaitable[Result]]
 FindStandIns = Callable[[tuple[Ref, ...]], Awaitable[list[Ref | None]]]
 
@@ -102,6 +104,7 @@ async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[st
     """Run the band's tree on its team. `dispatch` has a worker perform an order."""
     clock = asyncio.get_running_loop().time
     schedule, started_s = Schedule(band.team, band.guests, patient=band.merge), clock()
+    schedule.least_slow_s = SLOW_S if band.kind is Kind.PACKETS else STILL_S
     running: dict[asyncio.Future[Result], Attempt] = {}
     done_levels, attempts = [], 0
     times: list[tuple[str, float]] = []

@@ -63,6 +63,11 @@ class Step(Struct, frozen=True):
     reach: dict[int, int]  # Of all up to the last of those.
     merge: bool = True
 
+    def foregone(self) -> "Outcome | None":
+        """Return its outcome if some receipt records no bytes, against which sums could be checked."""
+        is_unrecorded = any(hour.bytes is None for receipt in self.receipts for hour in receipt.hours)
+        return Outcome(replace(self.base, lacks=UNRECORDED)) if is_unrecorded else None
+
 
 class Outcome(Struct, frozen=True):
     measured: Measured
@@ -81,8 +86,6 @@ class Pass:
     ) -> Outcome:
         """Return the matrices with the step's receipts added. They have yet to pass `check`."""
         site, step, roots, copies = self._site, self._step, [], set[int]()
-        if any(hour.bytes is None for receipt in step.receipts for hour in receipt.hours):
-            return Outcome(replace(step.base, lacks=UNRECORDED))
         old = [await read_manifest(site, root) for root in step.base.roots]
         await self._list_jobs(old[0].reach if old else {}, has_leaf)
         cutoff = step.base.cutoff + len(step.receipts)
@@ -128,7 +131,13 @@ class Pass:
             if kind is Kind.SERVICES:
                 leaves = [replace(leaf, epoch_hour=-1) for leaf in leaves]
             try:
-                return await round_.add_leaves(old, leaves, workers(), lead, merge=self._step.merge)
+                return await round_.add_leaves(
+                    old,
+                    leaves,
+                    workers(),
+                    lambda band: lead(replace(band, kind=kind)),
+                    merge=self._step.merge,
+                )
             except InputLost as error:
                 if (tries := tries + 1) == TRIES or all(leaf.ref != error.ref for leaf in leaves):
                     raise

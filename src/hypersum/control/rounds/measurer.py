@@ -18,13 +18,14 @@ from hypersum.control.state.machine import shape_of
 from hypersum.control.state.term import Term
 from hypersum.errors import Busy, Corrupt, InvariantError, NotFound, Unavailable
 from hypersum.node.transport import as_error
+from hypersum.plan import records
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.manifest import Measured
 from hypersum.plan.receipt import Receipt
+from hypersum.protocol.messages import Measure
 from hypersum.store.index import DayIndex
 from hypersum.work.gathering import CapturesMissing
-from hypersum.work.measuring import Outcome, Pass, Step, check, reach_of, step_end
-from hypersum.work.pieces import Pieces
+from hypersum.work.measuring import Outcome, Step, check, reach_of, step_end
 from hypersum.work.site import all_of
 
 log = logging.getLogger(__name__)
@@ -47,8 +48,8 @@ class _Owed:
 
 
 class Measurer:
-    def __init__(self, term: Term, index: DayIndex, pieces: Pieces, rounds: Rounds) -> None:
-        self._term, self._index, self._pieces, self._rounds = term, index, pieces, rounds
+    def __init__(self, term: Term, index: DayIndex, rounds: Rounds) -> None:
+        self._term, self._index, self._rounds = term, index, rounds
         self._owed = defaultdict[str, _Owed](_Owed)
         self._ended = asyncio.Event()
 
@@ -99,8 +100,8 @@ class Measurer:
         owed, now_s = self._owed[day.day], monotonic()
         if now_s < owed.retry_s or (self._term.is_crowded and not day.publication):
             return False
-        if self._rounds.closing or self._term.saturation.has_lasted(0, now_s):
-            return now_s >= owed.since_s + MAX_REST_S
+        if self._rounds.closing or self._term.state.stands_back or self._term.saturation.has_lasted(0, now_s):
+            return bool(owed.is_wanted or day.publication) and now_s >= owed.since_s + MAX_REST_S
         return owed.is_wanted or now_s >= owed.since_s + (PUBLISHED_S if day.publication else GATHER_S)
 
     async def _attempt(self, name: str) -> None:
@@ -144,7 +145,10 @@ class Measurer:
             else:
                 ids = tuple(owners.enter_context(term.owner()) for _ in MEASURES)
                 reach = await term.storage.compute(lambda: reach_of(receipts))
-                outcome = await self._run(Step(name, ids, shape, start, receipts[start.cutoff :], reach))
+                new = receipts[start.cutoff :]
+                merge = not day.publication or sum(one.packets for one in new) >= shape.tile_cells
+                step = Step(name, ids, shape, start, new, reach, merge)
+                outcome = step.foregone() or await self._hand_over(step, owed.tries)
                 measured = await self._accepted(name, base, outcome, receipts)
             if term.state.halted:
                 raise Unavailable(term.state.halted)
@@ -153,9 +157,13 @@ class Measurer:
         log.info("measured", extra={"fields": fields | {"lacks": measured.lacks}})
         return measured.cutoff == day.included
 
-    async def _run(self, step: Step) -> Outcome:
-        runner = self._rounds.runner
-        return await Pass(self._term.storage, self._pieces, step).run(runner.workers, runner.lead_giving_way)
+    async def _hand_over(self, step: Step, tries: int) -> Outcome:
+        """Have a worker drive it, and another after a failure. The last of the ring lead no team."""
+        follower, workers = self._term.follower, tuple(self._rounds.runner.workers())
+        able = [self._term.state.members[worker.id] for worker in reversed(workers) if worker.cores]
+        able.sort(key=lambda member: (member.control, member.id == follower.me.id))
+        call = Measure(records.encode(step), workers)
+        return records.decode(await follower.peers.call(able[tries % len(able)].endpoint, call), Outcome)
 
     async def _accepted(
         self, name: str, base: Measured, outcome: Outcome, receipts: Sequence[Receipt]

@@ -376,9 +376,6 @@ class Runner:
                 return await self._base(earlier)
         return Contents()
 
-    async def lead_giving_way(self, band: Band) -> BandResult:
-        return await self._lead(replace(band, gives_way=True))
-
     async def _lead(self, band: Band) -> BandResult:
         state = self._state
         # One band to a turn of the loop: encoding a full day's all at once would hold up the commits

@@ -1,0 +1,64 @@
+"""A node's parts in a pass over bytes and services: driving one for the coordinator, and standing still."""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from hypersum.node.storage import Storage
+from hypersum.node.transport import first_answer
+from hypersum.plan import records
+from hypersum.plan.bands import Band, Worker
+from hypersum.plan.manifest import Part
+from hypersum.plan.snapshot import BandResult
+from hypersum.plan.stored import Ref
+from hypersum.protocol.messages import Lead, Measure
+from hypersum.work.measuring import TRIES, Pass, Step
+from hypersum.work.pieces import Pieces
+from hypersum.work.site import Site
+
+T = TypeVar("T")
+
+
+class GivingWay:
+    """The `Site` of a pass. Work that has begun stops before it next computes or stores anything."""
+
+    def __init__(self, storage: Storage, site: Site) -> None:
+        self._give_way, self._site = storage.give_way, site
+
+    async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
+        return await self._site.slice(ref, lo, hi)
+
+    async def part(self, part: Part) -> bytes:
+        return await self._site.part(part)
+
+    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
+        await self._give_way()
+        return await self._site.save(blob, data, durable=durable)
+
+    async def compute(self, function: Callable[[], T]) -> T:
+        await self._give_way()
+        return await self._site.compute(function)
+
+
+async def on_measure(storage: Storage, pieces: Pieces, call: Measure) -> bytes:
+    follower, turn = storage.follower, asyncio.Lock()
+
+    def workers() -> list[Worker]:
+        return [replace(one, cores=0) if one.id in follower.down else one for one in call.workers]
+
+    async def lead(band: Band) -> BandResult:
+        async with turn:  # One band to a turn of the loop, so that heartbeats are answered.
+            await asyncio.sleep(0)
+            await storage.give_way()
+        team = sorted(
+            (one.id for one in band.team[:TRIES]), key=(follower.down | follower.quiet).__contains__
+        )
+        ask = partial(follower.peers.call, call=Lead(records.pack(band)))
+        leads = (partial(ask, member.endpoint) for member in map(follower.layout.members.get, team) if member)
+        return records.unpack(await first_answer(leads, patience_s=None), BandResult)
+
+    pass_ = Pass(GivingWay(storage, storage), pieces, records.decode(call.step, Step))
+    return records.encode(await pass_.run(workers, lead))
