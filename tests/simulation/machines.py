@@ -39,14 +39,16 @@ async def _read_ahead(captures, stored, offset, size, lazily=False):
 @contextmanager
 def on_network(network, stored, piece_bytes):
     """Have nodes use a simulated network and catalog, and cut even small files into pieces."""
-    idle = SimpleNamespace(waiting=False, count=0, on_worker=lambda: None, run=lambda: asyncio.sleep(10**9))
+    idle = SimpleNamespace(
+        waiting=False, count=0, is_slow=None, on_worker=lambda: None, run=lambda: asyncio.sleep(10**9)
+    )
     parts = {
         "Identity": lambda *given: SimpleNamespace(
             peer_context=None, expires_s=4e9, enrolled_s=0, host=given[3], renew_if_due=lambda: None
         ),
         "EtcdMember": lambda *_: idle,
         "Peers": lambda address, _secret, _context, handlers: MemoryPeers(network, address, handlers),
-        "open_catalog": lambda _config, _folder, own: MemoryCatalog(network, f"{own.host}:1", stored),
+        "open_catalog": lambda _config, _folder, own, _: MemoryCatalog(network, f"{own.host}:1", stored),
         "Probes": lambda _: SimpleNamespace(times_s={}, run=idle.run),
         "Usage": lambda: SimpleNamespace(share=0.0, sample=lambda: None),
     }

@@ -51,6 +51,28 @@ def test_a_slow_nodes_group_counts_its_captures_in_a_rebuild(data_stripes):
     simulate(scenario(), 0)
 
 
+def test_a_shard_that_trickles_is_made_from_the_others_instead():
+    async def scenario():
+        file = file_of(0, start_s=0, packets=60, cells=5)
+        await (cluster := Cluster([file], "abcabc", Settings(), piece_bytes=512)).start_all()
+        await cluster.send(file)
+        stripe = cluster.judge.receipts(DAY)[0].stored.stripes[0]
+        layout = cluster.host(cluster.members[0]).node.follower.layout
+        slow, reader = (cluster.host(layout.member(slot)) for slot in stripe.holders[:2])
+        serve, began_s = slow.serve, time.monotonic()
+
+        async def crawl(method, *rest):
+            await asyncio.sleep(SLOW_S * (method == "GET"))
+            return await serve(method, *rest)
+
+        slow.serve = crawl
+        data = await reader.process.spawn(reader.node.captures.rebuild_shard(stripe, 0))
+        assert len(stripe.sizes) > 1 and data == file.data[: stripe.sizes[0]]
+        assert time.monotonic() < began_s + SLOW_S / 10
+
+    simulate(scenario(), 0)
+
+
 def set_probes(cluster, slow, resource):
     for host in cluster.network.hosts.values():
         host.node.probes.times_s = {resource: 0.25 if host.node is slow else 0.025}

@@ -12,8 +12,8 @@ from aiohttp import web
 from xxhash import xxh3_128_digest, xxh3_128_hexdigest
 
 from hypersum.errors import Corrupt, Unavailable
+from hypersum.node.fetching import receive
 from hypersum.node.receiving import WRITE_BYTES
-from hypersum.node.storage import receive
 from hypersum.protocol.tls_issue import Authority
 from hypersum.server import bodies
 from hypersum.server.bodies import BLOCK_BYTES

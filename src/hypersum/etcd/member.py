@@ -10,7 +10,7 @@ import contextlib
 import logging
 import secrets
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from pathlib import Path
 from time import monotonic
 from typing import NoReturn
@@ -64,11 +64,16 @@ def _running(adverts: list[Advert | None], founding: str) -> list[Progress]:
     return [a.progress for a in adverts if a and a.state == "running" and a.progress.founding == founding]
 
 
-def open_catalog(config: ClusterConfig, config_dir: Path, identity: Identity) -> Catalog:
+def open_catalog(
+    config: ClusterConfig,
+    config_dir: Path,
+    identity: Identity,
+    is_slow: Callable[[str], bool] = lambda _: False,
+) -> Catalog:
     if config.catalog == "sqlite":
         return SqliteCatalog(config_dir / config.sqlite_path)
     addresses = [etcd_process.client_address(member) for member in config.etcd_members]
-    return EtcdCatalog(addresses, identity.etcd_context)
+    return EtcdCatalog(addresses, identity.etcd_context, is_slow)
 
 
 class EtcdMember:
@@ -85,6 +90,7 @@ class EtcdMember:
         self.waiting = bool(self._named)  # While it is, this member adds nothing to the catalog's safety.
         self.is_onlooker: Callable[[], bool | None] = lambda: None  # The node sets these too.
         self.needs_workers: Callable[[], bool | None] = lambda: None  # As in `Progress`, if it knows.
+        self.slow_nodes: Callable[[], Container[str]] = tuple
         self._needs_workers: bool | None = None  # Its latest answer.
         self._has_workers = False
         self._advert = Advert()
@@ -106,6 +112,11 @@ class EtcdMember:
         self._branches: tuple[str, ...] = ()  # Its folder's, and those that etcd has named since.
         self._failures = 0  # In a row.
         self._backoff_s = 0.0  # Grows with each failure, until etcd is found sound.
+
+    def is_slow(self, address: str) -> bool:
+        """Whether the member that serves at that address is on a slow node."""
+        slow, members = self.slow_nodes(), self._config.etcd_members
+        return any(m.id in slow and etcd_process.client_address(m) == address for m in members)
 
     def advert(self, body: bytes = b"") -> bytes:
         reminder = parse(body or b"{}", Reminder)
@@ -326,7 +337,7 @@ class EtcdMember:
     ) -> str:
         """Return how etcd failed, or nothing if it should only be started again."""
         members = self._members
-        led_at = excused_at = audit_at = room_at = count_at = monotonic()
+        led_at = excused_at = audit_at = room_at = count_at = lead_at = monotonic()
         while process.poll() is None:
             await asyncio.sleep(WATCH_POLL_S)
             if stalled.done():
@@ -370,6 +381,10 @@ class EtcdMember:
                 if upkeep.is_over_quota(status) and led_at >= room_at:
                     await upkeep.make_room(members, status, self._announce_rewrite)
                     room_at = monotonic() + AGAIN_S
+                if led_at >= lead_at:
+                    lead_at = led_at + AGAIN_S  # If it fails. etcd commits nothing while it tries.
+                    await upkeep.hand_over(members, status, self.is_slow)
+                    lead_at = led_at
                 if self._named > 1 and led_at >= count_at:
                     count_at, self._needs_workers = led_at + COUNT_EVERY_S, self.needs_workers()
                     await self._count_members(status.header.revision)

@@ -76,6 +76,19 @@ async def until_stalled(members: Members, can_be_spared: Callable[[], bool]) -> 
             failing_s += min(monotonic() - began_at, PROBE_EVERY_S + WRITE_S)
 
 
+async def hand_over(members: Members, status: Status, is_slow: Callable[[str], bool]) -> None:
+    """Have another member lead, if this one does and is slow. `is_slow` takes a member's address.
+
+    Each commit waits for the leader, but only for the quickest of the others.
+    """
+    if status.leader == status.header.member_id and is_slow(members.own_address):
+        heirs = await members.serving([at for at in members.other_addresses if not is_slow(at)])
+        for address, heir in list(heirs.items())[:1]:
+            log.warning("this node is slow, so the member at %s is to lead etcd", address)
+            request = {"targetID": heir.header.member_id}
+            await members.post(members.own_address, "maintenance/transfer-leadership", request, Json, WRITE_S)
+
+
 async def branch_name(members: Members, number: int) -> str:
     """Return the name of that partial start. The first member to ask gives it one, outside the catalog."""
     key = {"key": b"branch/%d" % number}

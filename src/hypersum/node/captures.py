@@ -2,27 +2,26 @@
 
 import asyncio
 import io
-from collections.abc import AsyncGenerator, AsyncIterator, Sequence
-from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Sequence
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, suppress
 from functools import partial
 from typing import BinaryIO, cast
 
 from hypersum.capture.loaded import LoadedPiece
-from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
-from hypersum.node.storage import Storage, receive
+from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.node.storage import Storage
+from hypersum.node.transport import first_answer, first_answers
 from hypersum.plan.stored import Stored, Stripe
 from hypersum.protocol import stripes
-from hypersum.protocol.api import Member
 from hypersum.protocol.uploads import MAX_SHARD_BYTES
 from hypersum.store.blobs import Draft
 from hypersum.store.payload import CHUNK_BYTES, DIRECT_BYTES, Payload, trailer, whole_of
 from hypersum.store.room import Purpose
-from hypersum.work.site import all_of
 
 
 class Captures:
     def __init__(self, storage: Storage) -> None:
-        self._storage, self._blobs, self._follower = storage, storage.blobs, storage.follower
+        self._fetcher, self._blobs, self._follower = storage.fetcher, storage.blobs, storage.follower
 
     def open_local(self, blob: str, checksum: bytes, size: int) -> Payload:
         """This blocks."""
@@ -38,76 +37,45 @@ class Captures:
         if size >= DIRECT_BYTES:
             asyncio.get_running_loop().run_in_executor(None, self._blobs.evict, blob)
 
-    async def chunks_from(self, source: Member, blob: str) -> AsyncGenerator[bytes, None]:
-        """Yield another node's blob, and then its trailer."""
-        peers = self._follower.peers
-        async with (
-            peers.line(source.endpoint, hasty=True) as line,
-            aclosing(peers.exchange(line, "GET", f"/peer/blobs/{blob}")) as chunks,
-        ):
-            async for chunk in chunks:
-                yield chunk
-
-    async def _copy(
-        self, stack: AsyncExitStack, stripe: Stripe, index: int, purpose: Purpose, verified: bool = True
-    ) -> Payload:
-        """Return a shard as some node has it. NotFound means that all who might have been asked."""
+    async def _local(self, stack: ExitStack, stripe: Stripe, index: int, verified: bool) -> Payload | None:
         ref, checksum = stripe.ref(index), _checksum(stripe, index)
         with suppress(NotFound, Corrupt):
             if not verified:
                 with suppress(OSError):  # The check below finds out what that means.
                     return stack.enter_context(await asyncio.to_thread(self._blobs.open, ref.blob))
             return stack.enter_context(await asyncio.to_thread(self.open_local, ref.blob, checksum, ref.size))
-        failure: HypersumError = NotFound(f"no node has {ref.blob}")
-        me, down = self._follower.me.id, self._follower.down
-        sources = [member for member in self._follower.layout.candidates(ref, down) if member.id != me]
-        for source in sorted(sources, key=lambda member: member.id in self._follower.quiet):
-            async with AsyncExitStack() as attempt:
-                draft = attempt.enter_context(self._blobs.draft(purpose, cached_bytes=ref.size))
-                try:
-                    if source.id in down:
-                        raise Unavailable(f"node {source.id}, which may have {ref.blob}, is down")
-                    async with aclosing(self.chunks_from(source, ref.blob)) as chunks:
-                        await receive(draft, chunks)
-                except DiskFull:
-                    raise
-                except Unavailable as error:
-                    failure = error
-                except (NotFound, Corrupt):
-                    continue
-                else:
-                    if (draft.checksum, draft.size) == (checksum, ref.size):
-                        stack.push_async_exit(attempt.pop_all())
-                        return stack.enter_context(draft.open())
-        raise failure
+        return None
+
+    async def _copy(self, stack: ExitStack, stripe: Stripe, index: int, purpose: Purpose) -> Payload:
+        """Return a shard as another node has it. NotFound means that all who might have been asked."""
+        ref, follower, checksum = stripe.ref(index), self._follower, _checksum(stripe, index)
+        sources = [member for member in follower.layout.candidates(ref, ()) if member.id != follower.me.id]
+        with suppress(NotFound, Corrupt):
+            if sources:
+                draft = await self._fetcher.fetch(stack, ref.blob, ref.size, sources, purpose, checksum)
+                return stack.enter_context(draft.open())
+        raise NotFound(f"no node has {ref.blob}")
 
     def _is_away(self, stripe: Stripe, index: int) -> bool:
         member = self._follower.layout.member("".join(stripe.holders[index : index + 1]))
         return member is None or member.id in self._follower.down or member.id in self._follower.quiet
 
-    async def _decoded(
-        self, stack: AsyncExitStack, stripe: Stripe, index: int, purpose: Purpose, absent: bool
-    ) -> Payload:
-        """Make a shard from four others. `absent` says that its own node didn't answer."""
-        known: dict[int, Payload] = {}
-        others = iter(sorted(set(range(len(stripe.holders))) - {index}, key=partial(self._is_away, stripe)))
+    async def _decoded(self, stack: ExitStack, stripe: Stripe, index: int, purpose: Purpose) -> Payload:
+        """Make a shard from the first four others to come."""
 
-        async def fetch_one() -> None:
-            nonlocal absent
-            for other in others:
-                try:
-                    known[other] = await self._copy(scratch, stripe, other, purpose)
-                    return
-                except DiskFull:
-                    raise
-                except (NotFound, Unavailable) as error:
-                    absent |= isinstance(error, Unavailable)
+        async def get(other: int) -> tuple[int, Payload]:
+            own = await self._local(scratch, stripe, other, verified=True)
+            return other, own or await self._copy(scratch, stripe, other, purpose)
 
+        others = sorted(set(range(len(stripe.holders))) - {index}, key=partial(self._is_away, stripe))
+        patience_s = self._fetcher.patience_s(max(stripe.sizes))
         draft = stack.enter_context(self._blobs.draft(purpose, cached_bytes=max(stripe.sizes)))
-        async with AsyncExitStack() as scratch:
-            await all_of(fetch_one() for _ in stripe.sizes)
-            if len(known) < len(stripe.sizes):
-                raise (Unavailable if absent else NotFound)(f"too few shards of {stripe.blob} answer")
+        with ExitStack() as scratch:
+            attempts = (partial(get, other) for other in others)
+            try:
+                known = dict(await first_answers(attempts, len(stripe.sizes), patience_s))
+            except (NotFound, Unavailable) as error:
+                raise type(error)(f"too few shards of {stripe.blob} can be had: {error}") from error
             # Or a reader who claims a huge size could have the disk filled with zeros.
             size = min(stripes.shard_size(stripe.sizes, index), max(part.size for part in known.values()))
             await asyncio.to_thread(_combine, known, index, size, draft)
@@ -128,18 +96,14 @@ class Captures:
             shape[0] == 1 and all(shape)
         ):
             raise HypersumError(f"{stripe.blob[:80]} is not described as a receipt would")
-        async with AsyncExitStack() as stack:
-            payload = None
-            if len(stripe.sizes) > 1 and self._is_away(stripe, index):
-                with suppress(NotFound, Unavailable):  # Quicker than finding that nobody has a copy.
-                    payload = await self._decoded(stack, stripe, index, purpose, absent=True)
-            try:
-                payload = payload or await self._copy(stack, stripe, index, purpose, verified)
-            except (NotFound, Unavailable) as error:
-                if len(stripe.sizes) == 1 or isinstance(error, DiskFull):
-                    raise
-                payload = await self._decoded(stack, stripe, index, purpose, isinstance(error, Unavailable))
-            yield payload
+        ways = [self._copy, self._decoded] if len(stripe.sizes) > 1 else [self._copy]
+        if self._is_away(stripe, index):  # To decode is quicker than to find that nobody has a copy.
+            ways.reverse()
+        with ExitStack() as stack:
+            attempts = (partial(way, stack, stripe, index, purpose) for way in ways)
+            patience_s = self._fetcher.patience_s(max(stripe.sizes))
+            own = await self._local(stack, stripe, index, verified)
+            yield own or await first_answer(attempts, patience_s)
 
     async def rebuild_shard(self, stripe: Stripe, index: int) -> bytes:
         """Return a shard's bytes, from any copy of it or else from the rest of its stripe."""

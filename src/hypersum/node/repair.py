@@ -170,7 +170,7 @@ class Repairer:
                 data = await self._rebuild_shard(want.stripe, want.index)
                 await asyncio.to_thread(self._blobs.put, want.blob, data, purpose)
                 return sum(want.stripe.sizes)
-            await self._storage.fetch(want.blob, want.sources, purpose)
+            await self._storage.fetch(want.blob, want.size, want.sources, purpose)
         return want.size
 
     async def read_condemned(self) -> None:

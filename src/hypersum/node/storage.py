@@ -7,7 +7,7 @@ import shutil
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import aclosing, asynccontextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, suppress
 from functools import cached_property, partial
 from heapq import nsmallest
 from itertools import chain, islice
@@ -16,9 +16,9 @@ from typing import NamedTuple, TypeVar
 from xxhash import xxh3_64_intdigest
 
 from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
+from hypersum.node.fetching import Fetcher, receive
 from hypersum.node.follower import Follower
 from hypersum.node.precedence import Precedence
-from hypersum.node.receiving import read_blocks
 from hypersum.node.sending import Copier
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
@@ -31,7 +31,6 @@ from hypersum.protocol.placement import GROUP_SLOTS, Layout
 from hypersum.store.blob_names import JOURNAL, folder_of, purpose_of
 from hypersum.store.blobs import Blobs, Draft
 from hypersum.store.cache import Cache
-from hypersum.store.payload import TRAILER_BYTES, trailer
 from hypersum.store.room import Purpose, volume_of
 
 T = TypeVar("T")
@@ -88,7 +87,7 @@ class Storage:
         self.boot = os.urandom(8).hex()  # New at each start of the node.
         self.precedence = Precedence()
         self._ranked: dict[str, tuple[Layout, list[str]]] = {}  # By folder.
-        self.copier = Copier(follower.peers)
+        self.copier, self.fetcher = Copier(follower.peers), Fetcher(blobs, follower)
         self.cores = ThreadPoolExecutor(follower.me.cores, "compute")
         self._computing = asyncio.Semaphore(follower.me.cores)
 
@@ -207,25 +206,13 @@ class Storage:
 
         return await first_answer((partial(read, member) for member in self.sources(part.ref)), SLOW_READ_S)
 
-    async def fetch(self, blob: str, nodes: Sequence[str], purpose: Purpose) -> None:
-        """Copy a whole blob to this disk, from the first of the nodes that has it sound."""
-        peers, members = self.follower.peers, self.follower.layout.members
-
-        async def fetch_from(member: Member) -> None:
-            with self.blobs.draft(purpose) as draft:
-                async with (
-                    peers.line(member.endpoint) as line,
-                    aclosing(peers.exchange(line, "GET", f"/peer/blobs/{blob}")) as chunks,
-                ):
-                    sound = await _write(draft, chunks)
-                if not sound:  # Have it check its copy, which would otherwise go on passing for one.
-                    await peers.call(member.endpoint, Read(Ref(blob, (), 0, 0), verified=True))
-                    raise Corrupt(f"{blob} was damaged on its way from node {member.id}")
-                await asyncio.to_thread(draft.commit, blob)
-
-        down, quiet = self.follower.down, self.follower.quiet
-        order = sorted(members.keys() & nodes, key=lambda n: (n in down, n in quiet, random.random()))
-        await first_answer((partial(fetch_from, members[node]) for node in order), None)
+    async def fetch(self, blob: str, size: int, nodes: Sequence[str], purpose: Purpose) -> None:
+        """Copy a whole blob to this disk, from any of the nodes that has it sound."""
+        members = self.follower.layout.members
+        sources = [members[node] for node in random.sample(nodes, len(nodes)) if node in members]
+        with ExitStack() as stack:
+            draft = await self.fetcher.fetch(stack, blob, size, sources, purpose)
+            await asyncio.to_thread(draft.commit, blob)
 
     @asynccontextmanager
     async def receiving(self, blob: str, chunks: AsyncIterator[bytes]) -> AsyncIterator[Draft]:
@@ -387,15 +374,3 @@ class Storage:
             for slot in await self.copier.spread(blob, data, others, count=1, zone_limit=1):
                 return others[slot].id
         raise DiskFull(f"no node has room for {blob}: add nodes, or free space with `hypersum delete`")
-
-
-async def receive(draft: Draft, chunks: AsyncIterator[bytes]) -> None:
-    """Write a payload that arrives with its trailer, or raise if the two don't match."""
-    if not await _write(draft, chunks):
-        raise Unavailable("a blob was cut or damaged on its way")
-
-
-async def _write(draft: Draft, chunks: AsyncIterator[bytes]) -> bool:
-    rest = await read_blocks(chunks, lambda b: asyncio.to_thread(draft.write_direct, b), held=TRAILER_BYTES)
-    await asyncio.to_thread(draft.write, rest[:-TRAILER_BYTES])
-    return rest[-TRAILER_BYTES:] == trailer(draft.checksum)

@@ -14,6 +14,7 @@ from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, 
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import islice
 from time import monotonic
 from typing import Any, TypeVar
 
@@ -22,7 +23,7 @@ import msgspec
 from aiohttp import web
 
 from hypersum.client.net.transport import least_round_trip_s
-from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Unavailable, from_status
+from hypersum.errors import Corrupt, Denied, DiskFull, HypersumError, NotFound, Unavailable, from_status
 from hypersum.plan import records
 from hypersum.protocol.api import DISK_HEADER, Call
 from hypersum.protocol.messages import PROTOCOL
@@ -266,25 +267,35 @@ async def respond(request: web.Request, work: Callable[[], Awaitable[object]]) -
 
 
 async def first_answer(attempts: Iterable[Callable[[], Awaitable[T]]], patience_s: float | None) -> T:
-    """Return the first success. The next attempt starts when one fails or has taken `patience_s`."""
-    waiting, running = iter(attempts), set[asyncio.Future[T]]()
+    return (await first_answers(attempts, 1, patience_s))[0]
+
+
+async def first_answers(
+    attempts: Iterable[Callable[[], Awaitable[T]]], count: int, patience_s: float | None
+) -> list[T]:
+    """Return so many successes. Another attempt starts when one fails, or none has ended for `patience_s`."""
+    waiting, running, answers = iter(attempts), set[asyncio.Future[T]](), list[T]()
     failure: HypersumError | None = None
+    owed = count
     try:
-        while True:
-            if attempt := next(waiting, None):
-                running.add(asyncio.ensure_future(attempt()))
-            elif not running:
+        while len(answers) < count:
+            running.update(new := [asyncio.ensure_future(attempt()) for attempt in islice(waiting, owed)])
+            patience_s = patience_s if len(new) == owed else None
+            if not running:
                 raise failure or Unavailable("no node is there to ask")
-            timeout_s = patience_s if attempt else None
             done, running = await asyncio.wait(
-                running, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
+                running, timeout=patience_s, return_when=asyncio.FIRST_COMPLETED
             )
-            for future in sorted(done, key=lambda future: future.exception() is not None):
-                try:
-                    return future.result()
-                except (Unavailable, NotFound, Corrupt) as error:
-                    # Only if every node says so is a thing known to be gone.
-                    failure = failure if isinstance(failure, Unavailable) else error
+            answers += [future.result() for future in done if not future.exception()]
+            errors = [error for future in done if (error := future.exception())]
+            for error in errors if len(answers) < count else ():
+                if not isinstance(error, Unavailable | NotFound | Corrupt):
+                    raise error
+                # Only if every node says so is a thing known to be gone.
+                is_worse = not isinstance(failure, Unavailable) or isinstance(error, DiskFull)
+                failure = error if is_worse else failure
+            owed = len(errors) if done else 1
+        return answers[:count]
     finally:
         for future in running:
             future.cancel()

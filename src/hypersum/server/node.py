@@ -135,11 +135,11 @@ class Node:
         importer = Importer(self.ingest)
         self.etcd = EtcdMember(config, config_dir, folder, me.id, self.identity)
         self.etcd.is_retired, self.etcd.is_onlooker = self.follower.is_retired, self._is_onlooker
-        self.etcd.needs_workers = self._needs_workers
+        self.etcd.needs_workers, self.etcd.slow_nodes = self._needs_workers, lambda: self.follower.slow
         self.election: Election | None = None
         self.handlers[messages.Join] = self._refuse_join
         if me.control:
-            catalog = open_catalog(config, config_dir, self.identity)
+            catalog = open_catalog(config, config_dir, self.identity, self.etcd.is_slow)
             self.election = Election(catalog, self.storage, self.pieces, config.admin_token, Migration)
             self.handlers.update(dict.fromkeys(coordinator.CALLS, self.election.answer))
             self.handlers[messages.Join] = partial(self._on_join, self.election)

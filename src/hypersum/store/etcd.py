@@ -131,8 +131,14 @@ def _span(prefix: str) -> Json:
 
 
 class EtcdCatalog:
-    def __init__(self, addresses: Sequence[str], ssl_context: ssl.SSLContext) -> None:
+    def __init__(
+        self,
+        addresses: Sequence[str],
+        ssl_context: ssl.SSLContext,
+        is_slow: Callable[[str], bool] = lambda _: False,
+    ) -> None:
         self._addresses = list(addresses)  # The last to answer comes first.
+        self._is_slow = is_slow
         self._gateway = Gateway(ssl_context)
 
     async def read(self, prefix: str) -> dict[str, bytes]:
@@ -176,6 +182,8 @@ class EtcdCatalog:
             ],
             "failure": [{"request_range": head}],
         }
+        if self._is_slow(self._addresses[0]):
+            self.pass_over()
         batch, attempts = await self._hedged("kv/txn", request, _parse_txn)
         if batch.succeeded or batch.records == {HEAD: new_head}:
             return True

@@ -1,0 +1,51 @@
+"""A node that sends slowly holds up no fetch, even if its probes don't show it."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.node.fetching import TIMED
+from tests.placement.disks import until_safe
+from tests.placement.site import STRIPED, run
+from tests.simulation.network import MemoryPeers
+
+
+def trickling(addresses, seconds, asked=None):
+    async def exchange(peers, line, method, route, body=None, exchange=MemoryPeers.exchange):
+        async for chunk in exchange(peers, line, method, route, body):
+            if method == "GET" and chunk and line.address in addresses:
+                asked is None or asked.append(line.address)
+                for _ in range(seconds):
+                    await asyncio.sleep(1)
+                    line.heard()
+            yield chunk
+
+    return patch.object(MemoryPeers, "exchange", exchange)
+
+
+@pytest.mark.parametrize("packets", [20, STRIPED], ids=["copies", "stripes"])
+def test_a_repair_goes_round_a_node_that_takes_minutes_to_send_a_blob(tmp_path, packets):
+    async def scenario(site):
+        *_, slow, lost = await site.found("a" * 7)
+        await site.fill(range(-4, 0), sizes=[packets] * 2)
+        with trickling([slow.address], 200):
+            site.destroy(lost)
+            await site.drain(lost, patience_s=30)
+        await until_safe(site)
+
+    run(scenario, tmp_path)
+
+
+def test_where_all_fetches_are_slow_no_second_node_is_asked(tmp_path):
+    async def scenario(site):
+        machines, asked, blob = await site.found("abc"), [], "2027-01-04/ffffffff-a.tile"
+        storage, sources = machines[0].host.node.storage, [machine.id for machine in machines[1:]]
+        with trickling([machine.address for machine in machines], 3, asked):
+            for _ in range(TIMED):
+                for machine in machines[1:]:
+                    machine.host.node.blobs.put(blob, b"cells")
+                await storage.fetch(blob, 5, sources, "repair")
+        assert TIMED < len(asked) <= TIMED + 2
+
+    run(scenario, tmp_path)
