@@ -222,6 +222,7 @@ async def supervise(directory, node_id, kind=EtcdMember):
     identity = Identity(config, directory, directory / node_id, HOST)
     member = kind(config, directory, directory / node_id, node_id, identity)
     member.is_retired = lambda _host: (directory / "retired").exists()
+    member.slow_nodes = lambda: [path.stem for path in directory.glob("*.slow")]
 
     async def advert(request):
         assert request.headers["Authorization"] == f"Bearer {config.secret}"

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from functools import partial
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
@@ -11,7 +12,7 @@ from hypersum.deploy.local_processes import HOST
 from hypersum.errors import Unavailable
 from hypersum.etcd import upkeep
 from hypersum.etcd.members import Status
-from hypersum.store.etcd import Gateway, Header
+from hypersum.store.etcd import EtcdCatalog, Gateway, Header
 from tests.ops.etcd_rig import Rig, Writer, needs_etcd, until
 from tests.simulation.loop import simulate
 
@@ -102,3 +103,31 @@ def test_only_a_lasting_stall_of_a_leader_that_can_be_spared_counts(leader, prob
         stalled.cancel()
 
     simulate(scenario(), 0)
+
+
+@needs_etcd
+@pytest.mark.slow
+def test_a_slow_leader_hands_over_to_a_member_that_is_not_and_no_commit_is_lost(tmp_path):
+    async def scenario(rig):
+        rig.start(0, 1, 2)
+        async with contextlib.aclosing(Writer(rig.catalog())) as writer:
+            await writer.check(rig)
+            slow = await rig.leader()
+            also_slow, sound = sorted({0, 1, 2} - {slow})
+            for member in also_slow, slow:
+                (tmp_path / f"{member}.slow").touch()
+            async with asyncio.timeout(120):
+                while await rig.leader() != sound:
+                    await asyncio.sleep(0.1)
+            await writer.check(rig)
+            assert "is to lead etcd" in rig.log(slow) and "is to lead etcd" not in rig.log(sound)
+
+    with Rig(tmp_path) as rig:
+        asyncio.run(scenario(rig))
+
+
+def test_commits_go_to_a_member_that_is_not_slow():
+    catalog = EtcdCatalog(["slow", "sound"], None, "slow".__eq__)
+    with patch.object(Gateway, "post", return_value=b'{"succeeded":true,"responses":[{}]}') as post:
+        assert asyncio.run(catalog.commit(old_head=None, new_head=b"1", puts={}, deletes=()))
+    assert [call.args[0] for call in post.call_args_list] == ["sound"]

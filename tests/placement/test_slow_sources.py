@@ -8,6 +8,7 @@ import pytest
 from hypersum.node.fetching import TIMED
 from tests.placement.disks import until_safe
 from tests.placement.site import STRIPED, run
+from tests.simulation.loop import DAY
 from tests.simulation.network import MemoryPeers
 
 
@@ -39,7 +40,7 @@ def test_a_repair_goes_round_a_node_that_takes_minutes_to_send_a_blob(tmp_path, 
 
 def test_where_all_fetches_are_slow_no_second_node_is_asked(tmp_path):
     async def scenario(site):
-        machines, asked, blob = await site.found("abc"), [], "2027-01-04/ffffffff-a.tile"
+        machines, asked, blob = await site.found("abc"), [], f"{DAY}/999999-{0:016}.tile"
         storage, sources = machines[0].host.node.storage, [machine.id for machine in machines[1:]]
         with trickling([machine.address for machine in machines], 3, asked):
             for _ in range(TIMED):
