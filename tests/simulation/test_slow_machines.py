@@ -39,6 +39,7 @@ def test_a_slow_nodes_group_counts_its_captures_in_a_rebuild(data_stripes):
         assert sum(slow.follower.layout.homes[stripe.holders[0]] == slow.me.id for stripe in stripes) >= 2
 
         async def stall(run, function):
+            set_probes(cluster, slow, "cpu")
             await asyncio.sleep(SLOW_S)
             return await run(function)
 

@@ -34,7 +34,6 @@ from hypersum.protocol.messages import (
     CountStored,
     FindIdentities,
     HasBlobs,
-    HelpCount,
     Obstacle,
     PieceSource,
     Read,
@@ -49,9 +48,7 @@ from hypersum.work.pieces import Uncounted, first_carry
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-ASK_S = 0.3  # How often a slow node offers a neighbour a piece.
-STUCK_S = 2.0  # A node that has finished no piece for this long offers even those that it has begun.
-SLOW_S = 0.8  # For a piece, which usually takes 0.1 to 0.25 s.
+LOOK_S = 0.3
 TRIES = 3  # Nodes that are asked for one piece. Any of them can fetch it, or make it from parity.
 FAILED_CARRY_S = 3.0
 SILENT = Obstacle("the nodes that could read it don't answer", is_absence=True)
@@ -66,12 +63,12 @@ class NodePieces:
         # A core counts one piece while the next is read. The other threads are left for uploads.
         self._turns = asyncio.Semaphore(self._follower.me.cores + 1)
         self._idle_turns = asyncio.Semaphore(self._follower.me.cores)
-        self._jobs = 0
         self._remaking: dict[str, asyncio.Future[bytes]] = {}
         self._walks = asyncio.Semaphore(self._follower.me.cores)  # Those that make a carry again.
 
     def _is_absent(self, member: Member) -> bool:
-        return member.id in self._follower.down or member.id in self._follower.quiet
+        follower = self._follower
+        return member.id in follower.down or member.id in follower.quiet or member.id in follower.slow
 
     def _holder(self, source: PieceSource) -> tuple[Ref, Member | None]:
         """Return the piece's first shard, and its node if that is at hand."""
@@ -182,67 +179,24 @@ class NodePieces:
         return Piece(0, 0, census, ()).with_leaves(leaves)
 
     async def _count_here(self, job: CountStored) -> Counted:
-        self._jobs += 1
-        try:
-            # A call to itself, so that any of the node's processes may answer.
-            async with self._idle_turns if job.gives_way else self._turns:
-                return await self._follower.peers.call(self._follower.me.address, job)
-        finally:
-            self._jobs -= 1
-
-    async def on_help_count(self, call: HelpCount) -> Counted:
-        return None if self._jobs >= self._follower.me.cores else await self._count_here(call.job)
-
-    def _from_parity(self, job: CountStored) -> CountStored:
-        """Leave this node out of a job's stripes. Eight fetches from a slow disk would only queue there."""
-        homes, me = self._follower.layout.homes, self._follower.me.id
-        stripes = []
-        for stripe in job.source.stored.stripes:
-            slots = tuple("" if homes.get(slot) == me else slot for slot in stripe.holders)
-            copies = tuple(filter(None, slots)) or stripe.holders
-            stripes.append(replace(stripe, holders=slots if len(stripe.sizes) > 1 else copies))
-        return replace(job, source=replace(job.source, stored=Stored(tuple(stripes))))
+        # A call to itself, so that any of the node's processes may answer.
+        async with self._idle_turns if job.gives_way else self._turns:
+            return await self._follower.peers.call(self._follower.me.address, job)
 
     async def on_count_pieces(self, call: CountPieces) -> list[Counted]:
-        """Idle neighbours take a very slow node's last jobs. Otherwise moving a piece costs more than it."""
-        follower, helped, progressed_s = self._follower, dict[int, Counted](), monotonic()
-        began_s, pace_s = monotonic(), 0.0  # The pace is from one piece to the next, lately.
-
-        async def count(job: CountStored) -> Counted:
-            nonlocal progressed_s, pace_s
-            piece = await self._count_here(job)
-            pace_s, progressed_s = (pace_s + monotonic() - progressed_s) / 2, monotonic()
-            return piece
-
-        async def seek_help(member: Member) -> None:
-            while True:
-                await asyncio.sleep(ASK_S)
-                while left := [at for at, task in enumerate(own) if not task.done() and at not in helped]:
-                    slow = pace_s > SLOW_S and len(left) > follower.me.cores + 1
-                    if self._is_absent(member) or not (slow or monotonic() > progressed_s + STUCK_S):
-                        break
-                    helped[at := left[-1]] = None
-                    job = self._from_parity(call.jobs[at])
-                    with suppress(Unavailable):
-                        helped[at] = await follower.peers.call(member.endpoint, HelpCount(job))
-                    if not isinstance(helped[at], Piece):
-                        del helped[at]
-                        break
-                    own[at].cancel()
-
-        groups = follower.layout.groups_of(follower.me.id)[: not any(job.gives_way for job in call.jobs)]
-        others = [
-            m for group in groups for m in follower.layout.slots(group).values() if m.id != follower.me.id
-        ]
-        own = [asyncio.ensure_future(count(job)) for job in call.jobs]
-        seeking = [asyncio.ensure_future(seek_help(member)) for member in others]
+        """A node that turns slow leaves the rest to its group. One that already was is the last resort."""
+        follower, began_s = self._follower, monotonic()
+        was_slow = follower.me.id in follower.slow
+        own = [asyncio.ensure_future(self._count_here(job)) for job in call.jobs]
+        left = set(own)
         try:
-            await asyncio.wait(own)
-            fields = {"pieces": len(own), "helped": len(helped), "seconds": round(monotonic() - began_s, 3)}
+            while left and (was_slow or follower.me.id not in follower.slow):
+                _, left = await asyncio.wait(left, timeout=LOOK_S)
+            fields = {"pieces": len(own), "left": len(left), "seconds": round(monotonic() - began_s, 3)}
             log.info("recounted", extra={"fields": fields})
-            return [helped[at] if task.cancelled() else task.result() for at, task in enumerate(own)]
+            return [SILENT if task in left else task.result() for task in own]
         finally:
-            for task in (*own, *seeking):
+            for task in own:
                 task.cancel()
 
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:

@@ -374,16 +374,6 @@ class RemakeCarry(Call[bytes], frozen=True):
     source: PieceSource
 
 
-class HelpCount(Call[Counted], frozen=True):
-    """The same for another node's piece, but only if this one has a core to spare."""
-
-    job: CountStored
-
-    @property
-    def hasty(self) -> bool:
-        return True
-
-
 class CountPieces(Call[list[Counted]], frozen=True):
     jobs: tuple[CountStored, ...]
 
