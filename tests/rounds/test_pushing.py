@@ -33,17 +33,17 @@ class Cluster:
             self.fetched.append((me.id, *ref.holders))
             return await Site(self.day.blobs, me.id).slice(ref, lo, hi)
 
-        heartbeat = SimpleNamespace(bands=[(day_of(0), self.day.starts)])
+        heartbeat = SimpleNamespace(bands=[(day_of(0), self.day.starts)], strained=False)
         follower = SimpleNamespace(me=me, heartbeat=heartbeat, layout=SimpleNamespace(ring=ring), peers=self)
-        follower.down = follower.quiet = ()
+        follower.down = follower.quiet = follower.stands_back = ()
         return SimpleNamespace(follower=follower, read_local=read_local, slice=fetch)
 
     def call(self, address, call):
         node = self.nodes[address]
         return {PushSlice: node.on_push_slice, ReadPushed: node.on_read_pushed}[type(call)](call)
 
-    def leaf(self, holder):
-        leaf = self.day.leaf(300, holder=holder)
+    def leaf(self, holder, packets=300):
+        leaf = self.day.leaf(packets, holder=holder)
         self.day.blobs[blob := f"captures/{leaf.ref.blob}"] = self.day.blobs[leaf.ref.blob]
         return replace(leaf, ref=replace(leaf.ref, blob=blob))
 
@@ -59,12 +59,17 @@ def cluster(monkeypatch):
     return Cluster()
 
 
-def test_the_first_level_fetches_only_what_lies_on_its_own_node(cluster):
+@pytest.mark.parametrize(("gatherers", "packets"), [(3, 300), (2, 100)])
+def test_the_first_level_fetches_only_what_lies_on_its_own_node(cluster, monkeypatch, gatherers, packets):
+    for module in "plan.bands", "node.pushing":
+        monkeypatch.setattr(f"hypersum.{module}.GATHERERS", gatherers)
+
     async def scenario():
-        for leaf in (leaves := [cluster.leaf(holder) for holder in "abcdef" * 2]):
+        for leaf in (leaves := [cluster.leaf(holder, packets) for holder in "abcdef" * 2]):
             await cluster.push(leaf)
         bands = cluster.day.plan(leaves)
-        assert len(bands) == 2
+        teams = [{task.near[0] for task in next(levels(band, {}))} for band in bands]
+        assert teams == [set(team[-gatherers:]) for team in ("abc", "def")]
         for task in (task for band in bands for task in next(levels(band, {}))):
             for one in task.stored:
                 wanted = one.ref, task.stretch.lo, task.stretch.hi

@@ -5,7 +5,7 @@ and one that is missing is fetched. journal/pushing-slices.md says what it gains
 """
 
 import asyncio
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from math import inf
 from time import monotonic
@@ -16,11 +16,11 @@ from hypersum.matrix.tile import slice_tile
 from hypersum.node.slices import Slices
 from hypersum.node.storage import Storage
 from hypersum.periods import day_of
-from hypersum.plan.bands import Shape, origin_of, seat_of, shares_of
+from hypersum.plan.bands import GATHERERS, Shape, origin_of, seat_of, shares_of
 from hypersum.plan.manifest import Part
 from hypersum.plan.stored import CAPTURES, LeafEntry, Ref
 from hypersum.protocol.api import Member
-from hypersum.protocol.messages import PushSlice, Read, ReadPushed
+from hypersum.protocol.messages import HasBlobs, PushSlice, Read, ReadPushed
 from hypersum.store.blob_names import folder_of
 from hypersum.work.site import all_of
 
@@ -31,7 +31,7 @@ MAX_PUSHING = 4  # Leaves. A node with more under way is too busy to gain by it.
 PUSH_S = 3.0
 HELD_BYTES = 2**25  # Eight times a close's share for each of 120 nodes.
 HELD_S = 60.0
-GREET_S = 120.0  # Idle connections last for 300.
+GREET_S = 30.0  # Idle connections last for 300, but some networks let a link doze much sooner.
 
 
 class Pushing:
@@ -48,11 +48,8 @@ class Pushing:
         """Return at once. Each push ends by itself within PUSH_S."""
         for leaf in leaves:
             if len(self._pushing) < MAX_PUSHING and (targets := self._targets(leaf)):
-                self._start(self._push(leaf.ref, targets))
-
-    def _start(self, work: Coroutine[None, None, None]) -> None:
-        self._pushing.add(task := asyncio.create_task(work))
-        task.add_done_callback(self._pushing.remove)
+                self._pushing.add(task := asyncio.create_task(self._push(leaf.ref, targets)))
+                task.add_done_callback(self._pushing.remove)
 
     def _targets(self, leaf: LeafEntry) -> list[tuple[bytes, bytes, Member]]:
         """Return who gathers each slice, if the day's next round has the bands of its last."""
@@ -61,7 +58,9 @@ class Pushing:
         if position is None or not _is_pushed(leaf.ref):
             return []
         origin, absent = origin_of(position, len(ring)), {follower.me.id, *follower.down, *follower.quiet}
-        seats = [(lo, hi, seat_of(origin, team)) for lo, hi, team in self._shares(day_of(leaf.epoch_hour))]
+        count = len(ring) if follower.heartbeat and follower.heartbeat.strained else GATHERERS
+        shares = self._shares(day_of(leaf.epoch_hour))
+        seats = [(lo, hi, seat_of(origin, team, count)) for lo, hi, team in shares]
         return [seat for seat in seats if seat[2].id not in absent]
 
     def _shares(self, day: str) -> list[tuple[bytes, bytes, Sequence[Member]]]:
@@ -88,21 +87,23 @@ class Pushing:
             self._held[call.ref] = monotonic(), call
             self._held_bytes += len(call.data)
         self.forget_old()
-        if monotonic() > self._greeted_s + GREET_S:
-            self._greeted_s = monotonic()
-            self._start(self._greet_team(call.ref))
 
-    async def _greet_team(self, ref: Ref) -> None:
-        """Open now the connections on which the next level will fetch. Small rounds use few of them."""
-        follower = self._follower
+    async def _greet_team(self) -> None:
+        """Open, during a close's uploads, the connections that its round will use. Small rounds use few."""
+        follower, peers = self._follower, dict[str, Member]()
         days = dict(follower.heartbeat.bands) if follower.heartbeat else ()
         for *_, team in (share for day in days for share in self._shares(day)):
-            for member in team if any(member.id == follower.me.id for member in team) else ():
-                with suppress(HypersumError, TimeoutError):
-                    async with asyncio.timeout(PUSH_S):
-                        await follower.peers.call(member.endpoint, ReadPushed(ref, b"", b""))
+            if follower.me.id in (ids := [member.id for member in team]):
+                peers |= {one.id: one for one in (team if follower.me.id == ids[0] else team[-GATHERERS:])}
+        for member in peers.values():
+            with suppress(HypersumError, TimeoutError):
+                async with asyncio.timeout(PUSH_S):
+                    await follower.peers.call(member.endpoint, HasBlobs(()))
 
     def forget_old(self) -> None:
+        """Call it every few seconds, since it also greets the team if a close may have begun."""
+        if self._follower.stands_back and monotonic() > self._greeted_s + GREET_S:
+            self._greeted_s, self._greeting = monotonic(), asyncio.create_task(self._greet_team())
         for ref, (came_s, call) in list(self._held.items()):
             if self._held_bytes <= HELD_BYTES and monotonic() - came_s < HELD_S:
                 break

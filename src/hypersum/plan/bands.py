@@ -30,6 +30,9 @@ T = TypeVar("T")
 MAX_SAMPLES = 50_000  # Hundreds for each band. Sorting all of a full day's would take seconds.
 TEAM = 32
 SMALL_TEAM = 8
+GATHERERS = (
+    12  # Of a team, in a close. Each of its nodes reads from them all, and a call costs a millisecond.
+)
 LATE_SHARE = 1 / 64  # Of an hour. A close brings several times as much.
 
 
@@ -46,7 +49,7 @@ class Shape(Struct, frozen=True):
 
     @property
     def carried_weight(self) -> int:
-        """For each worker of a team. It is about 400 kB, with which a call still keeps its connection."""
+        """For each worker of a small team. It is about 400 kB, with which a call keeps its connection."""
         return self.tile_cells // 20
 
     @property
@@ -81,6 +84,7 @@ class Band(Struct, frozen=True, dict=True):
     gather_weight: int  # A core's share of the new cells, within the bounds of a task.
     alone: bool  # No other band reads these leaves.
     seats: tuple[str, ...]  # The whole team, with those who take no work.
+    gatherers: int  # So many of those, the last, gather the leaves.
     origins: bytes  # For each leaf, how far round the cluster it lies, in 256ths.
     # The lead fills in the next five.
     floors: dict[int, Floors] = {}
@@ -113,7 +117,7 @@ class Band(Struct, frozen=True, dict=True):
     @property
     def is_light(self) -> bool:
         """Whether it adds so little to its tiles that the lead can carry the partials to their owners."""
-        most = self.shape.carried_weight * len(self.team)
+        most = self.shape.carried_weight * min(len(self.team), SMALL_TEAM)
         return any(self.pages.values()) and len(self.samples) * self.shape.sample_stride <= most
 
     @cached_property
@@ -173,9 +177,9 @@ def origin_of(position: int, workers: int) -> int:
     return (256 * position + 128) // workers
 
 
-def seat_of(origin: int, team: Sequence[T]) -> T:
-    """Return the member of a team who gathers the leaves from that far round the cluster."""
-    return team[origin * len(team) // 256]
+def seat_of(origin: int, team: Sequence[T], gatherers: int) -> T:
+    """Return who gathers the leaves from that far round the cluster. The lead comes first, and is spared."""
+    return (last := team[-gatherers:])[origin * len(last) // 256]
 
 
 class Plan:
@@ -241,9 +245,12 @@ class Plan:
         )
         # Tasks are small enough to keep every core busy.
         cores = sum(worker.cores for worker in workers)
+        few_cores = sum(worker.cores for *_, seats in shares for worker in seats[-GATHERERS:])
+        few_gather = len(starts) > 1 and weight(self._new) < few_cores * shape.most_task_weight // 2
+        gathered = weight(self._new) // (few_cores if few_gather else cores)
         task_weight, gather_weight = (
             max(shape.least_task_weight, min(share, shape.most_task_weight))
-            for share in (self._total // (2 * cores), weight(self._new) // cores)
+            for share in (self._total // (2 * cores), gathered)
         )
         position = {worker.id: index for index, worker in enumerate(workers)}
 
@@ -270,6 +277,7 @@ class Plan:
                 gather_weight=gather_weight,
                 alone=len(starts) == 1,
                 seats=tuple(worker.id for worker in seats),
+                gatherers=min(GATHERERS, len(seats)) if few_gather else len(seats),
                 origins=origins,
                 merge=self._merge,
                 helpers=helpers[number],

@@ -62,7 +62,7 @@ class Task:
         )
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class _Run:
     """A sum over the whole band: one leaf, or the output of neighbouring tasks."""
 
@@ -125,6 +125,7 @@ class _Tree:
         self.band, self.results = band, results
         self.ids, self.level = count(), 1
         self.planned: list[Task] = []
+        self._known_cuts: dict[tuple[int, tuple[_Run, ...]], list[Cut]] = {}
         self.team = [worker.id for worker in band.team]
         self.fan_in = band.shape.fan_in * (1 + band.is_light)  # A carried input costs no call.
         self.last_hour = max({leaf.period for leaf in band.leaves} - {WHOLE_DAY}, default=0)
@@ -148,10 +149,10 @@ class _Tree:
 
     def gather_leaves(self, runs: list[_Run]) -> list[_Run]:
         """Of many leaves, worker i of every team adds those that lie on team i. Then it has few peers."""
-        seats, origins = self.band.seats, self.band.origins
-        if len(runs) < MIN_LEAVES_EACH * len(seats):
+        seats, gatherers, origins = self.band.seats, self.band.gatherers, self.band.origins
+        if len(runs) < MIN_LEAVES_EACH * gatherers:
             return self.gather(runs)
-        places = groupby(runs, lambda run: seat_of(origins[run.covers[0] - 1], seats))
+        places = groupby(runs, lambda run: seat_of(origins[run.covers[0] - 1], seats, gatherers))
         return [total for seat, own in places for total in self.gather(list(own), seat)]
 
     def gather(self, runs: list[_Run], worker: str = "") -> list[_Run]:
@@ -183,10 +184,11 @@ class _Tree:
 
     def _cuts(self, runs: list[_Run], period: int) -> list[Cut]:
         """The hour that is growing follows the day, so that a worker adds the same new cells to both."""
-        marks = self._marks(runs)
-        follows = period == self.last_hour and WHOLE_DAY in self.band.old
-        day = Tiling(self.band, WHOLE_DAY, marks).cuts() if follows else ()
-        return Tiling(self.band, period, marks, day).cuts()
+        if (key := (period, tuple(runs))) not in self._known_cuts:
+            follows = period == self.last_hour and WHOLE_DAY in self.band.old
+            day = self._cuts(runs, WHOLE_DAY) if follows else ()
+            self._known_cuts[key] = Tiling(self.band, period, self._marks(runs), day).cuts()
+        return self._known_cuts[key]
 
     def _marks(self, runs: list[_Run]) -> list[Mark]:
         marks = [mark for run in runs for mark in run.leaf_marks]

@@ -43,6 +43,7 @@ from hypersum.work.site import Site, all_of
 LIST_RECEIPTS = 256  # Shorter lists are joined, and a round writes no more old receipts than this again.
 LISTS_AT_ONCE = 4
 MAX_OVERLAPS = 100
+CALL_S = 0.002  # About what it takes to encode a band and send it.
 
 
 @dataclass(frozen=True)
@@ -91,14 +92,14 @@ async def write_lists(
     compactions: Sequence[Compaction] = (),
 ) -> tuple[ReceiptList, ...]:
     """Store the new receipts, with those of the last lists if they are few or a compaction changes them."""
-    lists, kept = list(lists), len(earlier)
+    lists, kept = list(lists), (listed := sum(run.count for run in lists))
     changed = min((one.indexes[0] for one in compactions), default=kept)
     while lists and (
         kept > changed
-        or lists[-1].count <= min(2 * ((again := len(earlier) - kept) + len(new)), LIST_RECEIPTS - again)
+        or lists[-1].count <= min(2 * ((again := listed - kept) + len(new)), LIST_RECEIPTS - again)
     ):
         kept -= lists.pop().count
-    receipts = [*earlier[kept:], *new]
+    receipts = [*earlier[kept:listed], *new]
     for one in compactions:
         for index in one.indexes:
             receipts[index - kept] = one.receipt if index == one.indexes[-1] else VOID
@@ -125,6 +126,7 @@ class Round:
         self.listed: Sequence[Receipt] = ()  # The last receipts of its snapshot, as far as it wrote them.
         self._summaries: list[bytes] = []  # They go in front of the manifest, which saves a wait for copies.
         self._timeline: dict[str, float] = {}
+        self._is_led = asyncio.Event()  # Every lead has had time to be called.
         self._clock = asyncio.get_running_loop().time
         self.started_s = self._clock()
 
@@ -148,7 +150,7 @@ class Round:
         compactions: Sequence[Compaction] = (),
         relists: bool = False,
     ) -> Contents:
-        """Return `base`, whose receipts are the `earlier`, plus the `new` ones.
+        """Return `base`, whose receipts are the first of `earlier`, plus the `new` ones.
 
         With `merge` it also merges some old additions, which only a round that nobody awaits should do.
         One that `relists` takes the taps from `earlier`, since `base` may be older than a change of credit.
@@ -161,29 +163,33 @@ class Round:
             self.listed, kept = list((dict(enumerate(before, 1)) | numbered).values()), ()
         recredited: list[Receipt] = []
         if (heads := repeating_heads(self.listed)) or relists:
-            whole, out = [*earlier, *new.receipts] if kept else self.listed, set(new.left_out)
+            whole, out = [*earlier[: base.cutoff], *new.receipts] if kept else self.listed, set(new.left_out)
             counted = [VOID if number in out else receipt for number, receipt in enumerate(whole, 1)]
             if (right := await self.site.compute(lambda: credited(counted, heads))) != counted or relists:
                 self.listed = [whole[at] if at + 1 in out else receipt for at, receipt in enumerate(right)]
                 recredited, kept = right, ()
-        listing = asyncio.ensure_future(
-            write_lists(self.site, self.prefix, kept, earlier if kept else (), self.listed, compactions)
-        )
-        try:
-            periods = await self.add_leaves(base.periods, new.leaves, workers, lead, merge=merge)
-            lists = await listing
-        finally:
-            listing.cancel()
         added = [receipt for number, receipt in numbered.items() if number not in new.left_out]
 
-        def check_and_cover() -> Coverage:
-            snapshot.check(self.day, periods, added, base.periods)
+        def cover() -> Coverage:
             if base.coverage and not recredited:
                 return base.coverage.adding(self.day, added)
-            included = (r for number, r in enumerate(earlier, 1) if number not in base.left_out)
+            included = (r for n, r in enumerate(earlier[: base.cutoff], 1) if n not in base.left_out)
             return Coverage().adding(self.day, recredited or chain(included, added))
 
-        coverage = await self.site.compute(check_and_cover)
+        async def beside() -> tuple[tuple[ReceiptList, ...], Coverage]:
+            """Do what needs only the receipts, while the leads work."""
+            await self._is_led.wait()
+            lists = await write_lists(self.site, self.prefix, kept, earlier, self.listed, compactions)
+            return lists, await self.site.compute(cover)
+
+        listing = asyncio.ensure_future(beside())
+        try:
+            periods = await self.add_leaves(base.periods, new.leaves, workers, lead, merge=merge)
+            self._is_led.set()
+            lists, coverage = await listing
+        finally:
+            listing.cancel()
+        await self.site.compute(lambda: snapshot.check(self.day, periods, added, base.periods))
         self.note("checked")
         overlaps = (Overlap(r.tap, r.name, other) for r in added for other in r.overlaps)
         return Contents(
@@ -228,6 +234,7 @@ class Round:
             lambda: [band for group in groups.items() for band in bands_of(*group)]
         )
         planned_s, runs = self.note("planned"), list(map(run, bands))
+        asyncio.get_running_loop().call_later(CALL_S * len(runs), self._is_led.set)
         del bands  # Each then goes as it ends. Freeing a full day's at once takes most of a second.
         self.bands = results = await all_of(runs)
         for band in results:

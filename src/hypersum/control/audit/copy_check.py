@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterable
 from functools import partial
 
+from msgspec.structs import replace
+
 from hypersum.control.audit.compare import homes_of
 from hypersum.control.state.term import Term
 from hypersum.errors import Corrupt, NotFound, Unavailable
@@ -18,13 +20,13 @@ from hypersum.work.round import Contents
 from hypersum.work.site import all_of
 
 Holders = tuple[str, ...]
-SLOW_LEAD_S = 0.3  # Then another holder of its pages is asked too.
+SLOW_LEAD_S = 0.5  # Then another holder of its pages is asked too.
 
 
 async def require_whole(
     term: Term, day: str, contents: Contents, copies: int = 1, root: Part | None = None
 ) -> None:
-    """Raise unless each blob of a snapshot has so many copies. Each band's lead asks for those of its tiles.
+    """Raise unless each blob of a snapshot has so many copies. The holders of its pages ask for the tiles'.
 
     A manifest that is still being written is left out, since its writer hears of each copy.
     """
@@ -40,7 +42,8 @@ async def require_whole(
 
     async def show(holders: Holders) -> None:
         call = ShowCopies(day, tuple(lists[holders]), tuple(refs[holders]), copies)
-        leads = layout.candidates(call.refs[0], term.state.down | term.follower.quiet)[: len(holders)]
+        ref = replace(call.refs[0], holders=holders[::-1])  # The first is the lead, which is the busiest.
+        leads = layout.candidates(ref, term.state.down | term.follower.quiet)[: len(holders)]
         try:
             await first_answer(
                 (partial(term.follower.peers.call, m.endpoint, call) for m in leads), SLOW_LEAD_S

@@ -8,6 +8,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from math import inf
+from time import monotonic
 from typing import Any
 
 from msgspec.structs import replace
@@ -39,6 +40,7 @@ from hypersum.plan.stored import Piece, Ref
 from hypersum.protocol.messages import FindStandIns, Lead
 from hypersum.store.blob_names import owner_of
 from hypersum.store.index import DayIndex
+from hypersum.store.waiting import wait_at_most
 from hypersum.work.gathering import Gathered, gather
 from hypersum.work.pieces import Pieces
 from hypersum.work.round import Contents, Round, read_contents
@@ -50,6 +52,8 @@ AWAITED_STEPS = 4  # In one round, when someone waits, since each writes much of
 TRIES_AT_ONCE = 4  # After a band fails. Each keeps the pieces that were counted again.
 LEAD_TRIES = 4
 CACHED_DAYS = 4
+SHOWN_S = 2.0  # Copies that were shown as a round began needn't be shown again, if it ends this soon.
+EARLY_S = 2.0  # From the start of an early round, which then stops waiting for a request.
 
 
 @dataclass
@@ -79,6 +83,8 @@ class Running:
     salvage: bool
     started_s: float
     is_closing: bool  # A tap has lately signed the day off.
+    is_early: bool = False  # It has begun with a close's last receipt, and expects to be asked for.
+    asked: asyncio.Event = field(default_factory=asyncio.Event)
     compactions: list[Compaction] = field(default_factory=list)
     gives_way: bool = False  # Its merges may take far longer than a publication would to add its cells again.
     is_step: bool = False  # It stops short of the day's receipts.
@@ -149,6 +155,27 @@ class Runner:
             self._failures[day].afresh = not afresh
             raise
 
+    @contextmanager
+    def _showing(self, running: Running) -> Iterator[asyncio.Future[bool]]:
+        """No task reads the old tiles, so before a publication the nodes show that they have them.
+
+        That goes on beside the round, which hears of each copy of its own blobs. Yield whether it succeeds.
+        """
+
+        async def show(day: Day) -> bool:
+            may_publish = running.awaited or running.is_early or day.publication
+            if may_publish and day.newest and not running.rebuilds and day.day not in self._failures:
+                with suppress(Unavailable, NotFound, Corrupt, TimeoutError):
+                    async with asyncio.timeout(SHOWN_S):
+                        await self.require_copies(day)
+                        return True
+            return False
+
+        try:
+            yield (showing := asyncio.ensure_future(show(running.day)))
+        finally:
+            showing.cancel()
+
     async def run(self, running: Running, new_id: Callable[[], str]) -> None:
         """Return once the day has a new snapshot or draft, or one that seemed damaged is found whole."""
         state, index, name = self._state, self._index, running.day.day
@@ -157,7 +184,11 @@ class Runner:
             with self._or_afresh(name, afresh=False):
                 return await self.require_copies(running.day)
         afresh = failure.afresh or running.rebuilds
-        round_, new, contents = await self._add(running, new_id)
+        with self._showing(running) as was_shown:
+            round_, new, contents = await self._add(running, new_id)
+            is_shown = await was_shown
+        if running.is_early and not running.is_step:
+            await wait_at_most(running.asked, running.started_s + EARLY_S - monotonic())
         if running.rebuilds and running.is_step:
             draft, _ = await round_.write(contents, version=0, now_s=self._term.now_s())
             if state.halted:
@@ -176,7 +207,8 @@ class Runner:
         unsigned = day.unsigned(sorted(taps), at_cutoff=at_cutoff, sent_since=sent_since)
 
         async def show() -> None:
-            if publishes or failure.damaged or running.salvage:  # No task has read the old tiles.
+            is_fresh = is_shown and monotonic() < running.started_s + SHOWN_S and not self._term.disturbed
+            if (publishes and not is_fresh) or failure.damaged or running.salvage:
                 with self._or_afresh(name, afresh=afresh):
                     await require_whole(self._term, name, contents)
 
@@ -314,7 +346,7 @@ class Runner:
             if len(fewer := await sums.fewer(new.leaves, round_.id)) < len(new.leaves):
                 new = Gathered(new.receipts, fewer, new.left_out)
                 round_.note("summed")
-            earlier = drafted or ledger.receipts[: base.cutoff]
+            earlier = drafted or ledger.receipts
             merge = _may_merge(running, new, shape.tile_cells)
             is_small = sum(leaf.cells for leaf in new.leaves) < cores * shape.least_task_weight
             running.gives_way = merge and is_small and bool(base.periods)

@@ -73,11 +73,12 @@ class Rounds:
     @property
     def closing(self) -> bool:
         hopeful = (one for name, one in self._running.items() if self.failure(name).tries < QUICK_TRIES)
-        return any((one.awaited or one.is_step) and one.need.asked for one in hopeful)
+        return any((one.awaited or one.is_step) and (one.need.asked or one.is_early) for one in hopeful)
 
     def stands_back(self) -> bool:
         """Return whether work that can wait should do so now."""
-        sign_s = max(self._term.leases.large_file_s, self._answered_s, *self._signed_s.values())
+        file_s = monotonic() if self._term.leases.has_large_file else self._term.leases.large_ended_s
+        sign_s = max(file_s, self._answered_s, *self._signed_s.values())
         return self._standing_back.holds(sign_s, is_awaited=self.closing)
 
     @property
@@ -160,7 +161,8 @@ class Rounds:
                     day, salvage = self._index.day(name), self.failure(name).salvage is not None
                     task, awaited = group.create_task(self._attempt(name)), day.awaited and not salvage
                     closing = (now_s := monotonic()) < self._signed_s.get(name, -inf) + CLOSING_S
-                    self._running[name] = Running(task, day, ready[name], awaited, salvage, now_s, closing)
+                    flags = closing, not (awaited or salvage) and self._has_last_file(name)
+                    self._running[name] = Running(task, day, ready[name], awaited, salvage, now_s, *flags)
                 await wait_at_most(self.wake, TICK_S)
 
     def _needs(self, names: list[str]) -> dict[str, Need]:
@@ -207,6 +209,8 @@ class Rounds:
         if pace_s and now_s < self._due_s.setdefault(name, now_s) + pace_s:
             return False
         if running := self._running.get(name):
+            if day.awaited:
+                running.asked.set()
             if running.salvage or running.awaited or running.is_step or not day.awaited:
                 return False
             running.awaited = running.day.receipts >= day.requested and not running.gives_way
@@ -232,6 +236,8 @@ class Rounds:
             rests = (
                 self._term.makes_room and not failure.damaged if day.publication else self._term.is_crowded
             )
+            if self._has_last_file(name) and not (rests or self._version_pace_s(day)):
+                return True
             if now_s < self._due_s.setdefault(name, now_s + GATHER_S) or rests:
                 return False
             if now_s < min(self._signed_s.get(name, -inf), self._due_s[name] + SIGNING_S) + SIGNING_S:
@@ -243,6 +249,14 @@ class Rounds:
             if not failure.damaged and now_s < self._due_s[name] + MAX_REST_S and self._rests(behind):
                 return False
         return True
+
+    def _has_last_file(self, name: str) -> bool:
+        """Whether taps are signing a day off, and the last large file under way has only just come.
+
+        Its acknowledgement and its tap's sign-off take several calls in turn, which a round needn't wait for.
+        """
+        leases, is_signing = self._term.leases, monotonic() < self._signed_s.get(name, -inf) + CLOSING_S
+        return is_signing and monotonic() < leases.large_ended_s + TICK_S and not leases.has_large_file
 
     def _version_pace_s(self, day: Day) -> float:
         """How long the next version is put off, so that few are kept."""
@@ -267,7 +281,7 @@ class Rounds:
                 await self.runner.run(running, lambda: owners.enter_context(self._term.owner()))
             if self._index.day(name).is_behind:
                 self._due_s[name] = running.started_s + GATHER_S * (not running.is_step)
-            if running.awaited and running.need.asked:  # Its first readers are part of the close.
+            if self.closing:  # Its first readers are part of the close.
                 self._answered_s = monotonic()
             self.swapped.set()
             self.swapped.clear()

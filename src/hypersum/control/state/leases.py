@@ -41,7 +41,7 @@ class Leases:
         self._by_nonce: dict[tuple[str, bytes], str] = {}
         self._ended: OrderedDict[str, None] = OrderedDict()  # A renewal may come after the end.
         self._unsaved: set[str] = set()
-        self._changed_s = self._large_ended_s = -inf
+        self._changed_s = self.large_ended_s = -inf
         for key in (key for key in entries if key.startswith(LEASES)):
             tap, term_s = records.decode(entries[key], tuple[str, float])
             asked_s = monotonic() + FINDING_S  # It may be under way, and its sender can't yet say so.
@@ -61,11 +61,9 @@ class Leases:
         return len(self._leases) >= least and monotonic() - self._changed_s < LEASE_S / 3
 
     @property
-    def large_file_s(self) -> float:
-        """When a large file was last on its way."""
+    def has_large_file(self) -> bool:
         since_s = monotonic() - LEASE_S / 3
-        is_coming = any(lease.is_large_file and lease.asked_s > since_s for lease in self._leases.values())
-        return monotonic() if is_coming else self._large_ended_s
+        return any(lease.is_large_file and lease.asked_s > since_s for lease in self._leases.values())
 
     def begin(self, request: OpenUpload) -> str:
         """Return a new id, unless the request is a repeat: its twin's lease would hold up a sign-off."""
@@ -106,7 +104,7 @@ class Leases:
         if lease := self._leases.pop(upload, None):
             self._by_nonce.pop((lease.tap, lease.nonce), None)
             if lease.is_large_file:
-                self._large_ended_s = monotonic()
+                self.large_ended_s = monotonic()
             self._by_tap[lease.tap] -= 1
             if not self._by_tap[lease.tap]:
                 del self._by_tap[lease.tap]

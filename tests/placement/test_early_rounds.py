@@ -1,0 +1,57 @@
+"""A close's round needn't wait for the last sign-off, nor its manifest for the showing of copies."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.control.rounds import runner
+from hypersum.protocol import api
+from tests.placement.site import STRIPED, capture, day_after, run
+
+DAY = day_after(-1)
+
+
+def noting(owner, name, steps, wait_s=0):
+    function = getattr(owner, name)
+
+    async def noted(*args):
+        await asyncio.sleep(wait_s)
+        steps.append(name)
+        return await function(*args)
+
+    return patch.object(owner, name, noted)
+
+
+@pytest.mark.parametrize("signs_off", [True, False])
+def test_the_round_begins_with_the_last_receipt_and_publishes_only_after_the_sign_off(tmp_path, signs_off):
+    async def scenario(site):
+        await site.found("aaa")
+        for tap in "tap", "other":
+            await site.ask(api.SetTap(tap, True))
+        await site.ask(api.SignOff(day=DAY, tap="other"))
+        with noting(runner.Runner, "_lead", steps := []):
+            await site.send(capture(DAY, 0, STRIPED))
+            await asyncio.sleep(1)
+            assert steps == ["_lead"] and not (await site.ask(api.GetDay(DAY))).included
+            if signs_off:
+                await site.ask(api.SignOff(day=DAY, tap="tap"))
+            await asyncio.sleep(0.3 if signs_off else 2)
+            day = await site.ask(api.GetDay(DAY))
+            assert (steps, day.included_packets, day.version) == (["_lead"], STRIPED, signs_off)
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize(("round_s", "again"), [(1, []), (3, ["require_whole"])])
+def test_copies_are_shown_beside_a_round_and_again_after_a_long_one(tmp_path, round_s, again):
+    async def scenario(site):
+        await site.found("aaa")
+        await site.fill([-1])
+        await asyncio.sleep(30)
+        steps = []
+        with noting(runner.Runner, "_lead", steps, round_s), noting(runner, "require_whole", steps):
+            await site.fill([-1], sizes=[20])
+        assert steps == ["require_whole", "_lead", *again]
+
+    run(scenario, tmp_path)
