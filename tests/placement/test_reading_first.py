@@ -12,9 +12,9 @@ from tests.placement.site import STRIPED, run
 from tests.placement.test_room import DAY, expired, fill_to, stocked
 
 
-async def rot_a_tile(site, matrix):
+async def rot_a_tile(site, matrix, name=DAY):
     """Flip a bit in every copy of one. Matrix 0 is that of packets, and then come bytes and services."""
-    day = (await site.coordinator()).host.node.election.coordinator.index.day(DAY)
+    day = (await site.coordinator()).host.node.election.coordinator.index.day(name)
     owner = owner_of(day.newest.roots[matrix].ref.blob)
     tile = min(name for name in sound_copies(site.running) if f"{owner}.tile" in name)
     for path in filter(None, (machine.blobs().get(tile) for machine in site.running)):

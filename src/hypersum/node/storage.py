@@ -41,6 +41,8 @@ GROUP_TRIES = 3
 TINY_CLUSTER = 4  # It has too few nodes left for all copies after the loss of two.
 # Uploads stop this far short of full, which leaves room for repairs, and for the rounds that publish them.
 RESERVE_SHARE, MAX_RESERVE_BYTES = 0.15, 2**32
+# Before a day's captures can go, its matrices need room to be made and repaired. They grow with the site.
+MATRIX_ROOM_SHARE = 0.05  # Of what a node holds.
 # The share of the reserve that each purpose must leave. An upload also needs all of it free to start.
 RESERVE_LEFT: dict[Purpose, float] = {
     "cache": 2,
@@ -106,11 +108,12 @@ class Storage:
         free += claims.held_bytes * (not claimed) - claims.unwritten_bytes + claims.cached_bytes
         if self.follower.me.control:
             free -= int(CATALOG_RESERVE * reserve_bytes(total) / (1 + is_journal))
+        least = MATRIX_ROOM_SHARE * self.blobs.used_bytes * (RESERVE_LEFT[purpose] > RESERVE_LEFT["matrix"])
         if (quota := self.settings.disk_bytes) and not is_journal:
             # In this order, since a draft that is committed is added to one before it leaves the other.
             taken = claimed * claims.held_bytes + self.blobs.used_bytes
-            return Limits(free, quota - taken, reserve_bytes(min(total, quota)), total)
-        return Limits(free, None, reserve_bytes(total), total)
+            return Limits(free, quota - taken, max(least, reserve_bytes(min(total, quota))), total)
+        return Limits(free, None, max(least, reserve_bytes(total)), total)
 
     def room(self, *, claimed: bool = False) -> tuple[int, int]:
         """Return the free bytes, and how many of them uploads may take, which is negative if it is full.

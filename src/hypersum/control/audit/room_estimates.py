@@ -57,7 +57,9 @@ def fault(term: Term, redundancy: Redundancy) -> str:
         return machine
     if redundancy.thin_groups and not is_cut_down(state):
         return "captures have extra copies, for lack of machines, zones or slots"
-    if not (redundancy.has_seen_all and redundancy.is_current):
+    # A group that has lost something is audited again and again, though nothing has changed.
+    changed = redundancy.owed_groups - {name for name, trouble in redundancy.troubles.items() if trouble.lost}
+    if not redundancy.has_seen_all or term.disturbed or changed or redundancy.owed_nodes:
         return "an audit is owed"
     if any(_will_shrink(state, trouble) for trouble in redundancy.troubles.values()):
         return "copies are being moved"

@@ -78,7 +78,9 @@ class Measurer:
                 if not _can_go_on(self._index.day(name)):
                     del self._owed[name]
             due = [day.day for day in self._index.unsettled_days.values() if self._is_due(day)]
-            if due and not self._term.state.halted:
+            # On full disks a pass may take room only if no captures can go without it.
+            state = self._term.state
+            if due and not state.halted and not (state.crowded and self._term.has_captures_to_expire()):
                 self._rounds.is_measuring = True
                 await all_of(map(self._attempt, self._next_days(due)))
                 self._rounds.is_measuring = False
@@ -87,6 +89,8 @@ class Measurer:
 
     def _next_days(self, due: list[str]) -> list[str]:
         """Return the most urgent day. Tiny ones go together, since their passes mostly wait for replies."""
+        if self._term.state.crowded:  # The oldest day's captures are the first to go.
+            return [min(due, key=lambda name: (self._owed[name].tries, name))]
         first = sorted(due, key=self._rank)[:TINY_DAYS_AT_ONCE]
         return list(takewhile(lambda name: self._index.day(name).packets <= TINY_PACKETS, first)) or first[:1]
 

@@ -2,7 +2,7 @@
 
 import logging
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from time import monotonic
 
@@ -38,6 +38,7 @@ class Term:
         self.appended_s = float("-inf")  # When the last append was recorded.
         self.saturation = Saturation()
         self.makes_room = False  # For some file, though uploads go on.
+        self.has_captures_to_expire: Callable[[], bool] = lambda: False  # See `RoomMaker`.
         self._running: set[str] = set()  # Ids of this coordinator's own rounds and writes.
         self._nodes, self._groups = set(self.state.down), set[str]()  # To be checked again.
 

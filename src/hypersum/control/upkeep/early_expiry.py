@@ -45,6 +45,7 @@ class RoomMaker:
         self._short_passes = 0  # In a row, after which more than garbage had left too little room.
         self._roomy_s = self._clear_s = monotonic()
         self._lasting_obstacle = ""
+        term.has_captures_to_expire = self._has_captures_to_expire
 
     @property
     def is_short(self) -> bool:
@@ -133,9 +134,17 @@ class RoomMaker:
         return days, self._redundancy.freed_bytes([day.day for day in days])
 
     def _all_that_could_go(self) -> dict[str, float]:
-        return room_estimates.freed(
-            self._state, self._garbage, max(self._expirable(lambda _: True)[1], default=0)
-        )
+        days = expiry.overdue(self._index.unsettled_days.values(), inf, now_s=self._term.now_s())
+        sizes = self._redundancy.freed_bytes([day.day for day in days])
+        return room_estimates.freed(self._state, self._garbage, max(sizes, default=0))
+
+    def _days_to_go(self, is_sound: Callable[[Day], bool]) -> list[Day]:
+        days, sizes = self._expirable(is_sound)
+        return days[: room_estimates.days_to_go(self._state, self._garbage, sizes, self.wants.largest())]
+
+    def _has_captures_to_expire(self) -> bool:
+        """Whether room can be made without adding any more days' bytes first."""
+        return bool(self._days_to_go(lambda day: day.day not in self._redundancy.damaged_days()))
 
     def _why_no_room(self, file: api.AskForRoom) -> str:
         if self.is_letting_go:
@@ -164,9 +173,8 @@ class RoomMaker:
             await self._journal.secure()  # Without it, nothing would be deleted.
         if not self._has_waited or self._redundancy.owed_sections or self.why_captures_stay():
             return []
-        if (file := self.wants.largest()) != self.wants.largest(self._roomy_s + CROWDED_S):
+        if self.wants.largest() != self.wants.largest(self._roomy_s + CROWDED_S):
             return []  # Its sender has yet to show that it still waits.
-        days, sizes = self._expirable(self._redundancy.is_redundant)
-        days = days[: room_estimates.days_to_go(self._state, self._garbage, sizes, file)]
+        days = self._days_to_go(self._redundancy.is_redundant)
         # They go together, since the wait begins afresh once any has gone.
         return days if self._redundancy.are_read([self._index.day(day.day) for day in days]) else []

@@ -78,17 +78,25 @@ def _strengthened(day: Day, newest: Snapshot) -> Day:
     return replace(day, snapshots=(*day.snapshots[:-1], replace(newest, weak=False)))
 
 
-def expired(
-    days: Collection[Day], before_s: float, is_redundant: Callable[[Day], bool], *, now_s: float
-) -> list[Day]:
-    """Return the days with captures that were secured before a time, without those, oldest first.
+def overdue(days: Collection[Day], before_s: float, *, now_s: float) -> list[Day]:
+    """Return the days with captures that were secured before a time, oldest first.
 
     A day that was published before it began keeps its stray captures, or its real ones could not be rebuilt.
     """
     return [
-        replace(day, expired=count)
+        day
         for day in sorted((day for day in days if day.expired < day.receipts), key=lambda day: day.day)
-        if (count := day.secured_before(before_s)) > day.expired
-        if start_s(day.day) <= min(before_s, now_s)
-        if day.rebuild <= day.last_version and not day.owes_measures and is_redundant(day)
+        if day.secured_before(before_s) > day.expired
+        if start_s(day.day) <= min(before_s, now_s) and day.rebuild <= day.last_version
+    ]
+
+
+def expired(
+    days: Collection[Day], before_s: float, is_redundant: Callable[[Day], bool], *, now_s: float
+) -> list[Day]:
+    """Return those of them that have their bytes, and all their copies, without those captures."""
+    return [
+        replace(day, expired=day.secured_before(before_s))
+        for day in overdue(days, before_s, now_s=now_s)
+        if not day.owes_measures and is_redundant(day)
     ]

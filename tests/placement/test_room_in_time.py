@@ -1,0 +1,88 @@
+"""What a day's captures wait for, such as its bytes or a repair, doesn't keep full disks waiting for good."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.control.audit.auditor import Auditor
+from hypersum.control.rounds.measurer import Measurer
+from hypersum.protocol import api
+from tests.placement.site import STRIPED, capture, day_after, run
+from tests.placement.test_reading_first import rot_a_tile
+from tests.placement.test_room import expired, fill_evenly, fill_to, stocked
+
+
+def without_passes():
+    return patch.object(Measurer, "_is_due", return_value=False)
+
+
+async def measured(site):
+    days = (await site.coordinator()).host.node.election.coordinator.index.days
+    return [name for name, day in days.items() if day.publication and not day.owes_measures]
+
+
+@pytest.mark.slow
+def test_full_disks_add_the_bytes_of_no_more_days_than_must_lose_their_captures(tmp_path):
+    async def scenario(site):
+        with without_passes():
+            machines = await stocked(site, "aaa", range(-12, 0), [STRIPED])
+            await fill_evenly(site, machines)
+            await asyncio.sleep(3)
+        async with asyncio.timeout(60):
+            while not await expired(site):
+                first = await measured(site)
+                await asyncio.sleep(0.25)
+        assert await expired(site) == first and len(first) < 4
+        await site.send(capture(day_after(0), 0))
+
+    run(scenario, tmp_path)
+
+
+async def slow_survey(*given, survey=Auditor._survey):
+    await asyncio.sleep(0.3)  # As real disks take.
+    return await survey(*given)
+
+
+@pytest.mark.parametrize("matrix", [0, 1])
+@patch.object(Auditor, "_survey", slow_survey)
+def test_a_day_with_a_rotten_tile_keeps_its_captures_and_the_next_makes_room(tmp_path, matrix):
+    async def scenario(site):
+        machines = await stocked(site, "aaa", [-2, -1], [STRIPED])
+        await rot_a_tile(site, matrix, day_after(-2))
+        fill_to(0.94, machines)
+        async with asyncio.timeout(90):
+            while not await expired(site):
+                await asyncio.sleep(0.25)
+        assert await expired(site) == [day_after(-1)]
+        await site.send(capture(day_after(0), 0))
+        await asyncio.sleep(60)
+        assert (await site.ask(api.GetDay(day_after(-2)))).version == 2
+
+    run(scenario, tmp_path, scrub_bytes_per_s=1)
+
+
+async def fill_until_uploads_stop(site, machines):
+    await fill_evenly(site, machines)
+    fill_to(0.8, machines)
+    while machines[-1].host.node.storage.room()[1] >= 0:
+        for machine in machines:
+            machine.capacity -= 500
+    await asyncio.sleep(3)
+
+
+@pytest.mark.parametrize("lacks", ["bytes", "copies"])
+@patch("hypersum.node.storage.MAX_RESERVE_BYTES", 8000)
+def test_disks_that_dwarf_the_reserve_keep_room_for_what_the_oldest_day_lacks(tmp_path, lacks):
+    async def scenario(site):
+        with patch.object(Measurer, "_is_due", Measurer._is_due if lacks == "copies" else lambda *_: False):
+            machines = await stocked(site, "aaaa", [-2, -1], [6000] * 2)
+            await fill_until_uploads_stop(site, machines)
+        if lacks == "copies":
+            site.stop(machines[-1])
+            await site.ask(api.Drain(machines[-1].id))
+        await asyncio.sleep(60)
+        assert day_after(-2) in await expired(site), await site.health()
+        await site.send(capture(day_after(0), 0))
+
+    run(scenario, tmp_path)
