@@ -15,6 +15,7 @@ from hypersum.control.audit.room_estimates import would_make_room
 from hypersum.control.rounds.runner import Runner
 from hypersum.control.state import events
 from hypersum.control.state.fullness import can_upload
+from hypersum.control.upkeep.early_expiry import RoomMaker
 from hypersum.errors import HypersumError, Refused, Unavailable
 from hypersum.node.repair import Repairer
 from hypersum.node.storage import RESERVE_SHARE
@@ -148,7 +149,11 @@ def test_a_rebuild_that_cannot_fit_ends_with_its_reason_and_uploads_go_on(tmp_pa
         await asyncio.sleep(30)
         before, version = kept_captures(site), (await site.ask(api.GetDay(DAY))).version
         fill_to(0.8, machines)
-        goal = await site.ask(api.Rebuild(DAY))
+        await asyncio.sleep(3)
+        with pytest.raises(HypersumError, match="no room for a second version"):
+            await site.ask(api.Rebuild(DAY))
+        with patch.object(RoomMaker, "require_room_to_rebuild"):  # As if the disks had filled since.
+            goal = await site.ask(api.Rebuild(DAY))
 
         async def goes_on():
             return not goal.obstacle(await site.ask(api.GetDay(DAY)))

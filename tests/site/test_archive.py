@@ -257,6 +257,8 @@ def test_an_old_day_expires_only_into_an_archive_and_refuses_uploads_until_it_is
         send(old, day, 1)
     with pytest.raises(NotFound, match="expired into an archive"):
         client.manifest(day)
+    for command in "publish", "rebuild":
+        assert f"hypersum archive {day} --from" in run(command, day, "--store", old.client_file, code=1).err
     store(old).take_back(day, source=tmp_path)
     assert not store(old).archive(day, to=tmp_path)[0].expired
     send(old, day, 1)

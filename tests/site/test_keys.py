@@ -14,6 +14,8 @@ from msgspec.structs import replace
 
 from hypersum.client import health
 from hypersum.client.cluster import Cluster
+from hypersum.control.state.machine import LINEAGE
+from hypersum.control.state.tables import token_key
 from hypersum.deploy import enrolling
 from hypersum.deploy.local_processes import has_ended, stop
 from hypersum.errors import Denied, HypersumError, Unavailable
@@ -25,7 +27,10 @@ from hypersum.protocol import api, messages, repairs
 from hypersum.protocol.tls import Identity
 from hypersum.protocol.tokens import limited_form, new_secret, token_digest
 from hypersum.protocol.view import Grant, Tokens, View
-from hypersum.protocol.witness import Witness
+from hypersum.protocol.witness import Witness, journal_blob
+from hypersum.store.blob_names import new_owner
+from hypersum.store.blobs import Blobs
+from hypersum.store.journal import Batch
 from tests.client.commands import Traffic, cells_of, run, wait_for
 from tests.ops.etcd_rig import needs_etcd
 from tests.site.machines import Site
@@ -194,7 +199,7 @@ def test_a_revoked_machine_is_shut_out_until_it_has_a_new_key(site):
 
 
 @pytest.mark.slow
-def test_a_site_that_shares_the_authoritys_key_enrolls_one_machine_at_a_time(tmp_path):
+def test_a_site_that_shares_the_authoritys_key_enrolls_in_turn_and_then_restores_no_forgery(tmp_path):
     with contextlib.closing(Site(tmp_path, CONTROL)) as site:
 
         def unenrolled():
@@ -217,6 +222,47 @@ def test_a_site_that_shares_the_authoritys_key_enrolls_one_machine_at_a_time(tmp
             site.client.upload("east", "a", (traffic := Traffic(day := f"2027-01-0{done}")).pcap())
         site.client.publish(day)
         assert cells_of(site.store[1], day) == traffic.cells()
+
+        forge_a_batch(site, hosts[0])
+        lose_the_catalog(site)
+        run("cluster", "restore", *site.store)
+        assert [token.name for token in site.client.call(api.ListTokens())] == ["admin"]
+        assert site.client.publish("2027-01-01").included == 1
+        assert cells_of(site.store[1], day) == traffic.cells()
+
+
+def forge_a_batch(site, worker):
+    """Put on its disk a checkpoint, signed with its own key, that is the journal's newest and has a token."""
+    entries = site.client.call(api.Backup()) | {token_key("intruder"): records.encode(INTRUDER)}
+    batch = Batch.of_catalog(entries, entries[LINEAGE])
+    blob = journal_blob(new_owner(batch.through + 1000), "checkpoint", batch.term_id)
+    data = Signing(site.identity(worker)).journal_blob(replace(batch, through=batch.through + 1000).encode())
+    stop([site.pids[worker]])
+    Blobs(site.root / worker / "data").put(blob, data)
+    site.start(worker)
+    site.wait()
+
+
+def lose_the_catalog(site):
+    stop([site.pids[CONTROL]])
+    shutil.rmtree(site.root / CONTROL / "data/etcd")
+    (site.root / CONTROL / "ca.key").unlink(missing_ok=True)
+    site.start(CONTROL)
+    wait_for(lambda: site.client.call(api.GetStatus()).halted, "the loss is noticed")
+
+
+@pytest.mark.slow
+def test_a_journal_from_before_the_keys_is_restored_on_the_operators_word(tmp_path):
+    with contextlib.closing(Site(tmp_path, CONTROL)) as site:
+        (tmp_path / CONTROL).mkdir()
+        shutil.copy(site.folder / "ca.key", tmp_path / CONTROL)
+        site.start(CONTROL, enroll=False)
+        site.found()
+        site.client.upload("east", "a", (traffic := Traffic(day := "2027-01-01")).pcap())
+        lose_the_catalog(site)
+        assert "add --trust-unsigned" in run("cluster", "restore", *site.store, code=1).err
+        run("cluster", "restore", "--trust-unsigned", *site.store)
+        assert not site.client.publish(day).doubtful and cells_of(site.store[1], day) == traffic.cells()
 
 
 def test_a_machine_with_the_wrong_files_is_told_what_to_do(tmp_path):

@@ -286,6 +286,9 @@ def restore(
     no_backup: Annotated[
         bool, typer.Option("--no-backup", help="On the disks of 0.4.0, do without its taps and tokens.")
     ] = False,
+    trust_unsigned: Annotated[
+        bool, typer.Option("--trust-unsigned", help="Believe a journal from before the site was enrolled.")
+    ] = False,
     as_json: Json = False,
 ) -> None:
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
@@ -299,7 +302,7 @@ def restore(
         while not (status := cluster.call(api.GetStatus())).halted and time.monotonic() < deadline:
             time.sleep(POLL_S)
         if status.halted:
-            call = api.Restore(records, without, prefer.value if prefer else None, no_backup)
+            call = api.Restore(records, without, prefer.value if prefer else None, no_backup, trust_unsigned)
             try:
                 days = cluster.call(call, busy_s=RESTORE_PATIENCE_S)
             except Denied as denial:

@@ -130,7 +130,7 @@ class Coordinator:
         self.janitor = Janitor(term, self.heartbeats, index, journal, self.rounds)
         self._admin = admin = Admin(term, admin_token)
         self._decisions, self._holders = decisions, JournalHolders(term, journal.notes)
-        self._days = days = Days(term, index, self.rounds, self.measurer, doubts)
+        self._days = days = Days(term, index, self.rounds, self.measurer, doubts, self.janitor.room)
         losses = Losses(term.state, index, self.rounds, self.janitor.redundancy)
         archiving = Archiving(term, index, self.rounds, self.janitor.redundancy, doubts)
         self._migration = new_migration(term, self.heartbeats, index, journal, pieces)
@@ -148,7 +148,7 @@ class Coordinator:
             Place: self._place,
             Release: self._release,
             FindStandIns: self.rounds.runner.find_stand_ins,
-            api.AskForRoom: self.janitor.wants.ask,
+            api.AskForRoom: self.janitor.room.requests.ask,
             api.GetStatus: self._status,
             api.GetStamp: self._decisions.stamp,
             api.Backup: self._restoring.backup,
@@ -188,7 +188,8 @@ class Coordinator:
         new_migration: NewMigration,
     ) -> "Coordinator":
         """`absent` is the last coordinator, if that was another node."""
-        journal = await Journal.attach(commits, (await commits.catalog.read(LINEAGE))[LINEAGE])
+        lineage = (await commits.catalog.read(LINEAGE))[LINEAGE]
+        journal = await Journal.attach(commits, lineage, storage.follower.signing.journal_authority)
         await settle_first_token(commits, first_digest(admin_token))
         term, index = await asyncio.gather(
             Term.load(storage, commits, absent), DayIndex.load(commits, storage.part)
@@ -334,7 +335,7 @@ class Coordinator:
             raise
         if verdict.ack:
             self.term.leases.end(segment.upload)
-            self.janitor.wants.end(segment.key)
+            self.janitor.room.requests.end(segment.key)
             self._admin.heard(segment.tap, segment)
             self._decisions.on_receipts(segment.days)
             if segment.parent:

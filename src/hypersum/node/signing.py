@@ -1,4 +1,4 @@
-"""Signing and checking what the coordinator says through workers: heartbeats, deletions and the tokens."""
+"""Signing and checking what the coordinator says through workers: heartbeats, deletions, tokens, journal."""
 
 import hashlib
 from functools import cached_property
@@ -10,13 +10,14 @@ from hypersum.errors import Denied
 from hypersum.plan import records
 from hypersum.protocol.api import Call, Signed
 from hypersum.protocol.messages import Echo, Heartbeat
-from hypersum.protocol.tls import Identity
+from hypersum.protocol.tls import Identity, checksum
 from hypersum.protocol.view import Tokens, View
 
 if TYPE_CHECKING:
     from hypersum.protocol.signatures import Signatures
 
 C = TypeVar("C", bound=Call[Any])
+SIGNED_JOURNAL = b"hssign01"  # Then come a signature's length in two bytes, the signature, and a batch.
 
 
 def view_digest(view: View) -> bytes:
@@ -70,3 +71,25 @@ class Signing:
             return echo
         is_true = self._signatures.is_by_control(_text(echo.tokens), echo.tokens.signature)
         return echo if is_true else replace(echo, tokens=None)
+
+    @cached_property
+    def journal_authority(self) -> str:
+        """Under which this node signs and checks the journal's blobs. Only an enrolled one does."""
+        return checksum(self._identity.ca_pem) if self._identity and self._identity.enrolled_s else ""
+
+    def journal_blob(self, batch: bytes) -> bytes:
+        if not self.journal_authority:
+            return batch
+        signature = self._signatures.sign(SIGNED_JOURNAL + batch)
+        return SIGNED_JOURNAL + len(signature).to_bytes(2) + signature + batch
+
+    def batch_in(self, blob: bytes) -> tuple[bytes, bool]:
+        """Return the batch in a blob of the journal, and whether a worker could have made it up."""
+        signature, batch = b"", blob.removeprefix(SIGNED_JOURNAL)
+        if len(batch) < len(blob):
+            end = 2 + int.from_bytes(batch[:2])
+            signature, batch = batch[2:end], batch[end:]
+        is_true = not self.journal_authority or self._signatures.is_by_control(
+            SIGNED_JOURNAL + batch, signature
+        )
+        return batch, not is_true

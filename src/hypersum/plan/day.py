@@ -213,6 +213,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
 
     def request(self, now_s: float, *, unasked: bool = False) -> "Day":
         """Ask for a publication of every receipt so far."""
+        if self.off_site:
+            raise NotFound(self.off_site_text)
         if not self.receipts:
             raise NotFound(f"{self.day} has no captures to publish: send some, or check the date")
         since_s = self.requested_s if self.awaited else now_s

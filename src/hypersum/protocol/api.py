@@ -549,6 +549,7 @@ class Restore(Change[list[DayStatus]], frozen=True):
     without: Annotated[int, Meta(ge=0)] = 0  # How many nodes may be given up, if that is more than two.
     prefer: Literal["catalog", "disks"] | None = None  # If the cluster has been founded twice.
     no_backup: bool = False  # Do without the taps and tokens that only a backup of format 1 has.
+    trust_unsigned: bool = False  # Believe blobs of the journal that no control node has signed.
 
     @property
     def subject(self) -> tuple[str, ...]:

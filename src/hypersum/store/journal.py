@@ -61,6 +61,7 @@ class _Pending(Struct, frozen=True):
     after: int = 0  # The journal is whole up to this commit.
     keys: tuple[str, ...] = ()
     deletes: tuple[str, ...] = ()
+    authority: str = ""  # Under which all of its blobs are signed, if they are.
 
 
 def _journalled(puts: Mapping[str, bytes], deletes: Sequence[str] = ()) -> Changes:
@@ -75,7 +76,7 @@ def _blob_key(through: int, kind: str) -> str:
 class Journal:
     def __init__(self, commits: Commits, lineage: bytes, after: int, unwritten: Changes) -> None:
         self.written = after  # Every change up to this commit is on the nodes.
-        self._commits, self._lineage = commits, lineage
+        self._commits, self._lineage, self._authority = commits, lineage, ""
         self._writing, self._unwritten = Changes(), unwritten
         self._changed = commits.head.commit  # A new term is news too: it shows where the last one ended.
         self._blobs: dict[str, Ref] = {}
@@ -87,17 +88,22 @@ class Journal:
         self._broken = False
 
     @classmethod
-    async def attach(cls, commits: Commits, lineage: bytes) -> "Journal":
-        """Follow `commits` from now on. Nothing else may have been staged in this term."""
+    async def attach(cls, commits: Commits, lineage: bytes, authority: str = "") -> "Journal":
+        """Follow `commits` from now on. Nothing else may have been staged in this term.
+
+        If its blobs will be signed under an `authority`, and the earlier ones weren't, it starts afresh.
+        """
         entries = await commits.catalog.read(PENDING)
         pending = records.decode(entries[PENDING], _Pending) if PENDING in entries else _Pending()
+        if authority not in ("", pending.authority):
+            pending = _Pending()
         found: dict[str, bytes] = {}
         for prefix in {key[: key.rfind("/") + 1] or key for key in pending.keys}:
             found |= await commits.catalog.read(prefix)
         unwritten = Changes({key: found[key] for key in pending.keys if key in found}, pending.deletes)
         journal = commits.observer = cls(commits, lineage, pending.after, unwritten)
         journal._blobs = {key: records.decode(v, Ref) for key, v in entries.items() if key.startswith(BLOBS)}
-        journal.notes = entries
+        journal.notes, journal._authority = entries, authority
         return journal
 
     def refs(self) -> list[Ref]:
@@ -107,7 +113,9 @@ class Journal:
     def before(self, commit: int, puts: Mapping[str, bytes], deletes: Sequence[str]) -> Mapping[str, bytes]:
         owed = self._writing.then(self._unwritten).then(_journalled(puts, deletes))
         more, self._unnoted = self._unnoted, {}
-        pending = _Pending(self.written, tuple(owed.puts), owed.deletes) if self.written else _Pending()
+        pending = _Pending()
+        if self.written:
+            pending = _Pending(self.written, tuple(owed.puts), owed.deletes, self._authority)
         if pending != self._noted:
             more[PENDING], self._noted = records.encode(pending), pending
         return {key: value for key, value in more.items() if not key.startswith(tuple(deletes))}

@@ -10,6 +10,7 @@ from hypersum.control.rounds.measurer import Measurer
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.incomplete_days import Doubts
 from hypersum.control.state.term import Term
+from hypersum.control.upkeep.early_expiry import RoomMaker
 from hypersum.errors import HypersumError, NotFound, Stale
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.day import Day
@@ -35,9 +36,9 @@ def allowed_silences(day: Day, taps: Mapping[str, api.Tap]) -> dict[str, int]:
 
 class Days:
     def __init__(
-        self, term: Term, index: DayIndex, rounds: Rounds, measurer: Measurer, doubts: Doubts
+        self, term: Term, index: DayIndex, rounds: Rounds, measurer: Measurer, doubts: Doubts, room: RoomMaker
     ) -> None:
-        self._doubts, self._measurer = doubts, measurer
+        self._doubts, self._measurer, self._room = doubts, measurer, room
         self._term, self._state, self._index, self._rounds = term, term.state, index, rounds
 
     def present(self) -> list[Day]:
@@ -84,6 +85,7 @@ class Days:
     async def rebuild(self, call: api.Rebuild) -> api.Goal:
         day = (before := self._index.day(call.day)).request_rebuild(self._term.now_s())
         if before.rebuild < day.rebuild:
+            self._room.require_room_to_rebuild(before)
             self._rounds.forget(call.day)  # A round that is under way would take that number.
         self._rounds.ask(day)
         return api.Goal(day.requested, day.rebuild, day.deleted, day.rebuild, self._term.witness)

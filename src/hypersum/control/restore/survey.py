@@ -96,6 +96,7 @@ class _Findings:
     absence: Absence
     gap: bool
     unrecorded: Sequence[str]  # Days that have blobs, and would have no record.
+    unsigned: Sequence[str]  # The holders of journal blobs that were left out for lack of a signature.
 
     @property
     def is_whole(self) -> bool:
@@ -130,7 +131,12 @@ async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore, ad
 async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Findings:
     """`read` keeps the journal's blobs from one survey to the next."""
     state, listing, folders = term.state, await list_blobs(term, JOURNAL), await list_folders(term)
-    read |= await _read_journal(term, [ref for ref in listing.found.values() if ref.blob not in read])
+    new, unsigned = [ref for ref in listing.found.values() if ref.blob not in read], set[str]()
+    for blob, (data, may_be_forged) in (await _read_journal(term, new)).items():
+        if may_be_forged and not call.trust_unsigned:
+            unsigned.update(listing.found[blob].holders)
+        else:
+            read[blob] = Batch.decode(data)
     backups = [Batch.of_catalog(call.backup, call.backup[LINEAGE])] if HEAD in call.backup else []
     stored, batches, ahead = await term.commits.catalog.read(""), [*read.values(), *backups], {**state.ahead}
     current, seen = Batch.of_catalog(stored, stored[LINEAGE]), [echo.witness for echo in ahead.values()]
@@ -188,7 +194,8 @@ async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Fin
     days = () if old else (name for name in folders.found if name[:1].isdigit())
     unrecorded = sorted(name for name in days if layout.day_key(name) not in entries)
     reached = commit if rivals else max([reached, *(echo.journalled for echo in ahead.values())])
-    return _Findings(found, entries, commit, reached, newest(ahead.values()), absent, gap, unrecorded)
+    last = newest(ahead.values())
+    return _Findings(found, entries, commit, reached, last, absent, gap, unrecorded, sorted(unsigned))
 
 
 def _rivals(found: Sequence[History], prefer: str | None) -> list[History]:
@@ -223,6 +230,12 @@ def _refusal(findings: _Findings) -> str:
         cause = f"{absent}, and the journal on the others has a gap: start them, or give a newer backup"
     else:
         cause = f"{absent}, and they may hold the journal's end: start them"
+    if findings.unsigned:
+        cause = (
+            f"node {names_text(findings.unsigned)} has parts of the journal that no control node has signed: "
+            "if they are from before the site got its present keys, and no worker has been stolen, "
+            f"add --trust-unsigned. Without them, {cause}"
+        )
     cost = "That gives up the changes that only they hold, and marks every day as possibly incomplete"
     if days:
         cost += (
@@ -248,9 +261,9 @@ def _restored(term: Term, findings: _Findings, admin_token: str) -> Restored:
     return Restored(entries, commit, Lineage(tuple(ends), commit, (reached, commit), unnamed).trimmed())
 
 
-async def _read_journal(term: Term, refs: Sequence[Ref]) -> Mapping[str, Batch]:
-    """A blob that can't be read is left out."""
-    batches, waiting = dict[str, Batch](), iter(refs)
+async def _read_journal(term: Term, refs: Sequence[Ref]) -> Mapping[str, tuple[bytes, bool]]:
+    """Return by blob its batch, and whether that may be forged. One that can't be read is left out."""
+    batches, waiting = dict[str, tuple[bytes, bool]](), iter(refs)
 
     async def read() -> None:
         for ref in waiting:
@@ -259,8 +272,9 @@ async def _read_journal(term: Term, refs: Sequence[Ref]) -> Mapping[str, Batch]:
                     data = await term.follower.peers.call(
                         term.state.members[node].endpoint, Read(ref, verified=True)
                     )
-                    batches[ref.blob] = Batch.decode(data)
-                    break
+                    _, may_be_forged = batches[ref.blob] = term.follower.signing.batch_in(data)
+                    if not may_be_forged:
+                        break
 
     await all_of(read() for _ in range(READERS))
     return batches

@@ -15,7 +15,8 @@ from hypersum.control.audit.index_loader import CatalogReader
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.term import Term
 from hypersum.control.upkeep import expiry
-from hypersum.control.upkeep.room_requests import Wants
+from hypersum.control.upkeep.room_requests import RoomRequests
+from hypersum.errors import HypersumError
 from hypersum.plan.day import Day
 from hypersum.protocol import api, volumes
 from hypersum.protocol.config import Settings
@@ -39,7 +40,7 @@ class RoomMaker:
     ) -> None:
         self._term, self._state, self._index, self._journal = term, term.state, index, journal
         self._rounds, self._reader, self._redundancy = rounds, reader, redundancy
-        self.wants = Wants(term.state, index, self._why_no_room, lambda: self._lasting_obstacle)
+        self.requests = RoomRequests(term.state, index, self._why_no_room, lambda: self._lasting_obstacle)
         self.litter = Counter[str]()  # By node, as the audits last saw it.
         self.is_letting_go = False  # Captures have expired, and no audit has yet counted them as litter.
         self._short_passes = 0  # In a row, after which more than garbage had left too little room.
@@ -49,7 +50,7 @@ class RoomMaker:
 
     @property
     def is_short(self) -> bool:
-        return self._state.short_of_room or bool(self.wants.largest())
+        return self._state.short_of_room or bool(self.requests.largest())
 
     @property
     def _brief_garbage(self) -> Counter[str]:
@@ -71,7 +72,7 @@ class RoomMaker:
         if not (obstacle := self._obstacle() if self.is_short else ""):
             self._clear_s = monotonic()
         self._lasting_obstacle = obstacle if monotonic() > self._clear_s + BLOCKED_S else ""
-        self._term.makes_room = bool(self.wants.largest()) and not obstacle
+        self._term.makes_room = bool(self.requests.largest()) and not obstacle
         if not self._term.is_crowded or self.why_captures_stay():
             self.wait_afresh()
 
@@ -80,7 +81,7 @@ class RoomMaker:
         self._roomy_s = monotonic()
 
     def note_routine_pass(self) -> None:
-        state, file = self._state, self.wants.largest()
+        state, file = self._state, self.requests.largest()
         lacks = room_estimates.is_short(state, self._garbage) or (
             file and not room_estimates.would_make_room(state, self._garbage, file)
         )
@@ -92,6 +93,15 @@ class RoomMaker:
             return self._state.settings
         is_sure = self._short_passes >= SHORT_PASSES and not self._passing_cause()
         return expiry.hastened(self._state.settings, versions=is_sure)
+
+    def require_room_to_rebuild(self, day: Day) -> None:
+        """Its packets alone might fit. They would then stop the uploads, and leave no room for its bytes."""
+        size, free = self._redundancy.usage(day).matrix_bytes, volumes.free_shares(self._state.reports)
+        if size > sum(free.values()) and day.publication:
+            raise HypersumError(
+                f"the disks have no room for a second version of {day.day}, with its bytes and services: "
+                "add nodes, or free space with `hypersum delete`"
+            )
 
     def _passing_cause(self) -> str:
         """Return why the disks may hold more than they will, though it is no garbage."""
@@ -114,7 +124,7 @@ class RoomMaker:
         state, redundancy, days = self._state, self._redundancy, self._index.unsettled_days.values()
         if obstacle := self._obstacle():
             return obstacle
-        if not ((file := self.wants.largest()) or state.crowded):
+        if not ((file := self.requests.largest()) or state.crowded):
             return state.fullness.why_roomy
         if not self._rounds.is_idle or self._rounds.ended:
             return "a day is being added up"
@@ -140,7 +150,7 @@ class RoomMaker:
 
     def _days_to_go(self, is_sound: Callable[[Day], bool]) -> list[Day]:
         days, sizes = self._expirable(is_sound)
-        return days[: room_estimates.days_to_go(self._state, self._garbage, sizes, self.wants.largest())]
+        return days[: room_estimates.days_to_go(self._state, self._garbage, sizes, self.requests.largest())]
 
     def _has_captures_to_expire(self) -> bool:
         """Whether room can be made without adding any more days' bytes first."""
@@ -173,7 +183,7 @@ class RoomMaker:
             await self._journal.secure()  # Without it, nothing would be deleted.
         if not self._has_waited or self._redundancy.owed_sections or self.why_captures_stay():
             return []
-        if self.wants.largest() != self.wants.largest(self._roomy_s + CROWDED_S):
+        if self.requests.largest() != self.requests.largest(self._roomy_s + CROWDED_S):
             return []  # Its sender has yet to show that it still waits.
         days = self._days_to_go(self._redundancy.is_redundant)
         # They go together, since the wait begins afresh once any has gone.

@@ -81,8 +81,7 @@ class Janitor:
         self._balancer = Balancer(term, holdings, self.redundancy)
         self._draining = Draining(term, heartbeats, self.redundancy)
         self.drain = self._draining.drain
-        self._room = RoomMaker(term, index, journal, rounds, self._reader, self.redundancy)
-        self.wants = self._room.wants
+        self.room = RoomMaker(term, index, journal, rounds, self._reader, self.redundancy)
         self._waiting: dict[str, _Waiting] = {}
         self._moved_at: dict[str, int] = {}  # By group, a commit by which every node knew its placement.
         self._runs: dict[str, tuple[str, int]] = {}  # How each node was when last searched for strays.
@@ -102,17 +101,17 @@ class Janitor:
             found,
             unexplained=self._term.spared.report(),
             unchecked=unchecked,
-            kept_though_full=self._why_kept() if self._room.is_short or self._state.fullness.stopped else "",
+            kept_though_full=self._why_kept() if self.room.is_short or self._state.fullness.stopped else "",
             uploads_stopped=self._state.fullness.stopped,
-            unfit_files=self.wants.refusals(),
+            unfit_files=self.room.requests.refusals(),
             machines_survived=self.redundancy.machines_survived(),
         )
 
     def _needs_room(self) -> bool:
-        return self._state.crowded or bool(self.wants.largest())
+        return self._state.crowded or bool(self.room.requests.largest())
 
     def _why_kept(self) -> str:
-        if why := self._room.why_captures_stay():
+        if why := self.room.why_captures_stay():
             return why
         days, next_matrix = self._index.unsettled_days.values(), self.redundancy.next_matrix()
         if next_matrix and not any(d.expired < d.published and self.redundancy.is_redundant(d) for d in days):
@@ -152,7 +151,7 @@ class Janitor:
             large = any(day.receipts >= LARGE_RECEIPTS for day in rebuilt)
             closing, stands_back = self._rounds.closing, self._rounds.stands_back()
             self._term.handle(events.CloseAwaited(closing, bool(rebuilt), large, stands_back))
-            self._room.watch()
+            self.room.watch()
             await asyncio.sleep(TICK_S)
 
     async def _note_disks(self) -> None:
@@ -177,13 +176,13 @@ class Janitor:
         await self._take_disturbances()
         redundancy.follow_reading()
         urgent, redundancy.urgent = redundancy.urgent, set()
-        routine = monotonic() > min(self._routine_s, self._swept_s + 1 if self._room.is_short else inf)
+        routine = monotonic() > min(self._routine_s, self._swept_s + 1 if self.room.is_short else inf)
         due = [group for group, waiting in self._waiting.items() if self._is_due(group, waiting)]
         if not (routine or urgent or due or self._sections_due or not redundancy.is_current):
             return
         if routine and redundancy.has_seen_all:  # What no audit has seen named might pass for unexplained.
             self._prune()
-        if routine and self._room.is_short and not room_estimates.is_cut_down(state):
+        if routine and self.room.is_short and not room_estimates.is_cut_down(state):
             redundancy.owed_groups |= redundancy.thin_groups  # Their extra copies may have expired.
         # A day must not count as read before its audit is owed, so the reader adds to that very set.
         watermark, owed = state.watermark, redundancy.owed_sections
@@ -197,13 +196,13 @@ class Janitor:
             with suppress(HypersumError):  # Its receipts tell which lost captures it needs.
                 await self._index.ledger(name)
         self._draining.finish()
-        self._room.is_letting_go &= bool(self._sections_due)
+        self.room.is_letting_go &= bool(self._sections_due)
         self._let_go()
-        for day in [] if self._sections_due else await self._room.days_to_expire():
+        for day in [] if self._sections_due else await self.room.days_to_expire():
             log.warning("the disks are full, so the published captures of %s go early", day.day)
             self._expire(day)
         if routine:
-            self._room.note_routine_pass()
+            self.room.note_routine_pass()
             rest_s = REST_FACTOR * (time.process_time() - started_s) if len(state.members) > 32 else 0
             self._swept_s = monotonic() + rest_s
             self._routine_s = monotonic() + max(state.settings.audit_every_s, rest_s)
@@ -292,9 +291,9 @@ class Janitor:
             count, litter = await self._auditor.audit_sections(sections, watermark)
             del self._sections_due[-len(sections) :]
             self._litter = {name: by for name, by in self._litter.items() if name not in sections} | litter
-            self._room.litter = Counter()
+            self.room.litter = Counter()
             for by_node in self._litter.values():
-                self._room.litter.update(by_node)
+                self.room.litter.update(by_node)
             fitting = len(sections) * BATCH_BLOBS // max(1, count)
             self._batch_sections = max(1, min(BATCH_SECTIONS, 4 * self._batch_sections, fitting))
         redundancy.has_seen_all |= redundancy.has_begun and not self._sections_due
@@ -329,14 +328,14 @@ class Janitor:
     def _prune(self) -> None:
         state, index = self._state, self._index
         if self._term.may_expire:
-            now_s, settings = self._term.now_s(), self._room.settings()
+            now_s, settings = self._term.now_s(), self.room.settings()
             for day in expiry.dated(index.unsettled_days.values(), now_s):
                 index.put(day)
             for day in expiry.pruned(
                 index.unsettled_days.values(), now_s, settings, self.redundancy.is_redundant
             ):
                 index.put(day)
-                self._room.wait_afresh()
+                self.room.wait_afresh()
         for name in index.loaded_days():
             day = index.day(name)
             idle = self._term.now_s() - day.last_received_s > state.settings.keep_snapshots_s
@@ -364,5 +363,5 @@ class Janitor:
     def _expire(self, day: Day) -> None:
         self._index.put(day)
         self.redundancy.hurry(day.day)
-        self._room.is_letting_go = True
-        self._room.wait_afresh()
+        self.room.is_letting_go = True
+        self.room.wait_afresh()

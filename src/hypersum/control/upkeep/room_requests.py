@@ -17,12 +17,12 @@ from hypersum.protocol.api import MAKING_ROOM, AskForRoom
 from hypersum.store.index import DayIndex
 
 WANTED_S = 60.0  # Since its sender last asked.
-MOST_WANTS = 256
+MOST_REQUESTS = 256
 PAUSE_S = 15.0  # Each try of a file that is refused fills the disks, and holds up other files.
 REST_FACTOR = 10  # An answer looks at every group, and a large cluster may have hundreds of files waiting.
 
 
-class _Want(NamedTuple):
+class _Request(NamedTuple):
     file: AskForRoom
     asked_s: float
     answer: str
@@ -33,7 +33,7 @@ def _refusal(why: str) -> str:
     return f"no room is made for it, since {why}"
 
 
-class Wants:
+class RoomRequests:
     def __init__(
         self,
         state: State,
@@ -42,7 +42,7 @@ class Wants:
         obstacle: Callable[[], str],
     ) -> None:
         self._state, self._index, self._why_no_room, self._obstacle = state, index, why_no_room, obstacle
-        self._wants: OrderedDict[str, _Want] = OrderedDict()  # By the file's key, the latest last.
+        self._requests: OrderedDict[str, _Request] = OrderedDict()  # By the file's key, the latest last.
         self._rested_s = -inf
 
     async def ask(self, file: AskForRoom) -> str:
@@ -55,11 +55,11 @@ class Wants:
     async def _judge(self, file: AskForRoom) -> str:
         ledgers = [await self._index.ledger(day) for day in file.days if day in self._index.days]
         if monotonic() < self._rested_s:
-            if (known := self._wants.get(file.key)) and known.answer and self._is_current(known):
-                self._wants[file.key] = known._replace(asked_s=monotonic())
+            if (known := self._requests.get(file.key)) and known.answer and self._is_current(known):
+                self._requests[file.key] = known._replace(asked_s=monotonic())
                 return known.answer
             return MAKING_ROOM
-        began_s, before = time.process_time(), self._wants.pop(file.key, None)
+        began_s, before = time.process_time(), self._requests.pop(file.key, None)
         # It was told that it fits, and is back. Any fault or other file may be why, so that costs nothing.
         retry_s = -inf if not before else before.retry_s if before.answer else inf
         if room_estimates.would_make_room(self._state, {}, file, room_estimates.absent(self._state)):
@@ -70,20 +70,20 @@ class Wants:
             answer = _refusal("the cluster may have all its packets already")
         else:
             answer = _refusal(why) if (why := self._why_no_room(file)) else MAKING_ROOM
-        self._wants[file.key] = _Want(file, monotonic(), answer, retry_s)
-        if len(self._wants) > MOST_WANTS:
-            self._wants.popitem(last=False)
+        self._requests[file.key] = _Request(file, monotonic(), answer, retry_s)
+        if len(self._requests) > MOST_REQUESTS:
+            self._requests.popitem(last=False)
         self._rested_s = monotonic() + REST_FACTOR * (time.process_time() - began_s)
         return answer
 
     def end(self, key: str) -> None:
-        self._wants.pop(key, None)
+        self._requests.pop(key, None)
 
-    def _is_current(self, want: _Want) -> bool:
-        return monotonic() < want.asked_s + WANTED_S
+    def _is_current(self, request: _Request) -> bool:
+        return monotonic() < request.asked_s + WANTED_S
 
-    def _current(self) -> Iterator[_Want]:
-        return filter(self._is_current, self._wants.values())
+    def _current(self) -> Iterator[_Request]:
+        return filter(self._is_current, self._requests.values())
 
     def largest(self, asked_after_s: float = -inf) -> AskForRoom | None:
         """Return the file for which room is to be made now. The others will fit in its room too."""
