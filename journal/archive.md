@@ -48,8 +48,8 @@ Killed runs, dead and paused nodes while copying, wrong addresses, a stale secon
 What remains:
 
 - A version that is archived seconds after its publication lacks its bytes until the next run, and the message blames an earlier release or a replacement.
-- `publish` and `rebuild` of an expired day say that it has no captures. A killed run leaves hidden temporary files in a folder.
+- A killed run leaves hidden temporary files in a folder.
 - Taking back 82 MB in over 2,000 small blobs took 51 s, and longer with a node dead, on three cores of an overloaded machine. That wasn't profiled.
-- Not tried: a full bucket, and an old catalog that serves for a while across an expiry.
+- Not tried: an old catalog that serves for a while across an expiry.
 
 The changed tests are as strict. `test_monitoring.py` now keeps every label, and the expected failure in `test_secrets.py` is a passing test in `test_keys.py`.

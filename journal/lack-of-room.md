@@ -31,3 +31,30 @@ These failed, or were weighed and not built:
 | Know a duplicate by its first packet | A file that has grown would never get room, and a damaged one would |
 | Let a begun upload use half of the reserve for all its shards | A file larger than that is refused as before |
 | Renew the lease of an upload that is refused | Where no room can be made, its parts would keep the disks full for good |
+
+## Room for what the captures wait for
+
+A day's captures go only after its bytes, services and all their copies are there, and those need room. Four things kept full disks waiting for an operator. Each has a test that waits or fails without its own change.
+
+| What happened | Rule now |
+| --- | --- |
+| The reserve was at most 4 GiB, of which a repair of the oldest matrix got 1 GiB, however large the disk ([C162](bugs/C162.md)) | It is at least 5% of what the node holds. A pass may use nearly all of that, and the repair half |
+| Twelve published days lacked their bytes. Their passes used the reserve up and then kept failing, and no capture goes while one runs | Only the oldest day gets a pass, and none does while other captures can go |
+| A group with a tile that has rotted everywhere is audited again every second. Each time an audit was "owed", so the 10 s of full disks began afresh. It didn't show in the simulation until a survey took 0.3 s | Such an audit is no sign of a change |
+| A rebuild's packets fitted in the reserve, and its bytes didn't. Both versions stayed, and uploads stopped ([C4](bugs/C4.md)'s script). We had blamed the first version's bytes, which the logs show were there long before | `rebuild` is refused unless all three matrices would fit |
+
+The 5% is from a projection. A full day has about 2.7 TB of captures and 0.45 TB of matrices with all their copies, so its bytes are 1.4% of a week, and the repair after losing one node of four is 0.7%.
+It is a share of what the node holds, and not of its disk, so that `cluster up` still starts on a laptop that is 96% full.
+
+### A budget of bytes in place of all this
+
+"The oldest day's captures go while the recorded bytes exceed a budget" would delete some 700 lines, and no disk's report could delete anything. It was not built, since no default is right.
+
+| Default | Why not |
+| --- | --- |
+| None | Every site that hasn't set it stops when its disks fill |
+| All the room outside the reserves | Disks may be 7% apart, and zones further, so uploads stop before the sum gets there |
+| Low enough for that, and for the loss of one node in four | That is 0.85 × 0.75 / 1.07, or 60% of a small disk. Such a site would lose three tenths of its data's room, and the upgrade would delete captures at once |
+| A share of what the disks report now | One mistyped quota deletes every published capture ([C1](bugs/C1.md)), which brings the guards back |
+
+The disks' room is worked out only after a node's report, or a sender, has said that it is short. Otherwise `RoomMaker.watch` reads a few flags.

@@ -23,6 +23,20 @@ Every machine had `ca.key` ([tls](tls.md), bug J13). One stolen worker of 2,000 
 
 A revocation is stored as a token that nobody has. So it reaches the nodes, the journal and backups with no new mechanism.
 
+## The journal
+
+A checkpoint that a worker had put on its own disk gave it an admin token at the next restore. Now an enrolled coordinator signs each blob, and a restore leaves out the others. A holder of one that seems the newest counts as absent.
+The difficulty is that a forgery looks like an earlier release's blob, and the catalog, which could say when signing began, is what has been lost.
+
+| Option | Outcome |
+| --- | --- |
+| Believe unsigned blobs if no signed one is found | Not built. It guesses, on the word of the workers that answer |
+| Note on the control nodes' disks that signing has begun | Not built. Those disks are lost with the catalog |
+| Sign at every site | Not built. Where each node has `ca.key` it proves nothing, and each takeover would import the library |
+| **An enrolled node believes only signatures, and begins with a checkpoint if the journal has other blobs** | Chosen. For a catalog that is lost before that checkpoint, `--trust-unsigned` takes the operator's word |
+
+It costs one signature for each batch, as for a heartbeat. Backups are the operator's own files, and are believed as before.
+
 ## What failed
 
 - etcd's `--client-cert-allowed-hostname` would have needed one certificate a machine. With it, etcd 3.4.23 started but served no JSON call. By its source, the check also applies to its gateway's connection to itself.
@@ -45,4 +59,3 @@ A round that opens a hundred new connections from a node is projected to cost th
 ## What is left open
 
 Workers store and add the data, so one that is taken can read and falsify it until it is shut out. It can also halt the cluster by claiming a lost commit, and `cluster revoke` waits for the restore.
-Journal blobs are not signed, so a restore believes a forged one. Signing them is the next step.

@@ -1,6 +1,6 @@
 # C162: a full cluster can't make room if one matrix's repair doesn't fit
 
-Status: open, with no fix possible that keeps the other promises.
+Status: open where the missing copies exceed 2.5% of what a node holds. [The reserve now grows](../lack-of-room.md#room-for-what-the-captures-wait-for) with that, so large disks no longer stop at 1 GiB. No fix for the rest keeps the other promises.
 
 - **Found by** a developer, as what [C161](C161.md) leaves.
 - **How it showed:** In the simulation, a node of a full cluster was drained and switched off. The copies that the oldest published matrix lacked on one node were more than a quarter of its reserve, which is 3.75% of a disk and at most 1 GiB. Uploads were refused, and nothing was deleted.

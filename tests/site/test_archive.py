@@ -1,8 +1,11 @@
 """Copying days to a folder and to a real S3 server, reading them there, and taking them back."""
 
+import hashlib
+import json
 import os
 import shutil
 import socket
+import subprocess
 import time
 
 import pytest
@@ -119,6 +122,32 @@ def test_a_bucket_answers_as_the_cluster_does_and_gives_its_days_back(old, new, 
     s3_settings.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
     with pytest.raises(ArchiveFailure, match="signature"):
         store(old).archive(day, to=url)
+
+
+@needs("minio")
+@needs("curl")
+@pytest.mark.slow
+def test_a_full_bucket_is_named_and_its_day_stays_until_there_is_room(old, s3_port, s3_settings):
+    def put(path, body=""):
+        signed = "--aws-sigv4", "aws:amz:us-east-1:s3", "--user", "tester:test-secret"
+        digest = "-H", f"x-amz-content-sha256: {hashlib.sha256(body.encode()).hexdigest()}"
+        subprocess.run(["curl", "-sSf", "-X", "PUT", *signed, *digest, "-d", body, server + path], check=True)
+
+    def set_quota(size):
+        put("/minio/admin/v3/set-bucket-quota?bucket=small", json.dumps({"size": size, "quotatype": "hard"}))
+
+    day, url, server = "2026-02-01", "s3://small", f"http://127.0.0.1:{s3_port}"
+    cells, client = send(old, day, 1, 2), connect(old)
+    wait_for_all_copies(client)
+    run("delete", day, "--captures", "--store", old.client_file)
+    s3_settings.setenv("AWS_ENDPOINT_URL", server)
+    put("/small")
+    set_quota(1000)
+    assert "quota" in run("archive", day, "--to", url, "--store", old.client_file, code=1).err
+    assert not Archive(url).entries() and cells_of(old.client_file, day) == cells
+    set_quota(2**30)
+    assert store(old).archive(day, to=url)[0].expired
+    assert cells_of(url, day) == cells and is_sound(url, day)
 
 
 def test_a_wrong_address_or_no_credentials_is_refused_before_any_request(s3_settings, tmp_path):

@@ -13,7 +13,7 @@ from hypersum.client.net import proxies
 from hypersum.client.net.transport import Transport, Unreachable
 from hypersum.deploy.local_processes import free_ports
 from hypersum.protocol.config import ClientConfig, load
-from tests.client.commands import Traffic, cells_of, run, write
+from tests.client.commands import COMMAND, Traffic, cells_of, run, write
 from tests.site.programs import needs, serving
 
 DAY = "2027-01-04"
@@ -65,6 +65,57 @@ def test_commands_and_python_work_with_only_a_proxy_reachable(cluster, doors, tm
     script = f"import hypersum; print(hypersum.open({str(client)!r}).day('{DAY}').sum())"
     assert int(subprocess.check_output([sys.executable, "-c", script], env=walled)) > 0
     assert cells_of(client, DAY) == traffic.cells()
+
+
+@contextlib.contextmanager
+def own_network():
+    """Yield the id of a process that has a network with nothing but its loopback."""
+    command = "unshare", "--net", "sh", "-c", "ip link set lo up && echo && exec cat"
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        if not process.stdout.readline():
+            pytest.skip("needs the right to make a network namespace")
+        yield process.pid
+
+
+def within(pid, *words, code=0):
+    command = ["nsenter", "--net", "--target", *map(str, (pid, *words))]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert done.returncode == code, done.stderr
+    return done.stdout + done.stderr
+
+
+@needs("tinyproxy")
+@needs("ip")
+@pytest.mark.slow
+def test_a_client_with_no_route_to_any_node_gets_the_same_answers(tmp_path):
+    near, far, door = tmp_path / "site/client.toml", tmp_path / "far.toml", "192.0.2.1"
+    with own_network() as site, own_network() as laptop, contextlib.ExitStack() as stack:
+        within(site, "ip", "link", "add", "wire", "type", "veth", "peer", "name", "wire", "netns", laptop)
+        for pid, address in (site, door), (laptop, "192.0.2.2"):
+            within(pid, "sh", "-c", f"ip address add {address}/24 dev wire && ip link set wire up")
+        config = write(tmp_path / "door.conf", f"Port 8888\nListen {door}\nMaxClients 500\n".encode())
+        command = "nsenter", "--net", "--target", str(site), "tinyproxy", "-d", "-c", config
+        stack.callback(stack.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL)).kill)
+        within(site, *COMMAND, "cluster", "up", "--dir", near.parent, "--nodes", 3, "--detach")
+        stack.callback(within, site, *COMMAND, "cluster", "down", "--dir", near.parent)
+        words = "--role", "admin", "--out", far, "--proxy", f"{door}:8888", "--store", near
+        within(site, *COMMAND, "token", "create", "far", *words)
+
+        send = *COMMAND, "send", write(tmp_path / "east/a.pcap", Traffic(DAY, 100_000).pcap())
+        assert send[-1].stat().st_size > 2**22  # So it goes in pieces, to several nodes.
+        within(laptop, *send, "--timeout", 1, "--store", near, code=1)
+        within(laptop, *send, "--store", far)
+        within(laptop, *COMMAND, "publish", DAY, "--store", far)
+        for words in (
+            ("top", DAY),
+            ("export", DAY, "--out", "-", "--format", "csv"),
+            ("drill", DAY, "--by", "tap"),
+        ):
+            ask = *COMMAND, *words, "--store"
+            assert within(laptop, *ask, far) == within(site, *ask, near)
+        within(laptop, *COMMAND, "verify", DAY, "--deep", "--store", far)
+        within(laptop, *COMMAND, "archive", DAY, "--to", tmp_path / "archive", "--store", far)
+    assert cells_of(tmp_path / "archive", DAY) == Traffic(DAY, 100_000).cells()
 
 
 @needs("tinyproxy")
