@@ -130,6 +130,7 @@ A day's tracers stand for the file if they are eight, or half of its packets, an
 
 **Filters of under 100 packets** counted twice with status 0 in two cases (16,054 for 16,000). One whose first packet was a thread's first passed for that thread's beginning, and wasn't traced there.
 One that crossed midnight had only "first packets" in both days. Both now go by what the comparison of the two beginnings found.
+The first try refused the second of two sound files that each went on from one short beginning, which the simulation showed.
 
 **A converted copy that goes on with other packets** had too little in common too. The share is now also taken over each beginning of the rare packets, with ten matches, or one if the two files have the same first 100 packets.
 The first try took all marks, and failed: one second's burst of a single unaddressed frame had 14 of the 64, and such a frame can't be matched once its time has changed. The random histories of copies no longer leave any case out.

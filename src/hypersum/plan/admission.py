@@ -206,7 +206,9 @@ def _lookups(
 
     def beside_of(one: Receipt) -> list[Receipt]:
         indexes = ledger.at_same_time(one.segment, _other_observers(one.tap, listed_taps))
-        return [other for at in indexes if not are_one_file(one, other := ledger.receipts[at])]
+        return [
+            other for at in indexes if not are_one_file(one.segment, (other := ledger.receipts[at]).segment)
+        ]
 
     for lookup in tracing.lookups(beside, beside_of) if (beside := beside_of(new)) else ():
         index = ledger.index_of(lookup.holder.key)

@@ -56,25 +56,26 @@ def _tracers(receipt: Receipt, most: int = TRACERS) -> list[Mark]:
     return [*by_rank.values(), *repeated][:most]
 
 
-def are_one_file(one: Receipt, other: Receipt) -> bool:
+def are_one_file(one: Segment, other: Segment) -> bool:
     """Whether they have a beginning that counts once. A short filter may merely begin like its source."""
-    ours, theirs = one.segment, other.segment
-    goes_on = one.first == theirs.end or other.first == ours.end
-    return ours.key == theirs.key or (
-        ours.begins_like(theirs) and (goes_on or bool(ours.start and theirs.start))
-    )
+    return one.key == other.key or (bool(one.start) and one.start == other.start)
 
 
-def _alike_at_most(new: Segment, other: Segment) -> int:
-    """Return how many first packets two captures may have in common, though they aren't one file."""
+def _alike(new: Segment, other: Segment, *, crosses_midnight: bool) -> int:
+    """Return how many first packets two captures may have in common, though they aren't one file.
+
+    Long ones with different starts aren't compared. That matters only to a day that has just their starts.
+    """
     known = (fact.shared for fact in new.comparisons if fact.other == other.key)
-    return next(known, SHARED_START) if new.head == other.head else 0
+    is_unknown = crosses_midnight and new.head == other.head and new.start and other.start
+    return next(known, SHARED_START if is_unknown else 0)
 
 
-def _speak_for(tracers: Sequence[Mark], receipt: Receipt, alike: int) -> bool:
-    """Whether one day's tracers stand for a file, of which unrelated ones have the first `alike` packets."""
-    is_only_start = receipt.other_days and all(mark.number < alike for mark in tracers)
-    return not is_only_start and len(tracers) >= min(ENOUGH_MARKS, (receipt.segment.end - receipt.first) / 2)
+def _speak_for(tracers: Sequence[Mark], one: Receipt, new: Receipt, others: Sequence[Receipt]) -> bool:
+    """Whether a day's tracers stand for a file, and not just for a beginning that unrelated files share."""
+    alike = max(_alike(new.segment, other.segment, crosses_midnight=bool(one.other_days)) for other in others)
+    are_enough = len(tracers) >= min(ENOUGH_MARKS, (one.segment.end - one.first) / 2)
+    return are_enough and any(mark.number >= alike for mark in tracers)
 
 
 def _beyond_sample(tracers: Iterable[Mark], holder: Receipt, factor: float) -> list[Mark]:
@@ -124,10 +125,8 @@ class Tracing:
             tracers = _tracers(one)
             before = [mark for mark in tracers if mark.number not in self._recorded.get(key, ())]
             left = [mark for mark in before if mark.number not in self._found.get(key, ())]
-            if before and not left:
-                others = beside if one is new else [one]
-                if _speak_for(tracers, one, max(_alike_at_most(new.segment, o.segment) for o in others)):
-                    raise _refusal(one.segment, is_upload=one is new)
+            if before and not left and _speak_for(tracers, one, new, beside if one is new else [one]):
+                raise _refusal(one.segment, is_upload=one is new)
             if one is not new and key not in self._recorded:  # Those that came earlier weren't read for it.
                 holders = [new, *beside_of(one)]
             yield from self._unasked(key, left, holders, float("inf"))
