@@ -69,11 +69,11 @@ class Fleet(Memory):
                 bands.append(pages.band_page(page, self._part(records.encode(page))))
         return replace(whole, page=None, bands=tuple(bands), summary=whole.page)
 
-    def parts(self, parts):
-        return list(map(self.part, parts))
-
-    def live_teams(self, fresh=True):
+    def live_teams(self):
         return self.teams
+
+    def roots(self):
+        return SimpleNamespace(cores=sum(map(len, self.teams)))
 
     def run_job(self, _, job, on_reply, *_more):
         reply = self.run_on("n0", job)

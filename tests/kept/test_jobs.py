@@ -169,6 +169,6 @@ def test_a_blob_is_gone_only_if_every_node_that_may_have_it_says_so(down, error)
     node = node_with(
         lambda _, site: site.read(Ref("a", (), 0, 1)), read_local=lacks, sources=lambda _: members
     )
-    node.storage.follower = SimpleNamespace(down=down, peers=SimpleNamespace(call=call))
+    node.storage.follower = SimpleNamespace(down=down, quiet=set(), peers=SimpleNamespace(call=call))
     with pytest.raises(error):
         asyncio.run(jobs.Jobs(node).run(QUERY, b""))

@@ -5,6 +5,7 @@ import time
 from msgspec.structs import replace
 
 from hypersum.analysis.recent import Recent
+from hypersum.analysis.sites import read_parts
 from hypersum.capture.census import MEASURES, Kind
 from hypersum.errors import NotFound, Unavailable
 from hypersum.plan import records
@@ -55,6 +56,6 @@ def as_kind(source: Source, manifest: Manifest, kind: Kind) -> Manifest:
     assert manifest.measured
     assert manifest.is_measured
     if (periods := _recent.get(root := manifest.measured.roots[MEASURES.index(kind)])) is None:
-        periods = records.decode_manifest(source.part(root), root.ref).periods
+        periods = records.decode_manifest(read_parts(source, [root])[0], root.ref).periods
         _recent.put(root, periods, root.ref.size)
     return replace(manifest, periods=periods)

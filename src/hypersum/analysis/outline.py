@@ -6,7 +6,7 @@ from itertools import chain
 from hypersum.analysis.recent import Recent
 from hypersum.analysis.scan import JoinSummaries, of_section
 from hypersum.analysis.scan_plans import TileList
-from hypersum.analysis.sites import ask, is_cluster
+from hypersum.analysis.sites import ask, read_parts
 from hypersum.analysis.threads import each
 from hypersum.forks import cached
 from hypersum.matrix.keys import FIRST, LAST, Section
@@ -72,8 +72,7 @@ def fetch_summaries(pages: Iterable[Outline]) -> None:
 
     def read(group: list[Outline]) -> None:
         source, parts = group[0].source, [page.period.summary_part for page in group]
-        replies = source.parts(parts) if is_cluster(source) else map(source.part, parts)
-        for page, part, data in zip(group, parts, replies, strict=True):
+        for page, part, data in zip(group, parts, read_parts(source, parts), strict=True):
             page._held = summary_of(data)
             _recent.put(part, page._held, part.ref.size)
 

@@ -5,7 +5,7 @@ tiles' worth of cells: given more, it answers with the keys at which to split it
 """
 
 from collections.abc import Sequence
-from itertools import chain, product
+from itertools import chain, pairwise, product
 from typing import Annotated, ClassVar
 
 import msgspec
@@ -18,7 +18,6 @@ from hypersum.analysis.job import Job, pack
 from hypersum.analysis.reductions import Bin, Compare, Peers, Piece, Summarize, Tabulate, Take, Tally
 from hypersum.analysis.rows import both_ways, filtered, lacked_by, rolled_up
 from hypersum.analysis.selection import Count, Filter, Rollup
-from hypersum.analysis.threads import each
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.forks import Lock
 from hypersum.matrix.add import sum_tiles, summarize_sum
@@ -41,7 +40,7 @@ MAX_SLICES = 1024  # Each may add a block to SCAN_CELLS.
 MAX_LAYERS = 1 + HARD.additions  # Of one tile, whose additions don't count towards MAX_SLICES.
 MAX_SCANS = 4096  # In one job.
 LIGHT_BYTES = 1 << 18
-FETCHED_TOGETHER = 8  # Slices.
+FETCHED_FIRST, FETCHED_TOGETHER = 8, 32  # Slices. The first show whether a scan is too large.
 
 # Threads overlap their waits for slices, but compute in turn: passing the interpreter's lock around
 # made four of them a quarter slower than one. So a process also holds one scan's cells at a time.
@@ -176,13 +175,13 @@ def evaluate(recipe: Recipe, scan: Scan, fetch: Slices) -> Answer:
     ]
     slices: dict[tuple[Ref, bytes, bytes], bytes] = {}
     blocks, held = list[Block](), 0
-    for at in range(0, len(wanted), FETCHED_TOGETHER):
-        some = wanted[at : at + FETCHED_TOGETHER]
+    for at, end in pairwise([0, *range(FETCHED_FIRST, len(wanted), FETCHED_TOGETHER), len(wanted)]):
+        some = wanted[at:end]
         slices.update(zip(some, fetch(some), strict=True))
         inside = [block for one in some for block in block_index(slices[one]) if block.first > one[1]]
         blocks += inside
         if (held := held + sum(block.cells for block in inside)) > recipe.most_cells:
-            pieces = 2 * (held * len(wanted) // (at + len(some))) // recipe.most_cells
+            pieces = 2 * (held * len(wanted) // end) // recipe.most_cells
             return Answer(cuts=_cuts(section, blocks, pieces))
 
     by = recipe.filter.within(**{"dst" if section.by_destination else "src": scan.rows})
@@ -276,12 +275,16 @@ class JoinSummaries(Job[Summary], frozen=True):
     """Merge the long top lists that a period's bands have stored, each on other nodes."""
 
     queue: ClassVar[Queue] = "root of rows"
+    is_shared: ClassVar[bool] = True
     parts: Annotated[tuple[Part, ...], Meta(max_length=MAX_SLICES)]
     section: Section
 
     def run(self, site: JobSite) -> Summary:
-        stored = each(site.part, self.parts) if site.me else map(site.part, self.parts)
-        return merge(of_section(summary_of(data), self.section) for data in stored)
+        stored = (
+            site.parts(self.parts[at : at + FETCHED_TOGETHER])
+            for at in range(0, len(self.parts), FETCHED_TOGETHER)
+        )
+        return merge(of_section(summary_of(data), self.section) for data in chain.from_iterable(stored))
 
 
 def of_section(summary: Summary, section: Section) -> Summary:

@@ -14,9 +14,17 @@ from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.recent import Recent
-from hypersum.analysis.scan import MAX_SLICES, Recipe, Scan, Span, after, moved_span, section_end
+from hypersum.analysis.scan import (
+    FETCHED_TOGETHER,
+    MAX_SLICES,
+    Recipe,
+    Scan,
+    Span,
+    after,
+    moved_span,
+    section_end,
+)
 from hypersum.analysis.selection import Filter
-from hypersum.analysis.threads import READERS, each
 from hypersum.matrix.keys import LAST, Section
 from hypersum.plan.manifest import Part, TileEntry
 from hypersum.plan.pages import tiles_of
@@ -109,22 +117,29 @@ def read_lists(
     periods = [(period, own) for layer, own in zip(layers, sections, strict=True) for period in layer]
     most = MAX_TILES // (len(periods) or 1) + 1
 
-    def listed(record: Part | bytes) -> Tiles:
-        if (tiles := _lists.get(record)) is None:
-            tiles = tiles_of(record if isinstance(record, bytes) else site.part(record))
-            _lists.put(record, tiles, _REF_BYTES * sum(len(tile.refs) for tile in tiles))
-        return tiles
-
-    def read(period: Period, own: Section) -> tuple[Tiles, bytes]:
+    def first_tiles(period: Period, own: Section, known: Mapping[Part | bytes, Tiles]) -> tuple[Tiles, bytes]:
         hull = moved_span((spans[0][0], spans[-1][1]), recipe.section, own)
-        lists = (moved(overlapping(listed(one.record), *hull), own, recipe.section) for one in period)
+        lists = (moved(overlapping(known[one.record], *hull), own, recipe.section) for one in period)
         needed = (tile for tiles in lists for tile in tiles if touches(spans, tile.lo, tile.hi))
         return list(islice(needed, most)), next((tile.lo for tile in needed), LAST)
 
-    is_at_hand = not site.me or all(_lists.get(one.record) for period, _ in periods for one in period)
-    found = each(lambda pair: read(*pair), periods, workers=1 if is_at_hand else READERS)
+    found = list[tuple[Tiles, bytes]]()
+    for at in range(0, len(periods), FETCHED_TOGETHER):
+        some = periods[at : at + FETCHED_TOGETHER]
+        known = _listed(site, [one.record for period, _ in some for one in period])
+        found += [first_tiles(*pair, known) for pair in some]
     tiles = (own for own, _ in found)
     return [list(islice(tiles, len(layer))) for layer in layers], min((end for _, end in found), default=LAST)
+
+
+def _listed(site: JobSite, records: Sequence[Part | bytes]) -> dict[Part | bytes, Tiles]:
+    known = {record: tiles for record in records if (tiles := _lists.get(record)) is not None}
+    stored = [record for record in records if record not in known and isinstance(record, Part)]
+    fetched = dict(zip(stored, site.parts(stored), strict=True))
+    for record in set(records) - known.keys():
+        known[record] = tiles = tiles_of(record if isinstance(record, bytes) else fetched[record])
+        _lists.put(record, tiles, _REF_BYTES * sum(len(tile.refs) for tile in tiles))
+    return known
 
 
 def plan_scans(layers: Sequence[Sequence[Tiles]], recipe: Recipe, spans: Sequence[Span]) -> list[Scan]:
@@ -198,13 +213,20 @@ def choose_nodes(
     nodes_of = cache(lambda holders: [node for node in map(node_of, holders) if node in cores])
     for scan in scans:
         refs = list(chain(*scan.layers))
-        nodes = nodes_of(max(refs, key=lambda ref: ref.size / uses[ref]).holders)
+        held = Counter[str]()  # The bytes of this scan that each node has.
+        for ref in refs:
+            for node in nodes_of(ref.holders):
+                held[node] += ref.size // uses[ref] + 1
+        # Of many periods every node lacks most, so it matters more that all of them work.
+        most, whole = max(held.values(), default=0), sum(ref.size // uses[ref] + 1 for ref in refs)
+        nodes = [node for node, size in held.items() if most - size <= whole // 4]
         share = NARROW_SHARE if scan.is_narrow else 1
         ranks = {
             node: (
-                not all(node in nodes_of(ref.holders) for ref in refs),
+                held[node] < whole,
                 load[node] // share / cores[node],
                 -(load[node] % share),
+                -held[node],
                 node not in team,
                 crc32(scan.spans[0][0] + node.encode()),
             )

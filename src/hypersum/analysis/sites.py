@@ -19,6 +19,7 @@ from hypersum.analysis.teams import (
     Errand,
     Fetch,
     Forget,
+    ReadParts,
     ShareOut,
     try_errands,
     unless_failed,
@@ -77,9 +78,12 @@ def is_cluster(source: Source) -> "TypeGuard[Cluster]":
 
 
 def core_count(source: Source) -> int:
-    if is_cluster(source):
-        return sum(sum(team.values()) for team in source.live_teams(fresh=False)) or 1
-    return LOCAL_WORKERS
+    return max(source.roots().cores, 1) if is_cluster(source) else LOCAL_WORKERS
+
+
+def read_parts(source: Source, parts: Sequence[Part]) -> list[bytes]:
+    """A cluster's come through the reader's root, which needs no roster and no further link."""
+    return ask(source, ReadParts(tuple(parts))) if is_cluster(source) else list(map(source.part, parts))
 
 
 class Here:
@@ -143,6 +147,9 @@ class Here:
 
     def part(self, part: Part) -> bytes:
         return self._source.part(part)
+
+    def parts(self, parts: Sequence[Part]) -> list[bytes]:
+        return list(map(self._source.part, parts))
 
     def keep(self, data: bytes) -> Ref:
         return self._spill.put(data)

@@ -101,7 +101,7 @@ class Sweep(Job[list[Item]], frozen=True):
         is_small = len(spans) <= MAX_SPANS and all(is_narrow(*span) for span in spans)
         queues = (("lead", "lead of rows"), ("root", "root of rows"))[self.is_root]
         with site.turn(queues[is_small]):  # type: ignore[arg-type]
-            if self.is_root and len(bands := self._bands(site, spans)) > 1:
+            if self.is_root and (bands := self._bands(site, spans)):
                 return self._collect(bands, partial(self._hand_out, site))
             layers, end = read_lists(site, self.recipe, self.layers, spans)
             sums = [[layer] for layer in layers] if self.apart else [layers]

@@ -6,7 +6,6 @@ from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
 from itertools import chain
 from queue import Empty, SimpleQueue
-from statistics import median_low
 from time import monotonic
 from typing import Annotated, Any, ClassVar, NamedTuple, TypeVar
 
@@ -14,6 +13,7 @@ from msgspec import Meta
 
 from hypersum.analysis.job import Job
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
+from hypersum.plan.manifest import Part
 from hypersum.plan.stored import Ref
 from hypersum.protocol.jobs import JOBS_PER_CORE, JobSite, Queue, Runnable
 
@@ -161,7 +161,8 @@ class _Attempts:
             if not is_due or next(iter(self._untried[at]), ANYWHERE) is ANYWHERE:
                 continue  # Any other node would have to fetch from the late one.
             others_s = [now_s - since_s for _, other, since_s in self._running.values() if other != node]
-            if now_s - began_s > LATE_TIMES * median_low([*self._took_s, *others_s] or [0.0]):
+            usual_s = sorted([*self._took_s, *others_s]) or [0.0]
+            if now_s - began_s > LATE_TIMES * usual_s[(len(usual_s) - 1) // 2]:
                 self._late.add(future)
                 self._waiting[self._untried[at].popleft()].append(at)
 
@@ -219,9 +220,24 @@ class Fetch(Job[bytes], frozen=True):
     ref: Ref
 
     def run(self, site: JobSite) -> bytes:
-        if self.ref.size > MAX_FETCHED_BYTES:
-            raise HypersumError(f"a reader may fetch {MAX_FETCHED_BYTES >> 20} MiB at a time")
+        _require_small(self.ref.size)
         return site.read(self.ref)
+
+
+class ReadParts(Job[list[bytes]], frozen=True):
+    """Bring the reader some stored records."""
+
+    queue: ClassVar[Queue] = "root of rows"
+    parts: Annotated[tuple[Part, ...], Meta(max_length=MAX_REQUESTS)]
+
+    def run(self, site: JobSite) -> list[bytes]:
+        _require_small(sum(abs(part.ref.size) for part in self.parts))
+        return site.parts(self.parts)
+
+
+def _require_small(size: int) -> None:
+    if size > MAX_FETCHED_BYTES:
+        raise HypersumError(f"a reader may fetch {MAX_FETCHED_BYTES >> 20} MiB at a time")
 
 
 class Forget(Job[None], frozen=True):

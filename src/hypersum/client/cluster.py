@@ -65,7 +65,6 @@ SLOW_SILENCE_S = api.CALL_S + 1
 ROSTER_AGE_S = 0.5  # Threads that want a newer roster within this time share one.
 ROSTER_PATIENCE_S = 2.0
 MANIFESTS_KEPT = 32
-ROOTS = 8  # Nodes that take readers' jobs. They are few, so that their links to the teams stay open.
 ROOTS_TRIED = 3  # In one pass.
 
 
@@ -105,11 +104,12 @@ class Cluster:
         )
         self._map: _Map | None = None
         self._map_asked_s = 0.0
+        self._roots: api.Roots | None = None
         self._reserve_failure: tuple[float, Unavailable] | None = None
         per_process(self, Cluster._make_locks)
 
     def _make_locks(self) -> None:
-        self._map_lock = threading.Lock()
+        self._map_lock, self._roots_lock = threading.Lock(), threading.Lock()
 
     def __enter__(self) -> Self:
         return self
@@ -225,22 +225,11 @@ class Cluster:
         )
 
     def part(self, part: Part) -> bytes:
-        return self.parts([part])[0]
-
-    def parts(self, parts: Sequence[Part]) -> list[bytes]:
-        """Return verified records of one blob, in one request."""
-        ref, start = parts[0].ref, min(part.ref.offset for part in parts)
-        size = max(part.ref.offset + part.ref.size for part in parts) - start
         # Every reader wants the same few records, so all holders share them. Each keeps to its connection.
-        first = self._root % max(1, len(ref.holders))
-        ref = Ref(ref.blob, ref.holders[first:] + ref.holders[:first], start, size)
+        first = self._root % max(1, len(holders := part.ref.holders))
+        ref = replace(part.ref, holders=holders[first:] + holders[:first])
         fetch = self._asker(_blob_path(ref), None)
-
-        def ask(address: str, signal: Callable[[Sign], None]) -> list[bytes]:
-            data = fetch(address, signal)
-            return [records.checked(part, data[part.ref.offset - start :][: part.ref.size]) for part in parts]
-
-        return self._read(ref, ask)
+        return self._read(ref, lambda *attempt: records.checked(part, fetch(*attempt)))
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         ask = self._asker(f"{_blob_path(ref)}&lo={lo.hex()}&hi={hi.hex()}", None)
@@ -266,10 +255,7 @@ class Cluster:
 
         def roots(again: bool) -> list[str]:
             check()
-            layout, down, quiet = self._get_map(again)
-            absent = down if again else down | quiet
-            up = [member.address for member in layout.ring if member.id not in absent]
-            up = up[:: max(len(up) // ROOTS, 1)] or self._addresses
+            up = self.roots(fresh=again).addresses or self._addresses
             first = self._root + ROOTS_TRIED * next(passes)
             return [up[(first + n) % len(up)] for n in range(ROOTS_TRIED)]
 
@@ -282,9 +268,20 @@ class Cluster:
             local_errors=(NotFound, Corrupt, InvariantError),
         )
 
-    def live_teams(self, *, fresh: bool = True) -> list[dict[str, int]]:
+    def roots(self, *, fresh: bool = False) -> api.Roots:
+        with self._roots_lock:
+            if self._roots is None:
+                self._roots = self.call(api.GetRoots())
+            elif fresh:  # The client file's own nodes may be the ones that have failed.
+                with suppress(Unavailable):
+                    self._roots = self.call(
+                        api.GetRoots(), patience_s=ROSTER_PATIENCE_S, via=self._roots.addresses
+                    )
+            return self._roots
+
+    def live_teams(self) -> list[dict[str, int]]:
         """Return the cores of each team's nodes that are up, and that do bulk work."""
-        layout, down, quiet = self._get_map(fresh)
+        layout, down, quiet = self._get_map(True)
         return layout.working_teams(down | quiet) or layout.working_teams(down)
 
     def whole_blob(self, ref: Ref, checked: Callable[[bytes], bytes]) -> bytes:

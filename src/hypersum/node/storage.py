@@ -26,7 +26,7 @@ from hypersum.plan.manifest import Part
 from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.config import Settings
-from hypersum.protocol.messages import Read
+from hypersum.protocol.messages import Read, ReadAll
 from hypersum.protocol.placement import GROUP_SLOTS, Layout
 from hypersum.store.blob_names import JOURNAL, folder_of, purpose_of
 from hypersum.store.blobs import Blobs, Draft
@@ -189,6 +189,9 @@ class Storage:
 
     async def on_read(self, call: Read) -> bytes:
         return await asyncio.to_thread(self.read_local, call)
+
+    async def on_read_all(self, call: ReadAll) -> list[bytes]:
+        return await asyncio.to_thread(lambda: list(map(self.read_local, call.reads)))
 
     def sources(self, ref: Ref) -> list[Member]:
         """Return where to read: here if possible, and else any holder, so that they share the readers."""

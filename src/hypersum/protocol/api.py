@@ -400,6 +400,15 @@ class GetRoster(Call[Roster], frozen=True):
     role = "read"
 
 
+class Roots(Struct, frozen=True):
+    addresses: tuple[str, ...]  # Of the nodes that take readers' jobs.
+    cores: int  # That share those jobs' work.
+
+
+class GetRoots(Call[Roots], frozen=True):
+    role = "read"
+
+
 class GetStatus(Call[ClusterStatus], frozen=True, omit_defaults=True):
     """A halted catalog may lack days, so whoever will act on the answer asks with `in_halt="none"`."""
 

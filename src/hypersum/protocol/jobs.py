@@ -64,6 +64,8 @@ class JobSite(Protocol):
 
     def part(self, part: Part) -> bytes: ...
 
+    def parts(self, parts: Sequence[Part]) -> list[bytes]: ...
+
     def keep(self, data: bytes) -> Ref:
         """Write scratch, which has one copy and is never synced."""
 

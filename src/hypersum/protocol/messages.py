@@ -320,6 +320,12 @@ class Read(Call[bytes], frozen=True):
         return len(self.ref.holders) <= 1
 
 
+class ReadAll(Call[list[bytes]], frozen=True):
+    """Several reads for a reader's job, since a call costs as much as ten narrow slices."""
+
+    reads: tuple[Read, ...]
+
+
 class ReadSlices(Call[list[bytes]], frozen=True):
     """Return the same slice of several local tiles, which have the same holders."""
 

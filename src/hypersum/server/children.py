@@ -44,6 +44,7 @@ JOBS = messages.Add, messages.CountStored, messages.FindIdentities, messages.Sea
 # These stay in the child that has their connection.
 LOCAL = (
     messages.Read,
+    messages.ReadAll,
     messages.ReadSlices,
     messages.HasBlobs,
     messages.PassCarry,

@@ -3,16 +3,18 @@
 import asyncio
 import os
 import re
+from collections import Counter, defaultdict
 from collections.abc import Coroutine, Iterator, Sequence
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, AsyncExitStack, contextmanager, suppress
-from functools import lru_cache, partial
+from functools import partial
 from math import inf
 from time import monotonic
 from typing import Any, BinaryIO, TypeVar, get_args
 
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node.precedence import MAX_REST_S, POLL_S
+from hypersum.node.roots import working_teams
 from hypersum.node.storage import SLOW_READ_S
 from hypersum.node.transport import first_answer, outcome
 from hypersum.plan import records
@@ -20,8 +22,7 @@ from hypersum.plan.manifest import Part
 from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.jobs import JOBS_PER_CORE, JobRunner, Queue, Runnable, result_of
-from hypersum.protocol.messages import PieceSource, Read
-from hypersum.protocol.placement import Layout
+from hypersum.protocol.messages import PieceSource, Read, ReadAll
 from hypersum.server.node import Node
 from hypersum.server.turns import Turns
 from hypersum.store.blob_names import PARTIAL, SCRATCH
@@ -34,8 +35,6 @@ SCRATCH_S = 3600  # What a reader hasn't deleted by then, it has abandoned.
 MAX_JOBS = 1024  # Each has a thread. All but a few wait for a core, or for their teams.
 NARROW_SCANS = 4  # At once.
 SWEEPS = 12  # At once, of each kind. Each holds a few megabytes, and at most about 40.
-
-_working_teams = lru_cache(maxsize=1)(Layout.working_teams)
 
 
 class Jobs:
@@ -119,8 +118,7 @@ class _Site:
 
     @property
     def teams(self) -> list[dict[str, int]]:
-        follower = self._storage.follower
-        return _working_teams(follower.layout, follower.down | follower.slow)
+        return working_teams(self._storage.follower)
 
     def turn(self, queue: Queue) -> AbstractContextManager[None]:
         return self._jobs.queues[queue].taken(self.query, self._require_reader)
@@ -159,8 +157,24 @@ class _Site:
             asks = (partial(ask, member) for member in self._storage.sources(call.ref))
             found[call] = await first_answer(asks, SLOW_READ_S)
 
+        async def fetch_from(member: Member | None, own: Sequence[Read]) -> None:
+            """One node's share comes in one call. If that fails or is slow, each tries its holders."""
+
+            async def together() -> None:
+                assert member
+                found.update(
+                    zip(own, await follower.peers.call(member.endpoint, ReadAll(tuple(own))), strict=True)
+                )
+
+            async def singly() -> None:
+                await asyncio.gather(*map(fetch, own))
+
+            is_batch = len(own) > 1 and member and member.id not in follower.down
+            await first_answer([together, singly] if is_batch else [singly], SLOW_READ_S)
+
         async def fetch_rest() -> None:
-            await asyncio.gather(*(fetch(call) for call in calls if call not in found))
+            shares = self._by_holder([call for call in calls if call not in found])
+            await asyncio.gather(*(fetch_from(*share) for share in shares.items()))
 
         follower, found = self._storage.follower, dict[Read, bytes]()
         self._require_reader()
@@ -170,6 +184,20 @@ class _Site:
         if len(found) < len(calls):
             self._wait(fetch_rest())
         return [found[call] for call in calls]
+
+    def _by_holder(self, calls: Sequence[Read]) -> dict[Member | None, list[Read]]:
+        """Give each read to the holder that has the most of them, so that few nodes are called."""
+        absent, shares = (
+            self._storage.follower.down | self._storage.follower.quiet,
+            defaultdict[Member | None, list[Read]](list),
+        )
+        holders = [self._storage.sources(call.ref)[: len(call.ref.holders)] for call in calls]
+        counts = Counter(member.id for own in holders for member in own if member.id not in absent)
+        for call, own in zip(calls, holders, strict=True):
+            shares[max(own, key=lambda member: (counts[member.id], member in shares), default=None)].append(
+                call
+            )
+        return shares
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         return self._fetch(Read(ref, (lo, hi)))
@@ -181,10 +209,16 @@ class _Site:
         return self._fetch(Read(ref))
 
     def part(self, part: Part) -> bytes:
-        try:
-            return records.checked(part, self.read(part.ref))
-        except Corrupt:  # Each holder then checks its copy, and one that is damaged steps aside.
-            return records.checked(part, self._fetch(Read(part.ref, verified=True)))
+        return self.parts([part])[0]
+
+    def parts(self, parts: Sequence[Part]) -> list[bytes]:
+        def checked(part: Part, data: bytes) -> bytes:
+            try:
+                return records.checked(part, data)
+            except Corrupt:  # Each holder then checks its copy, and one that is damaged steps aside.
+                return records.checked(part, self._fetch(Read(part.ref, verified=True)))
+
+        return list(map(checked, parts, self._fetch_all([Read(part.ref) for part in parts])))
 
     def node_of(self, holder: str) -> str:
         member = self._storage.follower.layout.member(holder)

@@ -41,6 +41,7 @@ from hypersum.node.pushing import Pushing
 from hypersum.node.readiness import Readiness
 from hypersum.node.recounting import NodePieces
 from hypersum.node.repair import Repairer
+from hypersum.node.roots import keep_links
 from hypersum.node.showing import on_show_copies
 from hypersum.node.signing import Signing
 from hypersum.node.storage import Storage
@@ -161,6 +162,7 @@ class Node:
                 messages.PushSlice: self.pushing.on_push_slice,
                 messages.ReadPushed: self.pushing.on_read_pushed,
                 messages.Read: self.storage.on_read,
+                messages.ReadAll: self.storage.on_read_all,
                 messages.ReadSlices: self.pushing.slices.on_read_slices,
                 messages.PassCarry: self.ingest.shards.carries.on_pass_carry,
                 uploads.AwaitReady: self._readiness.on_await_ready,
@@ -349,6 +351,7 @@ class Node:
         own = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._routine()]
         own += self.repairer.run(), self.repairer.scrub(lambda: self.report().damaged)
         own += self.repairer.read_condemned(), self.keep_indexes(), self.probes.run()
+        own.append(keep_links(self.follower))
         return [*own, self.election.run()] if self.election else own
 
     async def run(

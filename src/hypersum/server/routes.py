@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from hypersum.control import coordinator
 from hypersum.errors import Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.etcd.members import ADVERT_ROUTE
+from hypersum.node.roots import find_roots
 from hypersum.node.seals import Ticket
 from hypersum.node.transport import (
     POOLED_BYTES,
@@ -109,6 +110,7 @@ class Routes:
         add("POST", uploads.DropUpload.route(), "tap", self._drop_upload)
         add("POST", api.Reserve.route(), "tap", self._reserve)
         add("POST", api.GetRoster.route(), "tap", self._roster)
+        add("POST", api.GetRoots.route(), "read", self._roots)
         add("POST", api.Recount.route(), "read", self._recount)
         # aiohttp's own pattern for a part of a path leaves out braces.
         add("PUT", "/v1/captures/{tap:[^/]+}/{file:[^/]+}", "tap", self._upload)
@@ -341,6 +343,11 @@ class Routes:
     async def _roster(self, request: web.Request) -> web.Response:
         await self._decode(request, api.GetRoster)
         return _json(self._node.follower.roster())
+
+    async def _roots(self, request: web.Request) -> web.Response:
+        await self._decode(request, api.GetRoots)
+        self._node.follower.require_view()
+        return _json(find_roots(self._node.follower))
 
     async def _upload(self, request: web.Request) -> web.Response:
         tap, name = (msgspec.convert(request.match_info[part], api.Name) for part in ("tap", "file"))
