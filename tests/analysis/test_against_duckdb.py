@@ -11,8 +11,8 @@ from msgspec.structs import astuple
 from netaddr import IPSet
 
 import hypersum
-from hypersum.analysis import view
-from hypersum.analysis.query import contacts, seen
+from hypersum.analysis import asking, view
+from hypersum.analysis.query import contacts
 from hypersum.analysis.store import open_source
 from hypersum.analysis.times import parse_time, time_text
 from hypersum.errors import HypersumError, NotFound
@@ -179,14 +179,15 @@ def test_groups(store, sql, sites, option):
         assert sorted(found) == sorted(expected) and found == sorted(found, key=lambda row: -row[-1]), typed
 
 
-@pytest.mark.parametrize(("long_row", "periods"), [(512, 500), (5, 500), (5, 0)])
-def test_contacts(store, sql, long_row, periods, monkeypatch):
-    monkeypatch.setattr(seen, "LONG_ROW", long_row)
-    monkeypatch.setattr(seen, "MAX_PERIODS", periods)
+@pytest.mark.parametrize(("slice_cells", "seed"), [(10_000, 1012), (0, 505), (0, 5)])
+def test_contacts(store, sql, slice_cells, seed, monkeypatch):
+    monkeypatch.setattr(
+        asking, "_SLICE_CELLS", slice_cells
+    )  # With none, the reader turns a prefix's links round.
     monkeypatch.setattr(contacts, "_HELD_ROWS", 50)
     feed = [SCANNER, SERVER, "10.1.1.128/25", "10.1.1.129", "10.0.0.0", "2001:db8:ff00::/48", "198.51.100.1"]
-    for typed, where, _ in questions(store, 4, seed=long_row + periods, new=False):
-        expected = []
+    for typed, where, _ in questions(store, 4, seed=seed, new=False):
+        expected, sightings = [], []
         for entry in feed:
             ways = (
                 f"SELECT dst peer, packets s, 0 r, hour FROM cells "
@@ -197,6 +198,11 @@ def test_contacts(store, sql, long_row, periods, monkeypatch):
             sums = f"count(DISTINCT peer), sum(s), sum(r), min(hour), max(hour) FROM ({ways}) GROUP BY ALL"
             links = sql(f"SELECT '{entry}', peer, {sums}")
             expected += links if len(links) <= 40 else sql(f"SELECT '{entry}', NULL, {sums}")
+            either = " OR ".join(within(end, [entry]) for end in ("src", "dst"))
+            once = f"SELECT sum(packets) FROM cells WHERE {where} AND ({either})"
+            columns = f"'{entry}', min(hour), max(hour), coalesce(({once}), 0), count(DISTINCT peer)"
+            sightings += sql(f"SELECT {columns} FROM ({ways})")
+        assert set(rows(store, f"seen {typed} --either {','.join(feed)}")) == set(sightings), typed
         found = rows(store, f"seen {typed} --either {','.join(feed)} --links -n 40")
         assert sorted(found, key=str) == sorted(expected, key=str), typed
 
@@ -216,7 +222,6 @@ def test_missing_days_are_skipped_only_on_request_and_then_named(store):
 @pytest.mark.filterwarnings("ignore:.*incomplete")
 def test_python_looks_for_a_list_in_more_days_than_it_can_add(store, monkeypatch):
     monkeypatch.setattr(view, "MAX_PERIODS", len(DAYS) - 1)
-    monkeypatch.setattr(seen, "MAX_PERIODS", len(DAYS) - 1)
     days = hypersum.open(store).day(ALL)
     assert list(map(astuple, days.seen(SCANNER))) == rows(store, f"seen {ALL} --either {SCANNER}")
     with pytest.raises(HypersumError, match="separate hours at most"):

@@ -20,7 +20,7 @@ from hypersum.analysis.query.seen import seen
 from hypersum.analysis.query.top import top
 from hypersum.analysis.query.verify import verify
 from hypersum.analysis.selection import Selection
-from hypersum.analysis.sites import is_cluster
+from hypersum.analysis.sites import is_cluster, read_parts
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.errors import Corrupt
@@ -75,9 +75,9 @@ def test_a_cluster_reads_a_blob_s_pages_together_and_checks_each(source):
     ((blob, _),) = Counter(page.ref.blob for page in pages).most_common(1)
     pages = [page for page in reversed(pages) if page.ref.blob == blob]
     assert len(pages) > 1
-    assert source.parts(pages) == list(map(source.part, pages))
+    assert read_parts(source, pages) == list(map(source.part, pages))
     with pytest.raises(Corrupt):
-        source.parts([*pages[:-1], replace(pages[-1], digest=bytes(16))])
+        read_parts(source, [*pages[:-1], replace(pages[-1], digest=bytes(16))])
 
 
 def test_cells_come_in_order_in_both_orientations(source):
@@ -112,9 +112,9 @@ def test_five_distributions(source):
 
 
 @pytest.mark.parametrize("ends", [("src", "dst"), ("src",), ("dst",)])
-@pytest.mark.parametrize("long_row", [512, 8])
-def test_seen(source, ends, long_row, monkeypatch):
-    monkeypatch.setattr("hypersum.analysis.query.seen.LONG_ROW", long_row)
+@pytest.mark.parametrize("slice_cells", [10_000, 0])
+def test_seen(source, ends, slice_cells, monkeypatch):
+    monkeypatch.setattr("hypersum.analysis.asking._SLICE_CELLS", slice_cells)
     if ends == ("dst",):  # Answers that overfill a reply, scans that must be cut, and a plan in parts.
         monkeypatch.setattr(sweep, "REPLY_BYTES", 300)
         monkeypatch.setattr(scan, "SCAN_CELLS", 30)
@@ -191,7 +191,7 @@ def test_diff(source, only):
 
 def test_zones_may_overlap_and_the_last_holds_the_rest(source):
     zones = stats.parse_zones(["a=10.0.0.0/16,2001:db8:1::/48", "b=10.0.1.0/24"])
-    found = stats.report(View.open(source, Selection.parse(DAYS[0])), zones, degrees=False)
+    (found,) = stats.reports([View.open(source, Selection.parse(DAYS[0]))], zones, degrees=False)
     pairs = {pair: part.stats for pair, part in found.zones.items()}
     a, b = ["10.0.0.0/16", "2001:db8:1::/48"], ["10.0.1.0/24"]
     from_a = oracle.select(TRAFFIC, DAYS[0], src=a)

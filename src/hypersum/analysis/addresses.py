@@ -147,6 +147,12 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
         kept = _bytes(*(own[start:end] for own in self.ends(width)))
         return Addresses(v4=kept) if width == V4 else Addresses(v6=kept)
 
+    def meets(self, lows: Words, highs: Words) -> NDArray[np.bool_]:
+        """Say which of these ranges, all of one family, have an address of the set."""
+        firsts, lasts = self._bounds[V4 if lows.shape[1] == 1 else V6]
+        low, high = (comparable(end).astype(firsts.dtype) for end in (lows, highs))
+        return np.asarray(lasts.searchsorted(low) < firsts.searchsorted(high, "right"))
+
     def coarse(self, most: int) -> "Addresses":
         """Close the narrowest gaps, until neither family has more than `most` ranges."""
         families = []

@@ -33,12 +33,14 @@ from hypersum.store.source import Source
 
 R = TypeVar("R")
 Pages = Sequence[Sequence[Outline]]  # Of each layer. A layer's periods are added.
+Gathered = tuple[tuple[Ref, ...], ...]  # Each layer's tiles in a temporary file.
 
 GATHER_CELLS = 16_000_000  # About 64 MB.
 GATHER_COST = 8  # A cell that the reader turns round takes as long as so many that a core scans.
 LEAST_GATHER_CELLS = 200_000
 MAX_LISTS = 50_000  # Of tiles, in one request whose layers are swept apart: 6 MB.
 MAX_LED_CELLS = 10**10  # Of such a request, in one band. Its lead then plans about 10,000 scans at most.
+_LIKELY_CELLS = 100  # Of a listed address.
 _SLICE_CELLS = 10_000  # What a narrow slice costs, about a block.
 
 
@@ -59,10 +61,24 @@ def sweep(source: Source, layers: Pages, recipe: Recipe) -> Iterator[Any]:
         if (gathered := _gather(source, layers, recipe, spill)) is None:
             yield from results(recipe, (found for _, found in _replies(source, _job(layers, recipe))))
         else:
-            whole = Scan(((recipe.section.prefix, section_end(recipe.section)),), gathered)
-            yield from results(
-                recipe, scan_here(replace(recipe, filter=Filter(), service=None), whole, spill.slices)
-            )
+            yield from results(recipe, _scan_gathered(gathered, recipe, spill))
+
+
+def sweep_each(source: Source, layers: Pages, recipe: Recipe) -> list[list[Any]]:
+    """Return what `sweep` would give for each layer alone. They share their requests, and are all held."""
+    found: list[list[Found]] = [[] for _ in layers]
+    with Spill() as spill:
+        if (gathered := _gather(source, layers, recipe, spill)) is None:
+            for layer, part in sweep_apart(source, layers, recipe):
+                found[layer].append(part)
+        else:
+            found = [list(_scan_gathered((tiles,), recipe, spill)) if tiles else [] for tiles in gathered]
+    return [list(results(recipe, parts)) if parts else [] for parts in found]
+
+
+def _scan_gathered(gathered: Gathered, recipe: Recipe, spill: Spill) -> Iterator[Found]:
+    whole = Scan(((recipe.section.prefix, section_end(recipe.section)),), gathered)
+    return scan_here(replace(recipe, filter=Filter(), service=None), whole, spill.slices)
 
 
 def sweep_apart(source: Source, layers: Pages, recipe: Recipe) -> Iterator[tuple[int, Found]]:
@@ -120,13 +136,17 @@ def _replies(source: Source, job: Sweep) -> Iterator[tuple[int, Found]]:
             queue.extendleft(reversed(asked.pop(queue.popleft()).result()))
 
 
-def _gather(
-    source: Source, layers: Pages, recipe: Recipe, spill: Spill
-) -> tuple[tuple[Ref, ...], ...] | None:
+def _gather(source: Source, layers: Pages, recipe: Recipe, spill: Spill) -> Gathered | None:
     """Read a few columns as the rows of the other orientation. None if a scan of the rows is quicker."""
     section, by = recipe.section, recipe.filter
-    if section is Section.UNADDRESSED or recipe.mirrored:
+    if section is Section.UNADDRESSED:
         return None
+    if recipe.mirrored:
+        half, plain = len(layers) // 2, replace(recipe, mirrored=None)
+        first = _gather(source, layers[:half], plain, spill)
+        turned = replace(plain, section=section.transposed, filter=by.transposed)
+        second = _gather(source, layers[half:], turned, spill) if first else None
+        return first + second if first and second else None
     own, other, width = row_end(section), row_end(section.transposed), section.address_size
     if getattr(by, other) is not None:
         passes = [(section.transposed, by)]
@@ -156,6 +176,8 @@ def _gather(
         return None
     # The more cores share a scan, the fewer cells are worth passing through this one.
     room = min(GATHER_CELLS, max(LEAST_GATHER_CELLS, sum(counts) // (GATHER_COST * core_count(source))))
+    if sum(counts) * columns.share(width) + columns.count(width) * _LIKELY_CELLS > room:
+        return None
     tiles: list[list[Ref]] = [[] for _ in layers]
     for read, narrowed in passes:
         for layer, found in sweep_apart(

@@ -10,11 +10,11 @@ from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import MAX_SENT_BYTES, Words, comparable
 from hypersum.analysis.reductions import TILE_BYTES, Piece, Reduction
-from hypersum.analysis.rows import column_of, join, row_of, run_starts
+from hypersum.analysis.rows import column_of, join, rekeyed, row_of, run_starts
 from hypersum.errors import HypersumError
 from hypersum.forks import cached
 from hypersum.matrix.add import sum_tiles
-from hypersum.matrix.cells import Cells, count_keys
+from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.tile import encode
 
@@ -50,6 +50,12 @@ class GroupTable(Struct, frozen=True, array_like=True, dict=True):
         return np.frombuffer(zstandard.decompress(self.data), np.uint64)
 
 
+def regrouped(cells: Cells, rows: GroupTable | None, columns: GroupTable | None) -> Cells:
+    """Add the cells up, with a group's number in place of each address of an end that has a table."""
+    ends = (rows, row_of(cells.keys)), (columns, column_of(cells.keys))
+    return rekeyed(cells, join(*(table.numbers(own) if table else own for table, own in ends)))
+
+
 class Regroup(Reduction[Piece], frozen=True):
     """Unlike other results, those of different ranges may share keys."""
 
@@ -65,15 +71,7 @@ class Regroup(Reduction[Piece], frozen=True):
         return 1 << 18 if self.is_bounded else TILE_BYTES
 
     def apply(self, layers: Sequence[Cells]) -> Piece:
-        cells = layers[0]
-        ends = (self.rows, row_of(cells.keys)), (self.columns, column_of(cells.keys))
-        keys = join(*(table.numbers(own) if table else own for table, own in ends))
-        starts = run_starts(
-            keys
-        )  # Neighbours often fall together, and adding them first leaves less to sort.
-        return Piece(
-            (encode([count_keys(cells.section, keys[starts], np.add.reduceat(cells.counts, starts))]),)
-        )
+        return Piece((encode([regrouped(layers[0], self.rows, self.columns)]),))
 
     def merge(self, results: Iterable[Piece], section: Section) -> Piece:
         return Piece((encode(sum_tiles([tile for piece in results for tile in piece.tiles], FIRST, LAST)),))

@@ -18,7 +18,7 @@ from hypersum.analysis.addresses import Words
 from hypersum.analysis.rows import Rows, largest, rows_of, table
 from hypersum.analysis.selection import Count, Lengths
 from hypersum.matrix.add import sum_tiles
-from hypersum.matrix.cells import Cells, add, concatenate
+from hypersum.matrix.cells import Cells, add, concatenate, transpose
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summarize import summarize
 from hypersum.matrix.summary import Summary, merge
@@ -116,10 +116,11 @@ class Tally(Reduction[Rows], frozen=True):
 
     top: Top | None = None
     by: Literal["packets", "degree"] = "packets"
+    among: Count = 0  # How many rows the filter leaves at most, if that is known.
 
     @property
     def answer_bytes(self) -> int:
-        return self.top * _ENTRY_BYTES if self.top else _ARRAY_BYTES
+        return min((self.top or self.among) * _ENTRY_BYTES, _ARRAY_BYTES) or _ARRAY_BYTES
 
     def apply(self, layers: Sequence[Cells]) -> Rows:
         return self._kept(rows_of(layers[0]))
@@ -138,24 +139,30 @@ class Tally(Reduction[Rows], frozen=True):
         return rows[np.concatenate([[0], inner, [len(rows) - 1]])]
 
 
-class Peers(Reduction[tuple[Piece, Rows]], frozen=True):
-    """The cells of the short rows, and only the packets and degrees of the others, such as a scanner's."""
+class Sight(Reduction[Words], frozen=True):
+    """A line for each row: its address, its packets and degree in all layers, its first and last layer."""
 
-    longest: Count
+    groups: Count = 0  # If the columns are so many groups, each of those has a line instead.
 
     @property
     def answer_bytes(self) -> int:
-        return TILE_BYTES // 8
+        return self.groups * _ENTRY_BYTES or TILE_BYTES // 8
 
-    def apply(self, layers: Sequence[Cells]) -> tuple[Piece, Rows]:
-        rows = rows_of(layers[0])
-        is_long = rows.degree > self.longest
-        short = row_ops.taken(layers[0], np.repeat(~is_long, rows.degree.astype(np.intp)))
-        return Piece((encode(filter(len, [short])),)), rows[is_long]
+    def apply(self, layers: Sequence[Cells]) -> Words:
+        filled = {n: transpose(cells) if self.groups else cells for n, cells in enumerate(layers) if cells}
+        rows = rows_of(add(list(filled.values())))
+        first, last = np.full((2, len(rows)), max(filled), np.uint64)
+        for n, cells in filled.items() if len(filled) > 1 else ():
+            at = row_ops.find(rows_of(cells).addresses, rows.addresses)[1]
+            first[at], last[at] = np.minimum(first[at], n), n
+        return np.column_stack([rows.addresses, rows.packets, rows.degree, first, last])
 
-    def merge(self, results: Iterable[tuple[Piece, Rows]], section: Section) -> tuple[Piece, Rows]:
-        pieces, rows = zip(*results, strict=True)
-        return Take().merge(pieces, section), row_ops.concatenate(rows)
+    @property
+    def is_bounded(self) -> bool:
+        return self.groups > 0
+
+    def merge(self, results: Iterable[Words], section: Section) -> Words:
+        return row_ops.sightings_added(list(results))
 
 
 class Tabulate(Reduction[Rows], frozen=True):

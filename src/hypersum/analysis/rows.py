@@ -202,7 +202,11 @@ def prefix_keys(cells: Cells, row_bits: int, column_bits: int) -> Words:
 
 
 def rolled_up(cells: Cells, row_bits: int, column_bits: int) -> Cells:
-    keys = prefix_keys(cells, row_bits, column_bits)
+    return rekeyed(cells, prefix_keys(cells, row_bits, column_bits))
+
+
+def rekeyed(cells: Cells, keys: Words) -> Cells:
+    """Add the cells up under other keys."""
     # Neighbours often fall together, and adding them first leaves less to sort.
     starts = run_starts(keys)
     return count_keys(cells.section, keys[starts], np.add.reduceat(cells.counts, starts))
@@ -224,6 +228,15 @@ def _add_runs(rows: Rows) -> Rows:
         return np.diff(totals.take(np.append(starts, len(values)), axis=0), axis=0)
 
     return Rows(rows.addresses.take(starts, axis=0), add(rows.packets), add(rows.degree))
+
+
+def sightings_added(parts: Sequence[Words]) -> Words:
+    """Join tables whose rows are a key, two counts, and a first and a last time. The result is sorted."""
+    rows = np.concatenate(parts)
+    rows = rows[np.lexsort(rows[:, :-4].T[::-1])]
+    starts, folds = run_starts(rows[:, :-4]), (np.add, np.add, np.minimum, np.maximum)
+    values = (fold.reduceat(column, starts) for fold, column in zip(folds, rows[:, -4:].T, strict=True))
+    return np.column_stack([rows[starts, :-4], *values])
 
 
 def run_starts(words: Words) -> Indexes:

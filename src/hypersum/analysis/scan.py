@@ -4,29 +4,30 @@ A job comes from any reader, so it is validated, and it may only read. A scan ho
 tiles' worth of cells: given more, it answers with the keys at which to split it instead.
 """
 
-from collections.abc import Sequence
-from itertools import chain, pairwise, product
+from collections.abc import Iterator, Sequence
+from itertools import chain, compress, pairwise, product
 from typing import Annotated, ClassVar
 
 import msgspec
 from msgspec import Meta, Struct
 
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.grouping import Regroup
+from hypersum.analysis.addresses import Addresses, words_of
+from hypersum.analysis.grouping import GroupTable, Regroup, regrouped
 from hypersum.analysis.hunt.survey import Survey
 from hypersum.analysis.job import Job, pack
-from hypersum.analysis.reductions import Bin, Compare, Peers, Piece, Summarize, Tabulate, Take, Tally
+from hypersum.analysis.reductions import Bin, Compare, Piece, Sight, Summarize, Tabulate, Take, Tally
 from hypersum.analysis.rows import both_ways, filtered, lacked_by, rolled_up
 from hypersum.analysis.selection import Count, Filter, Rollup
+from hypersum.analysis.times import MAX_DAYS
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.forks import Lock
 from hypersum.matrix.add import sum_tiles, summarize_sum
 from hypersum.matrix.block import Block
-from hypersum.matrix.cells import Cells, concatenate
+from hypersum.matrix.cells import Cells, add, concatenate
 from hypersum.matrix.keys import FIRST, LAST, Section, is_narrow
 from hypersum.matrix.services import links_with
 from hypersum.matrix.summary import Floors, Summary, merge
-from hypersum.matrix.tile import block_index, encode
+from hypersum.matrix.tile import assemble, block_index, decode, encode, stored_blocks
 from hypersum.plan.manifest import Part, TileEntry
 from hypersum.plan.merging import HARD
 from hypersum.plan.pages import summary_of
@@ -36,7 +37,7 @@ from hypersum.protocol.jobs import JobSite, Queue, Slices
 Span = tuple[bytes, bytes]
 
 SCAN_CELLS = 4_000_000  # Two tiles: 64 MB of IPv4, or 160 MB of IPv6.
-MAX_SLICES = 1024  # Each may add a block to SCAN_CELLS.
+MAX_SLICES = 1024  # Each may add a block to SCAN_CELLS. Of more, a scan keeps only the cells that it needs.
 MAX_LAYERS = 1 + HARD.additions  # Of one tile, whose additions don't count towards MAX_SLICES.
 MAX_SCANS = 4096  # In one job.
 LIGHT_BYTES = 1 << 18
@@ -51,15 +52,16 @@ class Recipe(Struct, frozen=True):
     """What all scans of a sweep do: add each layer's tiles, select as `Selection` describes, and reduce."""
 
     section: Section
-    reduction: Take | Summarize | Tally | Tabulate | Bin | Compare | Peers | Regroup | Survey
+    reduction: Take | Summarize | Tally | Tabulate | Bin | Compare | Sight | Regroup | Survey
     filter: Filter = Filter()
     rollup: Rollup = Rollup()
     min_packets: Count = 1
     only_new: bool = False  # The last layer is not reduced: its links are dropped from the others.
-    # With this, the last layer is read in the other orientation, and added to the others. It picks the cells
-    # of either as they were sent, and `filter` then picks among the rows of the sum.
+    # With this, the second half of the layers is read in the other orientation, and added to the first. It
+    # picks the cells of either as they were sent, and `filter` then picks among those of the sum.
     mirrored: Filter | None = None
     service: Count | None = None  # The tiles are of services, and only cells with this last word are read.
+    groups: GroupTable | None = None  # The columns are added up by these, as a roll-up does by prefixes.
 
     def __post_init__(self) -> None:
         if self.section.has_service and (self.reduction != Take() or self.service is not None):
@@ -76,7 +78,8 @@ class Recipe(Struct, frozen=True):
 
     def sections(self, layers: int) -> list[Section]:
         """Return the section that each layer is read from."""
-        own = [self.section] * (layers - 1) + [self.section.transposed if self.mirrored else self.section]
+        turned = [self.section.transposed] * (layers // 2) if self.mirrored else []
+        own = [self.section] * (layers - len(turned)) + turned
         return own if self.service is None else [section.with_service for section in own]
 
 
@@ -84,7 +87,7 @@ class Scan(Struct, frozen=True, array_like=True):
     """Some neighbouring ranges of keys, and each layer's tiles in them."""
 
     spans: Annotated[tuple[Span, ...], Meta(min_length=1, max_length=MAX_SLICES)]
-    layers: Annotated[tuple[tuple[Ref, ...], ...], Meta(min_length=1, max_length=MAX_SLICES)]
+    layers: Annotated[tuple[tuple[Ref, ...], ...], Meta(min_length=1, max_length=2 * MAX_DAYS)]
     rows: Addresses | None = None  # Those that are wanted, if the spans also cover others.
 
     @property
@@ -149,7 +152,7 @@ class Scans(Job[list[Answer]], frozen=True):
 
 
 def _validate(recipe: Recipe, scan: Scan) -> None:
-    if len(scan.spans) * sum(map(len, scan.layers)) > MAX_SLICES * MAX_LAYERS:
+    if len(scan.spans) * sum(map(len, scan.layers)) > max(MAX_SLICES, 2 * len(scan.layers)) * MAX_LAYERS:
         raise HypersumError(f"a scan may read {MAX_SLICES} slices at most: select fewer periods")
     bounds = [recipe.section.prefix, *chain(*scan.spans), section_end(recipe.section)]
     if bounds != sorted(bounds):
@@ -183,12 +186,22 @@ def evaluate(recipe: Recipe, scan: Scan, fetch: Slices) -> Answer:
         if (held := held + sum(block.cells for block in inside)) > recipe.most_cells:
             pieces = 2 * (held * len(wanted) // end) // recipe.most_cells
             return Answer(cuts=_cuts(section, blocks, pieces))
+        if end > MAX_SLICES:
+            slices |= {one: encode(decode(slices[one], *one[1:])) for one in some}
 
     by = recipe.filter.within(**{"dst" if section.by_destination else "src": scan.rows})
 
+    def summed(refs: Sequence[Ref], lo: bytes, hi: bytes) -> Iterator[Cells]:
+        tiles = [slices[ref, lo, hi] for ref in refs]
+        if len(tiles) != 1:
+            return sum_tiles(tiles, lo, hi)
+        return decode(tiles[0] if scan.rows is None else _blocks_with(scan.rows, tiles[0], lo, hi), lo, hi)
+
     def total(refs: Sequence[Ref], own: Section) -> Cells:
-        sums = (sum_tiles([slices[ref, lo, hi] for ref in refs], lo, hi) for lo, hi in spans[own])
-        links = (one if recipe.service is None else links_with(one, recipe.service) for one in chain(*sums))
+        if scan.rows is not None and len(refs) > 1:  # A list leaves far fewer cells to add.
+            return add([total([ref], own) for ref in refs])
+        sums = chain.from_iterable(summed(refs, lo, hi) for lo, hi in spans[own])
+        links = (one if recipe.service is None else links_with(one, recipe.service) for one in sums)
         sent = (filtered(chunk, recipe.mirrored or Filter()) for chunk in links)
         chunks = [filtered(Cells(section, chunk.keys, chunk.counts), by) for chunk in sent]
         return concatenate(chunks or [Cells.allocate(section, 0)])
@@ -198,18 +211,30 @@ def evaluate(recipe: Recipe, scan: Scan, fetch: Slices) -> Answer:
             summary = summarize_sum([slices[one] for one in wanted], *scan.spans[0], top=reduction.top)
             return Answer((pack(summary),) if summary.sections else ())
         layers = list(map(total, scan.layers, sections))
-        if recipe.only_new or recipe.mirrored:
-            *layers, last = layers
-            layers = [(both_ways if recipe.mirrored else lacked_by)(layer, last) for layer in layers]
+        if recipe.only_new:
+            layers = [lacked_by(layer, layers[-1]) for layer in layers[:-1]]
+        if recipe.mirrored:
+            pairs = zip(layers[: (half := len(layers) // 2)], layers[half:], strict=True)
+            layers = [add(pair) if recipe.groups else both_ways(*pair) for pair in pairs]
         head = tail = None
-        if recipe.rollup.changes(section):
+        if rolls := recipe.rollup.changes(section):
             layers = [rolled_up(layer, *recipe.rollup.bits(section)) for layer in layers]
+        if recipe.groups:
+            layers = [regrouped(layer, None, recipe.groups) for layer in layers]
+        if rolls or recipe.groups:
             head, layers = _take_edge(layers, first=True)
             tail, layers = _take_edge(layers, first=False)
         if recipe.min_packets > 1:
             layers = [layer[layer.counts >= recipe.min_packets] for layer in layers]
         result = pack(reduction.apply(layers)) if any(layers) else None
         return Answer(tuple(found for found in (head, result, tail) if found is not None))
+
+
+def _blocks_with(rows: Addresses, tile: bytes, lo: bytes, hi: bytes) -> bytes:
+    """Return a tile without the blocks that lie between two of these rows."""
+    blocks, width = stored_blocks(tile, lo, hi), Section(lo[0]).address_size
+    ends = b"".join(key[1 : 1 + width] for block, _ in blocks for key in (block.first, block.last))
+    return assemble(list(compress(blocks, rows.meets((words := words_of(ends, width))[::2], words[1::2]))))
 
 
 def section_end(section: Section) -> bytes:

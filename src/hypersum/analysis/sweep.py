@@ -162,7 +162,7 @@ class Sweep(Job[list[Item]], frozen=True):
 
     def _collect(self, steps: Sequence[_Step], run: Wave) -> list[Item]:
         """Run the steps in waves, each sized by the answers of the last, until the reply is full."""
-        reduction, rolls = self.recipe.reduction, self.recipe.rollup != Rollup()
+        reduction, rolls = self.recipe.reduction, self.recipe.rollup != Rollup() or bool(self.recipe.groups)
         entries, room = list[Entry](steps), REPLY_BYTES if self.room is None else self.room
         held, expected = 0, max(reduction.answer_bytes, TILE_BYTES * (rolls and not self.apart))
 

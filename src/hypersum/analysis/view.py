@@ -14,7 +14,7 @@ from typing import Any, Literal, TypeVar, get_args
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.analysis.asking import recipe_of, sweep
+from hypersum.analysis.asking import recipe_of, sweep, sweep_each
 from hypersum.analysis.caveats import Caveat, caveats, is_unfinished
 from hypersum.analysis.measured import as_kind, lack_of, wait_for
 from hypersum.analysis.outline import Outline, fetch_summaries
@@ -29,7 +29,7 @@ from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary, merge
 from hypersum.periods import HOURS, parse_day
-from hypersum.plan.manifest import SHORT_TOP, Manifest, Part
+from hypersum.plan.manifest import SHORT_TOP, Manifest, Part, Period
 from hypersum.plan.pages import shortened
 from hypersum.store.source import Source
 
@@ -217,15 +217,7 @@ class View:
             yield from joined(self.reduce(section, Tally()))
 
     def totals(self) -> Totals:
-        if self.is_stored:
-            ((day, manifest),) = self.manifests.items()
-            held = manifest.periods.get(self.selection.periods_of(day)[0])
-            return Totals(held.packets, held.cells or 0, held.unaddressed) if held else Totals(0, 0, 0)
-        # Either orientation has the same totals, so read the one whose rows are selected.
-        by_destination = self.selection.filter.src is None and self.selection.filter.dst is not None
-        summary = self.summary([Section.UNADDRESSED, *addressed_sections(by_destination)])
-        cells = sum(part.cells for at, part in summary.sections.items() if at is not Section.UNADDRESSED)
-        return Totals(summary.total(by_destination)[0], cells, summary.unaddressed)
+        return totals_of([self])[0]
 
     @property
     def is_stored(self) -> bool:
@@ -238,13 +230,7 @@ class View:
 
     def summary(self, sections: Iterable[Section] = Section) -> Summary:
         """Summarize these sections, given in order. It reads no tile where a page has the answer."""
-        if len(pages := self.pages()) == 1 and any(map(self.selection.keeps_all, Section)):
-            fetch_summaries(pages)  # Once, before the threads start.
-        found = each(self._summary, list(sections), workers=1 if self.is_stored else READERS)
-        return shortened(merge(found), SHORT_TOP)
-
-    def _summary(self, section: Section) -> Summary:
-        return self.stored_summary([section], SHORT_TOP) or merge(self.reduce(section, Summarize()))
+        return summaries_of([self], list(sections))[0]
 
     def stored_summary(self, sections: Sequence[Section], top: int) -> Summary | None:
         """Return their summary, if one is stored whose top lists are exact that far."""
@@ -271,6 +257,43 @@ def _earlier_selection(chosen: Selection) -> Selection | None:
         return None
     before = Selection((), so_far=chosen.so_far, skip_missing=chosen.skip_missing)
     return before.during(parse_since(chosen.new_since, chosen.start))
+
+
+def totals_of(views: Sequence[View]) -> list[Totals]:
+    """The views differ only in their periods, here and in the next two."""
+    if all(view.is_stored for view in views):
+        held = [pages[0].period if pages else Period(0, 0, 0) for pages in pages_of(views)]
+        return [Totals(period.packets, period.cells or 0, period.unaddressed) for period in held]
+    # Either orientation has the same totals, so read the one whose rows are selected.
+    by_destination = (by := views[0].selection.filter).src is None and by.dst is not None
+    sections = addressed_sections(by_destination)
+
+    def totals(summary: Summary) -> Totals:
+        cells = sum(part.cells for at, part in summary.sections.items() if at in sections)
+        return Totals(summary.total(by_destination)[0], cells, summary.unaddressed)
+
+    return list(map(totals, summaries_of(views, [Section.UNADDRESSED, *sections])))
+
+
+def summaries_of(views: Sequence[View], sections: Sequence[Section]) -> list[Summary]:
+    def of_section(section: Section) -> list[Summary]:
+        stored = [view.stored_summary([section], SHORT_TOP) for view in views]
+        others = [view for view, known in zip(views, stored, strict=True) if not known]
+        scanned = map(merge, reduce_each(others, section, Summarize()))
+        return [known or next(scanned) for known in stored]
+
+    pages = [own[0] for own in pages_of(views) if len(own) == 1]
+    if any(map(views[0].selection.keeps_all, sections)):
+        fetch_summaries(pages)  # Once, before the threads start.
+    found = each(of_section, sections, workers=1 if views[0].is_stored else READERS)
+    return [shortened(merge(own), SHORT_TOP) for own in zip(*found, strict=True)]
+
+
+def reduce_each(views: Sequence[View], section: Section, reduction: Reduction[R]) -> list[list[R]]:
+    """Return each view's results, which must be small. One request does for all, but for new links."""
+    if len(views) <= 1 or views[0].earlier:
+        return each(lambda view: list(view.reduce(section, reduction)), views)
+    return sweep_each(views[0].source, pages_of(views), recipe_of(views[0].selection, section, reduction))
 
 
 def require_summable(chosen: Selection) -> None:

@@ -228,9 +228,7 @@ def stats(
 ) -> None:
     """Print the Graph Challenge's nine quantities, and the wire bytes, over addressed packets."""
     from hypersum.analysis.query import stats as measures
-    from hypersum.analysis.threads import each as in_parallel
     from hypersum.analysis.times import hour_text
-    from hypersum.analysis.view import pages_of
 
     if tsv and (as_json or degrees or with_bytes):
         raise HypersumError("stats.tsv has a fixed form: use --tsv without --json, --degrees and --bytes")
@@ -242,10 +240,7 @@ def stats(
         return _print_windows(view, window, degrees=degrees, tsv=tsv, as_json=as_json)
     zones = measures.parse_zones(zone, files=True) if zone else {}
     parts = view.split(each) if each else {(view.selection.range_text, None): view}
-    pages_of(list(parts.values()))
-    found = in_parallel(
-        lambda part: measures.report(part, zones, degrees=degrees, with_bytes=not tsv), list(parts.values())
-    )
+    found = measures.reports(list(parts.values()), zones, degrees=degrees, with_bytes=not tsv)
     names = [day if hour is None else hour_text(day, hour) for day, hour in parts]
     if tsv:
         print(measures.tsv(dict(zip(names, found, strict=True))), end="")

@@ -1,11 +1,10 @@
 """What each part of the hunt, host, drill and comparison pages shows, as a function of a pinned view."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain, islice
 from typing import cast, get_args
 
-import numpy as np
 from msgspec import to_builtins
 from msgspec.structs import asdict, replace
 
@@ -23,11 +22,9 @@ from hypersum.analysis.query.diff import has_same_hours, largest_changes, requir
 from hypersum.analysis.query.groups import Grouped, Groups
 from hypersum.analysis.query.seen import End, seen
 from hypersum.analysis.query.series import series
-from hypersum.analysis.reductions import Tabulate
 from hypersum.analysis.services import parse_service
-from hypersum.analysis.threads import each
 from hypersum.analysis.times import hours_text
-from hypersum.analysis.view import Each, Totals, View
+from hypersum.analysis.view import Each, View, totals_of
 from hypersum.console.heat import heat
 from hypersum.console.query import (
     FieldError,
@@ -40,7 +37,7 @@ from hypersum.console.query import (
     read,
 )
 from hypersum.errors import HypersumError
-from hypersum.matrix.keys import Section, addressed_sections
+from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Summary
 from hypersum.periods import HOURS
 
@@ -55,7 +52,7 @@ class _Summarized(View):
 
     known: Summary
 
-    def summary(self, sections: Iterable[Section] = Section) -> Summary:
+    def stored_summary(self, sections: Sequence[Section], top: int) -> Summary:
         return Summary({at: self.known.sections[at] for at in sections if at in self.known.sections})
 
 
@@ -70,17 +67,7 @@ def overview(view: View, _: Query) -> object:
 
 
 def hourly(view: View, _: Query) -> object:
-    hours = [view.where(hours=(hour,)) for hour in HOURS]
-    by = view.selection.filter
-    for by_destination, rows in enumerate((by.src, by.dst)):
-        if rows is not None and rows.count() <= FEW_ROWS:
-            # One scan across the hours takes a tenth of the CPU of one for each.
-            sums = np.zeros((2, len(hours)), np.uint64)
-            for section in addressed_sections(bool(by_destination)):
-                for table in view.reduce(section, Tabulate(), hours):
-                    sums += np.stack([table.packets, table.degree]).sum(axis=1)
-            return [Totals(packets, cells, 0) for packets, cells in sums.T.tolist()]
-    return each(View.totals, hours)
+    return totals_of([view.where(hours=(hour,)) for hour in HOURS])
 
 
 def ranking(view: View, query: Query, groups: Callable[[str], Groups]) -> object:

@@ -9,8 +9,7 @@ from msgspec import Struct
 from hypersum.analysis.addresses import Ends, Words
 from hypersum.analysis.export import text
 from hypersum.analysis.query.seen import End, Search
-from hypersum.analysis.reductions import Take, Tally
-from hypersum.analysis.rows import column_of, row_of, run_starts
+from hypersum.analysis.rows import sightings_added
 from hypersum.analysis.threads import each
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
@@ -59,32 +58,19 @@ def _table(search: Search, ends: Sequence[End], most_peers: int) -> Words:
     """Return sorted rows of an entry's number, the peer's words, sent, received, first and last."""
     is_crowd, lock, held = search.peers > most_peers, Lock(), list[Words]()
 
-    def note(end: End, time: int, crowds: bool, rows: Words, peers: Words, packets: Words) -> None:
-        for found, at in search.holders(rows):
-            found, at = (own[is_crowd[at] == crowds] for own in (found, at))
-            part = np.zeros((len(at), peers.shape[1] + 5), np.uint64)
-            part[:, 0], part[:, 1:-4], part[:, -2:] = at, peers[found], time
-            part[:, -4 if end == "src" else -3] = packets[found]
-            with lock:
-                held.append(part)
-                if len(held) > 1000 or sum(map(len, held[1:])) > _HELD_ROWS:
-                    held[:] = [_added(held)]
-
     def read(day: int, end: End) -> None:
-        due = (search.first <= day) & (day <= search.last)
-        for time, piece in search.by_hour(day, end, due & ~is_crowd, Take()):
-            for cells in piece.cells():
-                note(end, time, False, row_of(cells.keys), column_of(cells.keys), cells.counts)
-        for time, rows in search.by_hour(day, end, due & is_crowd, Tally()):
-            note(end, time, True, rows.addresses, np.zeros_like(rows.addresses), rows.packets)
+        due = (search.first_day <= day) & (day <= search.last_day)
+        for crowds in False, True:
+            for time, at, peers, packets in search.by_hour(
+                day, end, due & (is_crowd == crowds), with_peers=not crowds
+            ):
+                part = np.zeros((len(at), peers.shape[1] + 5), np.uint64)
+                part[:, 0], part[:, 1:-4], part[:, -2:] = at, peers, time
+                part[:, -4 if end == "src" else -3] = packets
+                with lock:
+                    held.append(part)
+                    if len(held) > 1000 or sum(map(len, held[1:])) > _HELD_ROWS:
+                        held[:] = [sightings_added(held)]
 
-    each(lambda pair: read(*pair), list(product(range(int(search.last.max()) + 1), ends)))
-    return _added(held) if held else np.empty((0, 0), np.uint64)
-
-
-def _added(parts: Sequence[Words]) -> Words:
-    rows = np.concatenate(parts)
-    rows = rows[np.lexsort(rows[:, :-4].T[::-1])]
-    starts, folds = run_starts(rows[:, :-4]), (np.add, np.add, np.minimum, np.maximum)
-    values = (fold.reduceat(column, starts) for fold, column in zip(folds, rows[:, -4:].T, strict=True))
-    return np.column_stack([rows[starts, :-4], *values])
+    each(lambda pair: read(*pair), list(product(range(int(search.last_day.max()) + 1), ends)))
+    return sightings_added(held) if held else np.empty((0, 0), np.uint64)

@@ -1,26 +1,27 @@
 """One address: its packets and peers, both ways, hour by hour or day by day."""
 
-from collections import defaultdict
+from collections.abc import Sequence
 from itertools import product
-from typing import Any
+from typing import Any, NamedTuple
 
-import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.asking import recipe_of, results, sweep, sweep_apart
+from hypersum.analysis.asking import Pages, recipe_of, sweep, sweep_each
 from hypersum.analysis.notation import V4, meanings, prefix_length, prefix_range, range_text
-from hypersum.analysis.query.top import Ranked, check_length, top_cells
+from hypersum.analysis.query.top import Ranked, best, check_length, top_cells
 from hypersum.analysis.records import Records
-from hypersum.analysis.reductions import Tabulate, Take
+from hypersum.analysis.reductions import Summarize, Tabulate, Take
 from hypersum.analysis.rows import joined
-from hypersum.analysis.scan import Found
+from hypersum.analysis.scan import Recipe
 from hypersum.analysis.selection import MAX_PERIODS, Lengths, Rollup
 from hypersum.analysis.threads import each as in_parallel
 from hypersum.analysis.view import Each, View, pages_of
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import addressed_sections
+from hypersum.plan.manifest import SHORT_TOP
+from hypersum.store.source import Source
 
 
 class Traffic(Struct, frozen=True):
@@ -55,23 +56,17 @@ def host(view: View, address: str, n: int = 10, each: Each = "hour") -> Host:
     """
     n = check_length(n)
     *plain, written = meanings(address)
-    found = _with_bytes(view, *written, n, each)
+    found = _profile(view, *written, n, each)
     is_there = found.total.sent + found.total.received
-    return found if is_there or not plain else _with_bytes(view, *plain[0], n, each)
+    return found if is_there or not plain else _profile(view, *plain[0], n, each)
 
 
-def _with_bytes(view: View, first: bytes, last: bytes, n: int, each: Each) -> Host:
-    def both(packets: Traffic, sizes: Traffic) -> Traffic:
-        return replace(packets, sent_bytes=sizes.sent, received_bytes=sizes.received)
+class _Side(NamedTuple):
+    """What a host sent, or what it received, in each of some periods."""
 
-    if view.lack_of_bytes:
-        return _profile(view, first, last, n, each)
-    found, sizes = in_parallel(
-        lambda n: _profile(view if n else view.in_bytes(), first, last, n, each), [n, 0]
-    )
-    return replace(
-        found, total=both(found.total, sizes.total), hours=list(map(both, found.hours, sizes.hours))
-    )
+    packets: list[int]
+    peers: list[int]
+    top: Sequence[tuple[bytes, int]]  # The first period's largest cells.
 
 
 def _profile(view: View, first: bytes, last: bytes, n: int, each: Each) -> Host:
@@ -82,39 +77,48 @@ def _profile(view: View, first: bytes, last: bytes, n: int, each: Each) -> Host:
     first, last = prefix_range(first, bits)
     only, itself = Addresses.of([(first, last)]), Lengths(v4=bits) if width == V4 else Lengths(v6=bits)
     rollups = Rollup(itself, chosen.rollup.dst), Rollup(chosen.rollup.src, itself)
-    periods = view.split(each if chosen.service is None else "day")
-    layers = [view, *periods.values()]
-    pages, earlier = pages_of(layers), pages_of([view.earlier] if view.earlier else [])
-    sections = [addressed_sections(by_destination)[width != V4] for by_destination in (False, True)]
-    own = [
-        replace(chosen, filter=chosen.filter.within(**{end: only}), rollup=rollup)
-        for end, rollup in zip(("src", "dst"), rollups, strict=True)
-    ]
-    packets, peers = np.zeros((2, len(sections), len(layers)), np.uint64)
+    periods = view.split(each := each if chosen.service is None else "day")
+    earlier = pages_of([view.earlier] if view.earlier else [])
 
-    def tabulate(side: int) -> list[Ranked]:
-        recipe, found = recipe_of(own[side], sections[side], Tabulate()), defaultdict[int, list[Found]](list)
-        for start in range(0, len(pages), MAX_PERIODS) if earlier else ():  # They share one reading of it.
-            some = slice(start, start + MAX_PERIODS)
-            for row in joined(sweep(view.source, pages[some] + earlier, recipe)):
-                packets[side, some], peers[side, some] = row.packets[0], row.degree[0]
-        for at, part in () if earlier else sweep_apart(view.source, pages, recipe):
-            found[at].append(part)
-        for at, parts in found.items():
-            for row in joined(results(recipe, parts)):
-                packets[side, at], peers[side, at] = row.packets[0, 0], row.degree[0, 0]
-        return []
+    def read(of_bytes: bool, is_received: bool) -> _Side:
+        by = chosen.filter.within(**{"dst" if is_received else "src": only})
+        own = view.in_bytes() if of_bytes else view
+        section = addressed_sections(is_received)[width != V4]
+        recipe = recipe_of(replace(own.selection, filter=by, rollup=rollups[is_received]), section, Take())
+        # Bytes add up, so only peers need the sum of the periods.
+        layers = own.split(each).values() if of_bytes else [view, *periods.values()]
+        return _read_side(view.source, pages_of(list(layers)), earlier, recipe, 0 if of_bytes else n)
 
-    def rank(side: int) -> list[Ranked]:
-        if not n:
-            return []
-        pieces = sweep(view.source, pages[:1] + earlier, recipe_of(own[side], sections[side], Take(n)))
-        peer = chosen.rollup.rows(by_destination=not side)
-        return [Ranked(peer.text(key[width:]), value) for key, value in top_cells(pieces, n)]
-
-    ranked = in_parallel(lambda pair: pair[0](pair[1]), list(product((rank, tabulate), (0, 1))))[:2]
-    columns = np.stack([packets[0], peers[0], packets[1], peers[1]]).tolist()
+    wanted = product([False] if view.lack_of_bytes else [False, True], [False, True])
+    sent, received, *sizes = in_parallel(lambda pair: read(*pair), list(wanted))
+    columns = [*sent[:2], *received[:2], *([sum(side.packets), *side.packets] for side in sizes)]
     total, *hours = (
         Traffic(*period, *values) for period, *values in zip([(None, None), *periods], *columns, strict=True)
     )
-    return Host(range_text(first, last), total, hours, *(Records(own, Ranked) for own in ranked))
+    ranked = (
+        Records((Ranked(peer.text(key[width:]), value) for key, value in side.top), Ranked)
+        for side, peer in ((sent, chosen.rollup.dst), (received, chosen.rollup.src))
+    )
+    return Host(range_text(first, last), total, hours, *ranked)
+
+
+def _read_side(source: Source, pages: Pages, earlier: Pages, recipe: Recipe, n: int) -> _Side:
+    """The recipe leaves one row."""
+    packets, peers = list[int](), list[int]()
+    if earlier:  # The periods share one reading of those.
+        for start in range(0, len(pages), MAX_PERIODS):
+            some = pages[start : start + MAX_PERIODS]
+            rows = list(joined(sweep(source, [*some, *earlier], replace(recipe, reduction=Tabulate()))))
+            packets += rows[0].packets[0].tolist() if rows else [0] * len(some)
+            peers += rows[0].degree[0].tolist() if rows else [0] * len(some)
+    else:
+        found = sweep_each(
+            source, pages, replace(recipe, reduction=Summarize(n if 0 < n <= SHORT_TOP else 1))
+        )
+        parts = [[summary.sections[recipe.section] for summary in own] for own in found]
+        packets += (sum(part.packets for part in own) for own in parts)
+        peers += (sum(part.cells for part in own) for own in parts)
+        if n <= SHORT_TOP:
+            return _Side(packets, peers, best([], (cell for part in parts[0] for cell in part.top_cells), n))
+    pieces = sweep(source, [pages[0], *earlier], replace(recipe, reduction=Take(n))) if n else ()
+    return _Side(packets, peers, top_cells(pieces, n))

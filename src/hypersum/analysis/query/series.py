@@ -3,8 +3,7 @@
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from hypersum.analysis import threads
-from hypersum.analysis.view import Each, View
+from hypersum.analysis.view import Each, View, totals_of
 
 
 class Point(Struct, frozen=True):
@@ -18,5 +17,5 @@ class Point(Struct, frozen=True):
 def series(view: View, each: Each) -> list[Point]:
     """Periods without a packet are there too."""
     parts = view.split(each)
-    totals = threads.each(View.totals, list(parts.values()))
+    totals = totals_of(list(parts.values()))
     return [Point(*when, *astuple(own)) for when, own in zip(parts, totals, strict=True)]

@@ -1,20 +1,20 @@
 """The Graph Challenge's nine quantities, for a selection and between zones."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import reduce
 from itertools import product
 from operator import or_
 from pathlib import Path
-from typing import Any
 
 from msgspec import Struct
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.lists.reader import split_choice
 from hypersum.analysis.query.distributions import Distribution, distributions, fans
-from hypersum.analysis.threads import each
-from hypersum.analysis.view import View
+from hypersum.analysis.selection import Rollup
+from hypersum.analysis.threads import each, helpers
+from hypersum.analysis.view import View, pages_of, summaries_of, totals_of
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section
 
@@ -56,9 +56,14 @@ def stats(view: View) -> Stats:
     return Stats(**view.summary(_ADDRESSED).quantities())
 
 
-def n_bytes(view: View) -> int | None:
-    """Return the wire bytes of the addressed packets, if they can be had at once."""
-    return None if view.lack_of_bytes else (totals := view.in_bytes().totals()).packets - totals.unaddressed
+def _sizes(views: Sequence[View]) -> list[int | None]:
+    """Return the wire bytes of each view's addressed packets, if they can be had at once."""
+    sized = each(View.in_bytes, [view for view in views if not view.lack_of_bytes])
+    if all(map(replace(views[0].selection, rollup=Rollup()).keeps_all, _ADDRESSED)):  # Manifests have those.
+        sizes = (sum(p.period.packets - p.period.unaddressed for p in pages) for pages in pages_of(sized))
+    else:
+        sizes = (totals.packets - totals.unaddressed for totals in totals_of(sized))
+    return [None if view.lack_of_bytes else next(sizes) for view in views]
 
 
 def degrees(view: View) -> dict[str, Distribution]:
@@ -89,14 +94,26 @@ def between(view: View, zones: dict[str, Addresses]) -> dict[tuple[str, str], Vi
     }
 
 
-def report(view: View, zones: dict[str, Addresses], *, degrees: bool, with_bytes: bool = True) -> Report:
+def reports(
+    views: Sequence[View], zones: dict[str, Addresses], *, degrees: bool, with_bytes: bool = True
+) -> list[Report]:
+    """Report on views that differ only in their periods."""
+    zoned = [between(view, zones) for view in views]
     parts = {
-        pair: report(part, {}, degrees=degrees, with_bytes=with_bytes)
-        for pair, part in between(view, zones).items()
+        pair: reports([own[pair] for own in zoned], {}, degrees=degrees, with_bytes=with_bytes)
+        for pair in zoned[0]
     }
-    counts: list[Callable[[View], Any]] = [stats, n_bytes]
-    nine, *size = each(lambda count: count(view), counts[: 1 + with_bytes])
-    return Report(nine, distributions(view) if degrees else {}, parts, *size)
+    with helpers(1) as pool:
+        sizing = pool.submit(_sizes, views) if with_bytes else None
+        summaries = summaries_of(views, _ADDRESSED)
+        laws = each(distributions, views) if degrees else [{} for _ in views]
+        sizes = sizing.result() if sizing else [None] * len(views)
+    return [
+        Report(
+            Stats(**summary.quantities()), laws[at], {pair: own[at] for pair, own in parts.items()}, sizes[at]
+        )
+        for at, summary in enumerate(summaries)
+    ]
 
 
 def tsv(reports: dict[str, Report]) -> str:
