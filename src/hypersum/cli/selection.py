@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from hypersum.cli.common import Store, note, print_json, print_table, told_caveats
+from hypersum.cli.common import Store, connect, note, print_json, print_table, told_caveats
 
 if TYPE_CHECKING:
     from hypersum.analysis.labels import Labels
@@ -117,6 +117,8 @@ class Choice:
         self, narrow: "Callable[[View, Sequence[str]], View] | None" = None, *, summed: bool = True
     ) -> "View":
         """`narrow` stands in for `View.of_taps`."""
+        if cluster := connect(self.store) if self.store.is_file() else None:
+            cluster.connect_early()  # While NumPy is imported.
         from msgspec.structs import replace
 
         from hypersum.analysis.store import open_source
@@ -127,7 +129,7 @@ class Choice:
         if summed:  # At once, and not when the days have been found.
             require_summable(selection)
         reuse_memory()
-        view = View.open(open_source(self.store), replace(selection, taps=(), service=None))
+        view = View.open(cluster or open_source(self.store), replace(selection, taps=(), service=None))
         if self.waits or self.service is not None:
             replace(selection, of_bytes=True)  # It refuses what no wait would bring.
             view = view.measured(may_move=True)

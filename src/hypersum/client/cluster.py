@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from hypersum.client.net.download import Download
 from hypersum.client.net.hedged_call import HANDSHAKE_SILENCE_S, Ask, Race, Sign, Suspects
 from hypersum.client.net.link import MAX_STRETCH
+from hypersum.client.net.threads import request_threads
 from hypersum.client.net.transport import Failure, Transport
 from hypersum.client.upload.bodies import Body, FileSource, InMemory
 from hypersum.client.upload.bundles import send_bundle
@@ -278,6 +279,17 @@ class Cluster:
                         api.GetRoots(), patience_s=ROSTER_PATIENCE_S, via=self._roots.addresses
                     )
             return self._roots
+
+    def connect_early(self) -> None:
+        """Begin to open a question's two links, which are slow if they have been idle."""
+
+        def connect() -> None:
+            with suppress(HypersumError):  # The question will meet the same fault, and say so.
+                self._roots = roots = self.call(api.GetRoots(), patience_s=ROSTER_PATIENCE_S)
+                for address in roots.addresses[self._root % (len(roots.addresses) or 1) :][:1]:
+                    self._transport.give_back(address, self._transport.take(address, JOB_SILENCE_S))
+
+        request_threads.start(connect)
 
     def live_teams(self) -> list[dict[str, int]]:
         """Return the cores of each team's nodes that are up, and that do bulk work."""
