@@ -87,6 +87,9 @@ def make_app(command: str | None = None) -> typer.Typer:
     owners = [module for module, commands in COMMANDS.items() if command in commands.split()]
     for module in owners or COMMANDS:
         import_module(f"hypersum.cli.{module}").register(app)
+    # Typer takes about 4 ms to prepare each command.
+    wanted = [one for one in app.registered_commands if getattr(one.callback, "__name__", "") == command]
+    app.registered_commands = wanted or app.registered_commands
     for group in (app, *(info.typer_instance for info in app.registered_groups)):
         for registered in group.registered_commands if group else ():
             registered.cls = _Command
