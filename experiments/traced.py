@@ -76,7 +76,7 @@ def name_of(order):
     return f"{kind_of(order)} {order.lo.hex()}-{order.hi.hex()}-{first}"
 
 
-def describe_task(site, orders, indexes):
+def describe_task(site, orders, *rest, **options):
     task.set(name_of(orders[0]))
     return kind_of(orders[0]), len(orders[0].inputs), [len(order.old) for order in orders]
 
