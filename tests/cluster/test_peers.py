@@ -10,6 +10,8 @@ from time import monotonic
 from unittest.mock import patch
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 from packaging.requirements import Requirement
 
 from hypersum.errors import Unavailable
@@ -51,6 +53,33 @@ def test_a_name_is_looked_up_again_well_before_its_node_is_given_up():
     with socket.socket() as refusing:
         refusing.bind(("127.0.0.1", 0))
         asyncio.run(scenario(refusing.getsockname()[1]))
+
+
+def test_a_burst_of_calls_leaves_few_connections_open_and_those_are_used_again(monkeypatch):
+    monkeypatch.setattr("hypersum.node.pool.MOST_IDLE", 4)
+
+    async def scenario():
+        links, session = set(), peers()._session
+
+        async def answer(request):
+            links.add(request.transport)
+            await together.wait()
+            return web.Response(text="answered")
+
+        async def ask():
+            async with session.get(server.make_url("/")) as response:
+                return await response.text()
+
+        async with RawTestServer(answer) as server, session:
+            for calls, opened in (30, 30), (4, 30), (30, 56):
+                together = asyncio.Barrier(calls)
+                assert await asyncio.gather(*(ask() for _ in range(calls))) == ["answered"] * calls
+                async with asyncio.timeout(10):
+                    while sum(not link.is_closing() for link in links) > 4:
+                        await asyncio.sleep(0.01)
+                assert len(links) == opened
+
+    asyncio.run(scenario())
 
 
 def test_a_node_that_has_another_secret_is_passed_over_like_an_absent_one(start_cluster):

@@ -24,6 +24,7 @@ from aiohttp import web
 
 from hypersum.client.net.transport import least_round_trip_s
 from hypersum.errors import Corrupt, Denied, DiskFull, HypersumError, NotFound, Unavailable, from_status
+from hypersum.node.pool import Pool
 from hypersum.plan import records
 from hypersum.protocol.api import DISK_HEADER, Call
 from hypersum.protocol.messages import PROTOCOL
@@ -120,9 +121,7 @@ class Peers:
         return self._session
 
     def _connector(self) -> aiohttp.BaseConnector:
-        return aiohttp.TCPConnector(
-            ssl=self._context, limit=0, keepalive_timeout=300, ttl_dns_cache=KEEP_ADDRESS_S
-        )
+        return Pool(ssl=self._context, limit=0, keepalive_timeout=300, ttl_dns_cache=KEEP_ADDRESS_S)
 
     def _note_failure(self, address: str) -> None:
         self.has_failed = True
