@@ -66,14 +66,14 @@ class Decoded:
             own = ([c for c in chunks if c.section == at] or [Cells.allocate(at, 0)] for at in Section)
             return list(map(concatenate, own))
 
-        tile = growth.old
+        [tile] = growth.step.old
         if tile.ref not in self.held:
             cells = sections([self.disk.blobs.slice(ref, FIRST, LAST) for ref in tile.refs])
             self.held[tile.ref] = cells, summarize(cells)
         if growth.blocks:
             pairs = zip(self.held[tile.ref][0], sections([assemble(growth.blocks)]), strict=True)
             self.held[tile.ref] = (cells := list(map(add, pairs))), summarize(cells)
-        return self.held[tile.ref][1].above(growth.floors)
+        return self.held[tile.ref][1].above(growth.step.floors)
 
     async def note(self, *_) -> None:
         pass
@@ -94,12 +94,11 @@ async def main(folder: Path, cells: float, ipv6: bool, tile_cells: int) -> None:
         disk, [Order(drawn.DAY, OWNER, FIRST, LAST, hours, tile_cells, 1 << 15, True)]
     )
     stored = sum(tile.cells for tile in day.tiles)
-    floors = merge(day.summaries).floors()
     ways = {"reading": None, "decoded": Decoded(disk)}
     for name in "index", "uncached":
         ways[name] = indexes = Indexes(Cache(folder / name, disk.blobs.claims, disk.blobs.calls))
         started_s = time.process_time()
-        await indexes.note([Due(tile, floors, 0) for tile in day.tiles], ())
+        await indexes.note([Due(tile, 0) for tile in day.tiles], ())
         await indexes.catch_up(disk, inf)
     size = disk.blobs.claims.cached_bytes / 2
     print(
@@ -111,12 +110,23 @@ async def main(folder: Path, cells: float, ipv6: bool, tile_cells: int) -> None:
         taken = defaultdict[str, list[tuple[float, ...]]](list)
         for number in range(first, first + 5):
             leaf = await disk.leaf(number, new := drawn.traffic(brought, [1, number], packets, ipv6=ipv6))
-            floors = merge(states["reading"].summaries).floors()
+            floors = (before := merge(states["reading"].summaries)).floors()
             for name, indexes in ways.items():
                 old = states[name].tiles
                 kept = tuple(len(tile.refs) for tile in old)
                 order = Order(
-                    drawn.DAY, OWNER, FIRST, LAST, (leaf,), 10**9, 1, True, old, kept, floors=floors
+                    drawn.DAY,
+                    OWNER,
+                    FIRST,
+                    LAST,
+                    (leaf,),
+                    10**9,
+                    1,
+                    True,
+                    old,
+                    kept,
+                    floors=floors,
+                    has_lists=True,
                 )
                 wall_s, cpu_s = time.monotonic(), time.process_time()
                 [states[name]] = await perform_together(disk, [order], indexes)
@@ -124,7 +134,8 @@ async def main(folder: Path, cells: float, ipv6: bool, tile_cells: int) -> None:
                 if isinstance(indexes, Indexes):
                     await indexes.catch_up(disk, inf)
                 taken[name].append((ended_s - cpu_s, wall_s, time.process_time() - ended_s))
-                assert states[name].summaries == states["reading"].summaries
+                own, right = (merge(states[way].summaries).sections for way in (name, "reading"))
+                assert {at: own[at].after(before.sections[at]) for at in own} == right
             leave_page_cache(folder / "uncached")
         print(f"A {kind} of {2 * sum(map(len, new)):,} stored cells: ms of CPU, in all, and of CPU later")
         for name, runs in taken.items():

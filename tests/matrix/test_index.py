@@ -40,6 +40,12 @@ def recount(parts):
     return summarize([add(parts)]).sections[parts[0].section]
 
 
+def grown(old, runs, new, floors=(0, 0, 0)):
+    """The index gets no old top lists, and what it reports is joined with those as a lead would."""
+    found, run = grow(old and old.above([2**64] * 3), runs, new, floors)
+    return (found.after(old) if old else found).above(floors), run
+
+
 def copied(run):
     """In buffers of their exact size, so that a sanitizer sees any overrun."""
     return Run(*(one._replace(data=np.array(one.data).data) for one in run))
@@ -50,8 +56,7 @@ def test_every_round_gives_the_summary_of_a_recount(seed):
     rng, summary, runs, parts, floors = random.Random(seed), None, [], [], (0, 0, 0)
     for new in rounds(seed, 10):
         parts.append(new)
-        summary, run = grow(summary, runs, new, floors)
-        summary = summary.above(floors)
+        summary, run = grown(summary, runs, new, floors)
         assert summary == recount(parts).above(floors)
         runs.insert(0, copied(run))
         while len(runs) > 1 and rng.random() < 0.4:
@@ -83,9 +88,9 @@ def test_damage_is_refused_or_does_not_matter(seed):
     for _ in range(60):
         bad = copied(run._replace(**{(name := rng.choice(Run._fields)): damaged(rng, getattr(run, name))}))
         try:
-            found, newer = grow(summary, [bad], new)
+            found, newer = grown(summary, [bad], new)
             assert found == right
-            assert grow(found, [overlay(old.section, newer, bad)], old)[0] == after
+            assert grown(found, [overlay(old.section, newer, bad)], old)[0] == after
         except Corrupt:
             outcomes["refused"] += 1
     assert outcomes["refused"] > 20

@@ -106,3 +106,12 @@ def test_indexes_give_their_room_to_any_writer(tmp_path):
         assert node.storage.room()[1] == spare
 
     run(scenario, tmp_path, disk_bytes=2_000_000)
+
+
+def test_top_lists_stay_whole_when_the_bands_are_cut_again(tmp_path):
+    (day := Day(folder=tmp_path)).add(10_000, merge=False)
+    day.add(100, merge=False)
+    before = day.starts
+    while day.starts == before:
+        day.add(4000, merge=True, row=3000)
+        day.check()

@@ -7,9 +7,7 @@ has a key is right. `native/matrix_index.h` has the layout, and journal/tile-ind
 """
 
 import os
-from bisect import insort
-from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -18,7 +16,7 @@ from hypersum.errors import Corrupt
 from hypersum.matrix.cells import Cells, Stop, check_sums
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summarize import Outlines, section_summary
-from hypersum.matrix.summary import TOP, Ranking, Row, Rows, SectionSummary
+from hypersum.matrix.summary import Rows, SectionSummary, reranked
 from hypersum.native import _loops
 
 
@@ -40,10 +38,11 @@ def grow(
 ) -> tuple[SectionSummary, Run]:
     """Return the summary with the new cells, and the run that goes before `runs`, which are newest first.
 
-    Its top lists are right only as far down as the `floors`.
+    Its top lists have only the entries that have changed and reach the `floors`, and the rows that are no
+    longer at an end. The lead has the others, in its band's last lists: see `plan.pages.next_page`.
     """
     section, seed = new.section, _new_seed()
-    changes = Outlines({section: tuple(map(max, floors, old.floors() if old else floors))})[section]
+    changes = Outlines({section: tuple(floors)})[section]
     rooms = np.empty((2, _loops.map_room(section.words, len(new))), np.uint8)
     stop, *sizes = _loops.grow_index(section.words, new.keys, new.counts, changes, tuple(runs), seed, *rooms)
     _check(stop)
@@ -80,16 +79,18 @@ def _changed(old: SectionSummary | None, changes: SectionSummary) -> SectionSumm
     ends = {row.address: row for part in parts for row in (part.first, part.last) if row}
     first, *inner = (ends[address] for address in sorted(ends))
     last = inner.pop() if inner else None
-    bins = Counter(dict(enumerate(changes.inner.histogram)))
-    if old:
-        bins.update(dict(enumerate(old.inner.histogram)))
-        bins.update(_bins(old.first, old.last))
-    bins.subtract(_bins(first, last))
-    histogram = [bins[at] % 2**64 for at in range(max(bins) + 1)]
+    histogram = [0] * 64
+    gains = [gain for part in parts for gain in enumerate(part.inner.histogram)]
+    for rows, sign in ((old.first, old.last) if old else (), 1), ((first, last), -1):
+        gains += [(row.degree.bit_length() - 1, sign) for row in rows if row]
+    for at, gain in gains:
+        histogram[at] = (histogram[at] + gain) % 2**64
     while histogram and not histogram[-1]:
         histogram.pop()
     no_ends = (), [(row.address, row.packets) for row in inner], [(row.address, row.degree) for row in inner]
-    top_cells, by_packets, by_degree = map(_ranked, old.lists if old else [()] * 3, no_ends, changes.lists)
+    top_cells, by_packets, by_degree = (
+        reranked((), (*own, *new)) for own, new in zip(no_ends, changes.lists, strict=True)
+    )
     return SectionSummary(
         cells=sum(part.cells for part in parts),
         packets=packets,
@@ -99,23 +100,3 @@ def _changed(old: SectionSummary | None, changes: SectionSummary) -> SectionSumm
         inner=Rows(by_packets, by_degree, tuple(histogram)),
         last=last,
     )
-
-
-def _bins(*rows: Row | None) -> list[int]:
-    return [row.degree.bit_length() - 1 for row in rows if row]
-
-
-def _place(entry: tuple[bytes, int]) -> tuple[int, bytes]:
-    return -entry[1], entry[0]
-
-
-def _ranked(old: Ranking, *later: Iterable[tuple[bytes, int]]) -> Ranking:
-    """A key's last value counts."""
-    if not (changed := {key: value for entries in later for key, value in entries}):
-        return old
-    ranking = [entry for entry in old if entry[0] not in changed]
-    if 10 * len(changed) > len(ranking):
-        return tuple(sorted([*ranking, *changed.items()], key=_place)[:TOP])
-    for entry in changed.items():
-        insort(ranking, entry, key=_place)
-    return tuple(ranking[:TOP])

@@ -68,6 +68,11 @@ class SectionSummary(Struct, frozen=True, array_like=True):
     def floors(self) -> tuple[int, ...]:
         return tuple(ranking[-1][1] if len(ranking) == TOP else 0 for ranking in self.lists)
 
+    def after(self, before: "SectionSummary") -> "SectionSummary":
+        """Return it with the entries of its range's earlier top lists that its own don't replace."""
+        top_cells, by_packets, by_degree = map(reranked, before.lists, self.lists)
+        return replace(self, top_cells=top_cells, inner=Rows(by_packets, by_degree, self.inner.histogram))
+
     def above(self, floors: Sequence[int]) -> "SectionSummary":
         top_cells, by_packets, by_degree = (
             ranking[: bisect_right(ranking, -floor, key=lambda entry: -entry[1])]
@@ -217,6 +222,11 @@ def _join_rows(parts: Sequence[Rows]) -> Rows:
 def _rank(rankings: Iterable[Ranking]) -> Ranking:
     """The rankings come in key order, so a stable sort by value breaks ties by key."""
     return tuple(sorted(chain.from_iterable(rankings), key=itemgetter(1), reverse=True)[:TOP])
+
+
+def reranked(old: Ranking, new: Sequence[tuple[bytes, int]]) -> Ranking:
+    """Return a top list with some new entries, and new values of old ones."""
+    return tuple(sorted(dict((*old, *new)).items(), key=lambda one: (-one[1], one[0]))[:TOP]) if new else old
 
 
 def _largest(ranking: Sequence[tuple[*tuple[bytes, ...], int]]) -> int:

@@ -2,14 +2,13 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
-from operator import itemgetter
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.errors import InvariantError
 from hypersum.matrix.keys import Section
-from hypersum.matrix.summary import TOP, Floors, Rows, SectionSummary, Summary, merge
+from hypersum.matrix.summary import Floors, SectionSummary, Summary, merge
 from hypersum.plan import records
 from hypersum.plan.cuts import overlapping, stored_weight, tile_weight
 from hypersum.plan.manifest import BandPage, Page, Part, Period, TileEntry
@@ -66,7 +65,7 @@ def shortened(summary: Summary, top: int) -> Summary:
 
 
 def highest_floors(bands: Iterable[BandSummary]) -> Floors:
-    """Return floors for a band that takes over keys of these. They never fall, so no index is made again."""
+    """Return floors for a band that takes over keys of these."""
     found = dict[Section, tuple[int, ...]]()
     for band in bands:
         for section, own in (*band.floors.items(), *band.summary.floors().items()):
@@ -82,7 +81,7 @@ def next_page(
 ) -> Page:
     """Return a band's page, given the tiles that its tasks `made`, in order. Other `old` ones are unchanged.
 
-    Values only grow. So each entry of a new top list is in a tile that was made, or else in the old list.
+    Values only grow. So each entry of a new top list is in the old list, or a task has reported it.
     """
     new, outlines = [tile for tile, _ in made], known.outlines if known else ()
     same = [pair for pair in zip(old, outlines, strict=False) if not overlapping(new, pair[0].lo, pair[0].hi)]
@@ -92,15 +91,8 @@ def next_page(
     ]
     tiles, summaries, outlines = zip(*sorted(every, key=lambda one: one[0].lo), strict=True)
     sections = merge(summaries).sections
-    for section, before in known.summary.sections.items() if known and same else ():
-        part = sections[section]
-        top_cells, by_packets, by_degree = (
-            tuple(sorted(sorted(dict([*earlier, *later]).items()), key=itemgetter(1), reverse=True)[:TOP])
-            for earlier, later in zip(before.lists, part.lists, strict=True)
-        )
-        sections[section] = replace(
-            part, top_cells=top_cells, inner=Rows(by_packets, by_degree, part.inner.histogram)
-        )
+    for section, before in known.summary.sections.items() if known else ():
+        sections[section] = sections[section].after(before)
     return Page(Summary(sections).above(floors), tiles, outlines)
 
 

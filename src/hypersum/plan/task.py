@@ -44,6 +44,7 @@ class Order(Struct, frozen=True):
     kept: tuple[int, ...] = ()
     readers: int = 1  # About how many tasks will each read a slice of a partial.
     floors: Floors = {}  # The top lists of its tiles' summaries end at these.
+    has_lists: bool = False  # The lead has the last top lists of its keys, so it needs only what changes.
     is_open: bool = (
         True  # Its period is expected to gain more cells, so the tiles that it writes get indexes.
     )

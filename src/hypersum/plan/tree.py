@@ -55,6 +55,7 @@ class Task:
             self.kept,
             1 if final else len(band.team),
             floors={} if self.period is None else band.floors.get(self.period, {}),
+            has_lists=self.period in band.known,
             cuts=(lo, *(key for key in band.edges if lo < key < hi), hi)
             if band.is_light and not final
             else (),

@@ -73,7 +73,7 @@ async def _note(
         is_kept = bool(step.old) and step.old[0].ref == result.tiles[0].ref
         if is_kept or (step.final and step.is_open):
             gain = size / sum(tile.size for tile in result.tiles)
-            growing += [Due(tile, step.floors, gain) for tile in result.tiles]
+            growing += [Due(tile, gain) for tile in result.tiles]
         replaced += () if is_kept else step.old
     await indexes.note(growing, replaced)
 
@@ -171,7 +171,7 @@ async def _extend(
     async def save() -> tuple[str, ...]:
         return (await site.save(blob, data, durable=True)).holders if places else ()
 
-    growths = [Growth(steps[at].old[0], extended(at, ()), gained[at], steps[at].floors) for at in grown]
+    growths = [Growth(steps[at], extended(at, ()), gained[at]) for at in grown]
     # Two tiles are written at a time: one computes while the other is stored.
     work: list[Any] = [save(), _summaries(site, growths, indexes), write(), write()]
     holders, summaries, *_ = await all_of(work)
@@ -220,18 +220,19 @@ async def _summaries(site: Site, growths: Sequence[Growth], indexes: Indexes | N
     found = dict[int, Summary]()
     if indexes and growths:
         known = await site.compute(lambda: list(map(indexes.summary, growths)))
-        found = {at: summary for at, summary in enumerate(known) if summary}
+        found = {at: summary for at, summary in enumerate(known) if summary and growths[at].step.has_lists}
     unread = ((at, growth) for at, growth in enumerate(growths) if at not in found)
 
     async def read() -> None:
-        for at, (tile, _, blocks, floors) in unread:
+        for at, (step, _, blocks) in unread:
+            [tile] = step.old
             if tile.sums and tile.sums[0][0].has_service:
                 old = Summary({section: SectionSummary.bare(*totals) for section, *totals in tile.sums})
                 new = await site.compute(partial(summarize_sum, [assemble(blocks)], tile.lo, tile.hi))
                 found[at] = merge([old, new])
                 continue
             layers = [*await _fetch(site, tile.refs, tile.lo, tile.hi), assemble(blocks)]
-            found[at] = await site.compute(partial(summarize_sum, layers, tile.lo, tile.hi, floors))
+            found[at] = await site.compute(partial(summarize_sum, layers, tile.lo, tile.hi, step.floors))
 
     await all_of([read(), read()])  # Two tiles are held at a time: one computes while the other is read.
     return [found[at] for at in range(len(growths))]

@@ -1,8 +1,8 @@
 """The indexes of a node's open tiles, from which a round gets a tile's summary without reading the tile.
 
 Each base has a folder in the cache. A file there is named after some layers of that tile. It has their
-summary, a run for each section, and the name of the file with the runs before. So a round adds one small file
-and changes none, and an attempt that is repeated or never committed does no harm.
+summary without its top lists, a run for each section, and the name of the file with the runs before. So a
+round adds one small file and changes none, and an attempt that is repeated or never committed does no harm.
 
 An index that is missing or damaged costs one reading of the tile, and is made again after the round.
 """
@@ -15,7 +15,7 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial, reduce
 from itertools import accumulate, groupby, takewhile
-from operator import attrgetter, le
+from operator import attrgetter
 from pathlib import Path
 from time import monotonic
 from typing import NamedTuple
@@ -32,18 +32,21 @@ from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Floors, Summary
 from hypersum.plan import records
 from hypersum.plan.manifest import TileEntry
+from hypersum.plan.pages import shortened
 from hypersum.plan.stored import Ref
+from hypersum.plan.task import Order
 from hypersum.store.cache import Cache
 from hypersum.store.room import Claim
 from hypersum.work.site import Site, all_of
 
-FORMAT_VERSION = 2  # It is part of every name, so files of another format are never opened.
+FORMAT_VERSION = 3  # It is part of every name, so files of another format are never opened.
 RATIO = 4  # Files are merged until each is this many times as large as all later ones.
 MOST_FILES = 12  # With more for one tile, a round merges them itself.
 # Reading an old cell costs about this share of looking a new one up. A tile that has just gained more
 # is in a backlog, and would be written again before an index paid. So it waits until such rounds pause.
 LARGE_GAIN, PAUSE_S = 1 / 16, 5.0
 SIZE_RATIO = 3  # An index takes about twice the bytes of its tile.
+NO_LISTS: Floors = dict.fromkeys(Section, (2**64,) * 3)
 _PREFIX = struct.Struct("<QI4x")  # The head's checksum and size.
 
 
@@ -51,7 +54,6 @@ class _Head(msgspec.Struct, array_like=True, gc=False):
     before: str
     packets: int  # Over all sections, so each round's file has more than the last one's.
     maps: list[tuple[Section, int, int, int]]  # Size, entries and seed: for the cells, and then for the rows.
-    floors: Floors  # Its summary's top lists end at these.
     summary: msgspec.Raw
 
 
@@ -63,19 +65,17 @@ class _File(NamedTuple):
 
 
 class Growth(NamedTuple):
-    """A tile before and after a round, and the blocks that it gained."""
+    """An order that adds to one tile, what that becomes, and the blocks that it gains."""
 
-    old: TileEntry
+    step: Order
     new: TileEntry
     blocks: Sequence[StoredBlock]
-    floors: Floors
 
 
 class Due(NamedTuple):
     """A tile whose index is to be made or tidied."""
 
     tile: TileEntry
-    floors: Floors
     gain: float  # The share of its bytes that its last round brought.
 
 
@@ -89,24 +89,23 @@ class Indexes:
         self._has_work = asyncio.Event()
 
     def summary(self, growth: Growth) -> Summary | None:
-        """Return the new tile's summary and extend the index, or None without a sound one. It blocks."""
-        old, new, summary = self._path(growth.old), self._path(growth.new), None
+        """Extend the index and return the summary of `grow`, or None without a sound index. It blocks."""
+        old, summary = self._path(tile := growth.step.old[0]), None
+        new = old.with_name(_name(growth.new, growth.new.refs))
         sections = groupby(growth.blocks, lambda stored: stored[0].first[0])
         # They are decoded from what is stored, so that the round's check covers their encoding.
-        cells = [Addends([list(own)]).sum(growth.old.lo, growth.old.hi) for _, own in sections]
+        cells = [Addends([list(own)]).sum(tile.lo, tile.hi) for _, own in sections]
         with suppress(OSError, Corrupt, DiskFull), self._cache.calls:
             newest = next(chain := _chain(old))
-            if not _reaches(newest.head.floors, floors := growth.floors):
-                self._cache.remove(old)  # Floors fall only if a day goes back to an earlier snapshot.
-            elif old == new:
+            if old == new:
                 summary = _summary_of(newest)
                 os.utime(old.parent)
             else:
                 if len(files := [newest, *chain]) > MOST_FILES:
                     files = self._merge(files, least=MOST_FILES // 2)
-                summary, runs = _grown(files, cells, floors)
-                self._write(new, old.name, summary, floors, runs)
-        return summary and summary.above(growth.floors)
+                summary, runs = _grown(files, cells, growth.step.floors)
+                self._write(new, old.name, summary, runs)
+        return summary
 
     async def note(self, tiles: Sequence[Due], replaced: Sequence[TileEntry]) -> None:
         """Have the indexes of tiles made or tidied after the round, and let those of the `replaced` go."""
@@ -142,11 +141,11 @@ class Indexes:
         until_s, is_paused = monotonic() + most_s, monotonic() >= self._paused_at_s
         ready = [folder for folder, due in self._due.items() if is_paused or due.gain <= LARGE_GAIN]
         for folder in takewhile(lambda _: monotonic() < until_s, filter(self._due.__contains__, ready)):
-            tile, floors, _ = self._due.pop(folder)
+            tile = self._due.pop(folder).tile
             with suppress(OSError, HypersumError):  # The tile's next round asks again.
                 if await site.compute(partial(self._tidy, tile)):
                     layers = await all_of(site.slice(ref, tile.lo, tile.hi) for ref in tile.refs)
-                    await site.compute(partial(self._make, tile, layers, floors))
+                    await site.compute(partial(self._make, tile, layers))
         return bool(ready)
 
     def _tidy(self, tile: TileEntry) -> bool:
@@ -167,11 +166,11 @@ class Indexes:
                 self._cache.remove(other)
         return False
 
-    def _make(self, tile: TileEntry, layers: Sequence[bytes], floors: Floors) -> None:
+    def _make(self, tile: TileEntry, layers: Sequence[bytes]) -> None:
         sections = groupby(sum_tiles(layers, tile.lo, tile.hi), attrgetter("section"))
-        summary, runs = _grown([], (concatenate(list(chunks)) for _, chunks in sections), floors)
+        summary, runs = _grown([], (concatenate(list(chunks)) for _, chunks in sections), NO_LISTS)
         with self._cache.calls:
-            self._write(self._path(tile), "", summary, floors, runs)
+            self._write(self._path(tile), "", summary, runs)
         self._tidy(tile)
 
     def _merge(self, files: list[_File], least: int = 0) -> list[_File]:
@@ -186,16 +185,15 @@ class Indexes:
         for section in {section for file in files[: last + 1] for section in file.runs}:
             own = (file.runs[section] for file in files[: last + 1] if section in file.runs)
             runs[section] = reduce(partial(overlay, section), own)
-        self._write(files[0].path, files[last].head.before, _summary_of(files[0]), files[0].head.floors, runs)
+        self._write(files[0].path, files[last].head.before, _summary_of(files[0]), runs)
         return [_open(files[0].path), *files[last + 1 :]]
 
-    def _write(
-        self, path: Path, before: str, summary: Summary, floors: Floors, runs: dict[Section, Run]
-    ) -> None:
+    def _write(self, path: Path, before: str, summary: Summary, runs: dict[Section, Run]) -> None:
         maps = [(section, one) for section, run in runs.items() for one in run]
         places = [(section, len(one.data), one.entries, one.seed) for section, one in maps]
         packets = min(sum(part.packets for part in summary.sections.values()), 2**64 - 1)
-        head = records.encode(_Head(before, packets, places, floors, msgspec.Raw(records.encode(summary))))
+        outline = msgspec.Raw(records.encode(shortened(summary, 0)))
+        head = records.encode(_Head(before, packets, places, outline))
         prefix = _PREFIX.pack(xxh3_64_intdigest(path.name.encode() + head), len(head))
         self._cache.write(path, [prefix, head, bytes(-len(head) % 8), *(one.data for _, one in maps)])
 
@@ -219,16 +217,11 @@ def _grown(
         at = cells.section
         older = [file.runs[at] for file in files if at in file.runs]
         sections[at], runs[at] = grow(sections.get(at), older, cells, floors.get(at, (0, 0, 0)))
-    return Summary(dict(sorted(sections.items()))).above(floors), runs
+    return Summary(dict(sorted(sections.items()))), runs
 
 
 def _summary_of(file: _File) -> Summary:
     return records.decode(bytes(file.head.summary), Summary)
-
-
-def _reaches(own: Floors, wanted: Floors) -> bool:
-    """Whether lists that end at their `own` floors go down to those `wanted`."""
-    return all(all(map(le, floors, wanted.get(at, (0, 0, 0)))) for at, floors in own.items())
 
 
 def _chain(path: Path) -> Iterator[_File]:
