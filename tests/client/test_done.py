@@ -3,11 +3,15 @@
 import os
 import shutil
 import subprocess
+import time
 from itertools import count
 
 import pytest
 
+from hypersum.client.cluster import Cluster
 from hypersum.client.send import sending
+from hypersum.client.upload.exchange import Exchange
+from hypersum.protocol import api
 from tests.client.commands import Traffic, wait_for, write
 from tests.client.spools import NotingCluster, forbid, pretend_nfs
 
@@ -163,3 +167,28 @@ def test_a_copy_holds_the_day_back_whatever_its_name_begins_with(spool, name):
     with write(spool / name, TRAFFIC.pcap(9)).open("ab"):
         _, signed, failure = send(spool)
     assert signed == [] and name in failure
+
+
+def test_files_leave_while_the_one_stamp_is_fetched_but_end_only_after_it(
+    cluster, tmp_path, past_day, monkeypatch
+):
+    events, run, race = [], Exchange.run, Cluster._race
+
+    def noting(self, method, path, *rest):
+        events.append(path.split("/")[2])
+        return run(self, method, path, *rest)
+
+    def with_a_slow_stamp(self, call, *rest, **options):
+        if isinstance(call, api.GetStamp):
+            wait_for(lambda: "shards" in events, "the file has left")
+            time.sleep(0.3)
+            events.append("stamp")
+        return race(self, call, *rest, **options)
+
+    monkeypatch.setattr(Exchange, "run", noting)
+    monkeypatch.setattr(Cluster, "_race", with_a_slow_stamp)
+    path = write(tmp_path / "east/a.pcap", Traffic(past_day, 20).pcap())
+    with Cluster(cluster.client_file) as client:
+        sending.send(sending.Sender(client), [path], done=[past_day])
+        assert "east" in client.call(api.GetDay(past_day)).signed_off
+    assert [event for event in events if event != "shards"] == ["stamp", "end-upload"]

@@ -58,12 +58,13 @@ class LoadedPiece:
             self._recipes[codec] = deque(), _recipes(codec, self._data)
         return self._recipes[codec]
 
-    def prepare(self) -> None:
+    def prepare(self, give_way: Callable[[], object] = lambda: None) -> None:
         """Load the piece, and make recipes until it `is_awaited` or they have taken their share of memory."""
         room_bytes = prepared_bytes(len(self._data)) - len(self._data)
         for codec in "zstd", "gzip":
             ready, rest = self._queue(codec)
             while not self.is_awaited and room_bytes > 0 and (recipe := next(rest, None)):
+                give_way()
                 if recipe.data:
                     ready.append(recipe)
                     room_bytes -= recipe.data.obj.__sizeof__()

@@ -140,10 +140,11 @@ class Cluster:
         if not isinstance(call, api.Change):
             return self._race(call, patience_s, busy_s, via, final_errors=final_errors)
         # Every try carries the stamp, so that one which is held up can't take effect later.
-        began_s = monotonic()
+        began_s, stamp = monotonic(), call.stamp
         while True:
             left_s = began_s + busy_s - monotonic()
-            call = call.stamped(self._race(api.GetStamp(call.in_halt), patience_s, left_s, via, call.route()))
+            stamp = stamp or self._race(api.GetStamp(call.in_halt), patience_s, left_s, via, call.route())
+            call, stamp = call.stamped(stamp), None
             try:
                 return cast(T, self._race(call, patience_s, left_s, via, final_errors=final_errors))
             except Stale as error:
@@ -367,14 +368,14 @@ class Cluster:
         on_retry: Callable[[HypersumError], None] = lambda _: None,
         parent: Parent | None = None,
         separate: bool = False,
+        before_ending: Callable[[], object] = lambda: None,
     ) -> Ack:
         """Send a capture until it is acknowledged, or has got no further for `timeout_s`.
 
         One that shares packets with another is refused, unless it is said to be a `separate` observation.
         """
-        upload = Upload(
-            self._transport, self.call, self._usual, self._patience_s, timeout_s, on_sent, on_retry, separate
-        )
+        options = timeout_s, on_sent, on_retry, separate, before_ending
+        upload = Upload(self._transport, self.call, self._usual, self._patience_s, *options)
         if isinstance(body, Path):
             with body.open("rb") as file:
                 return upload.run(tap, name, FileSource(file), parent)

@@ -18,7 +18,6 @@ from hypersum.store.blobs import Blobs, Draft
 from hypersum.store.payload import trailer
 
 WAIT_S = 4.0  # Then the sender is asked, in case the carry was lost.
-CONNECTED_S = 120.0  # Idle connections last for 300.
 POLL_S = 0.005  # On a node of several processes, since another may receive it.
 
 
@@ -43,16 +42,14 @@ def is_carry(ref: Ref) -> bool:
 class Carries:
     def __init__(self, storage: Storage, counting: Counting) -> None:
         self._counting = counting
-        self._connected_until_s: dict[str, float] = {}  # By node.
         self._storage, self._blobs, self._follower = storage, storage.blobs, storage.follower
         self._waiting: dict[tuple[str, int], list[asyncio.Future[bytes]]] = defaultdict(list)
 
     async def pass_on(self, target: Member, upload: str, index: int, carry: Awaitable[bytes]) -> bool:
-        """Return whether the next node took it. The connection is made while the carry is."""
+        """Return whether the next node took it."""
         try:
-            if time.monotonic() > self._connected_until_s.get(target.id, 0):
-                await self._follower.peers.call(target.endpoint, HasBlobs(()))
-            self._connected_until_s[target.id] = time.monotonic() + CONNECTED_S
+            # This connects while the carry is being made. A large one closes its connection after it.
+            await self._follower.peers.call(target.endpoint, HasBlobs(()))
             call = PassCarry(upload, index, await carry)
             with self._counting.first():
                 await self._follower.peers.call(target.endpoint, call)

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, asynccontextmanager, contextmanager
 from math import inf
-from time import monotonic
+from time import monotonic, sleep
 from typing import Any, BinaryIO, TypeVar
 
 from hypersum.capture.census import ONLY_PACKETS, Kind, PieceCensus
@@ -46,6 +46,7 @@ class Counting:
         self.use_cores(storage.follower.me.cores)
 
     def use_cores(self, cores: int) -> None:
+        self._cores = cores
         self._threads = ThreadPoolExecutor(COUNTS_PER_CORE * cores, "count")
         self._idle_threads = ThreadPoolExecutor(
             cores, "idle count", os.nice, (10,)
@@ -107,6 +108,12 @@ class Counting:
         finally:
             timer.cancel()
             walk.end()
+
+    def await_free_core(self) -> None:
+        """Block a thread while every core has a walk or a carry to pass on, but not for long."""
+        until_s = monotonic() + PASS_S
+        while len(self._walks) >= self._cores and monotonic() < until_s:
+            sleep(PASS_S / 10)
 
     async def save(self, blob: str, data: bytes, *, synced: bool = True) -> Ref:
         """Keep the one copy of something that can be made again."""

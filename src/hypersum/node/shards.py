@@ -164,8 +164,9 @@ class Shards:
         async def count() -> tuple[bytes | None, Piece]:
             piece = LoadedPiece(partial(self._blobs.load, kept.blob, kept.checksum, kept.size))
             work: list[Any] = [earlier(piece)]
+            # Without the memory for that, it stays on the disk until its turn.
             if loan.enter_context(self._loans.of(prepared_bytes(kept.size))):
-                work.append(asyncio.to_thread(piece.prepare))  # Otherwise it stays on disk until its turn.
+                work.append(asyncio.to_thread(piece.prepare, self._counting.await_free_core))
             carry = (await all_of(work))[0]
             times.append(time.time())
             work = [walk(cast(BinaryIO, piece), carry)]

@@ -11,8 +11,9 @@ import stat
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import wait
 from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache, partial
 from io import FileIO
 from pathlib import Path
@@ -26,7 +27,7 @@ from hypersum.capture.writers import STILL_S, State
 from hypersum.client.cluster import UPLOAD_PATIENCE_S, Cluster
 from hypersum.client.net.transport import Untrusted
 from hypersum.client.send.pipes import Pipes
-from hypersum.client.send.workers import each
+from hypersum.client.send.workers import each, meanwhile
 from hypersum.client.spool import files as tapfiles
 from hypersum.client.spool.files import Stamp
 from hypersum.client.spool.unfinished import Unfinished, skipped_captures, survey
@@ -84,6 +85,7 @@ class Sender:
     on_bytes: Callable[[int], None] = lambda _: None  # Negative when an upload starts again.
     skips_unfit: bool = False  # A file for which no room is made fails at once, and holds up no other.
     separate: bool = False  # Files that share packets with others are counted all the same.
+    before_ending: Callable[[], object] = lambda: None  # The cluster records no file until it has returned.
     pipes: Pipes = field(default_factory=Pipes)
     # Gives what is to be sent of a regular file.
     source_of: Callable[[BinaryIO], AbstractContextManager[FileSource]] = lambda f: nullcontext(FileSource(f))
@@ -162,6 +164,7 @@ class Sender:
                     if stamp == Stamp.of(os.fstat(file.fileno())):
                         read[path] = stamp, data
         files = [(names.name_of(path), data) for path, (_, data) in read.items()]
+        self.before_ending()
         try:
             acks = self.cluster.upload_tiny(tap, files, self.timeout_s)
         except (Unavailable, Untrusted, Denied):
@@ -209,6 +212,7 @@ class Sender:
                 on_retry=on_retry,
                 parent=parent,
                 separate=self.separate,
+                before_ending=self.before_ending,
             )
         except Unfit as error:
             self._unfit[path] = version, error.request
@@ -276,13 +280,15 @@ def send(
         )
     on_start(captures)
     named = set(paths).intersection(captures) - {STDIN} if done else set()
+    # A day that is deleted after this stamp can't be signed off. So no file may be recorded before it.
+    stamp = meanwhile(partial(sender.cluster.call, api.GetStamp(), busy_s=sender.timeout_s)) if done else None
+    sender = replace(sender, before_ending=partial(wait, [stamp])) if stamp else sender
     batch = _Batch(sender, remove_sent, {path.parent for path in named if path.is_file()})
-    since = sender.cluster.call(api.GetStamp(), busy_s=sender.timeout_s).commit if done else None
     batch.send(captures)
-    if since is not None and sender.pipes.stopped_by:
+    if stamp and sender.pipes.stopped_by:
         sender.on_note("nothing is signed off, since the input was stopped before its end")
-    elif since is not None:
-        batch.sign_off(paths, sorted(set(done)), since)
+    elif stamp:
+        batch.sign_off(paths, sorted(set(done)), stamp.result())
     return batch.result
 
 
@@ -326,7 +332,7 @@ class _Batch:
         self._sender.on_file(error)
         self.result.failures.append(error)
 
-    def sign_off(self, paths: Sequence[Path], days: Sequence[str], since: int) -> None:
+    def sign_off(self, paths: Sequence[Path], days: Sequence[str], stamp: api.Stamp) -> None:
         def holding(items: list[Unfinished]) -> list[Unfinished]:
             now_s = time.time()
             return [item for item in items if any(item.holds(item.tap or "", day, now_s) for day in days)]
@@ -354,7 +360,7 @@ class _Batch:
                 elif item := next((item for item in found if item.holds(tap, day, now_s)), None):
                     self._fail(HypersumError(f"{refusal} {item.path} {item.reason}; then send again"))
                 elif self._sender.tap or tap in taps:
-                    self._sender.sign_off(api.SignOff(tap, day, since=since))
+                    self._sender.sign_off(api.SignOff(tap, day, since=stamp.commit, stamp=stamp))
         known = taps | waiting_taps
         for folder in () if self._sender.tap else _without_captures(paths, outcomes):
             if (tap := names.tap_in(folder)) not in known:

@@ -9,12 +9,25 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
+from functools import partial
 from itertools import takewhile
 from queue import SimpleQueue
 from typing import TypeVar
 
 J = TypeVar("J")
 T = TypeVar("T")
+
+
+def _settle(outcome: Future[T], work: Callable[[], T]) -> None:
+    try:
+        outcome.set_result(work())
+    except BaseException as error:
+        outcome.set_exception(error)
+
+
+def meanwhile(work: Callable[[], T]) -> Future[T]:
+    threading.Thread(target=_settle, args=(outcome := Future[T](), work), daemon=True).start()
+    return outcome
 
 
 def in_background(items: Iterator[T], stop: threading.Event) -> SimpleQueue[T | Exception | None]:
@@ -41,11 +54,7 @@ def each(attempt: Callable[[J], T], jobs: Sequence[J], threads: int) -> Iterator
     def work() -> None:
         with suppress(IndexError):
             while True:
-                job, outcome = waiting.popleft(), Future[T]()
-                try:
-                    outcome.set_result(attempt(job))
-                except BaseException as error:
-                    outcome.set_exception(error)
+                _settle(outcome := Future[T](), partial(attempt, waiting.popleft()))
                 done.put(outcome)
 
     try:

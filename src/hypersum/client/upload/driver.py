@@ -73,6 +73,7 @@ class Upload:
     on_sent: Callable[[int], None]
     on_retry: Callable[[HypersumError], None]
     separate: bool = False
+    before_ending: Callable[[], object] = lambda: None  # The cluster records the file only after it returns.
 
     def __post_init__(self) -> None:
         self._events: SimpleQueue[tuple[_Attempt, Any]] = SimpleQueue()
@@ -167,6 +168,7 @@ class Upload:
             return None
         if len(f"PUT {(path := head.path('/v1'))} HTTP/1.1") > MAX_LINE_BYTES:
             return None  # Its parent has many interfaces or days. The other calls have that in their bodies.
+        self.before_ending()
         chunks = shard_chunks(self._source, 0, [head.size], 0)
         try:
             exchange = Exchange(
@@ -284,6 +286,8 @@ class Upload:
             reply = exchange.run("PUT", job.head.path("/v1"), job.head.size, self._shard(job))
             self.transport.link.shard_bytes_per_s = job.head.size / (monotonic() - began_s)
             return msgspec.msgpack.decode(reply, type=bytes)
+        if isinstance(job.call, EndUpload):
+            self.before_ending()
         request = msgspec.msgpack.encode(job.call)
         reply = exchange.run("POST", job.call.route(), len(request), [request])
         return msgspec.msgpack.decode(reply, type=job.call.reply())

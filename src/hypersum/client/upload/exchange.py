@@ -23,6 +23,8 @@ from hypersum.protocol.stripes import Bytes
 from hypersum.protocol.uploads import unwrap
 
 LISTEN_S = 0.25
+TCP_NOTSENT_LOWAT = 25  # Linux's number. A Python built with old headers lacks the name.
+UNSENT_BYTES = 2**20  # The kernel would take four times that at once, and its sender think itself fast.
 
 
 class Exchange:
@@ -53,6 +55,7 @@ class Exchange:
                 connection.request(method, path, headers=headers)
                 # TLS writes 16 KiB at a time, and each packet costs both ends as much as a full one.
                 connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
+                connection.sock.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
                 connection.sock.setblocking(False)
             try:
                 for chunk in chunks:  # Outside `network_errors`, so a failing disk isn't blamed on the node.

@@ -162,8 +162,6 @@ class Spreading:
         waiting.sort(key=lambda put: put.rank[not alone :])
         del waiting[max(0, self._streams() - len(self._sending)) :]
         self._sending += [put for put in waiting if puts[put][1].bound]
-        if waiting:
-            self._delegation.note_sending(now_s)
         seeking = [puts[put] for put in waiting]
         seeking += [(run, run.shards[len(run.sizes)]) for run in runs if self._is_for_a_node(run)]
         seeking = [(run, shard) for run, shard in seeking if not shard.bound]

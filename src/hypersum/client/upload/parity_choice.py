@@ -13,16 +13,13 @@ from hypersum.protocol.stripes import SHARDS
 
 IDLE_SHARE = 0.7  # Of the nodes that were asked. When all taps delegated to busier ones, each lost a second.
 FIRST_IDLE_SHARE = 0.1  # For a lone file's first stripe, which only a slow tap has the time to delegate.
-NODE_BYTES_PER_S, NODE_DELAY_S = 75e6, 0.3  # How long a node takes over a stripe, from its first byte.
-STARTING_S = 0.1  # Of connecting, which says nothing of the sender's pace.
+NODE_BYTES_PER_S, NODE_DELAY_S = 65e6, 0.15  # How long a node takes over a stripe, from its first byte.
+STARTING_S = 0.15  # Until then, the bytes that have left say little of the sender's pace.
 
 
 class Delegation:
     def __init__(self) -> None:
         self._began_s, self._stored_bytes = inf, 0
-
-    def note_sending(self, now_s: float) -> None:
-        self._began_s = min(self._began_s, now_s)
 
     def note_stored(self, size: int) -> None:
         self._stored_bytes += size
@@ -40,7 +37,9 @@ class Delegation:
         if any(shard.bound for shard in run.shards[len(run.sizes) : SHARDS]):
             return False
         sent = self._stored_bytes + sum(moved for *_, moved in moving)
+        self._began_s = min(self._began_s, now_s) if sent else now_s
+        took_s = now_s - self._began_s if now_s > self._began_s + STARTING_S else 0
         # The node gets the stripe's bytes only after the shards that are ahead of it.
         gone = sum(size if offset < run.offset else moved for offset, size, moved in moving)
-        left_s = (progress.bytes_to_send() - gone) * max(0, now_s - self._began_s - STARTING_S) / max(1, sent)
+        left_s = (progress.bytes_to_send() - gone) * took_s / max(1, sent)
         return not progress.all_cut or left_s > NODE_DELAY_S + sum(run.sizes) / NODE_BYTES_PER_S
