@@ -41,6 +41,7 @@ class Pushing:
         self._storage, self._follower, self._shape = storage, storage.follower, shape
         self._pushing: set[asyncio.Task[None]] = set()
         self._held: dict[Ref, tuple[float, PushSlice]] = {}  # The oldest first.
+        self._starts: dict[str, tuple[bytes, ...]] = {}
         self.slices = Slices(storage)
         self._held_bytes, self._greeted_s = 0, -inf
 
@@ -65,7 +66,9 @@ class Pushing:
 
     def _shares(self, day: str) -> list[tuple[bytes, bytes, Sequence[Member]]]:
         heartbeat, ring = self._follower.heartbeat, self._follower.layout.ring
-        starts = dict(heartbeat.bands).get(day) if heartbeat else None
+        # A new coordinator names none until its first round.
+        self._starts = dict(heartbeat.bands if heartbeat else ()) or self._starts
+        starts = self._starts.get(day)
         return shares_of(starts, ring, self._shape.fan_in) if starts and ring else []
 
     async def _push(self, ref: Ref, targets: Sequence[tuple[bytes, bytes, Member]]) -> None:
@@ -100,10 +103,11 @@ class Pushing:
                 async with asyncio.timeout(PUSH_S):
                     await follower.peers.call(member.endpoint, HasBlobs(()))
 
-    def forget_old(self) -> None:
-        """Call it every few seconds, since it also greets the team if a close may have begun."""
+    def greet_if_due(self) -> None:
         if self._follower.stands_back and monotonic() > self._greeted_s + GREET_S:
             self._greeted_s, self._greeting = monotonic(), asyncio.create_task(self._greet_team())
+
+    def forget_old(self) -> None:
         for ref, (came_s, call) in list(self._held.items()):
             if self._held_bytes <= HELD_BYTES and monotonic() - came_s < HELD_S:
                 break

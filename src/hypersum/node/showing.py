@@ -5,12 +5,13 @@ from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
 
-from hypersum.errors import HypersumError, Unavailable
+from hypersum.errors import HypersumError, NotFound, Unavailable
 from hypersum.node.follower import Follower
 from hypersum.node.storage import Storage
 from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Inventory, ShowCopies
+from hypersum.store.blobs import Blobs
 from hypersum.store.payload import TRAILER_BYTES
 from hypersum.work.pages import read_tiles
 
@@ -29,9 +30,15 @@ async def require_copies(follower: Follower, day: str, refs: Iterable[Ref], copi
             wanted[ref.blob] = ref
     seen, asked, running = Counter[str](), set(follower.down), set[asyncio.Future[None]]()
 
+    nodes = {
+        holders: {member.id for member in layout.candidates(ref, ())}
+        for holders, ref in {ref.holders: ref for ref in wanted.values()}.items()
+    }
+
     async def ask(member: Member) -> None:
+        names = tuple(blob for blob, ref in wanted.items() if member.id in nodes[ref.holders])
         with suppress(HypersumError):
-            sizes = await follower.peers.call(member.endpoint, Inventory(day))
+            sizes = await follower.peers.call(member.endpoint, Inventory(day, names))
             for blob in wanted.keys() & sizes.keys():
                 seen[blob] += sizes[blob] >= wanted[blob].offset + wanted[blob].size + TRAILER_BYTES
                 if seen[blob] >= copies:
@@ -60,6 +67,17 @@ async def require_copies(follower: Follower, day: str, refs: Iterable[Ref], copi
             f"the matrix of {day} has {amount} of {min(wanted)}{more} on the nodes that answer: "
             "see `hypersum health`"
         )
+
+
+async def on_inventory(blobs: Blobs, call: Inventory) -> dict[str, int]:
+    def look() -> dict[str, int]:
+        sizes = blobs.inventory(call.folder) if call.only is None else {}
+        for name in set(call.only or ()) - blobs.condemned:
+            with suppress(NotFound, OSError), blobs.open(name) as payload:
+                sizes[name] = payload.size + TRAILER_BYTES
+        return sizes
+
+    return await asyncio.to_thread(look)
 
 
 async def on_show_copies(storage: Storage, call: ShowCopies) -> None:

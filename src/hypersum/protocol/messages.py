@@ -412,6 +412,7 @@ class Inventory(Call[dict[str, int]], frozen=True):
     """Return the size of each blob in one of a node's folders. It needs no coordinator."""
 
     folder: str
+    only: tuple[str, ...] | None = None  # Look just for these. A live day's folder has thousands.
 
 
 class Compact(Call[tuple[Segment, Boots]], frozen=True):

@@ -42,7 +42,7 @@ from hypersum.node.readiness import Readiness
 from hypersum.node.recounting import NodePieces
 from hypersum.node.repair import Repairer
 from hypersum.node.roots import keep_links
-from hypersum.node.showing import on_show_copies
+from hypersum.node.showing import on_inventory, on_show_copies
 from hypersum.node.signing import Signing
 from hypersum.node.storage import Storage
 from hypersum.node.transport import BUFFER_BYTES, IS_STUCK, Peers
@@ -182,7 +182,7 @@ class Node:
                 messages.SearchPiece: self.pieces.on_search_piece,
                 messages.HasBlobs: self.pieces.on_has_blobs,
                 messages.ListFolders: lambda _: asyncio.to_thread(self.blobs.folders),
-                messages.Inventory: lambda call: asyncio.to_thread(self.blobs.inventory, call.folder),
+                messages.Inventory: partial(on_inventory, self.blobs),
                 messages.ImportCapture: importer.on_import_capture,
                 messages.CopyOldBlob: importer.on_copy_old_blob,
                 messages.DropOldBlobs: importer.on_drop_old_blobs,
@@ -302,6 +302,7 @@ class Node:
         while True:
             await asyncio.sleep(ROUTINE_S)
             self.pushing.forget_old()
+            self.pushing.greet_if_due()
             self._usage.sample()
             await self._probe_disk()
             try:

@@ -73,7 +73,7 @@ class Rounds:
     @property
     def closing(self) -> bool:
         hopeful = (one for name, one in self._running.items() if self.failure(name).tries < QUICK_TRIES)
-        return any((one.awaited or one.is_step) and (one.need.asked or one.is_early) for one in hopeful)
+        return any(one.is_early or ((one.awaited or one.is_step) and one.need.asked) for one in hopeful)
 
     def stands_back(self) -> bool:
         """Return whether work that can wait should do so now."""
