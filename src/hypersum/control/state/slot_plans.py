@@ -29,7 +29,7 @@ UNEVEN, TOLERANCE = 0.07, 0.04
 PRESSING = 0.25  # Of the room that the average disk has left.
 KINSHIP_WEIGHT = 30  # How much more a move is worth if it reunites like groups.
 CHOICES = 12
-REPAIRERS = 4  # A lost node's slots go to at least this many, however empty one of them is.
+REPAIRERS = SLOTS_PER_NODE  # A lost node's slots go to about this many, however empty one of them is.
 
 Sizes = Mapping[str, Mapping[str, int]]  # By group and node, the bytes that belong there.
 Plan = Iterator[Mapping[str, Group]]  # The groups changed so far, after each short step of planning.
