@@ -13,7 +13,7 @@ from hypersum.control.state.slowness import NAMED_S
 from hypersum.node import sending
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from hypersum.protocol.messages import ReserveFrom
+from hypersum.protocol.messages import Lead, ReserveFrom
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
@@ -99,6 +99,30 @@ def test_a_slow_node_is_named_and_gets_no_uploads_copies_or_tasks_until_it_recov
         await asyncio.sleep(2)
         assert slow.me.address in {await cluster.ask(ReserveFrom(())) for _ in range(12)}
         assert all(worker.cores for worker in runner.workers()) and "slow-node" not in await findings(cluster)
+
+    simulate(scenario(), 0)
+
+
+def test_a_lead_that_turns_slow_is_replaced_though_it_answers():
+    async def scenario():
+        cluster, stalled = (await started())[0], []
+
+        async def stall_once(node, lead, call):
+            if not stalled:
+                stalled.append(node)
+                set_probes(cluster, node, "link")
+                await asyncio.sleep(SLOW_S)
+            return await lead(call)
+
+        coordinator = cluster.host(await cluster.coordinator()).node
+        set_probes(cluster, coordinator, "link")  # So that it doesn't lead itself.
+        await asyncio.sleep(5)
+        for host in cluster.network.hosts.values():
+            host.handlers[Lead] = partial(stall_once, host.node, host.handlers[Lead])
+        await cluster.send(FILES[0])
+        async with asyncio.timeout(SLOW_S / 4):
+            await cluster.publish(api.Publish, DAY)
+        assert stalled and not cluster.judge.broken
 
     simulate(scenario(), 0)
 

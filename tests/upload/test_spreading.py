@@ -259,6 +259,21 @@ def test_a_stopped_or_slow_node_costs_a_piece_and_little_time(
     assert world.sent <= healthy.sent + 1.1 * piece_bytes and world.now_s < healthy.now_s + 2.5
 
 
+@pytest.mark.parametrize("which", [0, 1], ids=["maker", "other"])
+def test_a_slow_node_that_was_to_get_parity_from_a_node_gets_none_from_the_sender(monkeypatch, which):
+    monkeypatch.setitem(globals(), "PUT_S", 4)
+    world = World(4 * PIECE_BYTES, idle=True)
+    start = world.start
+
+    def slowing(job):
+        if isinstance(call := getattr(job, "call", None), Protect) and not world.slow:
+            world.slow.add(call.nodes[which])
+        return start(job)
+
+    world.start = slowing
+    assert world.run(until_s=20 * PUT_S) == ACK and world.slow
+
+
 def test_a_zone_that_is_lost_midway_leaves_all_that_is_needed_in_each_of_the_others():
     world = World(500 * MIB)
     lost = [target for target in world.targets if target.zone == "a"]

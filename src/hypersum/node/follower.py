@@ -259,9 +259,12 @@ class Follower:
             self._grants = {grant.digest: grant.token for grant in view.grants}
             self._shut_out(view)
         if view is not self.view or not self.heartbeat or heartbeat.liveness != self.heartbeat.liveness:
-            down, quiet, self.full, self.slow = view.unpack(heartbeat.liveness, 4)
+            down, quiet, self.full, slow = view.unpack(heartbeat.liveness, 4)
+            for node in slow - self.slow:  # Only now, since whoever calls it later has no other node to ask.
+                self.peers.give_up_hasty_calls(self.layout.members[node].address)
+            self.slow = slow
             self.down, self.quiet = down - {self.me.id}, (quiet | self.slow) - down - {self.me.id}
-            # A dead node's address may have gone to its replacement. A slow node's calls are not cut short.
+            # A dead node's address may have gone to its replacement.
             quiet &= self.quiet
             up = {m.address for m in view.members if m.id not in self.down and m.id not in quiet}
             self.peers.down, self.peers.quiet = (

@@ -146,6 +146,11 @@ class Peers:
         finally:
             await self._session.close()
 
+    def give_up_hasty_calls(self, address: str) -> None:
+        for line in self._lines:
+            if line.hasty and line.address == address and not line.deadline.expired():
+                line.deadline.reschedule(0)
+
     def _close_surplus(self) -> None:
         """aiohttp has no such limit, and no public list of its pool. pyproject.toml pins its series."""
         pools = self._session.connector._conns.values() if self._session.connector else ()

@@ -273,13 +273,17 @@ class Spreading:
 
     def _overtake(self, job: Put | Ask, now_s: float) -> None:
         """Give a slow node's job to a spare. If there is none, it soon counts as failed."""
-        if self._may_overtake < 1:
-            return
-        self._may_overtake -= 1
-        self._stragglers.end(job, now_s)
         if isinstance(job, Ask) and isinstance(job.call, Protect):
-            self.progress.run_of(job.call.first_piece).delegated = False
-        else:
+            self._stragglers.end(job, now_s)
+            (run := self.progress.run_of(job.call.first_piece)).delegated = False
+            # Any of its nodes may be the slow one. Nothing has been sent to them, so a move costs nothing.
+            for shard in run.shards[len(run.sizes) : SHARDS]:
+                spares = (spare for spare in run.spares_for(shard) if spare.node not in job.call.nodes)
+                if spare := next((one for one in spares if not (one.slow or self._mistrust(one))), None):
+                    self.progress.move(run, shard, spare)
+        elif self._may_overtake >= 1:
+            self._may_overtake -= 1
+            self._stragglers.end(job, now_s)
             self._failures[job.node] = max(1, self._failures[job.node])
             self._move_from(job.node)
             if isinstance(job, Put) and self.progress.shards_on(job.node, outstanding=True):
