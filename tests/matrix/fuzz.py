@@ -26,7 +26,7 @@ from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.tile import decode, encode, slice_tile, stored_blocks
 from hypersum.native import _loops
 from tests.capture.fuzz import run_sanitized
-from tests.matrix.oracle import items, random_bound, random_matrix, to_chunks
+from tests.matrix.oracle import ADDRESSED, items, random_bound, random_matrix, to_chunks
 
 
 def seal(index, body, version=1):
@@ -110,6 +110,8 @@ def fuzz(seed, keep_going):
         if number % 100 == 0:
             rng = random.Random(f"{seed}/{number}")
             matrix = random_matrix(rng, rng.choice([1, 3, 10, 40, 300]), rng.sample(list(Section), 2))
+            if number % 400 == 100:
+                matrix += random_matrix(rng, rng.choice([3, 40, 300]), [rng.choice(ADDRESSED).with_service])
             if number % 5000 == 4900:
                 matrix = random_matrix(rng, 20_000, [rng.choice(list(Section))])
             intact = encode(to_chunks(matrix, rng if number % 300 == 0 else None))

@@ -6,7 +6,7 @@ from collections import Counter
 import numpy as np
 
 from hypersum.matrix.cells import Cells
-from hypersum.matrix.keys import Section
+from hypersum.matrix.keys import ALL_SECTIONS, Section
 from hypersum.matrix.tile import decode
 
 ADDRESSED = [Section.SRC4, Section.SRC6, Section.DST4, Section.DST6]
@@ -26,15 +26,21 @@ def random_address(rng, size):
     return value.to_bytes(size)
 
 
+def random_services(rng):
+    """Mostly two words in a row, as for packets and bytes."""
+    first = int.from_bytes(random_address(rng, 8))
+    return [((first + at) % 2**64).to_bytes(8) for at in range(rng.choice([1, 2, 2, 3]))]
+
+
 def random_matrix(rng, cells, sections=tuple(Section)):
     """Has extreme addresses, long rows and columns, ties, and counts above 2**32."""
     matrix = Counter()
     for _ in range(cells):
         section = rng.choice(sections)
         row, column = (random_address(rng, section.address_size) for _ in range(2))
-        matrix[section.prefix + row + column] += rng.choice(
-            [1, 1, 2, 1 + rng.getrandbits(rng.randrange(1, 45))]
-        )
+        for service in random_services(rng) if section.has_service else [b""]:
+            count = rng.choice([1, 1, 2, 1 + rng.getrandbits(rng.randrange(1, 45))])
+            matrix[section.prefix + row + column + service] += count
     return matrix
 
 
@@ -57,8 +63,9 @@ def to_cells(matrix, section):
 def to_chunks(matrix, rng=None):
     """The matrix in key order, cut at random if there is a generator."""
     chunks = []
-    for section in Section:
-        cells = to_cells(matrix, section)
+    for section in ALL_SECTIONS:
+        if not (cells := to_cells(matrix, section)) and section.has_service:
+            continue
         cuts = sorted((rng or random).choices(range(len(cells) + 1), k=rng.randrange(12) if rng else 0))
         chunks += [cells[a:b] for a, b in zip([0, *cuts], [*cuts, len(cells)], strict=True)]
     return chunks

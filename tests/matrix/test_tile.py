@@ -11,7 +11,7 @@ from hypersum.errors import Corrupt, InvariantError, Refused
 from hypersum.matrix.add import add_apart
 from hypersum.matrix.block import BLOCK_CELLS
 from hypersum.matrix.cells import count_keys
-from hypersum.matrix.keys import Section
+from hypersum.matrix.keys import ALL_SECTIONS, Section
 from hypersum.matrix.tile import (
     assemble,
     block_index,
@@ -70,9 +70,10 @@ def read_block(block, section, words, cells):
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_any_range_of_a_tile_or_its_slice_reads_back(seed):
+@pytest.mark.parametrize("sections", [tuple(Section), ALL_SECTIONS[5:]], ids=["links", "services"])
+def test_any_range_of_a_tile_or_its_slice_reads_back(seed, sections):
     rng = random.Random(seed)
-    matrix = random_matrix(rng, rng.choice([0, 1, 2, 50, 1000]))
+    matrix = random_matrix(rng, rng.choice([0, 1, 2, 50, 1000]), sections)
     tile = encode(to_chunks(matrix, rng))
     assert items(decode(tile)) == list(read_as_documented(tile)) == in_range(matrix)
     for _ in range(10):

@@ -8,6 +8,7 @@ import tracemalloc
 from collections import Counter
 from io import BytesIO
 
+import numpy as np
 import pyarrow.parquet
 import pytest
 
@@ -18,6 +19,7 @@ from hypersum.capture.census import MEASURES
 from hypersum.capture.pieces import count_piece
 from hypersum.capture.piles import ServicePile
 from hypersum.errors import HypersumError, NotFound
+from hypersum.matrix.keys import Section
 from hypersum.plan.bands import Shape
 from tests.capture import wire
 from tests.client.commands import run
@@ -166,6 +168,13 @@ def test_bytes_that_differ_from_the_receipts_are_not_kept(tmp_path, monkeypatch)
     assert "bytes and fingerprint" in result.notices[0]
     with pytest.raises(NotFound, match="has no bytes"):
         rows_of(tmp_path / "s")
+
+
+@pytest.mark.parametrize("wire_bytes", [1500, 2**32 - 1])
+def test_a_pile_adds_up_any_wire_lengths(wire_bytes):
+    (pile := ServicePile(Section.SRC4)).put(np.full((100_000, 2), [7, 9 << 32 | wire_bytes], np.uint64))
+    found = [(keys.tolist(), *packets, *sizes) for _, keys, packets, sizes in pile.sums()]
+    assert found == [([[link, 9]], 100_000, 100_000 * wire_bytes) for link in (7, 7 << 32)]
 
 
 def test_a_scan_of_every_port_takes_bounded_memory_and_little_room(monkeypatch):

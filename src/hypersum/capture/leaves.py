@@ -83,11 +83,12 @@ def make_leaves(group: Group, sample_stride: int) -> list[Leaf]:
             )
             chunks[Kind.SERVICES].append(whole)
             links = keys[:, : (plain := section.without_service).words]
-            starts = np.flatnonzero(np.append(True, (links[1:] != links[:-1]).any(axis=1)))
-            links = np.ascontiguousarray(links[starts])
+            ends = np.flatnonzero(np.append((links[1:] != links[:-1]).any(axis=1), True))
+            links = links.take(ends, axis=0)
             for kind, counts in (Kind.PACKETS, packets), (Kind.BYTES, sizes):
                 if kind in group.kinds:
-                    chunks[kind].append(without_zeros(Cells(plain, links, np.add.reduceat(counts, starts))))
+                    sums = np.diff(counts.cumsum().take(ends), prepend=np.uint64(0))
+                    chunks[kind].append(without_zeros(Cells(plain, links, sums)))
 
     def leaf(kind: Kind) -> Leaf:
         data = encode(own := sorted(chunks.pop(kind), key=lambda cells: cells.section))

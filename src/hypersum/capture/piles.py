@@ -88,7 +88,15 @@ class ServicePile:
         rows = np.concatenate([*self._parts, self._table.compress(self._table[:, -2] > 0, axis=0)])
         self._parts, self._table, section = [], rows[:0].copy(), self._section.with_service
         keys = np.ascontiguousarray(rows[:, : section.words])
-        cells, sizes = count_keys(section, keys, rows[:, -2]), count_keys(section, keys, rows[:, -1]).counts
+        # One sort carries both sums in a word, unless wire lengths are absurd.
+        bits = int(rows[:, -2].sum()).bit_length()
+        if int(rows[:, -1].sum()).bit_length() + bits <= 64:
+            both = count_keys(section, keys, rows[:, -1] << np.uint64(bits) | rows[:, -2])
+            cells = Cells(section, both.keys, both.counts & np.uint64(2**bits - 1))
+            sizes = both.counts >> np.uint64(bits)
+        else:
+            cells = count_keys(section, keys, rows[:, -2])
+            sizes = count_keys(section, keys, rows[:, -1]).counts
         del rows, keys
         yield section, cells.keys, cells.counts, sizes
         if section.has_service:

@@ -158,11 +158,13 @@ def add(parts: Sequence[Cells]) -> Cells:
 def transpose(cells: Cells) -> Cells:
     """The same addressed cells in the other orientation."""
     section = cells.section.transposed
-    if section.has_service:
-        keys = cells.keys.take([2, 3, 0, 1, 4] if section.words == 5 else [0, 1], axis=1)
-        if section.words == 2:
-            keys[:, 0] = keys[:, 0] << np.uint64(32) | keys[:, 0] >> np.uint64(32)
-        return _sorted(section, keys, cells.counts)
+    if section.words == 5:
+        return _sorted(section, cells.keys.take([2, 3, 0, 1, 4], axis=1), cells.counts)
+    if section.words == 2:  # Within a column, the cells are in order already.
+        order = _sort_with_positions(cells.keys[:, 0] << np.uint64(32)).view(np.int64) & 2**32 - 1
+        keys = cells.keys.take(order, axis=0)
+        keys[:, 0] = keys[:, 0] << np.uint64(32) | keys[:, 0] >> np.uint64(32)
+        return Cells(section, keys, cells.counts.take(order))
     if section.words > 1 or len(cells) >> 32:
         return _sorted(section, cells.keys, cells.counts, swapped=True)
     # Rows are in order already, so a cell's position can stand in for its row during the sort.

@@ -55,8 +55,8 @@ static int64_t add_two(int words, Run a, Run b, Run out) {
         int64_t rest = add_in_order(1, slice(1, a, m.i, a.size), slice(1, b, m.j, b.size), slice(1, out, m.n, m.n));
         return rest == OVERFLOWED ? OVERFLOWED : (int64_t)m.n + rest;
     }
-    if (words > 1 || !a.size || b.size > LOPSIDED * a.size) return FOR_WIDTH(add_in_order, words, a, b, out);
-    return add_in_halves(1, a, b, out);
+    if (words > 2 || !a.size || b.size > LOPSIDED * a.size) return FOR_WIDTH(add_in_order, words, a, b, out);
+    return words == 1 ? add_in_halves(1, a, b, out) : add_in_halves(2, a, b, out);
 }
 
 /* A tree of merges over two or more parts, cut where it halves their cells, so that a large part is

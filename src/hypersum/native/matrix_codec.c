@@ -11,7 +11,49 @@ GENERIC uint32_t slot_of(int words, u64 word, u64 k) {
     return (word + k) * GOLDEN >> (64 - WIDE_SLOT_BITS);
 }
 
+/* Returns its tag. It may repeat `earlier`. `differs` is all ones once a word of its key has changed. */
+GENERIC uint8_t pack_word(int words, const u64 *at, u64 earlier, u64 distance, u64 *differs, Writer *w) {
+    u64 word = *at, above = at[-words];
+    /* Subtracting and xor differ by the borrows. */
+    u64 change = word - above + (2 * (~word & above) & *differs);
+    u64 kind = (u64)(distance > 0) + (distance >= 1 << 5) + (distance >= 1 << 9);
+    u64 repeat = (row_of(words, word) - row_of(words, above) + 1) << distance_width(kind) | distance;
+    /* Two words of one cell can share a slot. The distance is then -1, which never wins. */
+    u64 repeats = -(u64)((((word ^ earlier) & copied(words)) == 0) & (repeat < change));
+    u64 value = change ^ ((repeat ^ change) & repeats), width = top_bit(value), any = value != 0;
+    put(words == 2 ? 1 : words, w, value ^ any << width, width), *differs |= -(u64)(word != above);
+    return (skipped_tags(kind) & repeats) + width + any;
+}
+
+/* Every other key with a service is a *twin*, which is one above the key before it: see matrix/services.py.
+ * Its tags are these, and it takes no bits. So it is passed over, which halves the work. */
+#define TWIN_TAGS(words) ((const uint8_t[MAX_WORDS]){[MAX_WORDS - 1] = 1} + MAX_WORDS - (words))
+
+GENERIC void pack_twinned_keys(int words, Run cells, uint8_t *restrict tags, Writer *writer) {
+    uint16_t seen_at[1 << SLOT_BITS] = {0};
+    Writer w = *writer;
+    for (size_t cell = 1; cell < cells.size; cell++, tags += words) {
+        const u64 *key = cells.keys + cell * words;
+        u64 unlike = 0, differs = 0;
+        for (int k = 0; k < words; k++) unlike |= key[k] - key[k - words] - (k == words - 1);
+        if (!unlike) {
+            memcpy(tags, TWIN_TAGS(words), words);
+            continue;
+        }
+#pragma GCC unroll 5
+        for (int k = 0; k < words; k++) {
+            uint16_t *slot = seen_at + (slot_of(words, key[k], k) >> (WIDE_SLOT_BITS - SLOT_BITS));
+            bool is_link = words == 2 && !k; /* A sorted word repeats none but the one above. */
+            u64 seen = is_link ? 0 : *slot, earlier = is_link ? ~key[k] : cells.keys[seen * words + k];
+            if (!is_link) *slot = cell;
+            tags[k] = pack_word(words, key + k, earlier, cell - 1 - seen, &differs, &w);
+        }
+    }
+    *writer = w;
+}
+
 GENERIC void pack_keys(int words, Run cells, uint8_t *restrict tags, Writer *writer) {
+    if (words != LINK_WORDS(words)) return pack_twinned_keys(words, cells, tags, writer);
     uint16_t seen_at[1 << WIDE_SLOT_BITS];
     uint32_t slots[BATCH];
     Lookback back;
@@ -27,22 +69,14 @@ GENERIC void pack_keys(int words, Run cells, uint8_t *restrict tags, Writer *wri
             seen_at[slot] = (start + i) / words, back.cells[i] = seen;
             back.words[i] = cells.keys[seen * words + i % words];
         }
-        size_t done = words != LINK_WORDS(words) ? 0 : EITHER_VECTORS(pack_keys, words, cells.keys, start, size, &back, tags, writer);
+        size_t done = EITHER_VECTORS(pack_keys, words, cells.keys, start, size, &back, tags, writer);
         Writer w = *writer;
         for (size_t at = done; at < size; at += words) {
             u64 differs = 0;
 #pragma GCC unroll 4
             for (size_t k = 0, i = at; k < (size_t)words; k++, i++) {
-                u64 word = keys[i], above = keys[i - words], distance = (start + at) / words - 1 - back.cells[i];
-                /* Subtracting and xor differ by the borrows. */
-                u64 change = word - above + (2 * (~word & above) & differs);
-                u64 kind = (u64)(distance > 0) + (distance >= 1 << 5) + (distance >= 1 << 9);
-                u64 repeat = (row_of(words, word) - row_of(words, above) + 1) << distance_width(kind) | distance;
-                /* Two words of one cell can share a slot. The distance is then -1, which never wins. */
-                u64 repeats = -(u64)((((word ^ back.words[i]) & copied(words)) == 0) & (repeat < change));
-                u64 value = change ^ ((repeat ^ change) & repeats), width = top_bit(value), any = value != 0;
-                tags[i] = (skipped_tags(kind) & repeats) + width + any, differs |= -(u64)(word != above);
-                put(words, &w, value ^ any << width, width);
+                u64 distance = (start + at) / words - 1 - back.cells[i];
+                tags[i] = pack_word(words, keys + i, back.words[i], distance, &differs, &w);
             }
         }
         *writer = w;
@@ -117,6 +151,12 @@ GENERIC bool unpack_keys(int words, const uint8_t *tags, Reader *r, Run out, siz
     u64 key[MAX_WORDS];
     memcpy(key, out.keys + (cell - 1) * words, 8 * words);
     for (tags += (cell - 1) * words; cell < out.size; cell++) {
+        if (words != LINK_WORDS(words) && !memcmp(tags, TWIN_TAGS(words), words)) {
+            if (RARELY(!++key[words - 1])) return false;
+            for (int i = 0; i < words; i++) out.keys[cell * words + i] = key[i];
+            tags += words;
+            continue;
+        }
         u64 differs = 0;
         bool falls = false;
 #pragma GCC unroll 4
