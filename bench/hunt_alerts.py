@@ -1,7 +1,9 @@
 """Time the alerts of `hunt --follow` on a local cluster that holds a week of a lifelike site.
 
-    python -m bench.hunt_alerts DIR [--packets 4e6] [--nodes 3] [--events 8]
+    python -m bench.hunt_alerts DIR [--packets 4e6] [--background 4.5e7] [--nodes 3] [--events 8]
 
+`--background` adds so many of a backbone's packets to each day: 1.4e7 give a core its share of a full day.
+A tap sends a small file every 3 s, so there is always a new snapshot.
 Floods and scans take turns. Each is timed from the start of its upload to the webhook's call.
 """
 
@@ -9,6 +11,7 @@ import argparse
 import json
 import queue
 import random
+import shutil
 import subprocess
 import sys
 import threading
@@ -22,7 +25,7 @@ from hypersum.generate.lifelike.site import HOME
 from tests.analysis.stores import pcap
 
 PROGRAM = [sys.executable, "-m", "hypersum"]
-PATIENCE_S = 120
+PATIENCE_S = 600
 posted: queue.Queue[str] = queue.Queue()
 
 
@@ -38,6 +41,13 @@ class Hook(BaseHTTPRequestHandler):
 
 def run(*words: object) -> None:
     subprocess.run([*PROGRAM, *map(str, words)], check=True, stdout=subprocess.DEVNULL)
+
+
+def trickle(cluster: Cluster, ended: threading.Event) -> None:
+    while not ended.wait(3):
+        now = int(time.time())
+        capture = pcap((now, f"151.{n}.0.1", f"152.{n}.0.1", 1) for n in range(200))
+        cluster.upload("tap00", f"live-{now}", capture, separate=True)
 
 
 def alert_s(cluster: Cluster, number: int) -> float:
@@ -58,6 +68,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--packets", default="4e6")
+    parser.add_argument("--background")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--events", type=int, default=8)
     options = parser.parse_args()
@@ -67,19 +78,16 @@ def main() -> None:
     try:
         for age in range(7, -1, -1):  # Today gets all its hours, which is the most that a hunt reads.
             day = datetime.now(UTC).date() - timedelta(age)
-            run(
-                "generate",
-                folder / str(day),
-                "--profile",
-                "lifelike",
-                "--packets",
-                options.packets,
-                "--day",
-                day,
-            )
-            run("send", folder / str(day), *store)
+            profiles = {"lifelike": options.packets, "backbone": options.background}
+            for profile, packets in filter(lambda pair: pair[1], profiles.items()):
+                taps = folder / profile
+                run("generate", taps, "--profile", profile, "--packets", packets, "--day", day)
+                run("send", taps, "--separate", *store)
+                shutil.rmtree(taps)
             if age:
                 run("publish", day, *store)
+                run("top", day, "--by", "src-bytes", *store)  # Captures stay until their bytes are counted.
+                run("delete", day, "--captures", *store)
         with HTTPServer(("127.0.0.1", 0), Hook) as server, Cluster(client_file) as cluster:
             threading.Thread(target=server.serve_forever, daemon=True).start()
             words = "hunt", "--follow", "--home", ",".join(HOME), "--state", folder / "state", *store
@@ -87,13 +95,16 @@ def main() -> None:
             with subprocess.Popen(
                 [*PROGRAM, *words, "--webhook", url], stdout=subprocess.DEVNULL
             ) as follower:
+                threading.Thread(target=trickle, args=(cluster, ended := threading.Event())).start()
                 try:
+                    alert_s(cluster, options.events)  # Not counted: it waits for the first whole hunt.
                     times_s = []
                     for number in range(options.events):
                         time.sleep(random.uniform(0, 10))
                         times_s.append(alert_s(cluster, number))
                     print(f"from {min(times_s):.1f} to {max(times_s):.1f} s")
                 finally:
+                    ended.set()
                     follower.terminate()
     finally:
         run("cluster", "down", "--dir", folder / "cluster")

@@ -15,7 +15,14 @@ from hashlib import sha256
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.hunt.glance import Lookout
+from hypersum.analysis.hunt.search import hunt
+from hypersum.analysis.hunt.site import Site
+from hypersum.analysis.selection import Selection
+from hypersum.analysis.view import View
 from hypersum.generate.flows import Network
 from hypersum.generate.laws import expected_cells
 from hypersum.generate.traffic import Traffic, plan_files
@@ -72,6 +79,14 @@ def main() -> None:
         found = news(store, DAYS[-1], home)
         digest = sha256(repr(found).encode()).hexdigest()[:8]
         print(f"hunt: {time.process_time() - began_s:.2f} s, and {len(found)} findings with digest {digest}")
+    # To a follower that first saw one packet less in the last hour, that hour has grown.
+    last, asked = store.published[DAYS[-1]], {"lookout": Lookout(), "recurring": False}
+    asked["site"] = Site(home and Addresses.parse(home))
+    less = replace(last.periods[23], packets=last.periods[23].packets - 1)
+    for manifest in replace(last, periods=last.periods | {23: less}), last:
+        store.published[last.day], began_s = manifest, time.process_time()
+        hunt(View.open(store, Selection((last.day,))), is_glance=manifest is last, **asked)
+    print(f"glance: {time.process_time() - began_s:.2f} s")
 
 
 if __name__ == "__main__":

@@ -50,7 +50,7 @@ def test_a_hunt_of_one_tap_finds_that_it_is_dead(tmp_path, monkeypatch, lived, n
     follower = Follower(
         open_source(store),
         Selection((DAY,), taps=("east",)),
-        lambda view: msgspec.to_builtins(hunt(view)),
+        lambda view, _: msgspec.to_builtins(hunt(view)),
         tmp_path / "state",
         webhook=None,
         on_finding=found.append,

@@ -59,7 +59,7 @@ def test_findings_are_printed_once_and_posted_once_the_webhook_works(tmp_path, h
         return Follower(
             open_source(store),
             Selection(()),
-            lambda view: msgspec.to_builtins(hunt(view)),
+            lambda view, _: msgspec.to_builtins(hunt(view)),
             tmp_path / "state",
             webhook=Webhook(hook.url),
             on_finding=printed.append,
@@ -88,7 +88,7 @@ def test_a_day_whose_folder_is_built_anew_is_hunted(tmp_path, was_hunted):
     follower = Follower(
         open_source(store),
         Selection(()),
-        lambda view: msgspec.to_builtins(hunt(view)),
+        lambda view, _: msgspec.to_builtins(hunt(view)),
         tmp_path / "state",
         webhook=None,
         on_finding=printed.append,
@@ -183,7 +183,7 @@ def failing_follower(tmp_path, monkeypatch, error, notes):
     follower = Follower(
         source,
         Selection((DAY,)),
-        lambda _: [],
+        lambda *_: [],
         tmp_path / "state",
         webhook=None,
         on_finding=print,

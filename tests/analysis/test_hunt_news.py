@@ -9,7 +9,7 @@ import pytest
 import hypersum
 from hypersum.analysis import scan as scans
 from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.hunt import events
+from hypersum.analysis.hunt import search
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.hunt.site import Known, Site
 from hypersum.analysis.selection import Selection
@@ -69,7 +69,7 @@ def test_a_first_flood_on_a_weekend_is_news_though_weekdays_are_busier(packets):
 
 
 def test_what_recurs_is_summed_up_and_crowds_out_nothing(monkeypatch):
-    monkeypatch.setattr(events, "MAX_EVENTS", 220)
+    monkeypatch.setattr(search, "MAX_EVENTS", 220)
 
     def traffic(day, hour):
         yield cells(ip("10.1.0.0") + np.arange(250), "10.0.0.123", 30)

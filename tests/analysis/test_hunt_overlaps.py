@@ -5,9 +5,11 @@ import pytest
 
 import hypersum
 from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.hunt import search
 from hypersum.analysis.hunt.site import Known, Site
 from hypersum.periods import HOURS
-from tests.analysis.stores import publish
+from tests.analysis import planted
+from tests.analysis.stores import Memory, publish
 from tests.analysis.test_follow import DAY, USUAL
 from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, named, news, store_of
 
@@ -76,6 +78,28 @@ def test_a_scan_of_random_addresses_is_one_though_a_few_lie_inside():
     targets = np.random.default_rng(1).integers(2**32, size=40_000)
     (found,) = news(on_the_last_day({3: [cells("10.2.0.1", targets, 1)]}), site=HOME)
     assert found.direction == "outbound"
+
+
+def test_a_carpet_s_many_hosts_crowd_out_no_weaker_flood():
+    both = planted.carpet("10.20.64.0/22", 150, [9]), planted.flood("10.99.0.6", 110, [9])
+    store, notes = on_the_last_day({9: [event.cells[9] for event in both]}, DAYS[-1:]), []
+    assert named(news(store, on_note=notes.append)) == [("flood", "10.20.64.0/22"), ("flood", "10.99.0.6")]
+    assert not notes
+
+
+@pytest.mark.parametrize(("days", "listed"), [(DAYS[-1:], 200), (DAYS[2:6], 0)])
+def test_the_reader_gets_no_more_events_from_more_scanners(monkeypatch, days, listed):
+    counts, bars = [], search.bars
+    monkeypatch.setattr(search, "bars", lambda events, *a: counts.append(len(events)) or bars(events, *a))
+    for scanners in 700, 1400:
+        store, links = Memory(), np.arange(110 * scanners)
+        for n, day in enumerate(days):
+            scans = cells((40 + n << 24) + 256 * (links // 110), (90 << 24) + 4099 * links, 1)
+            store.publish(
+                day, {h: [cells("10.9.0.1", "10.8.0.1", 10**5), *[scans] * (h == 9)] for h in HOURS}
+            )
+        assert len(news(store, days[-1])) == listed
+    assert len(counts) == 2 and counts[0] == counts[1]
 
 
 def test_a_subnet_s_rise_in_packets_does_not_hide_a_sweep_from_it():

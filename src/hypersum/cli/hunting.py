@@ -195,6 +195,7 @@ def hunt(
 ) -> None:
     """Find what is new: scans, floods, transfers, beacons, changes, quiet taps and contacts with a feed."""
     from hypersum.analysis.hunt import search
+    from hypersum.analysis.hunt.glance import Lookout
     from hypersum.analysis.hunt.site import Site
 
     if not follow and (state or (webhook and webhook != os.environ.get("HYPERSUM_WEBHOOK"))):
@@ -208,12 +209,19 @@ def hunt(
     named = any(word.startswith("--store") for word in sys.argv)
     ending = f" --store {shlex.quote(str(choice.store))}" if named else ""
     days, names = search.parse_baseline(baseline), open_labels(labels)
-    note_once, site = cache(note), Site.read(home, known, watch)
+    once, site, lookout = cache(note), Site.read(home, known, watch), Lookout()
     look = partial(search.hunt, baseline_days=days, site=site, recurring=everything, narrowed=options)
 
-    def findings(view: "View") -> list[dict[str, Any]]:
+    def findings(view: "View", is_glance: bool = False) -> list[dict[str, Any]]:
         if follow:
-            found = look(view, most=search.MAX_FOLLOWED, on_note=note_once, on_lack=note_once)
+            found = look(
+                view,
+                most=search.MAX_FOLLOWED,
+                lookout=lookout,
+                is_glance=is_glance,
+                on_note=once,
+                on_lack=once,
+            )
         else:
             found = look(view, on_note=note, on_lack=note, on_baseline=note)
         return list(names.added_to([replace(each, command=each.command + ending) for each in found]))

@@ -53,6 +53,7 @@ class Frame(Struct, frozen=True, dict=True):
     inside: Addresses
     beacon_chance: Annotated[float, Meta(gt=0, le=1)]
     lists_recurring: bool = False
+    most_events: Annotated[int, Meta(ge=0, le=MAX_EVENTS)] = MAX_EVENTS
 
     @cached
     def heard(self) -> Marks:
@@ -164,7 +165,7 @@ def strongest(events: Iterable[Event], frame: Frame) -> list[Event]:
         has_crowds = len(earlier) >= MIN_DAYS and all(len(days[day]) > MAX_EARLIER_EVENTS for day in like)
         least = min(days[day][MAX_EARLIER_EVENTS].score for day in like) if has_crowds else 0
         listed = sum(frame.lists_recurring or (e.score > least and not e.is_recurring) for e in days[0])
-        kept += days[0][: min(max(listed, 1 + MAX_COMMON_EVENTS), 1 + MAX_EVENTS)]
+        kept += days[0][: min(max(listed, 1 + MAX_COMMON_EVENTS), 1 + frame.most_events)]
     return kept
 
 

@@ -1,5 +1,6 @@
 """Hunts each new snapshot, and reports each finding once, across restarts too.
 
+If a whole hunt is slow, it runs only now and then, in the background, and each snapshot gets a glance.
 A finding is recorded only after it is printed, and marked only after the webhook accepts it. So a crash
 in between repeats it, under the same id, and never loses it.
 """
@@ -8,8 +9,9 @@ import math
 import sqlite3
 import time
 import urllib.request
-from collections.abc import Callable, Iterable, Sequence
-from contextlib import closing
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, wait
+from contextlib import ExitStack, closing
 from functools import cache
 from http.client import HTTPException
 from pathlib import Path
@@ -21,6 +23,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hypersum.analysis.selection import Selection
+from hypersum.analysis.threads import helpers
 from hypersum.analysis.view import View
 from hypersum.client.cluster import Cluster
 from hypersum.client.send.watch import DENIED_S
@@ -32,6 +35,8 @@ from hypersum.store.folder import Folder
 from hypersum.store.source import Source
 
 PAUSE_S = 3.0
+SLOW_S = 5.0  # A whole hunt that takes longer is not waited for,
+REST_TIMES, MAX_REST_S = 9, 900.0  # and its day's next begins only after so many times as long.
 WEBHOOK_TIMEOUT_S = 10.0
 SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;
@@ -42,7 +47,9 @@ CREATE TABLE IF NOT EXISTS lives (day TEXT PRIMARY KEY, began_s REAL);
 COMMIT;
 """
 
-Search = Callable[[View], Iterable[dict[str, Any]]]  # Returns findings as they are to be printed.
+Findings = Sequence[dict[str, Any]]  # As they are to be printed.
+Search = Callable[[View, bool], Findings]  # It is told whether only to glance.
+Stamp = tuple[str, int, float]  # Names a snapshot.
 
 
 class Webhook:
@@ -90,6 +97,9 @@ class Follower:
         self._note_once = cache(on_note)
         self._troubles: list[str] = []
         self._denied_s: float | None = -math.inf  # Since when. A token that has never worked gets no time.
+        self._running: Future[tuple[Stamp, Findings]] | None = None  # A whole hunt.
+        self._due_s: dict[str, float] = {}  # Of each day that has had one: when its next may begin.
+        self._glanced: dict[str, Stamp] = {}
         try:
             state.parent.mkdir(parents=True, exist_ok=True)
             state.touch(0o600)
@@ -97,24 +107,25 @@ class Follower:
             self._db.executescript(SCHEMA)
         except sqlite3.Error as error:
             raise HypersumError(f"{state}: {error}: stop the other `hunt --follow`, or use --state") from None
+        self._stack = ExitStack()
+        self._background = self._stack.enter_context(helpers(1))
 
     def close(self) -> None:
+        self._stack.close()
         self._db.close()
 
     def run(self) -> NoReturn:
         with closing(self):
             while True:
-                began_s = time.monotonic()
                 self.turn()
-                # A day's hunt reads all of it, so it leaves the nodes half of the time at least.
-                time.sleep(max(PAUSE_S, min(time.monotonic() - began_s, 5 * PAUSE_S)))
+                time.sleep(PAUSE_S)
 
     def turn(self) -> None:
         """Hunt what has changed. A store or a webhook that fails is tried again in the next turn."""
         troubles: list[str] = []
         denied_s, self._denied_s = self._denied_s, None
 
-        def tolerating(action: Callable[..., Any], *arguments: str) -> Any:
+        def tolerating(action: Callable[..., Any], *arguments: object) -> Any:
             try:
                 return action(*arguments)
             except Denied as error:
@@ -126,6 +137,7 @@ class Follower:
                 troubles.append(str(error))
 
         try:
+            tolerating(self._collect, 0)
             for day in tolerating(self._days) or ():
                 tolerating(self._hunt, day)
             tolerating(self._post)
@@ -188,14 +200,41 @@ class Follower:
         stamp = day, manifest.version, manifest.created_s
         if stamp == self._db.execute("SELECT * FROM hunted WHERE day = ?", [day]).fetchone():
             return
-        for finding in self._search(view.of_taps(wanted, expected=wanted) if wanted else view):
+        view = view.of_taps(wanted, expected=wanted) if wanted else view
+        if not self._running and time.monotonic() >= self._due_s.get(day, 0):
+            self._running = self._background.submit(self._hunt_whole, stamp, view)
+            if self._collect(0 if self._due_s.get(day) else SLOW_S):
+                return
+        # A glance needs to know what is common, from a whole hunt of this day or an earlier one.
+        if self._glanced.get(day) != stamp and any(hunted <= day for hunted in [*self._due_s]):
+            self._report(self._search(view, True))
+            self._glanced[day] = stamp
+
+    def _hunt_whole(self, stamp: Stamp, view: View) -> tuple[Stamp, Findings]:
+        began_s, findings = time.monotonic(), self._search(view, False)
+        took_s = time.monotonic() - began_s
+        rest_s = min(REST_TIMES * took_s, MAX_REST_S)
+        self._due_s[stamp[0]] = time.monotonic() + rest_s if took_s > SLOW_S else 0
+        return stamp, findings
+
+    def _collect(self, patience_s: float) -> bool:
+        """Report the whole hunt's findings if it has ended, and say whether it has."""
+        if not (running := self._running) or not wait([running], patience_s).done:
+            return False
+        self._running = None
+        stamp, findings = running.result()
+        self._report(findings)
+        with self._db:
+            self._db.execute("REPLACE INTO hunted VALUES (?, ?, ?)", stamp)
+        return True
+
+    def _report(self, findings: Findings) -> None:
+        for finding in findings:
             if not self._db.execute("SELECT 1 FROM findings WHERE id = ?", [finding["id"]]).fetchone():
                 self._on_finding(finding)
                 with self._db:
                     body = msgspec.json.encode(finding) if self._webhook else None
                     self._db.execute("INSERT INTO findings VALUES (?, ?)", [finding["id"], body])
-        with self._db:
-            self._db.execute("REPLACE INTO hunted VALUES (?, ?, ?)", stamp)
 
     def _post(self) -> None:
         if self._webhook is None:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from datetime import date
+from itertools import chain
 from statistics import median_high
 
 import numpy as np
@@ -11,10 +12,13 @@ from msgspec.structs import replace
 from hypersum.analysis.addresses import Addresses, Words
 from hypersum.analysis.hunt.events import Day, Event, Frame, with_busiest_peer
 from hypersum.analysis.hunt.ordinary import STRAY_SHARE
+from hypersum.analysis.hunt.survey import Survey, gathered
+from hypersum.analysis.hunt.tables import PERIODS
 from hypersum.analysis.reductions import Tabulate, Take
 from hypersum.analysis.rows import Rows, find, joined, prefix_ends
 from hypersum.analysis.selection import Filter, Lengths
-from hypersum.analysis.view import View
+from hypersum.analysis.threads import each
+from hypersum.analysis.view import View, pages_of
 from hypersum.matrix.cells import concatenate
 from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY
@@ -22,6 +26,7 @@ from hypersum.plan.manifest import Manifest
 
 Note = Callable[[str], None]
 SATURDAY = 5
+LOOK_UPS = 24  # At once. Each is a round trip, and little work.
 
 
 def weekday(day: str) -> int:
@@ -32,12 +37,16 @@ def is_weekend(day: str) -> bool:
     return weekday(day) >= SATURDAY
 
 
+def hourly_packets(manifest: Manifest) -> list[int]:
+    return [manifest.periods[hour].packets if hour in manifest.periods else 0 for hour in HOURS]
+
+
 def calendar(manifests: Sequence[Manifest], arrived: int) -> tuple[Day, ...]:
     """Describe the hunted day, whose hours from `arrived` on may still grow, and the earlier ones.
 
     An hour with next to nothing was not captured.
     """
-    packets = [[m.periods[h].packets if h in m.periods else 0 for h in HOURS] for m in manifests]
+    packets = list(map(hourly_packets, manifests))
     weekends = [is_weekend(manifest.day) for manifest in manifests]
     days = []
     for manifest, own, weekend in zip(manifests, packets, weekends, strict=True):
@@ -82,6 +91,17 @@ class History:
         """The sum of the earlier days."""
         manifests = {day: manifest for view in self.views[1:] for day, manifest in view.manifests.items()}
         return View(self.views[1].source, replace(self.views[1].selection, days=(*manifests,)), manifests)
+
+    def survey(self, layers: Sequence[View] = (), rows: Addresses | None = None) -> list[Event]:
+        """Return the strongest events of all rows, or of some. `layers` replace the days' periods."""
+        layers = layers or [self.period(n, day) for day in range(len(self.views)) for n in range(PERIODS)]
+        pages_of(layers)
+
+        def of_section(section: Section) -> list[Event]:
+            view = self.views[0] if rows is None else between(self.views[0], section, rows)
+            return gathered(view.reduce(section, Survey(self.frame), layers), self.frame, section)
+
+        return list(chain(*each(of_section, list(Section)[1:])))
 
     def with_peer(self, event: Event) -> Event:
         """Name the other end of a transfer whose row no single scan held."""

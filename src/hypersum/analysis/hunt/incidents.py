@@ -10,7 +10,7 @@ from hypersum.analysis.addresses import Addresses, packed, words_of
 from hypersum.analysis.hunt.beacons import KNOWN_CALLERS
 from hypersum.analysis.hunt.events import PEER_RULES, Event, hours_of
 from hypersum.analysis.hunt.findings import Kind, kind_of
-from hypersum.analysis.hunt.history import History, between, look_up, section_of
+from hypersum.analysis.hunt.history import LOOK_UPS, History, between, look_up, section_of
 from hypersum.analysis.hunt.rules import CARPET_LINKS, MIN_NEW_NEIGHBOURS, SHARED_TIMES, SUBNET, WIDER
 from hypersum.analysis.notation import prefix_range
 from hypersum.analysis.reductions import Compare, Tabulate
@@ -232,7 +232,7 @@ def _carpets(history: History, events: Sequence[Event], most: int) -> list[Event
         return replace(event, rule="packets", value=value, usual=usual, hours=hours or event.hours)
 
     groups = sorted((own for near in targets.values() for own in near), key=lambda own: -own[0].score)
-    return each(named, groups[: most + 1])
+    return each(named, groups[: most + 1], LOOK_UPS)
 
 
 def _narrowest(parts: Sequence[Event]) -> list[Event]:

@@ -23,12 +23,11 @@ from hypersum.analysis.hunt.events import (
     Frame,
 )
 from hypersum.analysis.hunt.findings import Finding, Writer, kind_of
+from hypersum.analysis.hunt.glance import URGENT, Lookout
 from hypersum.analysis.hunt.history import History, Note, calendar, is_weekend, weekday
 from hypersum.analysis.hunt.incidents import causes, one_each
 from hypersum.analysis.hunt.ordinary import FULL_SHARE, day_growth, ordinary_hours
 from hypersum.analysis.hunt.site import Site
-from hypersum.analysis.hunt.survey import Survey, gathered
-from hypersum.analysis.hunt.tables import PERIODS
 from hypersum.analysis.hunt.taps import quiet_taps
 from hypersum.analysis.hunt.transfers import transfers
 from hypersum.analysis.hunt.volumes import with_volumes
@@ -37,14 +36,14 @@ from hypersum.analysis.notation import range_text
 from hypersum.analysis.selection import Filter, Rollup, Selection
 from hypersum.analysis.threads import each
 from hypersum.analysis.times import days_text, hours_text
-from hypersum.analysis.view import View, pages_of
+from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
-from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY, start_s
 from hypersum.plan.manifest import Manifest
 
 MAX_FINDINGS = 200  # Of each kind and address family, among the new and among the recurring.
 MAX_FOLLOWED = 2000  # A new finding must not rank below a list's worth that were reported long ago.
+EVENTS_EACH = 3  # For each finding that may be listed, so many events of a class are asked for at first.
 MAX_BASELINE_DAYS = 366
 MAX_WRITTEN = 200  # Ranges of a set that is written out in each command.
 ARRIVAL_S = 900  # What an hour's last files get to arrive, before their absence means anything.
@@ -82,6 +81,8 @@ def hunt(
     recurring: bool = True,
     most: int = MAX_FINDINGS,
     narrowed: Sequence[str] | None = None,
+    lookout: Lookout | None = None,
+    is_glance: bool = False,
     on_note: Note = lambda _: None,
     on_lack: Note = lambda _: None,
     on_baseline: Note = lambda _: None,
@@ -91,16 +92,19 @@ def hunt(
     Without `recurring`, those that are no news are only counted. The findings' commands repeat the
     view's taps and filter, for which `narrowed` may give the words. `on_note` is told why findings may
     be missing or wrong, `on_lack` what would make them better, and `on_baseline` what was compared
-    and what was left out.
+    and what was left out. A follower gives each hunt the same `lookout`, and may then ask for a glance.
     """
     view.require_all_links("a hunt can't be run")
     chosen, on_note, site = view.selection, cache(on_note), site or Site()  # Each note once.
     narrowed = _options_of(view.selection.filter, on_note) if narrowed is None else narrowed
     view = view.where(hours=tuple(HOURS), cut=(), rollup=Rollup(), min_packets=1)
     published = [info.day for info in view.source.days()] if baseline_days else []
-    found: dict[str, Ranked] = {}
+    found, most_events = dict[str, Ranked](), MAX_EVENTS if is_glance else min(EVENTS_EACH * most, MAX_EVENTS)
     for day in sorted(view.selection.days):
-        search = _Search(site, set(chosen.hours_of(day)), recurring, most, on_note, on_lack, on_baseline)
+        hours, notes = set(chosen.hours_of(day)), (on_note, cache(on_lack), cache(on_baseline))
+        search = _Search(
+            site, hours, recurring and not is_glance, most, lookout or Lookout(), is_glance, *notes
+        )
         earlier = _baseline(day, published, baseline_days)
         if len(earlier) > MAX_EARLIER_DAYS:
             on_note(f"only the latest {MAX_EARLIER_DAYS} earlier days are compared")
@@ -113,7 +117,7 @@ def hunt(
             on_note(caveat)
         own = view.where(days=(day,))  # A command fails if it names a tap that its day lacks.
         taps = [word for tap in view.selection.taps if tap in own.known_taps for word in ("--tap", tap)]
-        for tier, finding in search.day(own, opened, [*narrowed, *taps]):
+        for tier, finding in search.day(own, opened, [*narrowed, *taps], most_events):
             if (first := found.get(finding.id)) and first[1].day != day:
                 why = f"{first[1].why}; it went on in hours {hours_text(finding.hours)} of {day}"
                 score = max(first[1].score, finding.score)  # Most of it may have come after midnight.
@@ -142,22 +146,28 @@ def _rank(ranked: Ranked) -> tuple[int, float, str]:
     return ranked[0], -ranked[1].score, ranked[1].id
 
 
-@dataclass(frozen=True)
+@dataclass
 class _Search:
     site: Site
     hours: set[int]
     lists_recurring: bool
     most: int
+    lookout: Lookout
+    is_glance: bool
     on_note: Note
     on_lack: Note
     on_baseline: Note
+    has_more: bool = False  # The last survey left some events out.
 
-    def day(self, view: View, past: View, narrowed: Sequence[str]) -> list[Ranked]:
-        """Return a day's findings. They are cut only now that it is known which are news."""
+    def day(self, view: View, past: View, narrowed: Sequence[str], most_events: int) -> list[Ranked]:
+        """Return a day's findings. They are cut only now that it is known which are news.
+
+        A few events of each class usually fill the list, or are all. If neither, it asks again for many.
+        """
         (day,), kept = view.selection.days, []
         listed, summed, dismissed = Counter[tuple[str, bool, bool]](), Counter[str](), 0
-        for tier, finding in sorted(self._findings(view, past, narrowed), key=_rank):
-            if self.hours.isdisjoint(finding.hours):
+        for tier, finding in sorted(self._findings(view, past, narrowed, most_events), key=_rank):
+            if self.hours.isdisjoint(finding.hours) or (self.is_glance and finding.kind not in URGENT):
                 continue
             if self.site.known.dismisses(finding):
                 dismissed += 1
@@ -167,7 +177,15 @@ class _Search:
                 listed[key] += 1
                 kept.append((tier, finding))
             else:
-                self._say_cut(day, self.most)
+                self._say_cut(day)
+        if (
+            self.has_more
+            and most_events < MAX_EVENTS
+            and sum(tier < RECURRING for tier, _ in kept) < self.most
+        ):
+            return self.day(view, past, narrowed, MAX_EVENTS)
+        if self.has_more:
+            self._say_cut(day)
         if summed:
             counts = ", ".join(
                 f"{count:,} {kind}{'s' * (count != 1)}" for kind, count in summed.most_common()
@@ -179,10 +197,12 @@ class _Search:
             self.on_baseline(f"{day}: --known dismissed {dismissed:,}")
         return kept
 
-    def _say_cut(self, day: str, most: int) -> None:
-        self.on_note(f"{day}: over {most:,} of a kind stand out, and only the strongest are kept")
+    def _say_cut(self, day: str) -> None:
+        self.on_note(f"{day}: over {self.most:,} of a kind stand out, and only the strongest are kept")
 
-    def _findings(self, view: View, past: View, narrowed: Sequence[str]) -> Iterator[Ranked]:
+    def _findings(
+        self, view: View, past: View, narrowed: Sequence[str], most_events: int
+    ) -> Iterator[Ranked]:
         ((day, manifest),) = view.manifests.items()
         # Only the other taps show how far the day has come, and what a tap should have seen.
         whole = view.source.whole if isinstance(view.source, OfTaps) else lambda manifest: manifest
@@ -213,6 +233,7 @@ class _Search:
             # About one false alarm a day if every cell of an hour were a candidate. Few are.
             beacon_chance=1 / min(max(fewest_cells, 10**5), 10**8),
             lists_recurring=self.lists_recurring,
+            most_events=most_events,
         )
         if earlier:
             self._say_unlike(day, frame)
@@ -221,27 +242,23 @@ class _Search:
         yield from self._incidents(
             writer, {hour for found in quiet for hour in found.hours if not found.recurring}
         )
-        for finding, is_called in contacts(writer, self.site.watch, self.on_note) if self.site.watch else ():
-            yield CALLED if is_called else KNOCKING, finding
+        if self.site.watch and not self.is_glance:
+            for finding, is_called in contacts(writer, self.site.watch, self.on_note):
+                yield CALLED if is_called else KNOCKING, finding
 
     def _incidents(self, writer: Writer, unheard: set[int]) -> Iterator[Ranked]:
         """`unheard` are the hours of a quiet tap, which explains whatever fell silent with it."""
-        history, frame = writer.history, writer.history.frame
-        layers = [history.period(period, day) for day in range(len(frame.days)) for period in range(PERIODS)]
-        pages_of(layers)
-
-        def survey(section: Section) -> list[Event]:
-            found = gathered(history.views[0].reduce(section, Survey(frame), layers), frame, section)
-            return [history.with_peer(event) if event.lacks_peer else event for event in found]
-
-        events = [event for own in each(survey, list(Section)[1:]) for event in own]
+        history, frame, lookout = writer.history, writer.history.frame, self.lookout
+        events = lookout.glance(history) if self.is_glance else history.survey()
+        divided = each(history.with_peer, [event for event in events if event.lacks_peer])
+        events = [*divided, *(event for event in events if not event.lacks_peer)]
         sizes = Counter((len(e.address), e.group) for e in events if e.day == 0 and not e.is_recurring)
-        if max(sizes.values(), default=0) > MAX_EVENTS:
-            self._say_cut(history.name(), MAX_EVENTS)
+        self.has_more = max(sizes.values(), default=0) > frame.most_events
         links = transfers(history, (event for event in events if event.is_transfer))
         events = [*links, *without_replies([e for e in events if not e.is_transfer], writer.has_home)]
         events = with_habits(events, frame)
-        bar = bars(events, frame, writer.has_home)
+        if not self.is_glance:
+            lookout.learn(history, bars(events, frame, writer.has_home))
 
         def counts(event: Event) -> bool:
             """The internet's addresses come and go, and so does whatever is behind a quiet tap."""
@@ -249,7 +266,7 @@ class _Search:
             return event.rule != "silence" or (not is_unheard and (event.is_inside or not writer.has_home))
 
         today = [event for event in events if event.day == 0 and counts(event)]
-        judged = one_each(today, bar)
+        judged = one_each(today, lookout.bars(history))
         news, rest = ([event for event, is_news in judged if is_news == wanted] for wanted in (True, False))
         scanners = [event for event in rest if kind_of(event) == "scan"]
         told = causes(history, news, scanners, self.most)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hypersum.analysis.addresses import Addresses, words_of
 from hypersum.analysis.hunt.common import EVEN
 from hypersum.analysis.hunt.events import Event
-from hypersum.analysis.hunt.history import History, look_up, section_of
+from hypersum.analysis.hunt.history import LOOK_UPS, History, look_up, section_of
 from hypersum.analysis.selection import Lengths
 from hypersum.analysis.threads import each
 from hypersum.periods import WHOLE_DAY
@@ -33,7 +33,7 @@ def transfers(history: History, events: Iterable[Event]) -> Iterator[Event]:
             unsure.append(event)
         elif is_sure or event.day == 0:
             yield event
-    yield from filter(None, each(lambda event: _with_replies(history, event), unsure))
+    yield from filter(None, each(lambda event: _with_replies(history, event), unsure, LOOK_UPS))
 
 
 def _one(events: Sequence[Event]) -> tuple[Event, bool]:

@@ -1,6 +1,7 @@
 """Gives findings their bytes and services, which tell an upload from a flood. No rule rests on them."""
 
 from collections import Counter
+from operator import add
 
 from msgspec.structs import replace
 
@@ -10,7 +11,7 @@ from hypersum.analysis.notation import parse_range
 from hypersum.analysis.reductions import Take
 from hypersum.analysis.selection import Rollup
 from hypersum.analysis.services import service_text
-from hypersum.analysis.threads import each
+from hypersum.analysis.threads import each, helpers
 from hypersum.analysis.view import View
 from hypersum.matrix.keys import addressed_sections
 
@@ -27,16 +28,22 @@ def _described(view: View, finding: Finding) -> Finding:
     if finding.kind == "quiet-tap" or (view := view.where(days=(finding.day,), cut=())).lack_of_bytes:
         return finding
     own, peer = (Addresses.of([parse_range(one)]) if one else None for one in (finding.address, finding.peer))
-    sizes, packets = [], Counter[int]()
-    for by_destination, (src, dst) in enumerate([(own, peer), (peer, own)]):
-        way = view.where(filter=view.selection.filter.within(src=src, dst=dst))
-        sizes.append(way.where(hours=tuple(finding.hours)).in_bytes().totals().packets)
-        way = way.reading(by_service=True, rollup=Rollup.both(0, 0))
-        for section in addressed_sections(bool(by_destination)):
-            for cells in (
-                cells for part in way.reduce(section.with_service, Take()) for cells in part.cells()
-            ):
-                pairs = zip(cells.keys[:, -1].tolist(), cells.counts.tolist(), strict=True)
-                packets.update({word // 2: count for word, count in pairs if word % 2 == 0})
-    services = [service_text(service) for service, _ in packets.most_common(SERVICES)]
-    return replace(finding, sent_bytes=sizes[0], received_bytes=sizes[1], services=services)
+    by = view.selection.filter
+    ways = [view.where(filter=by.within(src=src, dst=dst)) for src, dst in ((own, peer), (peer, own))]
+
+    def size(way: View) -> int:
+        return way.where(hours=tuple(finding.hours)).in_bytes().totals().packets
+
+    with helpers(2 * len(ways)) as pool:
+        sizes, packets = pool.map(size, ways), pool.map(_services, ways, (False, True))
+        services = [service_text(service) for service, _ in add(*packets).most_common(SERVICES)]
+        return replace(finding, sent_bytes=next(sizes), received_bytes=next(sizes), services=services)
+
+
+def _services(way: View, by_destination: bool) -> Counter[int]:
+    way, packets = way.reading(by_service=True, rollup=Rollup.both(0, 0)), Counter[int]()
+    for section in addressed_sections(by_destination):
+        for cells in (cells for part in way.reduce(section.with_service, Take()) for cells in part.cells()):
+            pairs = zip(cells.keys[:, -1].tolist(), cells.counts.tolist(), strict=True)
+            packets.update({word // 2: count for word, count in pairs if word % 2 == 0})
+    return packets
