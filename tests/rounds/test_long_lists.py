@@ -12,6 +12,7 @@ from hypersum.analysis.query.top import top
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
 from hypersum.client.cluster import Cluster
+from hypersum.client.net.transport import Transport
 from hypersum.matrix.keys import Section
 from hypersum.periods import start_s
 from tests.faults.captures import FILE_HEADER, record
@@ -51,3 +52,18 @@ def test_verify_finds_a_wrong_degree_far_down_a_list(published, monkeypatch):
     assert verify.verify(published[0], DAY).ok
     monkeypatch.setattr(verify, "summary_of", wrong)
     assert f"{DAY}: its tiles don't add up to its page's summary" in verify.verify(published[0], DAY).problems
+
+
+def test_a_new_reader_has_a_top_list_after_two_requests(published, monkeypatch):
+    routes, stream = [], Transport.stream
+
+    def noting(transport, address, route, *rest):
+        routes.append(route.split("/")[2])
+        return stream(transport, address, route, *rest)
+
+    monkeypatch.setattr(Transport, "stream", noting)
+    monkeypatch.setattr("hypersum.client.cluster.load", lambda *_: published[0].source.config)
+    monkeypatch.setattr("hypersum.analysis.outline._recent.get", lambda _: None)
+    with Cluster("client.toml") as reader:
+        assert top(View.open(reader, Selection((DAY,))), "fan-out", 1)
+    assert list(dict.fromkeys(routes)) == ["find-manifest", "jobs"]

@@ -100,9 +100,8 @@ class Cluster:
         self._patience_s, self._root = patience_s, random.getrandbits(30)
         self._suspects = Suspects()
         self._usual: dict[str, tuple[list[str], float]] = {}
-        self._manifest_at = lru_cache(MANIFESTS_KEPT)(
-            lambda part: records.decode_manifest(self.part(part), part.ref)
-        )
+        # By day, a list that holds its last manifest with the digest.
+        self._last_of = lru_cache(MANIFESTS_KEPT)(lambda _: list[tuple[bytes, Manifest]]())
         self._map: _Map | None = None
         self._map_asked_s = 0.0
         self._roots: api.Roots | None = None
@@ -215,10 +214,14 @@ class Cluster:
         return self._find(api.FindManifest(manifest.day, None, True, (manifest.version, manifest.cutoff)))
 
     def _find(self, call: api.FindManifest) -> Manifest:
-        found = self.call(call)
-        manifest = self._manifest_at(Part(found.ref, found.digest)).without_sign_offs(found.withdrawn)
+        digest, manifest = next(iter(last := self._last_of(call.day)), (b"", None))
+        found = self.call(replace(call, known=digest))
+        self._roots = self._roots or found.roots
+        if not manifest or found.digest != digest:
+            data = records.checked(found, found.manifest or self.part(found))
+            last[:] = [(found.digest, manifest := records.decode_manifest(data, found.ref))]
         return replace(
-            manifest,
+            manifest.without_sign_offs(found.withdrawn),
             doubtful=found.doubtful,
             expired=found.expired,
             of_cluster=True,

@@ -1,14 +1,21 @@
 """The few nodes that take readers' jobs, and that keep their links to all teams open for them."""
 
 import asyncio
+from collections.abc import Awaitable
+from contextlib import suppress
 from functools import lru_cache
 
+from msgspec.structs import replace
+
+from hypersum.errors import HypersumError
 from hypersum.node.follower import Follower
+from hypersum.node.storage import Storage
 from hypersum.protocol import api
 from hypersum.protocol.messages import Ping
 from hypersum.protocol.placement import Layout
 
 ROOTS = 8  # About.
+MANIFEST_S = 1.0
 PING_S = 10.0  # Tunnels and firewalls are slow to wake a link that has been idle for half a minute.
 
 _working_teams = lru_cache(maxsize=1)(Layout.working_teams)
@@ -25,6 +32,15 @@ def find_roots(follower: Follower) -> api.Roots:
         sound = (member.address for member in ring[first : first + step] if member.id not in absent)
         addresses += [address for address in sound if address not in follower.peers.barred][-1:]
     return api.Roots(tuple(addresses), sum(sum(team.values()) for team in working_teams(follower)))
+
+
+async def for_new_reader(storage: Storage, finding: Awaitable[api.Found], known: bytes) -> api.Found:
+    """Add the roots, and the manifest unless its digest is `known` or it can't be read at once."""
+    found = replace(await finding, roots=find_roots(storage.follower))
+    with suppress(HypersumError, TimeoutError):
+        async with asyncio.timeout(MANIFEST_S):
+            return found if found.digest == known else replace(found, manifest=await storage.part(found))
+    return found
 
 
 async def keep_links(follower: Follower) -> None:

@@ -271,6 +271,11 @@ class Close(Struct, frozen=True):
     unsigned_taps: tuple[str, ...]  # Those that hadn't signed off then, haven't since, and are still listed.
 
 
+class Roots(Struct, frozen=True):
+    addresses: tuple[str, ...]  # Of the nodes that take readers' jobs.
+    cores: int  # That share those jobs' work.
+
+
 class Found(Part, frozen=True):
     """Where a manifest is."""
 
@@ -279,6 +284,9 @@ class Found(Part, frozen=True):
     expired: int = 0  # The captures of the day's first so many receipts are no longer kept.
     silences: dict[str, int] = field(default_factory=dict)  # The `silence_s` of the taps that have one.
     measured: Measured | None = None
+    # The node that passes the call on adds these, which saves a new reader three requests in turn.
+    roots: Roots | None = None
+    manifest: bytes = b""
 
 
 class ClusterStatus(Struct, frozen=True):
@@ -400,11 +408,6 @@ class GetRoster(Call[Roster], frozen=True):
     role = "read"
 
 
-class Roots(Struct, frozen=True):
-    addresses: tuple[str, ...]  # Of the nodes that take readers' jobs.
-    cores: int  # That share those jobs' work.
-
-
 class GetRoots(Call[Roots], frozen=True):
     role = "read"
 
@@ -436,6 +439,7 @@ class FindManifest(Call[Found], frozen=True):
     so_far: bool = False
     # Instead, the first snapshot of at least this version and cutoff that has its bytes, if any soon does.
     measured_from: tuple[int, int] | None = None
+    known: bytes | None = None  # If given, a manifest with another digest comes with the reply if it can.
 
 
 class ListReceipts(Call[list[Listed]], frozen=True):

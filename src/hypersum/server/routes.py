@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from hypersum.control import coordinator
 from hypersum.errors import Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.etcd.members import ADVERT_ROUTE
-from hypersum.node.roots import find_roots
+from hypersum.node.roots import find_roots, for_new_reader
 from hypersum.node.seals import Ticket
 from hypersum.node.transport import (
     POOLED_BYTES,
@@ -294,7 +294,10 @@ class Routes:
     async def _ask(self, call: api.Call[Any]) -> web.Response:
         """Most calls answer well within `CALL_S`. An operator's may wait for disks."""
         slow = isinstance(call, api.Backup | api.Delete | api.ListReceipts | api.Restore)
-        return await _in_time(self._node.follower.ask(call, patience_s=api.CALL_S - 1), slow=slow)
+        answer = self._node.follower.ask(call, patience_s=api.CALL_S - 1)
+        if isinstance(call, api.FindManifest) and call.known is not None:
+            answer = for_new_reader(self._node.storage, answer, call.known)
+        return await _in_time(answer, slow=slow)
 
     async def _forward(self, kind: type[api.Call[Any]], request: web.Request) -> web.Response:
         request[access_log.CALL] = call = await self._decode(request, kind)
