@@ -389,8 +389,8 @@ class _Builder:
             ids = tuple(new_owner(0) for _ in MEASURES)
             step = Step(name, ids, self.shape, start, receipts[start.cutoff :], reach_of(receipts))
             try:
-                pass_ = Pass(self.crew, self.crew, step)
-                done = step.foregone() or await pass_.run(self._workers, self._lead, self._has)
+                pass_ = Pass(self.crew, self.crew, step, self._workers, self._lead)
+                done = step.foregone() or await pass_.run(self._has)
                 if done.missing:
                     raise CapturesMissing(done.missing)
                 await check(self.crew, name, done.measured, receipts)

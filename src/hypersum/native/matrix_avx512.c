@@ -196,7 +196,7 @@ GENERIC size_t unpack_keys(int words, const uint8_t *tags, Reader *reader, Run o
 }
 
 size_t unpack_keys_512(int words, const uint8_t *tags, Reader *r, Run out) {
-    return FOR_WIDTH(unpack_keys, words, tags, r, out);
+    return words == 1 ? unpack_keys(1, tags, r, out) : unpack_keys(4, tags, r, out);
 }
 
 size_t unpack_counts_512(const uint8_t *symbols, size_t pairs, Reader *reader, u64 *counts) {

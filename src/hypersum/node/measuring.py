@@ -7,6 +7,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from hypersum.node.own_sums import OwnSums
 from hypersum.node.storage import Storage
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
@@ -60,5 +61,6 @@ async def on_measure(storage: Storage, pieces: Pieces, call: Measure) -> bytes:
         leads = (partial(ask, member.endpoint) for member in map(follower.layout.members.get, team) if member)
         return records.unpack(await first_answer(leads, patience_s=None), BandResult)
 
-    pass_ = Pass(GivingWay(storage, storage), pieces, records.decode(call.step, Step))
-    return records.encode(await pass_.run(workers, lead))
+    sums = OwnSums(follower, (step := records.decode(call.step, Step)).day, step.shape)
+    pass_ = Pass(GivingWay(storage, storage), pieces, step, workers, lead, sums.fewer)
+    return records.encode(await pass_.run())

@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 
+from hypersum.capture.census import Kind
 from hypersum.errors import Unavailable
 from hypersum.node.follower import Follower
 from hypersum.node.relay import ask_each
@@ -14,6 +15,7 @@ from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.plan.task import Order, Result
 from hypersum.protocol.messages import Add, AddOwn
 from hypersum.store.pacing import paced
+from hypersum.work.band import STILL_S
 from hypersum.work.site import all_of
 
 PATIENCE_S = 4.0  # A node's share of a full day takes about one. Then a slow one stops, and holds nobody up.
@@ -24,11 +26,11 @@ async def on_add_own(follower: Follower, call: AddOwn) -> list[Result]:
 
     async def work(orders: Iterator[tuple[int, Order]]) -> None:
         for at, order in orders:  # A call to itself, so that any of the node's processes may answer.
-            [results[at]] = await follower.peers.call(follower.me.address, Add((order,)))
+            [results[at]] = await follower.peers.call(follower.me.address, Add((order,), kind=call.kind))
 
     waiting = enumerate(call.orders)
     with suppress(TimeoutError, Unavailable):
-        async with asyncio.timeout(PATIENCE_S):
+        async with asyncio.timeout(PATIENCE_S + STILL_S * (call.kind is not Kind.PACKETS)):
             await all_of(work(waiting) for _ in range(follower.me.cores))
     return results
 
@@ -56,7 +58,9 @@ class OwnSums:
             if group not in self._sums and (node := group[0].ref.holders[0]) not in follower.quiet:
                 shares[node].append(group)
         calls = {
-            node: AddOwn(tuple(order_of(group, self._day, round_id, self._shape) for group in own))
+            node: AddOwn(
+                tuple(order_of(group, self._day, round_id, self._shape) for group in own), leaves[0].kind
+            )
             async for node, own in paced(shares.items(), stride=10)
         }
         async for node, results in paced((await ask_each(follower, calls)).items(), stride=10):

@@ -290,6 +290,7 @@ class AddOwn(Call[list[Result]], frozen=True):
     """Perform as many of these unrelated orders as a few seconds allow. The others' results are empty."""
 
     orders: tuple[Order, ...]
+    kind: Kind = Kind.PACKETS
 
 
 class PushSlice(Call[None], frozen=True):

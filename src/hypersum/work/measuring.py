@@ -5,6 +5,7 @@ reads the pieces a second time for those, so that no upload or close waits (jour
 """
 
 from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec import Struct
@@ -28,8 +29,6 @@ from hypersum.work.site import Site
 
 UNRECORDED = "some of its captures were received before release 0.7.0"
 TRIES = 4
-Workers = Callable[[], Sequence[Worker]]
-Lead = Callable[[Band], Awaitable[BandResult]]
 
 
 def reach_of(receipts: Sequence[Receipt]) -> dict[int, int]:
@@ -75,24 +74,28 @@ class Outcome(Struct, frozen=True):
     missing: Sequence[Receipt] = ()  # If there are any, their captures are gone, and nothing was added.
 
 
+@dataclass
 class Pass:
-    def __init__(self, site: Site, pieces: Pieces, step: Step) -> None:
-        self._site, self._pieces, self._step = site, pieces, step
-        self._jobs = list[tuple[Receipt, Recount]]()
-        self._leaves = dict[int, tuple[LeafEntry, ...]]()  # By job.
+    site: Site
+    pieces: Pieces
+    step: Step
+    workers: Callable[[], Sequence[Worker]]
+    lead: Callable[[Band], Awaitable[BandResult]]
+    # Given leaves and a round's id, it returns fewer with the same sum.
+    fewer: Callable[[Sequence[LeafEntry], str], Awaitable[list[LeafEntry]]] | None = None
+    _jobs: list[tuple[Receipt, Recount]] = field(default_factory=list)
+    _leaves: dict[int, tuple[LeafEntry, ...]] = field(default_factory=dict)  # By job.
 
-    async def run(
-        self, workers: Workers, lead: Lead, has_leaf: Callable[[Ref], bool] = lambda _: False
-    ) -> Outcome:
+    async def run(self, has_leaf: Callable[[Ref], bool] = lambda _: False) -> Outcome:
         """Return the matrices with the step's receipts added. They have yet to pass `check`."""
-        site, step, roots, copies = self._site, self._step, [], set[int]()
+        site, step, roots, copies = self.site, self.step, [], set[int]()
         old = [await read_manifest(site, root) for root in step.base.roots]
         await self._list_jobs(old[0].reach if old else {}, has_leaf)
         cutoff = step.base.cutoff + len(step.receipts)
         for at, (kind, round_id) in enumerate(zip(MEASURES, step.round_ids, strict=True)):
             round_ = Round(site, day=step.day, round_id=round_id, shape=step.shape)
             try:
-                periods = await self._add(round_, kind, old[at].periods if old else {}, workers, lead)
+                periods = await self._add(round_, kind, old[at].periods if old else {})
             except CapturesMissing as error:
                 return Outcome(step.base, missing=[r for r in step.receipts if r.segment.key in error.keys])
             pointer, _ = await round_.write(
@@ -105,7 +108,7 @@ class Pass:
         return Outcome(Measured(cutoff, tuple(roots)), frozenset(copies))
 
     async def _list_jobs(self, reach: dict[int, int], has_leaf: Callable[[Ref], bool]) -> None:
-        async for receipt in paced(self._step.receipts, stride=RECEIPTS_A_TURN):
+        async for receipt in paced(self.step.receipts, stride=RECEIPTS_A_TURN):
             for index, skip in receipt.segment.added_from(reach.get(receipt.compacts_from, receipt.first)):
                 piece = receipt.segment.counted(index, skip)
                 if piece and piece.measures and all(has_leaf(leaf.ref) for leaf in piece.measures):
@@ -115,33 +118,31 @@ class Pass:
     async def _count(self, prefix: str) -> None:
         """Count the pieces that have no leaves."""
         jobs = {at: job for at, (_, job) in enumerate(self._jobs) if at not in self._leaves}
-        counted = zip(jobs, await self._pieces.count([*jobs.values()], prefix) if jobs else (), strict=True)
-        self._leaves |= {at: piece.within(self._step.day).measures for at, piece in counted if piece}
+        counted = zip(jobs, await self.pieces.count([*jobs.values()], prefix) if jobs else (), strict=True)
+        self._leaves |= {at: piece.within(self.step.day).measures for at, piece in counted if piece}
         if missing := [self._jobs[at][0] for at in jobs if at not in self._leaves]:
             raise CapturesMissing(missing)
 
-    async def _add(
-        self, round_: Round, kind: Kind, old: dict[int, Period], workers: Workers, lead: Lead
-    ) -> dict[int, Period]:
+    async def _add(self, round_: Round, kind: Kind, old: dict[int, Period]) -> dict[int, Period]:
         """A leaf has one copy. If its node falls silent, only that node's pieces are counted again."""
+
+        async def lead(band: Band) -> BandResult:
+            return await self.lead(replace(band, kind=kind))
+
         tries = 0
         while True:
             await self._count(round_.prefix)
             leaves = [leaf for own in self._leaves.values() for leaf in own if leaf.kind is kind]
             if kind is Kind.SERVICES:
                 leaves = [replace(leaf, epoch_hour=-1) for leaf in leaves]
+            if self.fewer:
+                leaves = await self.fewer(leaves, round_.id)
             try:
-                return await round_.add_leaves(
-                    old,
-                    leaves,
-                    workers(),
-                    lambda band: lead(replace(band, kind=kind)),
-                    merge=self._step.merge,
-                )
+                return await round_.add_leaves(old, leaves, self.workers(), lead, merge=self.step.merge)
             except InputLost as error:
                 if (tries := tries + 1) == TRIES or all(leaf.ref != error.ref for leaf in leaves):
                     raise
-                absent = {*error.ref.holders, *(worker.id for worker in workers() if not worker.cores)}
+                absent = {*error.ref.holders, *(worker.id for worker in self.workers() if not worker.cores)}
                 self._leaves = {
                     at: own
                     for at, own in self._leaves.items()

@@ -75,7 +75,7 @@ class Measurer:
     async def run(self) -> None:
         while True:
             for name in list(self._owed):
-                if not _can_go_on(self._index.day(name)):
+                if not _can_go_on(day := self._index.day(name)) or _is_rebuilding(day):
                     del self._owed[name]
             due = [day.day for day in self._index.unsettled_days.values() if self._is_due(day)]
             # On full disks a pass may take room only if no captures can go without it.
@@ -99,7 +99,7 @@ class Measurer:
         return self._owed[name].tries > 0, not self._owed[name].is_wanted, -self._index.day(name).packets
 
     def _is_due(self, day: Day) -> bool:
-        if not _can_go_on(day):
+        if not _can_go_on(day) or _is_rebuilding(day):
             return False
         owed, now_s = self._owed[day.day], monotonic()
         if now_s < owed.retry_s or (self._term.is_crowded and not day.publication):
@@ -149,9 +149,8 @@ class Measurer:
             else:
                 ids = tuple(owners.enter_context(term.owner()) for _ in MEASURES)
                 reach = await term.storage.compute(lambda: reach_of(receipts))
-                new = receipts[start.cutoff :]
-                merge = not day.publication or sum(one.packets for one in new) >= shape.tile_cells
-                step = Step(name, ids, shape, start, new, reach, merge)
+                merge = not day.publication or len(receipts) < day.included  # Only later passes gain by that.
+                step = Step(name, ids, shape, start, receipts[start.cutoff :], reach, merge)
                 outcome = step.foregone() or await self._hand_over(step, owed.tries)
                 measured = await self._accepted(name, base, outcome, receipts)
             if term.state.halted:
@@ -167,7 +166,14 @@ class Measurer:
         able = [self._term.state.members[worker.id] for worker in reversed(workers) if worker.cores]
         able.sort(key=lambda member: (member.control, member.id == follower.me.id))
         call = Measure(records.encode(step), workers)
-        return records.decode(await follower.peers.call(able[tries % len(able)].endpoint, call), Outcome)
+        reply = asyncio.ensure_future(follower.peers.call(able[tries % len(able)].endpoint, call))
+        try:
+            while not (await asyncio.wait([reply], timeout=TICK_S))[0]:
+                if _is_rebuilding(self._index.day(step.day)):
+                    raise Unavailable("the day is being rebuilt")
+            return records.decode(reply.result(), Outcome)
+        finally:
+            reply.cancel()
 
     async def _accepted(
         self, name: str, base: Measured, outcome: Outcome, receipts: Sequence[Receipt]
@@ -183,6 +189,11 @@ class Measurer:
         if min(outcome.copies, default=copies) < copies and not self._index.day(name).keeps_all:
             raise Unavailable(f"too few nodes are up for {copies} copies: see `hypersum health`")
         return outcome.measured
+
+
+def _is_rebuilding(day: Day) -> bool:
+    """A rebuilt day's bytes and services start afresh, so a pass would only take the rebuild's cores."""
+    return day.rebuild > day.last_version
 
 
 def _can_go_on(day: Day) -> bool:
