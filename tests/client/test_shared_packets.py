@@ -283,6 +283,32 @@ def test_a_whole_file_is_not_read_for_each_append_of_a_like_thread():
     with_days(scenario)
 
 
+async def follow(days, packets, size):
+    parent = None
+    for first in range(0, len(packets), size):
+        parent = await days.send(wire.pcap(packets[first : first + size]), parent)
+
+
+def test_a_followed_file_is_sought_in_a_whole_one_only_at_its_start():
+    async def scenario(days):
+        await days.send(wire.pcap(link(48_000)))
+        await follow(days, link(4000, seed=1), 100)
+        assert days.total == 52_000 and days.searches <= 2
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("own", [1000, 1090])
+def test_a_followed_file_is_refused_once_it_goes_back_to_repeat_another(own):
+    async def scenario(days):
+        await days.send(wire.pcap(link(48_000)))
+        with pytest.raises(Refused, match="shares packets"):
+            await follow(days, link(4000, seed=1)[:own] + link(48_000)[10:], 100)
+        assert days.total <= 48_000 + own + 10  # One append has the last of its own, and ten of the others.
+
+    with_days(scenario)
+
+
 @either_rule
 def test_a_quiet_thread_is_taken_beside_a_busy_one(rule):
     async def scenario(days):

@@ -49,8 +49,8 @@ async def admit(
             raise lost
         try:
             facts = await compare(pieces, segment, verdict.relatives, separate=separate)
-            seen += tuple(await require_distinct(pieces, segment, verdict.searches))
-            seen += tuple(await look_up(pieces, verdict.lookups))
+            readings = require_distinct(pieces, segment, verdict.searches), look_up(pieces, verdict.lookups)
+            seen += tuple(one for sightings in await all_of(readings) for one in sightings)
         except Refused as error:
             # A relative's bytes also go when a re-send replaces them, it is compacted, or its day is deleted.
             if not error.__cause__ or (verdict.relatives, verdict.searches) == unreadable:

@@ -20,36 +20,42 @@ async def require_distinct(pieces: Pieces, segment: Segment, searches: Sequence[
 
     Raises Refused if the upload shares packets with one of the others, or that one can't be read.
     """
-    sightings = []
-    probed = [(search, await _probes(pieces, segment, search)) for search in searches]
+    probes_of = await all_of(_probes(pieces, segment, search) for search in searches)
     # A whole file may meet hundreds of appends, and is read once for all their scouts.
-    scouts = defaultdict[str, list[Mark]](list)
-    for search, probes in probed:
-        scouts[search.other.key * search.is_of_upload] += probes[:SCOUTS]
-    ranks: dict[str, set[int]] = {}
-    for search, probes in probed:
-        if (key := search.other.key * search.is_of_upload) not in ranks:
-            ranks[key] = {mark.rank for mark in await _find(pieces, segment, search, scouts[key])}
-        if any(mark.rank in ranks[key] for mark in probes[:SCOUTS]):
+    holders = [search.other.key * search.is_of_upload for search in searches]
+    scouts, a_search_in = defaultdict[str, list[Mark]](list), dict(zip(holders, searches, strict=True))
+    for holder, probes in zip(holders, probes_of, strict=True):
+        scouts[holder] += probes[:SCOUTS]
+    seen = await all_of(_find(pieces, segment, a_search_in[holder], scouts[holder]) for holder in scouts)
+    ranks = {holder: {mark.rank for mark in marks} for holder, marks in zip(scouts, seen, strict=True)}
+    sightings = []
+    for search, holder, probes in zip(searches, holders, probes_of, strict=True):
+        if any(mark.rank in ranks[holder] for mark in probes[:SCOUTS]):
             first = search.other_first if search.is_of_upload else search.own_first
             found = [mark for mark in await _find(pieces, segment, search, probes) if mark.number >= first]
             if are_found(search, probes, probes, found):
                 raise refusal(search.other)
-            sought, holder = (segment, search.other)[:: 1 if search.is_of_upload else -1]
-            sightings.append(_sighting(sought.key, holder, probes, found))
+            inner, outer = (segment, search.other)[:: 1 if search.is_of_upload else -1]
+            sightings.append(_sighting(inner.key, outer, probes, found))
     return sightings
 
 
 async def look_up(pieces: Pieces, lookups: Sequence[Lookup]) -> list[Sighting]:
     """Read each capture once for all the tracers that are sought in it. One that has gone has none."""
-    found: dict[str, list[Mark]] = {}
-    for key, holder in {one.holder.key: one.holder for one in lookups}.items():
-        tracers = [mark for one in lookups if one.holder.key == key for mark in read_marks(one.tracers)]
-        (query, indexes), found[key] = _query(holder, tracers), []
+
+    async def read(holder: Segment) -> list[Mark]:
+        tracers = [
+            mark for one in lookups if one.holder.key == holder.key for mark in read_marks(one.tracers)
+        ]
+        query, indexes = _query(holder, tracers)
         with suppress(NotFound, Refused):
-            found[key] += read_marks(
-                b"".join(await all_of(pieces.search(holder, at, query) for at in indexes))
+            return list(
+                read_marks(b"".join(await all_of(pieces.search(holder, at, query) for at in indexes)))
             )
+        return []
+
+    holders = {one.holder.key: one.holder for one in lookups}
+    found = dict(zip(holders, await all_of(map(read, holders.values())), strict=True))
     sightings = []
     for one in lookups:
         added = [mark for mark in found[one.holder.key] if mark.number >= one.first]
