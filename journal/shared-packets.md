@@ -134,3 +134,16 @@ The first try refused the second of two sound files that each went on from one s
 
 **A converted copy that goes on with other packets** had too little in common too. The share is now also taken over each beginning of the rare packets, with ten matches, or one if the two files have the same first 100 packets.
 The first try took all marks, and failed: one second's burst of a single unaddressed frame had 14 of the 64, and such a frame can't be matched once its time has changed. The random histories of copies no longer leave any case out.
+
+## Reading less, and side by side
+
+On 219 machines, a late file of 2,000 packets beside six full files of its five minutes was acknowledged in 4.75 s, against 1.4 in 0.6.0, and the close of followed files in 3.9 s against 1.1. They made 310 and 499 readings, one capture after another.
+No sample of 64 can say whether 2,000 packets are among 8 million, so the late file still costs one partial reading of each of those files.
+
+| Change | Gain by itself |
+| --- | --- |
+| All of an upload's readings run at once | With four full files and nine nodes on one busy machine, the late file took 0.36, 0.53 and 0.41 s with `send`'s start, against 0.51, 0.50 and 0.98. Its disks were memory, so that says little about separate machines |
+| An append isn't read for in a capture that its parent was compared with, if it goes on in time and neither their samples nor the parent's tracers show anything | 40 appends beside a file twelve times their size cost at most 2 readings, against 70 |
+
+A whole file is read only for its earliest packets, so the second rule judges a followed file as it would be judged whole. One that goes back in time, as two joined files do, is read again.
+One that turns into a copy while its time goes on is refused at the first packet that both samples mark, and no longer at once.
