@@ -285,8 +285,21 @@ Four fault tests on real processes failed for another reason. Their probe cached
 
 | Script | What happens now |
 | --- | --- |
-| C4 | It sets its quota before the day has its bytes, which then fill the disks, so an upload is refused. That is a real wait, and a known issue. A copy that first waits for the bytes is right |
+| C4 | The rebuild's packets fitted and its bytes didn't, so an upload was refused. [That is mended](lack-of-room.md#room-for-what-the-captures-wait-for), and the script is right again |
 | T19 | Its disk is too small for bytes and services. A copy with `--packets-only` is right |
 | C17 | It waits for one manifest, and a day has three. A copy that waits for three is right |
 | O8 | Its set-up failed once, since the nodes that it killed lost no capture. A second run was right |
-| C18 | Its set-up can't verify a certificate. It has not been adapted, so it checks nothing |
+| C18 | Its set-up can't verify a certificate. A copy that uses the node's `for-etcd.pem` and `for-etcd-ca.pem` is right: the damage was found, and all captures outlasted 11 restarts |
+
+Each of the five has a test that demands as much, which its page in `bugs/` names. C18's damages a simulated catalog, and not etcd's file.
+
+## Set-ups that went by the order of tasks
+
+No limit, seed or assertion was eased. Nobody but their author has checked these yet.
+
+| Test | Change |
+| --- | --- |
+| `test_room_is_made_though_a_move_has_lost...` | It swaps two nodes' slots itself, since the balancer may plan no move. Both cases time out if a move without room counts as one that will end |
+| `test_a_rebuild_that_cannot_fit...` | It first demands the new refusal, and then switches that off, to demand all that it did before |
+| `test_moves_keep_to_their_rate...` | It adds the node once every day has its bytes. Half of what it had counted as moves were new blobs of passes |
+| `test_a_delete_of_captures_that_is_repeated...` | Its first deletion is repeated while the cluster is busy, as a client would repeat it |

@@ -187,6 +187,11 @@ def test_moves_keep_to_their_rate_and_hold_back_for_a_close(tmp_path):
     async def scenario(site):
         await site.found("aaa")
         await site.fill(range(-15, 0))
+
+        async def lack_bytes():  # Those would be written to the new node, and pass for moves.
+            return [day.day for day in (await site.ask(api.GetStatus())).days if day.measured < day.receipts]
+
+        await until(lack_bytes, 60)
         (new,) = await site.add("a")
         while not new.used_bytes():
             await asyncio.sleep(1)

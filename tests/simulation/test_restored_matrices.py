@@ -165,7 +165,7 @@ def test_a_delete_of_captures_that_is_repeated_after_a_restore_spares_later_ones
         await publish(cluster := await started(), FILES[:1], DAY)
         await asyncio.sleep(5)
         call = api.Delete(DAY, captures_only=True).stamped(await cluster.ask(api.GetStamp()))
-        await cluster.ask_once(call)  # Its reply is lost.
+        await cluster.ask(call)  # It waits for the audit, and then its reply is lost.
         await cluster.lose_the_catalog({})
         await restored(cluster)
         await publish(cluster, FILES[1:2], DAY)
