@@ -11,13 +11,18 @@ from types import SimpleNamespace
 import pytest
 
 from hypersum.analysis import requests
+from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.kept import jobs as kept_jobs
 from hypersum.analysis.kept import packets
 from hypersum.analysis.kept.conditions import Conditions
+from hypersum.analysis.reductions import Take
+from hypersum.analysis.scan import Recipe
 from hypersum.analysis.selection import Filter
 from hypersum.analysis.sites import Nodes
+from hypersum.analysis.sweep import Sweep
 from hypersum.analysis.teams import Errand, Forget, try_errands
 from hypersum.errors import DiskFull, HypersumError, NotFound, Unavailable
+from hypersum.matrix.keys import Section
 from hypersum.node import precedence
 from hypersum.plan import records
 from hypersum.plan.stored import Ref
@@ -71,6 +76,24 @@ def test_a_job_stands_still_during_a_round_and_ends_with_its_reader(monkeypatch)
         await until_more_than(before + 5)
         job.cancel()
         assert await asyncio.to_thread(ended.wait, 30)
+
+    asyncio.run(scenario())
+
+
+def test_only_a_steady_reader_s_wide_sweeps_wait_from_the_signs_of_a_close(monkeypatch):
+    monkeypatch.setattr(jobs, "CLOSE_S", 1e9)
+    monkeypatch.setattr(Sweep, "run", lambda *_: [])
+    row = Filter(src=Addresses.parse(["10.0.0.1"]))
+    wide, narrow = (Sweep(Recipe(Section.SRC4, Take(), by), ((),)).encoded() for by in (Filter(), row))
+
+    async def scenario():
+        runner = jobs.Jobs(node := node_with(requests.run_job))
+        node.storage.follower = SimpleNamespace(heartbeat=SimpleNamespace(closing=False), stands_back=True)
+        steady = asyncio.ensure_future(runner.run(QUERY, wide, True))
+        assert await runner.run(QUERY, wide) == await runner.run(QUERY, narrow, True)
+        assert not (await asyncio.wait([steady], timeout=0.2))[0]
+        node.storage.follower.stands_back = False
+        assert await steady
 
     asyncio.run(scenario())
 

@@ -49,6 +49,8 @@ def run_job(request: bytes, site: JobSite) -> bytes:
     """The `JobRunner` of every node."""
     try:
         job = _REQUESTS.decode(request)
+        if isinstance(job, Sweep) and job.is_root and not job.is_small:
+            site.stand_back()
         return (
             _shared(job, sha256(request).digest() + site.me.encode(), site)
             if job.is_shared

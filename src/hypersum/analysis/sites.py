@@ -157,6 +157,9 @@ class Here:
     def forget(self) -> None:
         self._spill.__exit__()
 
+    def stand_back(self) -> None:
+        pass
+
     def pause(self) -> None:
         if self._closed:
             raise HypersumError("the question was abandoned")

@@ -94,13 +94,17 @@ class Sweep(Job[list[Item]], frozen=True):
         lists = tuple(tuple(tuple(overlapping(own, rest.lo, rest.hi)) for own in layer) for layer in layers)
         return replace(self, layers=lists, lo=rest.lo, hi=rest.hi, room=None)
 
+    @property
+    def is_small(self) -> bool:
+        spans = spans_within(self.recipe, self.lo, self.hi)
+        return len(spans) <= MAX_SPANS and all(is_narrow(*span) for span in spans)
+
     def run(self, site: JobSite) -> list[Item]:
         if not (spans := spans_within(self.recipe, self.lo, self.hi)):
             return []
         # Roots wait for leads, so they can't share a queue. A few rows don't wait behind a whole day.
-        is_small = len(spans) <= MAX_SPANS and all(is_narrow(*span) for span in spans)
         queues = (("lead", "lead of rows"), ("root", "root of rows"))[self.is_root]
-        with site.turn(queues[is_small]):  # type: ignore[arg-type]
+        with site.turn(queues[self.is_small]):  # type: ignore[arg-type]
             if self.is_root and (bands := self._bands(site, spans)):
                 return self._collect(bands, partial(self._hand_out, site))
             layers, end = read_lists(site, self.recipe, self.layers, spans)

@@ -66,6 +66,7 @@ SLOW_SILENCE_S = api.CALL_S + 1
 ROSTER_AGE_S = 0.5  # Threads that want a newer roster within this time share one.
 ROSTER_PATIENCE_S = 2.0
 MANIFESTS_KEPT = 32
+STEADY_S, STEADY_GAP_S = 3.0, 1.0  # A reader is steady once it has sent jobs so long, with no such gap.
 ROOTS_TRIED = 3  # In one pass.
 
 
@@ -103,7 +104,7 @@ class Cluster:
         # By day, a list that holds its last manifest with the digest.
         self._last_of = lru_cache(MANIFESTS_KEPT)(lambda _: list[tuple[bytes, Manifest]]())
         self._map: _Map | None = None
-        self._map_asked_s = 0.0
+        self._map_asked_s = self._asking_since_s = self._answered_s = 0.0
         self._roots: api.Roots | None = None
         self._reserve_failure: tuple[float, Unavailable] | None = None
         per_process(self, Cluster._make_locks)
@@ -256,7 +257,15 @@ class Cluster:
         `on_reply` also gets the reply of a node that was overtaken, whenever that comes. `check` is called
         twice a second, and ends the job by raising. After `late_s`, a second node gets the job too.
         """
-        post, passes = self._asker(f"/v1/jobs/{query}", job, check), count()
+        if monotonic() > self._answered_s + STEADY_GAP_S:
+            self._asking_since_s = monotonic()
+        path = f"/v1/jobs/{query}" + "?steady" * (monotonic() > self._asking_since_s + STEADY_S)
+        post, passes = self._asker(path, job, check), count()
+
+        def ask(address: str, signal: Callable[[Sign], None]) -> T:
+            reply = post(address, signal)
+            self._answered_s = monotonic()
+            return on_reply(reply)
 
         def roots(again: bool) -> list[str]:
             check()
@@ -264,7 +273,7 @@ class Cluster:
             first = self._root + ROOTS_TRIED * next(passes)
             return [up[(first + n) % len(up)] for n in range(ROOTS_TRIED)]
 
-        return Race("the question", lambda *attempt: on_reply(post(*attempt)), self._suspects).run(
+        return Race("the question", ask, self._suspects).run(
             roots,
             silence_s=JOB_SILENCE_S,
             handshake_s=JOB_SILENCE_S / 2,

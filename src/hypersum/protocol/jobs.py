@@ -5,6 +5,9 @@
 A reader sends its jobs to one node. A job may share work out, and then sends jobs of the same query to
 `/peer/jobs/<query>` on other nodes. It may leave a large result in its node's scratch folder, for a later job
 to fetch. `<query>` is 16 hexadecimal digits, which name all the scratch of one question.
+
+A reader that has been asking for some seconds adds `?steady`. Its wide sweeps then wait from a close's first
+signs, as other work that can wait does. Those of a single question wait only for the close's round.
 """
 
 from collections.abc import Callable, Sequence
@@ -71,6 +74,9 @@ class JobSite(Protocol):
 
     def forget(self) -> None:
         """End the query's other jobs, and delete its scratch."""
+
+    def stand_back(self) -> None:
+        """Wait for a close to end, before a wide sweep is handed out."""
 
     def pause(self) -> None:
         """Give way to uploads and rounds. Raises if the reader has gone."""

@@ -46,9 +46,10 @@ class Jobs:
         self._threads = ThreadPoolExecutor(MAX_JOBS, "job")
         self._close_began_s = self._close_seen_s = -inf
 
-    async def after_close(self) -> None:
+    async def after_close(self, *, from_its_signs: bool = False) -> None:
         """Wait while somebody awaits a publication. A node with no task of its round still serves others'."""
-        while (heartbeat := self.node.storage.follower.heartbeat) and heartbeat.closing:
+        follower = self.node.storage.follower
+        while (beat := follower.heartbeat) and (beat.closing or (from_its_signs and follower.stands_back)):
             if (now_s := monotonic()) > self._close_seen_s + 2 * MAX_REST_S:
                 self._close_began_s = now_s
             self._close_seen_s = now_s
@@ -57,14 +58,14 @@ class Jobs:
             await asyncio.sleep(POLL_S)
         self._close_seen_s = -inf
 
-    async def run(self, query: str, job: bytes) -> bytes:
+    async def run(self, query: str, job: bytes, is_steady: bool = False) -> bytes:
         if (run_job := self.node.run_job) is None:
             raise Unavailable(f"node {self.node.me.id} runs no readers' jobs")
         if not re.fullmatch("[0-9a-f]{16}", query):
             raise HypersumError("a job's query is named by 16 hexadecimal digits")
         if len(self.sites) == MAX_JOBS:  # In a queue, a job could wait for the lead that waits for it.
             raise Unavailable(f"node {self.node.me.id} has {MAX_JOBS:,} readers' jobs already")
-        self.sites.add(site := _Site(self, query))
+        self.sites.add(site := _Site(self, query, is_steady))
         try:
             return await asyncio.wrap_future(self._threads.submit(site.run, run_job, job))
         finally:
@@ -76,11 +77,11 @@ class Jobs:
 class _Site:
     """A `JobSite`. It is made on the event loop, and used on the job's thread."""
 
-    def __init__(self, jobs: Jobs, query: str) -> None:
+    def __init__(self, jobs: Jobs, query: str, is_steady: bool) -> None:
         self._jobs, self._node, self._storage, self.query = jobs, jobs.node, jobs.node.storage, query
         self._loop = asyncio.get_running_loop()
         self._prefix = f"{SCRATCH}/0-{query}.{PARTIAL}-"  # A node deletes partials when it starts.
-        self._turn_ends_s = 0.0
+        self._turn_ends_s, self._is_steady = 0.0, is_steady
         self._room_bytes: int | None = None
         self.resting = AsyncExitStack()
         self.abandoned = self._forgets = False
@@ -122,6 +123,9 @@ class _Site:
 
     def turn(self, queue: Queue) -> AbstractContextManager[None]:
         return self._jobs.queues[queue].taken(self.query, self._require_reader)
+
+    def stand_back(self) -> None:
+        self._wait(self._jobs.after_close(from_its_signs=self._is_steady))
 
     def pause(self) -> None:
         async def take_turn() -> None:

@@ -416,7 +416,9 @@ class Routes:
         """Nodes take turns by the query's first digits, so a reader gains nothing by making queries up."""
         token = token_digest(_secret(request)).hex()[:TOKEN_DIGITS]
         query, job = token + request.match_info["query"][TOKEN_DIGITS:], await self._body(request)
-        return await self._replies.answer(request, outcome(partial(self.jobs.run, query, job)))
+        return await self._replies.answer(
+            request, outcome(partial(self.jobs.run, query, job, "steady" in request.query))
+        )
 
     async def _peer_job(self, request: web.Request) -> web.StreamResponse:
         job = await self._body(request)
