@@ -32,6 +32,7 @@ from hypersum.store.source import Source
 R = TypeVar("R")
 
 START_S = 0.2  # What starting a worker costs. They start once large scans have taken that long in all.
+FEW_SCANS = 8  # More are worth handing to a worker, even if each is light.
 
 
 class _Worker:
@@ -60,7 +61,7 @@ class _Worker:
 
 
 class Parallel:
-    """Scans run one at a time in this process, until they begin to queue."""
+    """Scans run one at a time in this process, until they have taken as long as starting workers would."""
 
     def __init__(self, root: Path) -> None:
         """It is mixed into a `Source`, which workers open again from `root`."""
@@ -75,8 +76,11 @@ class Parallel:
     def perform(self, job: Job[R]) -> R:
         if type(job) not in (Scans, Check):
             return perform_here(cast(Source, self), job)
-        is_light = isinstance(asked := cast(object, job), Scans) and all(one.is_light for one in asked.scans)
-        if self._here.acquire(timeout=START_S if is_light or self._worked_s < START_S else 0):
+        scans = asked.scans if isinstance(asked := cast(object, job), Scans) else ()
+        is_light = 0 < len(scans) <= FEW_SCANS and all(scan.is_light for scan in scans)
+        # Once there are workers, this process only plans and merges, for which they all wait.
+        stays = is_light or self._worked_s < START_S or LOCAL_WORKERS == 1
+        if stays and self._here.acquire(timeout=START_S):
             began_s = monotonic()
             try:
                 return job.perform(Here(cast(Source, self)))

@@ -209,6 +209,8 @@ def choose_nodes(
     The lead's own `team` wins a tie, as their links are open. The same plan gets the same nodes, which
     may then remember their answers.
     """
+    if len(cores) == 1:
+        return [list(cores)] * len(scans)
     uses, load, chosen = Counter(chain(*(chain(*scan.layers) for scan in scans))), Counter[str](), []
     nodes_of = cache(lambda holders: [node for node in map(node_of, holders) if node in cores])
     for scan in scans:
