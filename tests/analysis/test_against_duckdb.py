@@ -131,7 +131,7 @@ def test_cells_and_top_lists(store, sql):
 
 
 @pytest.mark.parametrize(("each", "length"), [("hour", 13), ("day", 10)])
-def test_series_have_their_empty_periods(store, sql, each, length):
+def test_series_have_their_empty_periods(store, sql, each, length, tmp_path):
     for n, (typed, where, hours) in enumerate(questions(store, 6, seed=each)):
 
         def series(condition, peer="(src, dst)", where=where, hours=hours):
@@ -145,6 +145,10 @@ def test_series_have_their_empty_periods(store, sql, each, length):
 
         found = read(store, f"stats {typed} --each {each}")
         assert [(row["n_packets"], row["n_links"]) for row in found] == series("src_key IS NOT NULL"), typed
+        run(store, f"export {typed} --either 10.0.0.0/16 --each {each} --out {tmp_path}/a.parquet")
+        ours = " OR ".join(within(end, ["10.0.0.0/16"]) for end in ("src", "dst"))
+        cells = f"SELECT src, dst, sum(packets), hour[:{length}] FROM cells WHERE {where} AND ({ours})"
+        assert sorted(sql(f"FROM '{tmp_path}/a.parquet'")) == sorted(sql(f"{cells} GROUP BY ALL")), typed
         host = [SCANNER, SERVER, "10.0.0.0/16"][n % 3]
         found = read(store, f"host {host} {typed} --each {each}")["hours"]
         assert [(r["sent"], r["destinations"]) for r in found] == series(within("src", [host]), "dst"), typed
@@ -159,7 +163,7 @@ def sites(tmp_path):
 
 
 @pytest.mark.parametrize("option", ["group", "group-src", "group-dst"])
-def test_groups(store, sql, sites, option):
+def test_groups(store, sql, sites, option, tmp_path):
     def named(end):
         longest_first = sorted(SITES, key=lambda prefix: -ip_network(prefix).prefixlen)
         cases = " ".join(f"WHEN {within(end, [prefix])} THEN '{SITES[prefix]}'" for prefix in longest_first)
@@ -177,6 +181,17 @@ def test_groups(store, sql, sites, option):
         expected = sql(f"SELECT {columns} FROM ({links}) WHERE src != 'unaddressed' GROUP BY ALL")
         found = rows(store, f"top {typed} --by {by} -n 9999")
         assert sorted(found) == sorted(expected) and found == sorted(found, key=lambda row: -row[-1]), typed
+        assert rows(store, f"top {typed} --by {by} -n 2") == found[:2], typed
+        cells = f"({links}) WHERE src != 'unaddressed'"
+        nine = sql(f"SELECT sum(packets), count(*), max(packets) FROM {cells}")
+        for end in "src", "dst":
+            own = f"SELECT sum(packets) p, count(*) n FROM {cells} GROUP BY {end}"
+            nine += sql(f"SELECT count(*), max(p), max(n) FROM ({own})")
+        assert [*read(store, f"stats {typed}").values()][:9] == [v or 0 for row in nine for v in row], typed
+        run(store, f"export {typed} --each day --out {(out := tmp_path / ['a.csv', 'a.parquet'][n % 2])}")
+        by_day = links.replace(" FROM cells ", ", hour[:10] FROM cells ", 1).replace("BY 1, 2", "BY 1, 2, 4")
+        exported = sql(f"SELECT src, dst, packets, day::TEXT FROM '{out}'")
+        assert sorted(exported) == sorted(sql(by_day)), typed
 
 
 @pytest.mark.parametrize(("slice_cells", "seed"), [(10_000, 1012), (0, 505), (0, 5)])

@@ -21,6 +21,7 @@ from hypersum.analysis.query.diff import largest_changes
 from hypersum.analysis.query.distributions import distributions
 from hypersum.analysis.query.host import host
 from hypersum.analysis.query.seen import seen
+from hypersum.analysis.query.series import series
 from hypersum.analysis.query.stats import stats
 from hypersum.analysis.query.top import top
 from hypersum.analysis.requests import run_job
@@ -124,6 +125,10 @@ SMALL_ANSWERS = {
     "seen": lambda store: [
         *seen(opened(store), ends_of(entries([SCANNER, "0.0.0.9"])), ("src", "dst"), unseen=True)
     ],
+    "a listed prefix": lambda store: [
+        *seen(opened(store), ends_of(entries(["0.0.0.0/8"])), ("src", "dst"), unseen=True)
+    ],
+    "each hour": lambda store: series(opened(store, exclude=["0.0.0.5"]), "hour"),
     "hunt": lambda store: hunt(opened(store)),
 }
 LARGE_ANSWERS = {

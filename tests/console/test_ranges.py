@@ -34,6 +34,7 @@ def test_a_dashboard_asks_over_a_night(running):
     outbound = get("top", by="links", src="10.0.0.0/8", not_dst="10.0.0.0/8", new_since="1d", tap="tap")
     assert outbound["entries"] == [{"src": OURS, "dst": NEW, "value": 7}]
     assert get("top", by="dst-packets", group="sites.csv")["entries"][1] == {"address": "other", "value": 27}
+    assert [get("stats", **by)["n_destinations"] for by in ({}, {"group_dst": "sites.csv"})] == [4, 2]
     (contact,) = get("seen", either=NEW, links="true")["entries"]
     assert list(contact.values()) == [NEW, OURS, 1, 2, 7, "2020-02-02T23", "2020-02-03T01"]
 

@@ -16,9 +16,10 @@ from msgspec.structs import replace
 
 from hypersum.analysis.asking import recipe_of, sweep, sweep_each
 from hypersum.analysis.caveats import Caveat, caveats, is_unfinished
+from hypersum.analysis.grouping import GroupTable
 from hypersum.analysis.measured import as_kind, lack_of, wait_for
 from hypersum.analysis.outline import Outline, fetch_summaries
-from hypersum.analysis.reductions import Reduction, Summarize, Take, Tally
+from hypersum.analysis.reductions import Piece, Reduction, Summarize, Take, Tally
 from hypersum.analysis.rows import Rows, joined
 from hypersum.analysis.selection import MAX_PERIODS, Selection
 from hypersum.analysis.threads import READERS, each
@@ -35,6 +36,8 @@ from hypersum.store.source import Source
 
 R = TypeVar("R")
 Each = Literal["hour", "day"]
+
+FETCHED_CELLS = 10_000_000  # About 40 MB, as they come.
 
 
 class Totals(Struct, frozen=True):
@@ -239,10 +242,18 @@ class View:
         found = each(partial(pages[0].summary_to, top), sections)
         return None if None in found else merge(filter(None, found))
 
-    def reduce(self, section: Section, reduction: Reduction[R], layers: Sequence["View"] = ()) -> Iterator[R]:
+    def reduce(
+        self,
+        section: Section,
+        reduction: Reduction[R],
+        layers: Sequence["View"] = (),
+        groups: GroupTable | None = None,
+    ) -> Iterator[R]:
         """Run a reduction beside the tiles. With `layers`, their periods replace this view's."""
         pages = pages_of([*(layers or [self]), *filter(None, [self.earlier])])
-        return sweep(self.source, pages, recipe_of(self.selection, section, reduction))
+        return sweep(
+            self.source, pages, replace(recipe_of(self.selection, section, reduction), groups=groups)
+        )
 
     def _outlines(self) -> list[Outline]:
         _require_few(sum(view.selection.period_count for view in (self, self.earlier) if view))
@@ -294,6 +305,26 @@ def reduce_each(views: Sequence[View], section: Section, reduction: Reduction[R]
     if len(views) <= 1 or views[0].earlier:
         return each(lambda view: list(view.reduce(section, reduction)), views)
     return sweep_each(views[0].source, pages_of(views), recipe_of(views[0].selection, section, reduction))
+
+
+@dataclass(frozen=True, kw_only=True)
+class _Fetched(View):
+    pieces: Sequence[Piece]  # All its cells, by source.
+
+    def cells(self, by_destination: bool = False, *, unaddressed: bool = True) -> Iterator[Cells]:
+        if by_destination or not unaddressed:
+            return super().cells(by_destination, unaddressed=unaddressed)
+        return (cells for piece in self.pieces for cells in piece.cells())
+
+
+def with_cells(views: Sequence[View]) -> Sequence[View]:
+    """If a filter leaves them few cells, return views that hold those, having asked for all at once."""
+    if views[0].selection.filter.keeps_unaddressed or views[0].earlier:
+        return views
+    if sum(totals.cells for totals in totals_of(views)) > FETCHED_CELLS:
+        return views
+    families = (reduce_each(views, section, Take()) for section in addressed_sections(False))
+    return [_Fetched(**vars(view), pieces=v4 + v6) for view, v4, v6 in zip(views, *families, strict=True)]
 
 
 def require_summable(chosen: Selection) -> None:

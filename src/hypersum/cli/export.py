@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import typer
 
 from hypersum.cli.common import Json, note, output_path, print_json
-from hypersum.cli.selection import ByService, WithBytes, selects
+from hypersum.cli.selection import ByService, Group, GroupDst, GroupSrc, WithBytes, selects
 from hypersum.errors import HypersumError
 
 if TYPE_CHECKING:
@@ -35,6 +35,9 @@ def export(
     anonymize: Annotated[
         Path | None, typer.Option(metavar="KEYFILE", help="Apply Crypto-PAn with this 32-byte key.")
     ] = None,
+    group: Group = None,
+    group_src: GroupSrc = None,
+    group_dst: GroupDst = None,
     with_bytes: WithBytes = False,
     by_service: ByService = False,
 ) -> None:
@@ -46,6 +49,14 @@ def export(
     if not (kind := kind or Format.__members__.get(ending)):
         # Plain CSV under a name such as day.csv.gz or day.json would fail only when it is read.
         raise HypersumError(f"{out}: no format has that ending: use .{', .'.join(Format)}, or give --format")
+    if group or group_src or group_dst:
+        from hypersum.analysis.export.groups import export_groups
+        from hypersum.analysis.query.groups import Grouped
+
+        if anonymize or by_service:
+            raise HypersumError("groups are exported without --anonymize and --by-service: drop those")
+        grouped = Grouped.of(view.in_bytes() if with_bytes else view, group, group_src, group_dst)
+        return export_groups(grouped, kind, path, each)
     key = None
     if anonymize is not None:
         from hypersum.analysis.export.anonymize import read_key

@@ -223,6 +223,9 @@ def stats(
         typer.Option(metavar="N", help="One row for each N addressed packets of a tap, as in 2^17..2^27."),
     ] = None,
     tsv: Annotated[bool, typer.Option("--tsv", help="Print the Graph Challenge's stats.tsv.")] = False,
+    group: Group = None,
+    group_src: GroupSrc = None,
+    group_dst: GroupDst = None,
     with_bytes: WithBytes = False,
     as_json: Json = False,
 ) -> None:
@@ -236,11 +239,18 @@ def stats(
         raise HypersumError("--window makes its own rows: drop --each, and for a zone use --src and --dst")
     if with_bytes and (window or view.lack_of_bytes):
         raise HypersumError(view.lack_of_bytes or "windows have no bytes: drop --bytes")
+    if (is_grouped := group or group_src or group_dst) and (zone or degrees or window):
+        raise HypersumError("groups have only the nine quantities: drop --zone, --degrees and --window")
     if window:
         return _print_windows(view, window, degrees=degrees, tsv=tsv, as_json=as_json)
     zones = measures.parse_zones(zone, files=True) if zone else {}
     parts = view.split(each) if each else {(view.selection.range_text, None): view}
-    found = measures.reports(list(parts.values()), zones, degrees=degrees, with_bytes=not tsv)
+    if is_grouped:
+        from hypersum.analysis.query.groups import Grouped
+
+        found = Grouped.of(view, group, group_src, group_dst).reports(list(parts.values()))
+    else:
+        found = measures.reports(list(parts.values()), zones, degrees=degrees, with_bytes=not tsv)
     names = [day if hour is None else hour_text(day, hour) for day, hour in parts]
     if tsv:
         print(measures.tsv(dict(zip(names, found, strict=True))), end="")

@@ -67,6 +67,7 @@ ROSTER_AGE_S = 0.5  # Threads that want a newer roster within this time share on
 ROSTER_PATIENCE_S = 2.0
 MANIFESTS_KEPT = 32
 STEADY_S, STEADY_GAP_S = 3.0, 1.0  # A reader is steady once it has sent jobs so long, with no such gap.
+JOBS_AT_ONE_ROOT = 32  # A reader's later ones go round the roots, or one node's core would limit it.
 ROOTS_TRIED = 3  # In one pass.
 
 
@@ -105,6 +106,7 @@ class Cluster:
         self._last_of = lru_cache(MANIFESTS_KEPT)(lambda _: list[tuple[bytes, Manifest]]())
         self._map: _Map | None = None
         self._map_asked_s = self._asking_since_s = self._answered_s = 0.0
+        self._jobs = count()
         self._roots: api.Roots | None = None
         self._reserve_failure: tuple[float, Unavailable] | None = None
         per_process(self, Cluster._make_locks)
@@ -252,7 +254,7 @@ class Cluster:
         check: Callable[[], None] = lambda: None,
         late_s: float = inf,
     ) -> T:
-        """Run it on the node that takes all of this reader's jobs, or on another. See `protocol.jobs`.
+        """Run it on one of the nodes that take readers' jobs. See `protocol.jobs`.
 
         `on_reply` also gets the reply of a node that was overtaken, whenever that comes. `check` is called
         twice a second, and ends the job by raising. After `late_s`, a second node gets the job too.
@@ -261,6 +263,7 @@ class Cluster:
             self._asking_since_s = monotonic()
         path = f"/v1/jobs/{query}" + "?steady" * (monotonic() > self._asking_since_s + STEADY_S)
         post, passes = self._asker(path, job, check), count()
+        root = self._root + max(0, next(self._jobs) - JOBS_AT_ONE_ROOT)
 
         def ask(address: str, signal: Callable[[Sign], None]) -> T:
             reply = post(address, signal)
@@ -270,7 +273,7 @@ class Cluster:
         def roots(again: bool) -> list[str]:
             check()
             up = self.roots(fresh=again).addresses or self._addresses
-            first = self._root + ROOTS_TRIED * next(passes)
+            first = root + ROOTS_TRIED * next(passes)
             return [up[(first + n) % len(up)] for n in range(ROOTS_TRIED)]
 
         return Race("the question", ask, self._suspects).run(

@@ -15,6 +15,7 @@ PARAMETERS = {
     "series": _SELECTION | {"each"},
     "heat": _SELECTION | {"rows", "columns"},
     "top": _SELECTION | {"by", "n", "group", "group_src", "group_dst"},
+    "stats": _SELECTION | {"group", "group_src", "group_dst"},
     "findings": _SELECTION | {"all"},
     "host": _SELECTION | {"address", "n", "each"},
     "seen": _SELECTION | {"links", "n"},

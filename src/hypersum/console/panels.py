@@ -71,10 +71,17 @@ def hourly(view: View, _: Query) -> object:
 
 
 def ranking(view: View, query: Query, groups: Callable[[str], Groups]) -> object:
+    grouped, by, n = _grouped(view, query, groups), query.get("by", ""), _length(query)
+    return {"entries": grouped.top(by, n) if grouped else top.top(view, by, n)}
+
+
+def quantities(view: View, query: Query, groups: Callable[[str], Groups]) -> object:
+    return grouped.stats() if (grouped := _grouped(view, query, groups)) else stats.stats(view)
+
+
+def _grouped(view: View, query: Query, groups: Callable[[str], Groups]) -> Grouped | None:
     both, src, dst = (read(query, field, groups) for field in ("group", "group_src", "group_dst"))
-    by, n = query.get("by", ""), _length(query)
-    grouped = Grouped(view, (src or both, dst or both))
-    return {"entries": grouped.top(by, n) if any(grouped.ends) else top.top(view, by, n)}
+    return Grouped(view, (src or both, dst or both)) if both or src or dst else None
 
 
 def sightings(view: View, query: Query) -> object:

@@ -32,7 +32,7 @@ from hypersum.console.access import OWN_REFUSED, Access
 from hypersum.console.calls import require_known
 from hypersum.console.days import Day, days
 from hypersum.console.filling import FollowedCluster, filling
-from hypersum.console.panels import PANELS, changes, findings, labelled, ranking
+from hypersum.console.panels import PANELS, changes, findings, labelled, quantities, ranking
 from hypersum.console.query import FieldError, Query, read, selection_of, taps_of
 from hypersum.errors import Denied, HypersumError, NotFound
 from hypersum.periods import parse_day
@@ -91,6 +91,7 @@ class Console:
         self._panels = PANELS | {
             "findings": partial(findings, site=site),
             "top": partial(ranking, groups=self._groups_of),
+            "stats": partial(quantities, groups=self._groups_of),
         }
         self._groups: Recent[Groups] = Recent(KEPT_LOOKS)
         self.access, self._labels = Access(store), labels

@@ -32,6 +32,7 @@ from hypersum.analysis.query.contacts import MAX_PEERS, Contact, contacts
 from hypersum.analysis.query.groups import Grouped
 from hypersum.analysis.query.seen import Sighting, seen
 from hypersum.analysis.query.series import Point, series
+from hypersum.analysis.query.stats import Stats
 from hypersum.analysis.query.top import Link, Measure, Ranked
 from hypersum.analysis.records import Records, extra
 from hypersum.analysis.selection import Selection
@@ -209,6 +210,9 @@ class ByGroup(Public):
 
     def top(self, by: Measure, n: int = 20) -> Records[Any]:
         return Records(self._grouped.top(by, n), Link if by == "links" else Ranked)
+
+    def stats(self) -> Stats:
+        return self._grouped.stats()
 
     def to_pandas(self) -> Any:
         rows = list(islice(self, self._max_cells // OBJECT_COST + 1))

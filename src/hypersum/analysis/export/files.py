@@ -24,7 +24,7 @@ from hypersum.analysis.export.workers import batches, on_all_cores
 from hypersum.analysis.rows import column_of, row_of
 from hypersum.analysis.selection import Rollup
 from hypersum.analysis.times import hour_text
-from hypersum.analysis.view import View
+from hypersum.analysis.view import View, with_cells
 from hypersum.errors import HypersumError, InvariantError
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section
@@ -81,7 +81,8 @@ def _write(
 
         return anonymized(view.cells(), key, rollup)
 
-    parts = view.split(each).items() if each else [((None, None), view)]
+    periods = view.split(each) if each else {}
+    parts = zip(periods, with_cells([*periods.values()]), strict=True) if each else [((None, None), view)]
 
     def dated(key_words: int) -> Iterator[tuple[Sized, str | None]]:
         def batched(view: View) -> Iterator[Cells]:

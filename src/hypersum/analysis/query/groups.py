@@ -1,24 +1,41 @@
-"""Matrices by site, AS or country. The nodes add the cells up, and the reader names the groups."""
+"""Matrices by site, AS or country. The nodes add the cells up, and the reader names the groups.
 
-from collections import Counter
-from collections.abc import Iterator
+With one end grouped, the other is read as the rows. Each scan then has its sums whole, as with a roll-up.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import partial
 from itertools import chain
+from typing import Literal, TypeVar
 
 from hypersum.analysis.addresses import Words, words_of
 from hypersum.analysis.export import text
 from hypersum.analysis.grouping import GroupTable, Regroup
 from hypersum.analysis.labels import named_prefixes
 from hypersum.analysis.notation import V4, V6
+from hypersum.analysis.query.stats import Report, Stats, sizes_of
 from hypersum.analysis.query.top import IN_BYTES, Link, Ranked, best, check_length, check_measure, contenders
-from hypersum.analysis.reductions import Take
-from hypersum.analysis.rows import column_of, join, joined, row_of, rows_of
+from hypersum.analysis.reductions import Reduction, Sight, Summarize, Take, Tally
+from hypersum.analysis.rows import (
+    Rows,
+    column_of,
+    concatenate,
+    join,
+    joined,
+    row_of,
+    rows_of,
+    sightings_added,
+)
 from hypersum.analysis.spill import summed
+from hypersum.analysis.threads import each
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Cells, transpose
 from hypersum.matrix.keys import Section, addressed_sections
+from hypersum.matrix.summarize import summarize
+from hypersum.matrix.summary import merge
+
+R = TypeVar("R")
 
 OTHER = "other"  # The group of the addresses that a file doesn't name.
 _BATCH = 1 << 14
@@ -81,59 +98,100 @@ class Grouped:
     def batches(self) -> Iterator[tuple[list[str], list[str], list[int]]]:
         """Yield sources, destinations and packets, the unaddressed first, and then in order of source."""
         unaddressed = (c for piece in self.view.reduce(Section.UNADDRESSED, Take()) for c in piece.cells())
-        for whole in chain(unaddressed, self._cells(by_destination=False)):
+        for whole in chain(unaddressed, self._by_source()):
             for cells in (whole[at : at + _BATCH] for at in range(0, len(whole), _BATCH)):
                 yield *self._texts(cells), cells.counts.tolist()
 
     def top(self, by: str, n: int = 20) -> list[Ranked] | list[Link]:
-        """Rank as `top` does. A group is one peer, and a tie goes to the earlier name."""
+        """Rank as `top` does. A group is one peer, and a tie goes by address before it goes by name."""
         if by in IN_BYTES:
             return Grouped(self.view.in_bytes(), self.ends).top(IN_BYTES[by], n)
         n, side = check_length(n), check_measure(by) in ("fan-in", "dst-packets")
         if by == "links":
             links: list[tuple[tuple[str, str], int]] = []
-            for cells in self._cells(by_destination=False):
+            for cells in self._both(False) if all(self.ends) else self._taken(Take(n)):
                 if at := contenders(cells.counts, links, n):
                     pairs = zip(
                         *self._texts(Cells(cells.section, cells.keys[at], cells.counts[at])), strict=True
                     )
                     links = best(links, zip(pairs, cells.counts[at].tolist(), strict=True), n)
             return [Link(*pair, value) for pair, value in links]
-        ranking, sums = list[tuple[str, int]](), Counter[int]()
-        for rows in joined(map(rows_of, self._cells(side))):
-            values = rows.degree if by.startswith("fan") else rows.packets
-            if self.ends[side]:  # A group may have a row in each family.
-                sums.update(dict(zip(rows.addresses[:, -1].tolist(), values.tolist(), strict=True)))
-            elif at := contenders(values, ranking, n):
+        ranking: list[tuple[str, int]] = []
+        measure: Literal["packets", "degree"] = "degree" if by.startswith("fan") else "packets"
+        for rows in self._rows(side, Tally(n, measure)):
+            if at := contenders(values := getattr(rows, measure), ranking, n):
                 found = zip(self._names(side, rows.addresses[at]), values[at].tolist(), strict=True)
                 ranking = best(ranking, found, n)
-        if groups := self.ends[side]:
-            ranking = best([], ((groups.names[number], sums[number]) for number in sorted(sums)), n)
         return [Ranked(*entry) for entry in ranking]
 
-    def _cells(self, by_destination: bool) -> Iterator[Cells]:
-        least = self.view.selection.min_packets
-        # Where the end that isn't grouped is the rows, each scan has its sums nearly whole.
-        sections = addressed_sections(by_destination if all(self.ends) else bool(self.ends[0]))
-        sums = summed(*map(partial(self._sweep, by_destination), sections))
-        return filter(len, (cells[cells.counts >= least] for cells in sums))
+    def stats(self) -> Stats:
+        """A group is one source or destination."""
 
-    def _sweep(self, by_destination: bool, section: Section) -> Iterator[Cells]:
-        tables = [groups.tables[section.address_size] if groups else None for groups in self.ends]
-        reduction = Regroup(*(reversed(tables) if section.by_destination else tables))
-        for piece in self.view.where(min_packets=1).reduce(section, reduction):
-            for cells in piece.cells():
-                if all(self.ends):  # No address is left, so the families add up.
+        def of_end(side: bool) -> tuple[int, int, int]:
+            if not self.ends[side]:
+                rows = summary.rows(side)
+                return sum(rows.histogram), rows.by_packets[0][1], rows.by_degree[0][1]
+            groups = concatenate(list(self._rows(side, Tally())))
+            return len(groups), int(groups.packets.max()), int(groups.degree.max())
+
+        summary = summarize(self._both(False), 1) if all(self.ends) else merge(self._reduce(Summarize(1)))
+        if not (parts := summary.sections.values()):
+            return Stats(*[0] * len(Stats.__struct_fields__))
+        packets, links = sum(part.packets for part in parts), sum(part.cells for part in parts)
+        return Stats(
+            packets, links, max(part.top_cells[0][1] for part in parts), *of_end(False), *of_end(True)
+        )
+
+    def reports(self, periods: Sequence[View]) -> list[Report]:
+        """Return the `stats` of some of its periods, with their bytes."""
+        found = each(lambda view: Grouped(view, self.ends).stats(), periods)
+        return [Report(nine, {}, {}, size) for nine, size in zip(found, sizes_of(periods), strict=True)]
+
+    def _by_source(self) -> Iterator[Cells]:
+        if all(self.ends):
+            return self._both(False)
+        return summed(map(transpose, self._taken(Take()))) if self.ends[0] else self._taken(Take())
+
+    def _rows(self, side: bool, tally: Tally) -> Iterable[Rows]:
+        """Return one end's packets and degrees, in order: of all its groups, or those that `tally` keeps."""
+        if all(self.ends):
+            return joined(map(rows_of, self._both(side)))
+        if not (groups := self.ends[side]):
+            return joined(self._reduce(tally))
+        if not (found := [lines[:, -5:] for lines in self._reduce(Sight(len(groups.names)))]):
+            return []
+        lines = sightings_added(found)  # A group may have a line in each family.
+        return [Rows(lines[:, :1], lines[:, 1], lines[:, 2])]
+
+    def _reduce(self, reduction: Reduction[R]) -> Iterator[R]:
+        """With one end grouped."""
+        (groups,) = filter(None, self.ends)
+        for section in addressed_sections(by_destination=bool(self.ends[0])):
+            yield from self.view.reduce(section, reduction, groups=groups.tables[section.address_size])
+
+    def _taken(self, take: Take) -> Iterator[Cells]:
+        return (cells for piece in self._reduce(take) for cells in piece.cells())
+
+    def _both(self, by_destination: bool) -> Iterator[Cells]:
+        """With both ends grouped, no address is left. So the families add up, and all keys are as IPv4's."""
+
+        def sweep(section: Section) -> Iterator[Cells]:
+            tables = [groups.tables[section.address_size] for groups in filter(None, self.ends)]
+            reduction = Regroup(*(reversed(tables) if by_destination else tables))
+            for piece in self.view.where(min_packets=1).reduce(section, reduction):
+                for cells in piece.cells():
                     keys = join(row_of(cells.keys)[:, -1:], column_of(cells.keys)[:, -1:])
                     yield Cells(Section.SRC4, keys, cells.counts)
-                else:
-                    yield cells if section.by_destination == by_destination else transpose(cells)
+
+        sums = summed(*map(sweep, addressed_sections(by_destination)))
+        return filter(len, (cells[cells.counts >= self.view.selection.min_packets] for cells in sums))
 
     def _texts(self, cells: Cells) -> tuple[list[str], list[str]]:
         if cells.section is Section.UNADDRESSED:
             sources, reasons = map(text.to_list, text.key_text(cells, self.view.selection.rollup))
             return sources, reasons
-        return self._names(False, row_of(cells.keys)), self._names(True, column_of(cells.keys))
+        src, dst = (column_of, row_of) if cells.section.by_destination else (row_of, column_of)
+        return self._names(False, src(cells.keys)), self._names(True, dst(cells.keys))
 
     def _names(self, side: bool, addresses: Words) -> list[str]:
         if groups := self.ends[side]:

@@ -56,7 +56,7 @@ def stats(view: View) -> Stats:
     return Stats(**view.summary(_ADDRESSED).quantities())
 
 
-def _sizes(views: Sequence[View]) -> list[int | None]:
+def sizes_of(views: Sequence[View]) -> list[int | None]:
     """Return the wire bytes of each view's addressed packets, if they can be had at once."""
     sized = each(View.in_bytes, [view for view in views if not view.lack_of_bytes])
     if all(map(replace(views[0].selection, rollup=Rollup()).keeps_all, _ADDRESSED)):  # Manifests have those.
@@ -104,7 +104,7 @@ def reports(
         for pair in zoned[0]
     }
     with helpers(1) as pool:
-        sizing = pool.submit(_sizes, views) if with_bytes else None
+        sizing = pool.submit(sizes_of, views) if with_bytes else None
         summaries = summaries_of(views, _ADDRESSED)
         laws = each(distributions, views) if degrees else [{} for _ in views]
         sizes = sizing.result() if sizing else [None] * len(views)
