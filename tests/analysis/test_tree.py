@@ -159,6 +159,8 @@ def stores():
 @pytest.mark.parametrize("name", SMALL_ANSWERS)
 def test_the_reader_does_no_more_for_a_larger_day_on_more_nodes(stores, name, monkeypatch):
     _, few, many = stores
+    if name == "a listed prefix":  # These days are so small that the reader would turn all their cells round.
+        monkeypatch.setattr(asking, "GATHER_CELLS", 0)
     for fleet in few, many:
         fleet.reader.clear()
         fleet.links.clear()

@@ -11,7 +11,6 @@ import zstandard
 from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
-from hypersum.analysis.lists.reader import entries
 from hypersum.analysis.notation import V4, V6, Range
 from hypersum.errors import HypersumError
 from hypersum.forks import cached
@@ -81,6 +80,8 @@ class Addresses(Struct, frozen=True, array_like=True, dict=True):
     @classmethod
     def parse(cls, items: Iterable[str], *, files: bool = False) -> "Addresses":
         """Read addresses, prefixes and ranges. `@FILE` needs `files`, which a server must not pass."""
+        from hypersum.analysis.lists.reader import entries  # It is a twentieth of a command's start.
+
         return cls.of(entries(items, files=files))
 
     def count(self, width: int | None = None) -> int:
