@@ -75,7 +75,7 @@ def one_lead() -> None:
     scans = plan_scans([days], Recipe(Section.SRC4, Summarize()), [(b"\1", b"\2")])
     load = Counter(nodes[0] for nodes in choose_nodes(scans, str, team, team))
     print(
-        f"a lead: {time.process_time() - began_s:.2f} CPU s, {len(scans)} scans, {max(load.values())} on one node"
+        f"a lead: {time.process_time() - began_s:.2f} CPU s, {len(scans)} scans, {max(load.values())} a node"
     )
 
 

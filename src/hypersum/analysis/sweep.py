@@ -169,6 +169,7 @@ class Sweep(Job[list[Item]], frozen=True):
         reduction, rolls = self.recipe.reduction, self.recipe.rollup != Rollup() or bool(self.recipe.groups)
         entries, room = list[Entry](steps), REPLY_BYTES if self.room is None else self.room
         held, expected = 0, max(reduction.answer_bytes, TILE_BYTES * (rolls and not self.apart))
+        expected *= steps[0].rest.layers if steps and reduction.is_bounded else 1
 
         def weight(some: Sequence[Entry]) -> int:
             """Results that are merged into one take no more room than one does."""
@@ -219,7 +220,10 @@ def _joined(recipe: Recipe, entries: Sequence[Entry]) -> Iterator[Entry]:
         return isinstance(part, bytes) and (reduction.is_bounded or len(part) < SMALL_BYTES)
 
     reduction: Reduction[Any] = recipe.reduction
-    for layer, run in groupby(entries, run_of):
+    # Layers that are swept apart come band by band.
+    runs = groupby(entries, lambda entry: run_of(entry) is None)
+    by_layer = chain.from_iterable(sorted(run, key=lambda entry: run_of(entry) or 0) for _, run in runs)
+    for layer, run in groupby(by_layer, run_of):
         if layer is None:
             yield from run
             continue

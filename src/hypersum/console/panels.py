@@ -43,7 +43,6 @@ from hypersum.periods import HOURS
 
 TOP_SHOWN = 10
 MAX_SHOWN = 10_000
-FEW_ROWS = 4096
 
 
 @dataclass(frozen=True, kw_only=True)
