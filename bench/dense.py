@@ -29,6 +29,7 @@ from multiprocessing import get_context
 from pathlib import Path
 
 from bench import dense_peers, drawn
+from bench.live import written_bytes
 from hypersum.analysis.query.top import top
 from hypersum.analysis.query.verify import verify
 from hypersum.analysis.selection import Selection
@@ -149,6 +150,28 @@ class Run:
             self.answers = view.totals().cells, top(view, "fan-out", 1000), top(view, "fan-in", 1000)
             return time.monotonic() - started_s, self.cpu_s() - before_s
 
+    def late_writes(self) -> str:
+        """Return what the nodes write for forty late files. A file system in memory counts nothing."""
+
+        def rest() -> None:
+            while (day := cluster.call(api.GetDay(drawn.DAY))).measured < day.included:
+                time.sleep(0.5)
+            time.sleep(REST_S)
+            self.settle()
+
+        files, sizes = self.files("late file", 40, 80_000), []
+        with Cluster(self.client) as cluster, ThreadPoolExecutor(len(files)) as taps:
+            for step in (
+                rest,
+                lambda: self.sent.extend(taps.map(lambda upload: upload(), files)),
+                lambda: cluster.publish(drawn.DAY),
+                rest,
+            ):
+                step()
+                sizes.append(sum(written_bytes(pid) for node in self.nodes for pid in node))
+        each = ", ".join(f"{(after - before) / 1e6:.1f}" for before, after in itertools.pairwise(sizes))
+        return f"{each} MB in the uploads, the round, and afterwards"
+
     def check(self) -> None:
         packets, mark = map(sum, zip(*self.sent, strict=True))
         with Cluster(self.client) as cluster:
@@ -177,6 +200,7 @@ def measure(run: Run, cores: int, options: argparse.Namespace) -> None:
         took_s, cpu_s = zip(*(run.close(kind, *shape) for _ in range(options.repeats)), strict=True)
         each = ", ".join(f"{seconds:.2f}" for seconds in took_s)
         print(f"  {kind}: {each} s; {statistics.median(cpu_s):.2f} CPU s at the median", flush=True)
+    print(f"  written for 40 files of 2,000 packets: {run.late_writes()}", flush=True)
     run.check()
     print(f"  {run.answers[0]:,} cells, verified; at most {run.peak_mib} MiB a node", flush=True)
 

@@ -115,3 +115,12 @@ def test_top_lists_stay_whole_when_the_bands_are_cut_again(tmp_path):
     while day.starts == before:
         day.add(4000, merge=True, row=3000)
         day.check()
+
+
+def test_one_late_file_makes_no_index_of_a_cold_day_and_a_second_does(monkeypatch, tmp_path):
+    (day := Day()).add(10_000, merge=False)
+    day.indexes = Indexes(Cache(tmp_path, Claims(), Calls()))
+    day.add(300, merge=False)
+    assert not list(tmp_path.glob("*/*"))
+    day.add(300, merge=False)
+    assert old_layers_read(day, monkeypatch, 10) == 0

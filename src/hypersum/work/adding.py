@@ -73,7 +73,7 @@ async def _note(
         is_kept = bool(step.old) and step.old[0].ref == result.tiles[0].ref
         if is_kept or (step.final and step.is_open):
             gain = size / sum(tile.size for tile in result.tiles)
-            growing += [Due(tile, gain) for tile in result.tiles]
+            growing += [Due(tile, gain, not is_kept) for tile in result.tiles]
         replaced += () if is_kept else step.old
     await indexes.note(growing, replaced)
 

@@ -4,7 +4,7 @@ Each base has a folder in the cache. A file there is named after some layers of 
 summary without its top lists, a run for each section, and the name of the file with the runs before. So a
 round adds one small file and changes none, and an attempt that is repeated or never committed does no harm.
 
-An index that is missing or damaged costs one reading of the tile, and is made again after the round.
+A round reads a tile whose index is missing or damaged, and that is made again between rounds.
 """
 
 import asyncio
@@ -77,6 +77,7 @@ class Due(NamedTuple):
 
     tile: TileEntry
     gain: float  # The share of its bytes that its last round brought.
+    is_new: bool = True
 
 
 class Indexes:
@@ -111,10 +112,13 @@ class Indexes:
         """Have the indexes of tiles made or tidied after the round, and let those of the `replaced` go."""
 
         def mark() -> None:
+            """An old tile gets only a folder at first, since one late file is seldom worth an index."""
             with suppress(OSError), self._cache.calls:
                 for tile in replaced:
                     self._cache.retire(self._folder(tile))
-                for folder in due:
+                for folder, one in list(due.items()):
+                    if not (one.is_new or folder.is_dir()):
+                        del due[folder]
                     folder.mkdir(parents=True, exist_ok=True)
 
         if (due := {self._folder(one.tile): one for one in tiles}) or replaced:

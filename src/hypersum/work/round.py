@@ -126,7 +126,7 @@ class Round:
         self.listed: Sequence[Receipt] = ()  # The last receipts of its snapshot, as far as it wrote them.
         self._summaries: list[bytes] = []  # They go in front of the manifest, which saves a wait for copies.
         self._timeline: dict[str, float] = {}
-        self._is_led = asyncio.Event()  # Every lead has had time to be called.
+        self.is_led = asyncio.Event()  # Every lead has had time to be called.
         self._clock = asyncio.get_running_loop().time
         self.started_s = self._clock()
 
@@ -178,14 +178,14 @@ class Round:
 
         async def beside() -> tuple[tuple[ReceiptList, ...], Coverage]:
             """Do what needs only the receipts, while the leads work."""
-            await self._is_led.wait()
+            await self.is_led.wait()
             lists = await write_lists(self.site, self.prefix, kept, earlier, self.listed, compactions)
             return lists, await self.site.compute(cover)
 
         listing = asyncio.ensure_future(beside())
         try:
             periods = await self.add_leaves(base.periods, new.leaves, workers, lead, merge=merge)
-            self._is_led.set()
+            self.is_led.set()
             lists, coverage = await listing
         finally:
             listing.cancel()
@@ -234,7 +234,7 @@ class Round:
             lambda: [band for group in groups.items() for band in bands_of(*group)]
         )
         planned_s, runs = self.note("planned"), list(map(run, bands))
-        asyncio.get_running_loop().call_later(CALL_S * len(runs), self._is_led.set)
+        asyncio.get_running_loop().call_later(CALL_S * len(runs), self.is_led.set)
         del bands  # Each then goes as it ends. Freeing a full day's at once takes most of a second.
         self.bands = results = await all_of(runs)
         for band in results:

@@ -85,6 +85,7 @@ class Running:
     is_closing: bool  # A tap has lately signed the day off.
     is_early: bool = False  # It has begun with a close's last receipt, and expects to be asked for.
     asked: asyncio.Event = field(default_factory=asyncio.Event)
+    is_led: asyncio.Event = field(default_factory=asyncio.Event)  # As in `Round`.
     compactions: list[Compaction] = field(default_factory=list)
     gives_way: bool = False  # Its merges may take far longer than a publication would to add its cells again.
     is_step: bool = False  # It stops short of the day's receipts.
@@ -167,6 +168,7 @@ class Runner:
             if may_publish and day.newest and not running.rebuilds and day.day not in self._failures:
                 with suppress(Unavailable, NotFound, Corrupt, TimeoutError):
                     async with asyncio.timeout(SHOWN_S):
+                        await running.is_led.wait()
                         await self.require_copies(day)
                         return True
             return False
@@ -326,7 +328,7 @@ class Runner:
         tries = 0
         while True:
             round_ = Round(self._term.storage, day=day.day, round_id=new_id(), shape=shape)
-            round_.started_s = started_s
+            round_.started_s, round_.is_led = started_s, running.is_led
             new = await gather(
                 self._pieces,
                 day,
