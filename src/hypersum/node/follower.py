@@ -123,6 +123,11 @@ class Follower:
         return bool(self.heartbeat and self.heartbeat.trusted)
 
     @property
+    def term_id(self) -> str:
+        """Of the last heartbeat. A coordinator that loses power can't call off what it has asked for."""
+        return self.heartbeat.witness.term_id if self.heartbeat else ""
+
+    @property
     def stands_back(self) -> bool:
         """Whether work that can wait should, since a close may be under way. That never lasts long."""
         return bool(self.is_following and self.heartbeat and self.heartbeat.stands_back)

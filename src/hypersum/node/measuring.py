@@ -16,6 +16,7 @@ from hypersum.plan.manifest import Part
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.stored import Ref
 from hypersum.protocol.messages import Lead, Measure
+from hypersum.store.waiting import unless
 from hypersum.work.measuring import TRIES, Pass, Step
 from hypersum.work.pieces import Pieces
 from hypersum.work.site import Site
@@ -45,7 +46,7 @@ class GivingWay:
 
 
 async def on_measure(storage: Storage, pieces: Pieces, call: Measure) -> bytes:
-    follower, turn = storage.follower, asyncio.Lock()
+    follower, term_id, turn = storage.follower, storage.follower.term_id, asyncio.Lock()
 
     def workers() -> list[Worker]:
         return [replace(one, cores=0) if one.id in follower.down else one for one in call.workers]
@@ -63,4 +64,6 @@ async def on_measure(storage: Storage, pieces: Pieces, call: Measure) -> bytes:
 
     sums = OwnSums(follower, (step := records.decode(call.step, Step)).day, step.shape)
     pass_ = Pass(GivingWay(storage, storage), pieces, step, workers, lead, sums.fewer)
-    return records.encode(await pass_.run())
+    return records.encode(
+        await unless(lambda: follower.term_id != term_id, "the term has ended", pass_.run())
+    )

@@ -70,16 +70,16 @@ class NodePieces:
         follower = self._follower
         return member.id in follower.down or member.id in follower.quiet or member.id in follower.slow
 
-    def _holder(self, source: PieceSource) -> tuple[Ref, Member | None]:
-        """Return the piece's first shard, and its node if that is at hand."""
+    def _holders(self, source: PieceSource) -> tuple[Ref, list[Member]]:
+        """Return the piece's first shard, and those of its nodes that are at hand."""
         offset, size, _ = source.stretches[-1]
         stripe, index, *_ = next(source.stored.spans(offset, size), (source.stored.stripes[-1], 0))
-        member = self._follower.layout.member((ref := stripe.ref(index)).holders[0])
-        return ref, None if member is None or self._is_absent(member) else member
+        members = map(self._follower.layout.member, (ref := stripe.ref(index)).holders)
+        return ref, [member for member in members if member and not self._is_absent(member)]
 
     def nodes_for(self, source: PieceSource) -> list[Member]:
         """Return the live nodes that can best read a piece: its holders, and then any of its group."""
-        (ref, _), layout, down = self._holder(source), self._follower.layout, self._follower.down
+        (ref, _), layout, down = self._holders(source), self._follower.layout, self._follower.down
         holders = set(map(layout.member, ref.holders))
         members = [member for member in layout.candidates(ref, down) if member.id not in down]
         # At random, so that the whole group shares the pieces of a node that is gone.
@@ -186,11 +186,11 @@ class NodePieces:
     async def on_count_pieces(self, call: CountPieces) -> list[Counted]:
         """A node that turns slow leaves the rest to its group. One that already was is the last resort."""
         follower, began_s = self._follower, monotonic()
-        was_slow = follower.me.id in follower.slow
+        was_slow, term_id = follower.me.id in follower.slow, follower.term_id
         own = [asyncio.ensure_future(self._count_here(job)) for job in call.jobs]
         left = set(own)
         try:
-            while left and (was_slow or follower.me.id not in follower.slow):
+            while left and follower.term_id == term_id and (was_slow or follower.me.id not in follower.slow):
                 _, left = await asyncio.wait(left, timeout=LOOK_S)
             fields = {"pieces": len(own), "left": len(left), "seconds": round(monotonic() - began_s, 3)}
             log.info("recounted", extra={"fields": fields})
@@ -230,7 +230,8 @@ class NodePieces:
         async for at in paced(indexes):
             # Nearly all succeed at once, so the first calls leave out what a lost carry would need.
             source = source_of(jobs[at].segment, jobs[at].index, with_earlier=False)
-            if attempt or not (node := self._holder(source)[1]):
+            node = min(self._holders(source)[1], key=lambda one: len(shares.get(one.id, ())), default=None)
+            if attempt or not node:
                 nodes = self.nodes_for(source := source_of(jobs[at].segment, jobs[at].index))
                 node = nodes[max(0, attempt - 1) % len(nodes)]
             shares[node.id][at] = CountStored(source, prefix, jobs[at].skip, jobs[at].kinds)

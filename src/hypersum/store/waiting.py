@@ -1,7 +1,14 @@
-"""Waiting for an event, for a limited time."""
+"""Waiting for an event, or for work, while that is of use."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from typing import TypeVar
+
+from hypersum.errors import Unavailable
+
+T = TypeVar("T")
+LOOK_S = 0.25
 
 
 async def wait_at_most(event: asyncio.Event, seconds: float) -> None:
@@ -9,3 +16,15 @@ async def wait_at_most(event: asyncio.Event, seconds: float) -> None:
     with suppress(TimeoutError):
         async with asyncio.timeout(seconds):
             await event.wait()
+
+
+async def unless(is_in_vain: Callable[[], bool], reason: str, work: Awaitable[T]) -> T:
+    """Return the work's result, or cancel it and raise `Unavailable` once it is in vain."""
+    task = asyncio.ensure_future(work)
+    try:
+        while not (await asyncio.wait([task], timeout=LOOK_S))[0]:
+            if is_in_vain():
+                raise Unavailable(reason)
+        return task.result()
+    finally:
+        task.cancel()

@@ -24,6 +24,7 @@ from hypersum.plan.manifest import Measured
 from hypersum.plan.receipt import Receipt
 from hypersum.protocol.messages import Measure
 from hypersum.store.index import DayIndex
+from hypersum.store.waiting import unless
 from hypersum.work.gathering import CapturesMissing
 from hypersum.work.measuring import Outcome, Step, check, reach_of, step_end
 from hypersum.work.site import all_of
@@ -165,15 +166,9 @@ class Measurer:
         follower, workers = self._term.follower, tuple(self._rounds.runner.workers())
         able = [self._term.state.members[worker.id] for worker in reversed(workers) if worker.cores]
         able.sort(key=lambda member: (member.control, member.id == follower.me.id))
-        call = Measure(records.encode(step), workers)
-        reply = asyncio.ensure_future(follower.peers.call(able[tries % len(able)].endpoint, call))
-        try:
-            while not (await asyncio.wait([reply], timeout=TICK_S))[0]:
-                if _is_rebuilding(self._index.day(step.day)):
-                    raise Unavailable("the day is being rebuilt")
-            return records.decode(reply.result(), Outcome)
-        finally:
-            reply.cancel()
+        call = follower.peers.call(able[tries % len(able)].endpoint, Measure(records.encode(step), workers))
+        reply = await unless(lambda: _is_rebuilding(self._index.day(step.day)), "it is being rebuilt", call)
+        return records.decode(reply, Outcome)
 
     async def _accepted(
         self, name: str, base: Measured, outcome: Outcome, receipts: Sequence[Receipt]
