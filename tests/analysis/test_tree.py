@@ -167,7 +167,8 @@ def test_the_reader_does_no_more_for_a_larger_day_on_more_nodes(stores, name, mo
         assert SMALL_ANSWERS[name](fleet)
     assert many.reader["calls"] <= few.reader["calls"] + 2 * (name == "hunt") <= 12
     assert many.reader["bytes"] < 1.5 * few.reader["bytes"] + 2000
-    assert max(Counter(node for node, _ in many.links).values()) < 40
+    ways = 2 if name == "a listed prefix" else 1  # Its scans run beside the tiles of either orientation.
+    assert max(Counter(node for node, _ in many.links).values()) < 40 * ways
 
 
 @pytest.mark.parametrize("room", [sweep.REPLY_BYTES, 3000, 1])

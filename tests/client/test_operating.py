@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+from importlib import import_module
 
 import pytest
 import typer
@@ -26,8 +27,11 @@ def client(cluster, monkeypatch):
 
 
 def test_each_command_is_listed_under_the_module_that_has_it():
-    for names in map(str.split, COMMANDS.values()):
-        assert sorted(typer.main.get_command(make_app(names[0])).commands) == sorted(names)
+    for module, names in COMMANDS.items():
+        (app := typer.Typer()).callback()(lambda: None)
+        import_module(f"hypersum.cli.{module}").register(app)
+        assert sorted(typer.main.get_command(app).commands) == sorted(names.split())
+        assert all(name in typer.main.get_command(make_app(name)).commands for name in names.split())
 
 
 def test_a_failure_is_one_line_and_a_closed_pipe_is_none(tmp_path):
