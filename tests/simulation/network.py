@@ -106,7 +106,7 @@ class MemoryPeers(Peers):
     def __init__(self, network, address, handlers):
         super().__init__(address, "", None, handlers)
         self._network = network
-        self._session = SimpleNamespace(close=lambda: asyncio.sleep(0), connector=None)
+        self._session = SimpleNamespace(close=lambda: asyncio.sleep(0))
 
     async def exchange(self, line, method, route, body=None):
         if hasattr(body, "__aiter__"):

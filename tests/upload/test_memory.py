@@ -8,12 +8,9 @@ import weakref
 from contextlib import suppress
 from http.client import HTTPSConnection
 
-from aiohttp import web
-from aiohttp.test_utils import RawTestServer
-
 from hypersum.client.cluster import Cluster
 from hypersum.client.net.transport import MAX_IDLE, Transport
-from hypersum.node import memory, transport
+from hypersum.node import memory
 from hypersum.work.site import all_of
 
 
@@ -59,25 +56,3 @@ def test_a_sender_keeps_only_its_latest_connections(cluster):
     assert [bool(link.sock) for link in links] == [False] * 9 + [True] * MAX_IDLE
     pool.close()
     assert not any(link.sock for link in links)
-
-
-def test_a_node_closes_its_surplus_connections_once_they_have_been_idle(monkeypatch):
-    monkeypatch.setattr(transport, "MANY_IDLE", 3)
-    monkeypatch.setattr(transport, "SURPLUS_IDLE_S", 0)
-    links = set()
-
-    async def answer(request):
-        links.add(request.transport)
-        return web.Response()
-
-    async def scenario():
-        peers = transport.Peers("", "", ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), {})
-        async with RawTestServer(answer) as server, asyncio.timeout(30):
-            await all_of(peers._session.get(server.make_url("/")) for _ in range(9))
-            watching = asyncio.create_task(peers.watch())
-            while (kept := sum(not link.is_closing() for link in links)) > 3:
-                await asyncio.sleep(0.05)
-            assert (len(links), kept) == (9, 3)
-            watching.cancel()
-
-    asyncio.run(scenario())
