@@ -9,7 +9,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
-from io import BytesIO, FileIO
+from io import FileIO
 from itertools import chain
 from pathlib import Path
 
@@ -59,14 +59,12 @@ class _Cut:
         self._most_bytes = APPEND_BYTES * min(1, max(LEAST_SHARE, cores))
         threads = min(int(cores), (size - self.start) // THREAD_BYTES)
         compressor = zstandard.ZstdCompressor(1, write_checksum=True, threads=threads if threads > 1 else 0)
-        self._packer, self._body = compressor.compressobj(), BytesIO()
+        self._packer, self._parts, self._size = compressor.compressobj(), list[bytes](), 0
 
     @property
     def is_full(self) -> bool:
         records, before = self.records, self.parent.packets if self.parent else 0
-        is_large = (
-            self._body.tell() >= self._most_bytes or records.offset - self.start >= APPEND_CONTENT_BYTES
-        )
+        is_large = self._size >= self._most_bytes or records.offset - self.start >= APPEND_CONTENT_BYTES
         return is_large and records.position.packets >= before + SHARED_START
 
     def fill(self, chunks: Iterator[bytes]) -> None:
@@ -78,12 +76,13 @@ class _Cut:
     def _pack(self) -> None:
         for data in self.records.take():
             self.digest.update(data)
-            self._body.write(self._packer.compress(data))
+            self._parts.append(self._packer.compress(data))
+            self._size += len(self._parts[-1])
 
     def finish(self) -> bytes:
         self._pack()
-        self._body.write(self._packer.flush())
-        return self._body.getvalue()
+        # Unlike a growing buffer, this lets other files' threads run while it copies.
+        return b"".join([*self._parts, self._packer.flush()])
 
 
 class Chain:
