@@ -40,9 +40,6 @@ SILENCE_S = 10.0
 SILENCE_IF_DOWN_S = 1.5
 SUSPECT_S = 3.0
 KEEP_ADDRESS_S = 10  # A machine that replaces another under its name may have a new one.
-# Beyond so many idle connections, each is kept only for so long. It takes 0.3 to 1 MiB at both ends, and a
-# backlog makes one to nearly every node.
-MANY_IDLE, SURPLUS_IDLE_S = 96, 20.0
 BUFFER_BYTES = 2**19  # aiohttp holds up to twice this for each stream.
 POOLED_BYTES = 2**19  # Moving this much costs more than a new handshake.
 POOLED_COPY_BYTES = 2**23
@@ -142,7 +139,6 @@ class Peers:
                         self._note_failure(line.address)
                     if now_s - line.heard_s > limit_s and not line.deadline.expired():
                         line.deadline.reschedule(0)
-                self._close_surplus()
         finally:
             await self._session.close()
 
@@ -150,15 +146,6 @@ class Peers:
         for line in self._lines:
             if line.hasty and line.address == address and not line.deadline.expired():
                 line.deadline.reschedule(0)
-
-    def _close_surplus(self) -> None:
-        """aiohttp has no such limit, and no public list of its pool. pyproject.toml pins its series."""
-        pools = self._session.connector._conns.values() if self._session.connector else ()
-        if sum(map(len, pools)) > MANY_IDLE:
-            idle = {link: since_s for pool in pools for link, since_s in pool if link.is_connected()}
-            for link in sorted(idle, key=idle.__getitem__)[:-MANY_IDLE]:
-                if monotonic() - idle[link] > SURPLUS_IDLE_S:
-                    link.close()
 
     @asynccontextmanager
     async def line(self, address: str, *, hasty: bool = False) -> AsyncIterator[Line]:

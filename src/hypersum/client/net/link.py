@@ -14,7 +14,7 @@ ROUND_TRIP_A_STREAM_S, MAX_STREAMS = 0.04, 32
 SILENCE_S, MAX_SILENCE_S = 1.25, 15.0  # A node that is at work says so twice a second.
 PROMPT_LEASE_S, MAX_STRETCH, FORGET_STRETCH = 0.25, 4.0, 0.9
 LOSS_ROUND_TRIPS = 16  # A full link loses packets, and TCP doubles its wait each time.
-LOCAL_S = 0.001
+LOCAL_S, FAR_S = 0.001, 0.02
 BURST_S = 0.05  # A limited sender makes up for so much lost time.
 IDLE_WEIGHT = 0.2
 MAX_CHUNKS_IN_ONE, CHUNK_S = 8, 0.5
@@ -48,6 +48,10 @@ class Link:
     def is_fast(self) -> bool:
         """Whether it has several cores, and is on the nodes' own network."""
         return self.cores > 1 and self.round_trip_s < LOCAL_S and self.max_bytes_per_s == inf
+
+    @property
+    def is_far(self) -> bool:
+        return self.round_trip_s > FAR_S
 
     def pause_s(self, sent_bytes: int, now_s: float) -> float:
         """Return how long a request that has just sent so much must wait, to keep to the limit."""

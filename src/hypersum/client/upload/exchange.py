@@ -57,6 +57,9 @@ class Exchange:
                 connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
                 connection.sock.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
                 connection.sock.setblocking(False)
+            if link.is_far:  # Linux's usual choice takes each lost packet for a full link.
+                with suppress(OSError):  # Its module isn't loaded.
+                    connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
             try:
                 for chunk in chunks:  # Outside `network_errors`, so a failing disk isn't blamed on the node.
                     with network_errors(self._address):

@@ -116,7 +116,8 @@ class Spreading:
     def jobs(self, now_s: float) -> list[Job]:
         progress, self._now_s = self.progress, now_s
         # Silence is noticed first: a stopped node holds up the count before its own too.
-        for job in self._stragglers.late(now_s, self.silence_s("")):
+        # A far link is shared so unevenly that a shard may take thrice as long as others, on a sound node.
+        for job in self._stragglers.late(now_s, MAX_SILENCE_S if self.link.is_far else self.silence_s("")):
             self._overtake(job, now_s)
         if zone := self._zones.gone(self.link.heard_s, self.silence_s("") / 2, now_s):
             progress.leave(zone, sure=False)
