@@ -102,6 +102,9 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [rebuild-against-peers](rebuild-against-peers.md) | A rebuild was 1.4 to 1.7 times as fast as Dask and 3.4 times as fast as Spark. The aim of twice Dask leaves too little beyond decompression |
 | [cost-of-a-shard](cost-of-a-shard.md) | Storing a shard takes 3 ms, and the rest of its supposed 50 is counting, rounds and routine. No other TLS library clearly wins |
 | [even-backlog](even-backlog.md) | In a backlog, fuller disks get fewer shards, and fast machines get the pieces among them |
+| [backlog-memory](backlog-memory.md) | A node's memory grew with the cluster, through idle connections. Those are limited, and early pieces and parity share one budget |
+| [one-core-tap](one-core-tap.md) | Where a close's upload spent 3.5 s on separate machines, and what was taken off its path |
+| [far-taps](far-taps.md) | At 80 ms and 0.5% loss an upload takes 1.2 times the floor. A far tap asks for BBR, and bears with an unlucky stream |
 | [fast-taps](fast-taps.md) | A watcher cuts large appends while it sends others, and follows 2.7 million packets a second in one file, against 0.8 |
 | [parity-while-sending](parity-while-sending.md) | A node makes parity from pieces that are still arriving, so a slow tap sends 1.1 times its file, against 1.3 to 1.5 |
 | [redundancy](redundancy.md) | A capture is kept as four pieces and two parity shards, made by the sender or by idle nodes. It takes 1.64 times its size, against 2.3 |

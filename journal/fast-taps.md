@@ -46,3 +46,8 @@ A plain file of 1.0 GB became 596 MB, for 5.5 s of one core. Only the watcher do
 ## The uplink's limit
 
 `--max-mbit` pauses after each TLS record, so its bursts are short. To the rest of the sender it is a slow link, whose parity [idle nodes make](parity-while-sending.md).
+
+## The interpreter's lock
+
+`py-spy --gil` found the lock held for 140 ns a packet, which allows the 7 million a second that were measured. Our guess above was wrong: `ssl` had a twentieth of that.
+A quarter was a `BytesIO` that grew as an append was compressed. `bytes.join` copies without the lock, which leaves 98 ns. Each is one run of 16 files on four busy cores.

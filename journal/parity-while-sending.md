@@ -55,7 +55,7 @@ It mended two faults in the watcher's compression of closed files. Both left a s
 | "It was overwritten", at each try | Parity makes empty reads beyond a short last piece, which were taken for a file that had shrunk. The tests' pieces were smaller than one chunk | An empty read needs no bytes |
 | "It expands more than 500 times" | A recorder's 2 GiB of reserved zeros shrank past a limit that the plain file isn't subject to | Such a frame is padded to a 500th of its content |
 
-**What remains.** A watcher sends no appends while it sends closed files. With `--max-mbit 10`, one of 30 MB held them up for 24 s. Power cuts and far links were not tried.
+**What remains.** A watcher sends no appends while it sends closed files. With `--max-mbit 10`, one of 30 MB held them up for 24 s. (Closed files have since got a thread of their own.) Power cuts and far links were not tried.
 
 **The changed tests** of uploads are as strict as before. But `test_handover.py` had come to let any zstd file be read whole, and then compared one pass with itself.
 That is now allowed only for damaged files and small cut ones. A large cut file, and a file with bytes after its last frame, must be read in pieces.

@@ -1,12 +1,14 @@
 """One request of an upload, against nodes that die, stop or are merely slow. And what it reads from."""
 
 import random
+import ssl
 import threading
 import time
 
 import msgspec
 import pytest
 
+from hypersum.client.net.link import Link
 from hypersum.client.net.transport import Unreachable
 from hypersum.client.upload import turns
 from hypersum.client.upload.bodies import CHUNK_BYTES, FileSource, Overwritten, shard_chunks
@@ -110,3 +112,13 @@ def test_the_earliest_shard_that_can_be_sent_has_the_turn(monkeypatch):
     assert holders() == [second]
     first.wait()
     assert holders() == [first]
+
+
+@pytest.mark.parametrize("is_far", [False, True])
+def test_only_a_far_sender_asks_for_bbr(put, monkeypatch, is_far):
+    options, setsockopt = [], ssl.SSLSocket.setsockopt
+    monkeypatch.setattr(Link, "is_far", is_far)
+    monkeypatch.setattr(
+        ssl.SSLSocket, "setsockopt", lambda *call: options.append(call[-1]) or setsockopt(*call)
+    )
+    assert put(reply(200, b"kept")) == b"kept" and (b"bbr" in options) == is_far

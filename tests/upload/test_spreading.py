@@ -274,6 +274,23 @@ def test_a_slow_node_that_was_to_get_parity_from_a_node_gets_none_from_the_sende
     assert world.run(until_s=20 * PUT_S) == ACK and world.slow
 
 
+@pytest.mark.parametrize(("round_trip_s", "is_sent_again"), [(0.002, True), (0.08, False)])
+def test_a_shard_that_gets_a_small_share_of_a_far_link_is_not_sent_again(round_trip_s, is_sent_again):
+    world, tries = World(232 * MIB), []
+    world.sender.link.round_trip_s = round_trip_s
+    perform = world.perform
+
+    def unevenly(job):
+        if isinstance(job, Put) and job.rank == (False, 8, 3):
+            tries.append(job)
+            yield 10 * PUT_S
+        return (yield from perform(job))
+
+    world.perform = unevenly
+    assert world.run() == ACK
+    assert (len(tries) > 1) == is_sent_again
+
+
 def test_a_zone_that_is_lost_midway_leaves_all_that_is_needed_in_each_of_the_others():
     world = World(500 * MIB)
     lost = [target for target in world.targets if target.zone == "a"]

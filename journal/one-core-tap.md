@@ -1,0 +1,34 @@
+# A one-core tap's last file
+
+**Problem.** On 219 one-core nodes, the slowest of 40 taps took 3.5 s for 245 MB, where the floor was 1.55 s and the target is 2.5. That was two thirds of the close.
+The nodes' logs and traces of one such close gave this. A background round ran throughout.
+
+| Step | Seconds | Cause |
+| --- | --- | --- |
+| Until the first byte | 0.5 | Imports took 0.2 to 0.3. Then `--done` fetched a stamp in 0.12, and only then a lease |
+| The pieces leave | 1.5 | The link |
+| The tap's own parity | 0.7 more | Nodes made 7 of 120 stripes' parity, though they were two thirds idle |
+| The chain ends | Up to 0.65 after that | A walk took 111 ms on average, and 25 at best. A carry of 1.35 MB took 48, and 14 at best |
+| The commit | 0.25 | The coordinator, while 40 arrive together. One alone takes 0.06 |
+| The sign-off | 0.25 | A second stamp, and the call |
+
+## Changes
+
+None has been timed by itself on separate machines, so the gains are projections from that trace.
+
+| Change | Why | Gain, s |
+| --- | --- | --- |
+| The stamp is fetched while the pieces leave, and no file ends before it has come. The sign-off tries the same stamp first | It only has to be older than every receipt | 0.12 before the acknowledgement, and 0.12 after |
+| A sender counts its pace from its first byte, and the kernel holds only 1 MiB unsent for each shard | It took 20 MB in socket buffers for sent, and left out its first 0.1 s. So it thought itself twice as fast, and that no node could keep up | Up to 0.3 |
+| The next piece's node is greeted during every walk | A request of over 512 KiB closes its connection. [Greeting only now and then](cost-of-a-shard.md) had put a handshake into the chain, since its trial had smaller carries | 0.05 to 0.09 for each such hop |
+| Recipes wait while another piece is walked on that core | They took half of the walk's core | Unknown |
+
+With twelve nodes in namespaces and a tap's link of 1,400 Mbit/s, the old sender sent 1.1, 1.5, 1.5 and 1.3 times its file, and the new one 1.3 in all four runs.
+Their times were alike, since those nodes shared three cores.
+
+## What was left
+
+- **A node needs 1.35 to 2.05 s for a stripe of 98 MB.** It moves five shards through one core, which costs about 1.1 s there. So only a file's first stripe is ready before a tap of 170 MB/s would be, and the tap sends 1.3 times its file.
+- **The sender's CPU is flat:** the kernel 38%, Python 31% with its start-up, and the cipher 21%. `ssl` returns to Python for each 16 KiB, and has no switch for that.
+- **The nodes' CPU is flat too.** Python has a quarter, over about 120 calls and 170 blocks a file. On loopback a stripe's parity costs nodes about 0.25 s more than receiving it does.
+- Sending only the part of a window that the next piece uses would shorten each hop, but a carry would then depend on the next piece.
