@@ -6,12 +6,13 @@ import signal
 import threading
 from collections import Counter
 from concurrent.futures import Future, ThreadPoolExecutor
+from datetime import date, timedelta
 from itertools import pairwise
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from hypersum.analysis import asking, requests, scan_plans, sweep, teams
 from hypersum.analysis.addresses import ends_of
@@ -213,6 +214,25 @@ def test_a_sweep_plans_only_so_many_tiles_at_a_time(stores, monkeypatch):
         store.publish(DAY, traffic(4000))
         assert {name: ask(store) for name, ask in questions.items()} == expected
     assert max(planned) == 4
+
+
+def test_a_crowded_root_spares_the_relays(stores, monkeypatch):
+    (fleet := stores[2]).links.clear()
+    expected, relays = SMALL_ANSWERS["stats"](fleet), {next(iter(team)) for team in fleet.teams}
+    assert {node for node, _ in fleet.links} <= relays
+    fleet.links.clear()
+    monkeypatch.setattr(Here, "is_crowded", True)
+    assert SMALL_ANSWERS["stats"](fleet) == expected
+    assert {node for node, _ in fleet.links} & relays == {"n0"}  # The root itself.
+
+
+def test_seen_counts_peers_over_more_days_than_a_scan_has_slices():
+    store, days = Memory(), [str(date(2025, 1, 1) + timedelta(n)) for n in range(600)]
+    for n, day in enumerate(days):
+        store.publish(day, {n % 24: [ipv4_cells([77, 1000 + n // 2, 5], [1000 + n, 77, 6], 1)]})
+    listed = ends_of(entries([SCANNER, "0.0.0.76/30"]))
+    (found,) = seen(View.open(store, Selection(tuple(days))), listed, ("src", "dst"), unseen=True)
+    assert [astuple(one)[1:] for one in found] == [(f"{days[0]}T00", f"{days[-1]}T23", 1200, 600)] * 2
 
 
 def test_a_root_that_only_says_that_it_is_at_work_is_overtaken():

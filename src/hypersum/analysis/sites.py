@@ -89,7 +89,7 @@ def read_parts(source: Source, parts: Sequence[Part]) -> list[bytes]:
 class Here:
     """A `JobSite` in the reader's process. All of a folder's jobs run here, on the node with no name."""
 
-    me = ""
+    me, is_crowded = "", False
 
     def __init__(
         self, source: Source, teams: list[dict[str, int]] | None = None, pool: Executor | None = None

@@ -119,11 +119,14 @@ class Sweep(Job[list[Item]], frozen=True):
         lists = max(chain(*self.layers), key=len, default=())
         if len(lists) < 2 or len(teams := site.teams) < 2:
             return []
-        team_of, steps = {node: list(team) for team in teams for node in team}, list[_Step]()
+        # One relay can't lead a crowd's wide sweeps, so each root then picks another node of every team.
+        turn = crc32(site.me.encode()) if site.is_crowded and not self.is_small else 0
+        turned = [(list(team) * 2)[turn % len(team) :][: len(team)] for team in teams]
+        team_of, steps = {node: team for team in turned for node in team}, list[_Step]()
         bounds = pairwise([self.lo, *(one.lo for one in lists[1:]), self.hi])
         for one, (lo, hi) in zip(lists, bounds, strict=True):
             holders = map(site.node_of, one.record.ref.holders if isinstance(one.record, Part) else ())
-            leads = next(filter(None, map(team_of.get, holders)), list(teams[len(steps) % len(teams)]))
+            leads = next(filter(None, map(team_of.get, holders)), turned[len(steps) % len(teams)])
             rest = Rest(lo, hi, layers=len(self.layers) if self.apart else 1)
             steps += [_Step(0, rest, leads)] * touches(spans, lo, hi)
         return steps

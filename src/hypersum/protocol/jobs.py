@@ -51,6 +51,10 @@ class JobSite(Protocol):
     def teams(self) -> list[dict[str, int]]:
         """The cores of the nodes that are up and do bulk work. A team's first keeps links to its others."""
 
+    @property
+    def is_crowded(self) -> bool:
+        """Whether other readers have jobs on this node too."""
+
     def turn(self, queue: Queue) -> AbstractContextManager[object]:
         """Wait for a turn. A job that only waits for others, and holds little, takes none."""
 

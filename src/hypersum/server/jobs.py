@@ -121,6 +121,10 @@ class _Site:
     def teams(self) -> list[dict[str, int]]:
         return working_teams(self._storage.follower)
 
+    @property
+    def is_crowded(self) -> bool:
+        return any(site.query != self.query for site in [*self._jobs.sites])
+
     def turn(self, queue: Queue) -> AbstractContextManager[None]:
         return self._jobs.queues[queue].taken(self.query, self._require_reader)
 

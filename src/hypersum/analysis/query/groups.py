@@ -118,6 +118,9 @@ class Grouped:
             return [Link(*pair, value) for pair, value in links]
         ranking: list[tuple[str, int]] = []
         measure: Literal["packets", "degree"] = "degree" if by.startswith("fan") else "packets"
+        # A group's packets don't depend on its peers' groups, and with one end the nodes do all.
+        if all(self.ends) and measure == "packets" and self.view.selection.min_packets <= 1:
+            return Grouped(self.view, (None, self.ends[1]) if side else (self.ends[0], None)).top(by, n)
         for rows in self._rows(side, Tally(n, measure)):
             if at := contenders(values := getattr(rows, measure), ranking, n):
                 found = zip(self._names(side, rows.addresses[at]), values[at].tolist(), strict=True)
