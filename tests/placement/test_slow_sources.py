@@ -38,6 +38,21 @@ def test_a_repair_goes_round_a_node_that_takes_minutes_to_send_a_blob(tmp_path, 
     run(scenario, tmp_path)
 
 
+def test_a_lost_nodes_slots_go_to_no_slow_node(tmp_path):
+    async def scenario(site):
+        first, *_, slow, lost = machines = await site.found("a" * 14)
+        await site.fill(range(-2, 0), sizes=[20] * 2)
+        for machine in machines:
+            machine.host.node.probes.times_s = {"link": 1 if machine is slow else 0.025}
+        await asyncio.sleep(5)
+        before = set(first.host.node.follower.layout.groups_of(slow.id))
+        site.destroy(lost)
+        await site.drain(lost, patience_s=30)
+        assert set(first.host.node.follower.layout.groups_of(slow.id)) <= before
+
+    run(scenario, tmp_path)
+
+
 def test_where_all_fetches_are_slow_no_second_node_is_asked(tmp_path):
     async def scenario(site):
         machines, asked, blob = await site.found("abc"), [], f"{DAY}/999999-{0:016}.tile"

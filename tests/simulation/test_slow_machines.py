@@ -127,6 +127,26 @@ def test_a_lead_that_turns_slow_is_replaced_though_it_answers():
     simulate(scenario(), 0)
 
 
+def test_a_coordinator_that_stays_slow_leaves_its_work_to_a_standby_if_there_is_one():
+    async def scenario():
+        cluster, _ = await started()
+        first = await cluster.coordinator()
+        set_probes(cluster, cluster.host(first).node, "cpu")
+        await asyncio.sleep(NAMED_S - 1)
+        assert await cluster.coordinator() == first
+        await asyncio.sleep(10)
+        second = await cluster.coordinator()
+        assert second != first
+        term = (await cluster.ask(api.GetStatus())).term
+        for member in cluster.members:
+            cluster.host(member).node.etcd.waiting = True
+        set_probes(cluster, cluster.host(second).node, "cpu")
+        await asyncio.sleep(3 * NAMED_S)
+        assert (await cluster.ask(api.GetStatus())).term == term
+
+    simulate(scenario(), 0)
+
+
 async def findings(cluster):
     return {one.kind: one.message for one in judge(await cluster.ask(api.GetStatus()), [], time.time())}
 

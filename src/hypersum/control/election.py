@@ -106,6 +106,9 @@ class Election:
 
     async def _resign_when_unfit(self) -> None:
         while not self._is_unfit():
+            if self.coordinator and self.coordinator.state.has_quicker_standby(self._me):
+                self._defer_until_s = monotonic() + 2 * STRAINED_STALE_S
+                raise Unavailable(f"node {self._me} is slow, and leaves that to another")
             await asyncio.sleep(HEARTBEAT_S)
         raise Unavailable(f"the disk of node {self._me} hangs")
 
@@ -146,6 +149,7 @@ class Election:
                 if head != seen:
                     seen, changed_s = head, monotonic()
                 stale_s = STRAINED_STALE_S if beat and beat.strained else STALE_S
+                stale_s += STALE_S * (self._me in follower.slow)  # So that a sound standby comes first.
                 if (reads := reads + 1) > 2 and monotonic() - changed_s > stale_s:
                     return head
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1))

@@ -180,6 +180,6 @@ class _Run(io.RawIOBase):
 def _combine(known: dict[int, Payload], wanted: int, size: int, draft: Draft) -> None:
     factors = stripes.factors(wanted, tuple(known))
     draft.write(b"")
-    for offset in range(0, size, CHUNK_BYTES):
-        chunks = (payload.at(offset, CHUNK_BYTES) for payload in known.values())
-        draft.write(memoryview(stripes.combine(factors, chunks, min(CHUNK_BYTES, size - offset))))
+    for offset in range(0, size, step := 4 * CHUNK_BYTES):
+        chunks = (payload.direct(offset, step) for payload in known.values())
+        draft.write(memoryview(stripes.combine(factors, chunks, min(step, size - offset))))

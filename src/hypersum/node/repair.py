@@ -98,7 +98,7 @@ class Repairer:
 
     @property
     def _closing(self) -> bool:
-        return bool(self._follower.heartbeat and self._follower.heartbeat.closing)
+        return bool((beat := self._follower.heartbeat) and (beat.closing or beat.stands_back))
 
     def _rate(self, *, urgent: bool) -> float:
         return self._storage.settings.repair_bytes_per_s * (1 if urgent and not self._closing else SLOW_SHARE)

@@ -42,7 +42,7 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
     publish_after_s: float = 3600  # From the end of a day, if its taps don't sign off.
     give_up_node_s: float = 300  # Silence after which a node's copies are made again elsewhere.
     audit_every_s: float = 30
-    repair_bytes_per_s: float = 50e6  # For each node.
+    repair_bytes_per_s: float = 100e6  # For each node.
     scrub_bytes_per_s: float = 2e6  # For each node.
     disk_bytes: int = 0  # A node's quota. 0 means the whole file system.
     data_stripes: int = 4  # 1 keeps three copies, as clusters under six nodes do. Any other means 4+2.

@@ -108,6 +108,14 @@ class State:
     def slow(self) -> Set[str]:
         return self.slowness.slow.keys()
 
+    def has_quicker_standby(self, coordinator: str) -> bool:
+        """Whether that node has long been slow, and a sound control node could take over from it now."""
+        if coordinator not in self.slowness.named or self.halted or self.unproven:
+            return False
+        sound = self.reports.keys() - self.down - self.quiet - self.slow
+        standbys = (node for node in sound if self.members[node].control and self.members[node].state == "in")
+        return any(not self.reports[node].etcd_waiting for node in standbys)
+
     def is_asked_last(self, node: str) -> bool:
         return node in self.quiet or node in self.slow
 

@@ -43,6 +43,7 @@ class Space:
     capacity: int  # What its blobs may grow to.
     room: int  # What it can take once its surplus copies are gone, and still accept uploads.
     ready: int = 0  # What it can take as it is, after the copies that it has been told to make.
+    is_slow: bool = False  # Its node is, and so would hold up a repair.
 
     @property
     def is_short(self) -> bool:
@@ -103,7 +104,7 @@ class _Table:
 
     def has_time(self, node: str, size: int) -> bool:
         taken = self.used[node] - self.disks[node].used
-        return taken <= 0 or taken + size / 2 <= self.share
+        return not self.disks[node].is_slow and (taken <= 0 or taken + size / 2 <= self.share)
 
     def zones(self, nodes: Collection[str]) -> Counter[str]:
         return Counter(self.zone(node) for node in nodes if node in self.layout.members)
@@ -189,7 +190,7 @@ class _Table:
         return (node for node in self.emptiest(zones) if self.machine(node) not in machines)
 
     def _first_with_room(self, nodes: Iterable[str], size: int, *, now: bool) -> str:
-        """One that has taken its share of the repairs is passed over while another has room."""
+        """One that is slow, or has its share of the repairs, is passed over while another has room."""
         busy = ""
         for node in nodes:
             if self.has_room(node, size, now=now):

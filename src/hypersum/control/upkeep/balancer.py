@@ -72,6 +72,7 @@ class Balancer:
                 capacity=r.used_bytes + r.free_bytes,
                 room=r.spare_bytes - shift[m.id],
                 ready=r.spare_bytes - inflow[m.id] - working,
+                is_slow=m.id in state.slow,
             )
             for m in state.layout.ring
             if (r := state.reports.get(m.id)) and m.id not in state.down and not r.failing
