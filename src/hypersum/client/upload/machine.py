@@ -276,12 +276,7 @@ class Spreading:
         """Give a slow node's job to a spare. If there is none, it soon counts as failed."""
         if isinstance(job, Ask) and isinstance(job.call, Protect):
             self._stragglers.end(job, now_s)
-            (run := self.progress.run_of(job.call.first_piece)).delegated = False
-            # Any of its nodes may be the slow one. Nothing has been sent to them, so a move costs nothing.
-            for shard in run.shards[len(run.sizes) : SHARDS]:
-                spares = (spare for spare in run.spares_for(shard) if spare.node not in job.call.nodes)
-                if spare := next((one for one in spares if not (one.slow or self._mistrust(one))), None):
-                    self.progress.move(run, shard, spare)
+            self._take_parity_back(job.call)
         elif self._may_overtake >= 1:
             self._may_overtake -= 1
             self._stragglers.end(job, now_s)
@@ -293,6 +288,14 @@ class Spreading:
                 if late_s > LATE_S and job.node not in self._shunned:
                     self._shunned.add(job.node)
                     self._doubt(job.node, now_s)
+
+    def _take_parity_back(self, call: Protect) -> None:
+        """Any of its nodes may be at fault. The sender has sent them nothing, so a move costs nothing."""
+        (run := self.progress.run_of(call.first_piece)).delegated = False
+        for shard in run.shards[len(run.sizes) : SHARDS]:
+            spares = (spare for spare in run.spares_for(shard) if spare.node not in call.nodes)
+            if spare := next((one for one in spares if not (one.slow or self._mistrust(one))), None):
+                self.progress.move(run, shard, spare)
 
     def on_reply(self, job: Job, reply: Any, now_s: float) -> None:
         if isinstance(job, Reach):
@@ -402,8 +405,7 @@ class Spreading:
         elif isinstance(job.call, AwaitReady):
             self._binding.on_reply(job.node, ready=False)
         elif isinstance(job.call, Protect):
-            progress.run_of(job.call.first_piece).delegated = False  # Any of six nodes may be the cause.
-            return
+            return self._take_parity_back(job.call)
         elif isinstance(job.call, CountPiece):
             run = progress.run_of(job.call.index)
             piece = run.shards[job.call.index - run.first_piece]
