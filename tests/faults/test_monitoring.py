@@ -22,6 +22,7 @@ DAY, PACKETS, QUOTA_BYTES = "2020-01-01", 300, 10**9
 TIMES = ("hypersum_tap_heard_seconds", "hypersum_certificate_expiry_seconds")
 MINUTES = 40  # Longer than any rule waits.
 OTHER_ALERTS = (  # Each is raised by one made-up value among the true ones.
+    ("slow_nodes", 1, "SlowNode"),
     ("halted", 1, "Halted"),
     ("late_days", 1, "LatePublication"),
     ("inexact_days", 1, "Inexact"),

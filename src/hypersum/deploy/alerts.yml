@@ -49,10 +49,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} nodes don't answer. Start them, or drain those that are gone for good."}
       - alert: HypersumSlowNode
-        expr: hypersum_slow_node == 1
+        expr: hypersum_slow_nodes > 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "The {{ $labels.resource }} of {{ $labels.node }} is far slower than its peers'. Check it."}
+        annotations: {summary: "{{ $value }} nodes have a slow {{ $labels.resource }}. hypersum health names them."}
       - alert: HypersumEtcdWaiting
         expr: hypersum_etcd_waiting == 1
         for: 2m

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from contextlib import suppress
+from typing import get_args
 
 from hypersum.errors import Unavailable
 from hypersum.protocol import api
@@ -71,9 +72,8 @@ async def render(node: Node) -> bytes:
         lag = Gauge(
             "hypersum_tap_lag_seconds", "The age of a tap's newest packet.", ["tap"], registry=registry
         )
-        slow = Gauge("hypersum_slow_node", "1 for each slow node.", ["node", "resource"], registry=registry)
-        for name, resource in status.slow.items():
-            slow.labels(name, resource).set(1)
+        slow = {resource: [*status.slow.values()].count(resource) for resource in get_args(api.Resource)}
+        labelled("slow_nodes", "Nodes that are far slower than their peers.", "resource", slow)
         term = node.election.coordinator.term
         # The worst of each kind comes last.
         reasons = reversed(health.judge(status, list(term.state.taps.values()), term.now_s()))
