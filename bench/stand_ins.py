@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from bench.made_up import SPACE, marks, runs_of, segment_of
 from hypersum.control import coordinator
+from hypersum.control.audit.settled_lists import CountCopies, ListBlobs, SettledLists
 from hypersum.control.election import Election
 from hypersum.format1.migration import Migration
 from hypersum.matrix.keys import FIRST, LAST, Section
@@ -24,6 +25,7 @@ from hypersum.matrix.summary import Row, Rows, SectionSummary, Summary
 from hypersum.node import reach
 from hypersum.node.follower import Follower
 from hypersum.node.funnel import Funnel
+from hypersum.node.precedence import Precedence
 from hypersum.node.reach import Way
 from hypersum.node.recounting import NodePieces
 from hypersum.node.storage import Storage
@@ -91,6 +93,8 @@ class _ControlNode(Storage):
         self.election = Election(catalog, self, NodePieces(self, None, None), "token", Migration)
         handlers |= dict.fromkeys(coordinator.CALLS, self.election.answer)
         handlers |= {messages.GetView: follower.on_get_view, messages.Relay: partial(fleet.relay, me)}
+        lists = SettledLists(self)
+        handlers |= {ListBlobs: lists.on_list_blobs, CountCopies: lists.on_count_copies}
         handlers[messages.HeartbeatTeam] = follower.on_heartbeat_team
         handlers[messages.Ping] = partial(reach.on_ping, follower.peers)
         handlers[messages.Canvass] = partial(reach.on_canvass, follower.peers, me.address)
@@ -126,6 +130,18 @@ class _LeadSite:
         return self.fleet.blobs[part.ref.blob][part.ref.offset :][: part.ref.size]
 
 
+class _ListerSite(_LeadSite):
+    """A worker's storage and its follower, as far as `SettledLists` needs them."""
+
+    def __init__(self, fleet: "Fleet", me: api.Member) -> None:
+        super().__init__(fleet, me)
+        self.follower, self.precedence = self, Precedence()
+        self.peers = MemoryPeers(fleet.network, me.address, {messages.Relay: partial(fleet.relay, me)})
+
+    def __getattr__(self, name: str):
+        return getattr(self.fleet.leader.follower, name)
+
+
 class Fleet:
     def __init__(self, network, nodes: int, taps: int = 40) -> None:
         self.taps = [f"tap{number:02}" for number in range(taps)]
@@ -158,6 +174,9 @@ class Fleet:
             messages.Inventory: self._inventory,
             messages.ShowCopies: lambda *_: asyncio.sleep(0.002),
         }
+        lists = SettledLists(_ListerSite(self, me))
+        handlers[ListBlobs] = lambda _, call: lists.on_list_blobs(call)
+        handlers[CountCopies] = lambda _, call: lists.on_count_copies(call)
         self.network.hosts[me.address] = Host(
             Process(me.address), {kind: partial(handler, me) for kind, handler in handlers.items()}
         )
@@ -305,8 +324,9 @@ class Fleet:
         disk = self._disks[node]
         match call:
             case repairs.ListSections():
-                return sorted(set(map(section_of, disk)))
+                return call.wanted(map(section_of, disk))
             case repairs.Survey(sections=wanted):
+                wanted = wanted and set(wanted)
                 sizes = disk if wanted is None else {b: n for b, n in disk.items() if section_of(b) in wanted}
                 return repairs.Stock(sizes, frozenset(self._verified[node] & sizes.keys()))
             case messages.AddOwn():

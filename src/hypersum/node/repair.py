@@ -65,14 +65,15 @@ class Repairer:
         if term_id != self._follower.disk.witness.term_id or not heartbeat or heartbeat.halted:
             raise Unavailable(f"node {self._follower.me.id} doesn't follow that coordinator")
 
-    async def on_list_sections(self, _: ListSections) -> list[str]:
-        return await asyncio.to_thread(lambda: sorted(set(map(section_of, self._blobs.survey(None)))))
+    async def on_list_sections(self, call: ListSections) -> list[str]:
+        return await asyncio.to_thread(lambda: call.wanted(map(section_of, self._blobs.survey(None))))
 
     async def on_survey(self, call: Survey) -> Stock:
         read = await self._reading.sound_blobs(call.to_read)
         async with self._surveying:
             self._require_term(call.term_id)
-            self._ticket, sections = call.ticket, None if call.sections is None else frozenset(call.sections)
+            self._ticket = call.ticket or self._ticket
+            sections = None if call.sections is None else frozenset(call.sections)
             sizes = await asyncio.to_thread(self._blobs.survey, sections)
         since_s = monotonic() - TRUST_CHECK_S
         self._verified_s = {blob: at_s for blob, at_s in self._verified_s.items() if at_s > since_s}

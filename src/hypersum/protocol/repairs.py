@@ -1,13 +1,27 @@
 """What the coordinator asks of nodes to keep placement true, as MessagePack."""
 
+from collections.abc import Iterable
+from itertools import groupby
+
 from msgspec import Struct, field
 
+from hypersum.periods import DAY_S, start_s
 from hypersum.plan.stored import Stripe
 from hypersum.protocol.api import Call, Signed
 
 
 class ListSections(Call[list[str]], frozen=True):
     """Return the sections in which a node has blobs: see `blob_names.section_of`."""
+
+    skipped: tuple[tuple[str, str], ...] = ()  # The first and the last of each run of days to leave out.
+
+    @classmethod
+    def without(cls, days: Iterable[str]) -> "ListSections":
+        runs = groupby(enumerate(sorted(days)), lambda pair: start_s(pair[1]) // DAY_S - pair[0])
+        return cls(tuple((run[0][1], run[-1][1]) for run in (list(pairs) for _, pairs in runs)))
+
+    def wanted(self, sections: Iterable[str]) -> list[str]:
+        return sorted(name for name in set(sections) if not any(lo <= name <= hi for lo, hi in self.skipped))
 
 
 class Stock(Struct, frozen=True, gc=False):
@@ -21,7 +35,7 @@ class Survey(Call[Stock], frozen=True):
     """List a node's blobs. From then on it takes no `Remove` that follows from an earlier survey."""
 
     term_id: str
-    ticket: str
+    ticket: str  # A worker's survey has none, and leaves the last one in force.
     sections: tuple[str, ...] | None  # None means all.
     # Days whose blobs it is to read and check, each with whether somebody waits. It goes on after the reply.
     to_read: dict[str, bool] = field(default_factory=dict)

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from hypersum.capture.census import Kind
 from hypersum.control import coordinator
+from hypersum.control.audit.settled_lists import CountCopies, ListBlobs, SettledLists
 from hypersum.control.election import Election
 from hypersum.control.state import catalog_proof
 from hypersum.control.state.machine import shape_of
@@ -133,7 +134,7 @@ class Node:
         self._usage, self.probes = Usage(), Probes(self.storage)
         self.repairer = Repairer(self.storage, self.captures.rebuild_shard)
         bundles = Bundles(self.ingest, self.counting, shape_of(config.settings).sample_stride)
-        importer = Importer(self.ingest)
+        importer, settled = Importer(self.ingest), SettledLists(self.storage)
         self.etcd = EtcdMember(config, config_dir, folder, me.id, self.identity)
         self.etcd.is_retired, self.etcd.is_onlooker = self.follower.is_retired, self._is_onlooker
         self.etcd.needs_workers, self.etcd.slow_nodes = self._needs_workers, lambda: self.follower.slow
@@ -190,6 +191,8 @@ class Node:
                 repairs.Survey: self.repairer.on_survey,
                 repairs.Remove: self.repairer.on_remove,
                 repairs.Repair: self.repairer.on_repair,
+                ListBlobs: settled.on_list_blobs,
+                CountCopies: settled.on_count_copies,
             }
         )
 

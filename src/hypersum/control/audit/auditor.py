@@ -9,12 +9,15 @@ import logging
 import os
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from itertools import chain
 
 from hypersum.control.audit.blob_index import Holdings
 from hypersum.control.audit.compare import Audit, Trouble
 from hypersum.control.audit.findings import Days, Redundancy
 from hypersum.control.audit.index_loader import CatalogReader
 from hypersum.control.audit.room_estimates import ring_reports
+from hypersum.control.audit.settled_days import SettledDays
+from hypersum.control.audit.settled_lists import CountCopies
 from hypersum.control.state import events
 from hypersum.control.state.spreading import SpreadingRoom
 from hypersum.control.state.term import Term
@@ -64,7 +67,12 @@ class Auditor:
         """`needs_room` says whether captures would have to go early if nothing else did."""
         self._term, self._state, self._journal, self._holdings = term, term.state, journal, holdings
         self._reader, self._redundancy, self._needs_room = reader, redundancy, needs_room
+        self.settled = SettledDays(term, reader, redundancy)
         self._ticket = ""
+
+    async def count_settled_days(self) -> None:
+        term_id = self._term.commits.head.term_id
+        await self.settled.run(lambda days: CountCopies(days, term_id, self._failing(), self._room()))
 
     def _rest_s(self) -> float:
         return REST_S if self._state.closing or len(self._term.leases) else 0
@@ -79,7 +87,7 @@ class Auditor:
         inflow = Counter[str]()
         for group, trouble in self._redundancy.troubles.items():
             inflow.update(() if group in groups else trouble.inflow)
-        return SpreadingRoom(ring_reports(self._state), inflow, lends=not self._needs_room())
+        return SpreadingRoom.of(ring_reports(self._state), inflow, lends=not self._needs_room())
 
     async def _survey(
         self, nodes: Collection[str], sections: Sequence[str] | None, to_read: dict[str, bool] | None = None
@@ -127,9 +135,8 @@ class Auditor:
                 if section in read and kept.kind == "matrix" and not audit.is_safe_as_read(kept):
                     read.remove(section)
         garbage, litter = defaultdict[str, list[str]](list), defaultdict[str, Counter[str]](Counter)
-        unlisted = self._reader.unread_snapshots.keys() | (
-            {CAPTURES} if self._reader.unread_ledgers else set()
-        )
+        unlisted = self._reader.unread_snapshots.keys() | self._reader.settled.keys()
+        unlisted.update([CAPTURES] if self._reader.unread_ledgers else ())
         forkable = state.forkable
         async for blob, nodes in paced(audit.unclaimed.items(), self._rest_s):
             size = sum(stocks[node].sizes[blob] for node in nodes)
@@ -165,9 +172,13 @@ class Auditor:
                 others[blob].append(node)
         groups = {group for node in stocks for group in layout.groups_of(node)}
         strays = defaultdict[str, set[str]](set)
-        async for kept in paced(self._holdings.kept(None, groups) if others else (), self._rest_s):
+        settled, _ = await self.settled.kept(groups if others else ())
+        async for kept in paced(
+            chain(settled, self._holdings.kept(None, groups)) if others else (), self._rest_s
+        ):
             strays[kept.group].update(node for blob in kept.blobs for node in others.pop(blob, ()))
-        async for kept in paced(self._holdings.near(list(others)), self._rest_s):
+        settled, _ = await self.settled.kept(blobs=others)
+        async for kept in paced(chain(settled, self._holdings.near(list(others))), self._rest_s):
             strays[kept.group].update(node for blob in kept.blobs for node in others.get(blob, ()))
         self._term.handle(events.StraysFound(strays))
 
@@ -176,8 +187,10 @@ class Auditor:
         state, layout, failing = self._state, self._state.layout, self._failing()
         groups = [layout.groups[name] for name in names if name in layout.groups]
         nodes = {node for group in groups for node in (*group.nodes, *group.leaving) if node}
-        kept = [one async for one in paced(self._holdings.kept(None, set(names)), self._rest_s)]
-        stocks = await self._survey(nodes if kept or self._reader.unread else (), None)
+        kept, unlisted = await self.settled.kept(names)
+        kept += [one async for one in paced(self._holdings.kept(None, set(names)), self._rest_s)]
+        unlisted |= self._reader.unread_matrices | ({CAPTURES} if self._reader.unread_ledgers else set())
+        stocks = await self._survey(nodes if kept or unlisted else (), None)
         audit = Audit(layout, stocks, failing, self._redundancy.next_matrix(), self._room(names))
         blobs = {blob for one in kept for blob in one.blobs}
         async for node in paced(stocks, self._rest_s, 1):
@@ -196,7 +209,6 @@ class Auditor:
         }
         await ask_each(self._term.follower, repairs)
         self._term.handle(events.StraysFound(audit.strays))
-        unlisted = self._reader.unread_matrices | ({CAPTURES} if self._reader.unread_ledgers else set())
         # Nothing says in which group the blobs of those folders belong, so they can't be moved.
         unsure = {
             node

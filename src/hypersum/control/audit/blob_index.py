@@ -21,6 +21,8 @@ from hypersum.plan.stored import CAPTURES, Ref, Stripe
 from hypersum.protocol.placement import group_of, index_of, slot_name
 from hypersum.store.blob_names import JOURNAL, capture_section, epoch_of, folder_of, owner_of
 
+BATCH_BLOBS, BATCH_SECTIONS = 50_000, 64  # At most about so many share one survey of all nodes.
+
 _decode_rows = msgspec.msgpack.Decoder(list[tuple[str, bytes, int]]).decode
 _decode_upload = msgspec.msgpack.Decoder(tuple[list[Stripe], str, str]).decode
 

@@ -107,6 +107,8 @@ class Redundancy:
         self.suspect_groups.discard(group)
         if trouble:
             self.troubles[group] = trouble
+            for day in {day for lost in trouble.lost for day in lost.days} & self._reader.settled.keys():
+                self.hurry(day)
         else:
             self.troubles.pop(group, None)
         vars(self).pop("_totals", None)
@@ -138,6 +140,7 @@ class Redundancy:
 
     def record_section(self, section: str, sizes: Mapping[Days, int]) -> None:
         self.owed_sections.discard(section)
+        self._reader.uncounted.discard(section)
         self._sizes[section] = sizes
         if not sizes:
             del self._sizes[section]
@@ -185,7 +188,8 @@ class Redundancy:
 
     def is_audited(self, day: Day) -> bool:
         """Whether the findings speak for the day as it is now."""
-        if not self.is_current or not self._reader.has_read(day) or day.day in self.owed_sections:
+        is_owed = day.day in self.owed_sections or day.day in self._reader.uncounted
+        if not self.is_current or not self._reader.has_read(day) or is_owed:
             return False
         return not self.owed_sections or self.owed_sections.isdisjoint(
             self._holdings.capture_sections(day.day)
@@ -290,5 +294,6 @@ class Redundancy:
         return Loss(captures=_stripes(self.lost(name)), snapshot=bool(blobs), receipts=bool(unlisted))
 
     def hurry(self, day: str) -> None:
-        """Audit a day now, for an operator who is waiting."""
+        """Audit a day now and on the coordinator, as for an operator who is waiting."""
+        self._reader.recall(day)
         self.urgent.add(day)

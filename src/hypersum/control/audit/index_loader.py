@@ -3,6 +3,7 @@
 A day's newest snapshot is listed whole. Each older one lists only the blobs that the next one has dropped,
 so of a day that is filling, only the pages that changed are read. A rebuild's draft counts as the oldest.
 However a read fails or ends, a day stays marked as unread until all that it names is in the holdings.
+A settled day is not read at all, unless it changes or is recalled: see `settled_days.py`.
 """
 
 import asyncio
@@ -74,6 +75,8 @@ class CatalogReader:
         self.unread_snapshots: dict[str, set[Roots]] = {}
         self.unread_matrices: set[str] = set()  # It is the newest snapshot.
         self.unread_ledgers: set[str] = set()
+        self.settled: dict[str, Roots] = {}  # Those that are left to workers, and so aren't in the holdings.
+        self.uncounted: set[str] = set()  # Those of them whose copies nobody has counted in this term.
         self._stamps: dict[str, tuple[object, ...]] = {}
         self._lists: dict[str, frozenset[str]] = {}
         self._successors: dict[str, dict[Roots, Roots | None]] = {}  # Whose blobs each table leaves out.
@@ -92,11 +95,29 @@ class CatalogReader:
         """Return the blobs without which a day's archived receipts can't be read."""
         return self._lists.get(day, frozenset())
 
-    async def catch_up(self, changed: set[str], *, retry: bool) -> None:
+    def leave_to_workers(self, day: Day) -> bool:
+        """Drop a day from the holdings if it is settled, and return whether it was."""
+        if not day.newest or (name := day.day) in self._index.unsettled_days:
+            return False
+        self.settled[name], self._stamps[name] = day.newest.roots, self._stamp(day)
+        self._holdings.put_snapshots(name, {})
+        self._successors.pop(name, None)
+        self._lists.pop(name, None)
+        return True
+
+    def recall(self, day: str) -> None:
+        """Have a day read at the next `catch_up`, if it has been left to workers."""
+        if day in self.settled:
+            self._stamps[day] = ()
+
+    async def catch_up(self, changed: set[str], *, retry: bool, reads_all: bool) -> None:
         """Take in at least what the catalog said at the call, and note the sections that change."""
         again = self.unread_ledgers | self.unread_snapshots.keys() if retry else set()
         names = [name for name, day in self._index.days.items() if name in again or not self.has_read(day)]
-        names.sort()
+        for name in () if reads_all else names:
+            if name not in self._stamps and self.leave_to_workers(self._index.day(name)):
+                self.uncounted.add(name)
+        names = sorted(name for name in names if name in again or not self.has_read(self._index.day(name)))
 
         async def read_some() -> None:
             while names:
@@ -140,6 +161,8 @@ class CatalogReader:
         is_newest = day.newest and day.newest.roots in unread
         (self.unread_matrices.add if is_newest else self.unread_matrices.discard)(name)
         changed |= self._holdings.put_snapshots(name, tables)
+        if self.settled.pop(name, None):
+            changed.add(name)
 
     async def _read_captures(self, name: str, changed: set[str]) -> None:
         index, loaded = self._index, self._index.is_loaded(name)

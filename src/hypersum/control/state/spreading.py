@@ -8,6 +8,9 @@ So they get only room that the disks can spare, and give it back before the disk
 
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
+from typing import cast
+
+from msgspec import Struct
 
 from hypersum.plan.stored import Stripe
 from hypersum.protocol import volumes
@@ -18,14 +21,24 @@ from hypersum.protocol.stripes import shard_size
 MARGIN = 0.025  # Of a disk. Such copies leave it so much room for uploads.
 
 
-class SpreadingRoom:
+class SpreadingRoom(Struct):
     """The room that one audit may give to such copies. It shrinks and grows with each decision."""
 
-    def __init__(self, reports: Mapping[str, NodeReport], inflow: Mapping[str, int], *, lends: bool) -> None:
+    margins: dict[str, int]  # By node, as is the room.
+    room: dict[str, int]
+    lends: bool
+
+    @classmethod
+    def of(
+        cls, reports: Mapping[str, NodeReport], inflow: Mapping[str, int], *, lends: bool
+    ) -> "SpreadingRoom":
         """`inflow` is the bytes that other audits have ordered. If it `lends` nothing, all is given back."""
-        spares, frees, self._lends = volumes.spare_shares(reports), volumes.free_shares(reports), lends
-        self._margins = Counter({n: int(MARGIN * (r.used_bytes + frees[n])) for n, r in reports.items()})
-        self._room = Counter({n: int(spares[n]) - inflow.get(n, 0) - self._margins[n] for n in reports})
+        spares, frees = volumes.spare_shares(reports), volumes.free_shares(reports)
+        margins = {n: int(MARGIN * (r.used_bytes + frees[n])) for n, r in reports.items()}
+        return cls(margins, {n: int(spares[n]) - inflow.get(n, 0) - margins[n] for n in reports}, lends)
+
+    def __post_init__(self) -> None:
+        self.room = Counter(self.room)
 
     def spreads(
         self,
@@ -37,19 +50,19 @@ class SpreadingRoom:
     ) -> bool:
         """Return whether a blob, whose shards these nodes `have`, belongs at its homes by machine."""
         new, old = _beyond(by_machine, by_node), _beyond(by_node, by_machine)
-        grows, room = len(new) > len(old), self._room
+        grows, room = len(new) > len(old), cast(Counter[str], self.room)
         held, lacking = _held_and_lacking(stripe, new, have)
         _, left = _held_and_lacking(stripe, old, have)
         if not grows and held:  # It has begun to move. Going back only shifts room, so that is a last resort.
-            is_pressed = not self._lends and any(room[node] < 0 for node in held)
+            is_pressed = not self.lends and any(room[node] < 0 for node in held)
             if not is_pressed or any(size > room[node] for node, size in left.items()):
                 return True
             room.subtract(left)
         elif not grows and any(node in answering for node in left):
             return True  # It needs a new copy either way.
         # A second margin keeps added copies from coming and going, and leaves room for those that only move.
-        fits = all(size + grows * self._margins[node] <= room[node] for node, size in lacking.items())
-        if self._lends and fits and all(room[node] >= 0 for node in held):
+        fits = all(size + grows * self.margins.get(node, 0) <= room[node] for node, size in lacking.items())
+        if self.lends and fits and all(room[node] >= 0 for node in held):
             room.subtract(lacking)
             return True
         room.update(held)

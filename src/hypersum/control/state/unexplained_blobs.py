@@ -68,6 +68,11 @@ class Spared:
             self._commits.stage({}, [SPARED + id_])
         self._take({})
 
+    @property
+    def goes_by_names(self) -> bool:
+        """Whether it must be told of every blob that the catalog names."""
+        return bool(self._below)
+
     def note_named(self, blob: str) -> None:
         if self._below and epoch_of(owner := owner_of(blob)) < self._below:
             self._named.add(owner)

@@ -14,9 +14,10 @@ from statistics import fmean
 from time import monotonic
 
 from hypersum.control.audit import room_estimates
-from hypersum.control.audit.blob_index import Holdings
+from hypersum.control.audit.blob_index import Holding, Holdings
 from hypersum.control.audit.compare import homes_of
 from hypersum.control.audit.findings import Redundancy
+from hypersum.control.audit.settled_days import SettledDays
 from hypersum.control.state import events, slot_plans
 from hypersum.control.state.slot_plans import UNEVEN, Space
 from hypersum.control.state.term import Term
@@ -32,12 +33,14 @@ EMPTY_BYTES = 2**16  # A cluster with less than this on each disk has only its j
 SETTLE_S = 2.0  # Nodes that are added together are evened out together.
 SMALL_CLUSTER = 64
 STEPS_A_TURN = 4
+LISTED_GROUPS = 64  # At once, since each may have years of blobs.
 BUSY = 0.4  # Of the machines' time, on average.
 REST_AUDITS = 20  # After moves that didn't help, such as where zones differ in size.
 
 
 class Balancer:
-    def __init__(self, term: Term, holdings: Holdings, redundancy: Redundancy) -> None:
+    def __init__(self, term: Term, holdings: Holdings, settled: SettledDays, redundancy: Redundancy) -> None:
+        self._settled = settled
         self._term, self._state, self._holdings, self._redundancy = term, term.state, holdings, redundancy
         self._mended: tuple[object, ...] = ()
         self._mended_s = self._changed_s = self._rest_until_s = -inf
@@ -80,14 +83,20 @@ class Balancer:
 
     async def _sizes(self, layout: Layout, groups: Collection[str]) -> dict[str, Counter[str]]:
         sizes, known = {group: Counter[str]() for group in groups}, dict[tuple[object, ...], Homes]()
-        for section in self._holdings.sections() if groups else ():
-            async for kept in paced(list(self._holdings.kept([section], sizes.keys()))):
+
+        async def add(holdings: list[Holding]) -> None:
+            async for kept in paced(holdings):
                 stripe = kept.stripe
                 if not (homes := known.get(key := (stripe.holders, len(stripe.sizes)))):
                     homes = known[key] = homes_of(stripe, layout)
                 for index, nodes in enumerate(homes):
                     for node in nodes:
                         sizes[kept.group][node] += shard_size(stripe.sizes, index)
+
+        for section in self._holdings.sections() if groups else ():
+            await add(list(self._holdings.kept([section], sizes.keys())))
+        for at in range(0, len(sizes), LISTED_GROUPS):
+            await add((await self._settled.kept(list(sizes)[at : at + LISTED_GROUPS]))[0])
         return sizes
 
     async def _apply(self, layout: Layout, plan: slot_plans.Plan, purpose: str) -> None:

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from hypersum.control.audit import room_estimates
 from hypersum.control.audit.auditor import Auditor
-from hypersum.control.audit.blob_index import Holdings
+from hypersum.control.audit.blob_index import BATCH_BLOBS, BATCH_SECTIONS, Holdings
 from hypersum.control.audit.compare import Trouble
 from hypersum.control.audit.findings import Redundancy
 from hypersum.control.audit.index_loader import CatalogReader
@@ -53,7 +53,7 @@ LARGE_RECEIPTS = 2000  # Rebuilding so many takes the coordinator seconds of CPU
 MAX_BACKOFF_S = 3.0
 YIELD_S = 30.0  # To a close or a backlog.
 OVERDUE_S = 300.0  # For a routine pass.
-BATCH_BLOBS, BATCH_SECTIONS, BATCH_GROUPS, BATCH_NODES = 50_000, 64, 64, 48
+BATCH_GROUPS, BATCH_NODES = 64, 48
 GROUPS_A_TURN = 100  # With more than this waiting, each is looked at less often.
 BATCHES_A_PASS = 16  # So that a newer and more urgent audit is never far back in the queue.
 
@@ -78,7 +78,7 @@ class Janitor:
         rounds.runner.is_lost = self.redundancy.is_lost
         rounds.runner.is_matrix_lost = lambda day: bool((loss := self.redundancy.loss(day)) and loss.snapshot)
         self._auditor = Auditor(term, journal, holdings, self._reader, self.redundancy, self._needs_room)
-        self._balancer = Balancer(term, holdings, self.redundancy)
+        self._balancer = Balancer(term, holdings, self._auditor.settled, self.redundancy)
         self._draining = Draining(term, heartbeats, self.redundancy)
         self.drain = self._draining.drain
         self.room = RoomMaker(term, index, journal, rounds, self._reader, self.redundancy)
@@ -88,7 +88,7 @@ class Janitor:
         self._rotation: deque[str] = deque()
         self._litter: dict[str, Counter[str]] = {}  # By section and node.
         self._sections_due: list[str] = []
-        self._batch_sections = 1
+        self._batch_sections, self._has_seen_own = 1, False  # Those that aren't left to workers.
         self._routine_s = self._swept_s = self._passed_s = monotonic()
         self._epoch = self._term.commits.head.commit
 
@@ -125,6 +125,7 @@ class Janitor:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._balancer.run())
+            group.create_task(self._auditor.count_settled_days())
             group.create_task(self._raise_watermark())
             group.create_task(self._watch())
             group.create_task(self._note_disks())
@@ -180,17 +181,21 @@ class Janitor:
         due = [group for group, waiting in self._waiting.items() if self._is_due(group, waiting)]
         if not (routine or urgent or due or self._sections_due or not redundancy.is_current):
             return
-        if routine and redundancy.has_seen_all:  # What no audit has seen named might pass for unexplained.
+        if routine and self._has_seen_own:  # What no audit has seen named might pass for unexplained.
             self._prune()
         if routine and self.room.is_short and not room_estimates.is_cut_down(state):
             redundancy.owed_groups |= redundancy.thin_groups  # Their extra copies may have expired.
         # A day must not count as read before its audit is owed, so the reader adds to that very set.
         watermark, owed = state.watermark, redundancy.owed_sections
-        await self._reader.catch_up(owed, retry=bool(routine or urgent or redundancy.owed_nodes))
+        retry = bool(routine or urgent or redundancy.owed_nodes)
+        await self._reader.catch_up(owed, retry=retry, reads_all=self._term.spared.goes_by_names)
         owed |= self._holdings.put_journal(self._journal.refs())
         if routine or urgent:
             extra = await self._routine_sections() if routine else set()
-            self._sections_due = sorted({*self._sections_due, *redundancy.owed_sections, *extra, *urgent})
+            owed -= self._reader.settled.keys()
+            self._sections_due = sorted(
+                {*self._sections_due, *owed, *extra, *urgent} - self._reader.settled.keys()
+            )
         await self._audit(due, watermark)
         for name in [name for name in redundancy.damaged_days() if name not in self._reader.unread]:
             with suppress(HypersumError):  # Its receipts tell which lost captures it needs.
@@ -202,6 +207,7 @@ class Janitor:
             log.warning("the disks are full, so the published captures of %s go early", day.day)
             self._expire(day)
         if routine:
+            self._leave_settled_days()
             self.room.note_routine_pass()
             rest_s = REST_FACTOR * (time.process_time() - started_s) if len(state.members) > 32 else 0
             self._swept_s = monotonic() + rest_s
@@ -256,7 +262,8 @@ class Janitor:
         state, commit = self._state, self._term.commits.head.commit
         if not self._rotation:
             # Refused uploads and deleted days leave sections that the catalog doesn't know.
-            lists = await ask_each(self._term.follower, dict.fromkeys(state.members, ListSections()))
+            call = ListSections.without(self._reader.settled)
+            lists = await ask_each(self._term.follower, dict.fromkeys(state.members, call))
             self._rotation.extend({*self._holdings.sections(), *(s for some in lists.values() for s in some)})
             if not self.redundancy.has_begun:  # So that what is unexplained is reported at once.
                 self.redundancy.owed_sections.update(self._rotation)
@@ -296,7 +303,8 @@ class Janitor:
                 self.room.litter.update(by_node)
             fitting = len(sections) * BATCH_BLOBS // max(1, count)
             self._batch_sections = max(1, min(BATCH_SECTIONS, 4 * self._batch_sections, fitting))
-        redundancy.has_seen_all |= redundancy.has_begun and not self._sections_due
+        self._has_seen_own |= redundancy.has_begun and not self._sections_due
+        redundancy.has_seen_all |= self._has_seen_own and not self._reader.uncounted
         if nodes := sorted(redundancy.owed_nodes)[:BATCH_NODES]:
             await self._auditor.find_strays(nodes)
             redundancy.owed_nodes.difference_update(nodes)
@@ -346,6 +354,15 @@ class Janitor:
             )
             if idle and not needed and self._reader.has_read(day):
                 index.evict(name)
+
+    def _leave_settled_days(self) -> None:
+        """Leave to the workers those in which the audits have nothing more to do."""
+        redundancy, reader, spared = self.redundancy, self._reader, self._term.spared
+        busy = {*self._litter, *spared.sections(), *reader.unread_snapshots, *self._sections_due}
+        busy |= {*redundancy.damaged_days(), *redundancy.urgent, *redundancy.to_read}
+        for name in () if spared.goes_by_names else self._holdings.sections():
+            if name not in busy and (day := self._index.days.get(name)) and redundancy.is_audited(day):
+                reader.leave_to_workers(day)
 
     def _let_go(self) -> None:
         state, index, is_redundant = self._state, self._index, self.redundancy.is_redundant
