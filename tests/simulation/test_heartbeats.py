@@ -1,10 +1,14 @@
 """Heartbeats carry what has changed, and being busy is not taken for being down."""
 
 import asyncio
+import random
 from unittest.mock import patch
+
+import pytest
 
 from hypersum.control.state.liveness import Liveness
 from hypersum.protocol import api, messages
+from hypersum.protocol.config import Control
 from tests.placement.site import run
 
 
@@ -44,5 +48,55 @@ def test_nodes_that_answer_late_are_not_down_but_a_dead_one_among_them_is(tmp_pa
         site.stop(machines[7])
         await asyncio.sleep(20)
         assert [line for line in caplog.messages if line.endswith("is down")] == ["node 7 is down"]
+
+    run(scenario, tmp_path)
+
+
+async def starve(machine, gap_s):
+    """Give it only one turn of its loop now and then, as a core does that has far too much to do."""
+    process = machine.host.process
+    try:
+        while True:
+            process.paused = True
+            await asyncio.sleep(random.uniform(0, 2 * gap_s))
+            process.resume()
+            await asyncio.sleep(0)
+    finally:
+        process.resume()
+
+
+@pytest.mark.parametrize(
+    ("nodes", "coordinator_gap_s", "worker_gap_s"),
+    [(9, 1.5, 0), (9, 0, 0.5), (36, 0, 0.5), (36, 0.5, 0.5)],
+)
+def test_no_node_is_down_because_it_or_the_coordinator_is_starved(
+    tmp_path, caplog, nodes, coordinator_gap_s, worker_gap_s
+):
+    async def scenario(site):
+        coordinator, *workers = (site.machine("a", control=not number) for number in range(nodes))
+        site.controls = (Control(coordinator.id, coordinator.address),)  # So that nobody takes over.
+        await site.start(coordinator, *workers)
+        await site.ask(messages.FoundCatalog())
+        await asyncio.sleep(8)
+        gaps = [(coordinator, coordinator_gap_s), *((one, worker_gap_s) for one in workers)]
+        starving = [asyncio.ensure_future(starve(machine, gap_s)) for machine, gap_s in gaps if gap_s]
+        await asyncio.sleep(90)
+        for task in starving:
+            task.cancel()
+        await asyncio.sleep(15)
+        workers[4].host.process.paused = True
+        await asyncio.sleep(5)
+        assert [line for line in caplog.messages if "is down" in line] == ["node 5 is down"]
+
+    run(scenario, tmp_path)
+
+
+def test_a_node_that_has_been_late_may_be_later_still(tmp_path, caplog):
+    async def scenario(site):
+        busy = (await site.found("a" * 5))[-1]
+        for delay_s in 1.5, 6:
+            answer_after(busy, delay_s)
+            await asyncio.sleep(15)
+        assert not [line for line in caplog.messages if "is down" in line]
 
     run(scenario, tmp_path)

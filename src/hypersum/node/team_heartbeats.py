@@ -13,9 +13,9 @@ from hypersum.errors import HypersumError
 from hypersum.node.transport import Peers
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Echo, HeartbeatTeam
+from hypersum.store.waiting import wait_awake
 
 ECHO_S = 1.0  # How long a relay waits for each node.
-WAITS = 5  # It waits in so many parts. If it stands still itself, that uses up only one of them.
 
 
 class TeamHeartbeats:
@@ -40,9 +40,7 @@ class TeamHeartbeats:
         pairs = (pair for pair in zip(call.team, call.follows_s, strict=True) if pair[0] not in skipped)
         tasks = {asyncio.create_task(echo_of(node, follows_s)): node for node, follows_s in pairs}
         try:
-            for _ in range(WAITS):
-                if waiting := [task for task in tasks if not task.done()]:
-                    await asyncio.wait(waiting, timeout=ECHO_S / WAITS)
+            await wait_awake(tasks, ECHO_S)
         except asyncio.CancelledError:
             self._late |= tasks
             raise

@@ -8,7 +8,6 @@ import logging
 import os
 import random
 from collections.abc import Container, Sequence
-from contextlib import suppress
 from functools import partial
 from itertools import chain
 from math import ceil
@@ -27,7 +26,7 @@ from hypersum.protocol.messages import Heartbeat, HeartbeatTeam, Join, Refusal, 
 from hypersum.protocol.placement import Layout
 from hypersum.protocol.view import Grant
 from hypersum.store.journal import Journal
-from hypersum.store.waiting import wait_at_most
+from hypersum.store.waiting import wait_at_most, wait_awake
 
 log = logging.getLogger(__name__)
 
@@ -89,6 +88,7 @@ class Heartbeats:
         self._regranted = 0, 0.0  # The first beat that had those, and its time.
         self._knocked_s: dict[str, float] = {}
         self._poor_relays: set[str] = set()  # Each found most of its team silent, when it last relayed.
+        self._overdue: set[asyncio.Task[TeamEchoes]] = set()  # Calls to relays that a beat went on without.
         self._hurry, self._ended = asyncio.Event(), asyncio.Condition()
         term.handle(events.Joined(Join(term.follower.me, restarted=False)))
 
@@ -194,6 +194,12 @@ class Heartbeats:
             self._echoed[node] = self._echoed.get(node, (0,))[0], now_s
             self._term.handle(events.Late(node))
 
+    def _on_overdue(self, asking: asyncio.Task[TeamEchoes]) -> None:
+        self._overdue.remove(asking)
+        if not asking.cancelled() and not asking.exception():
+            for node in sorted(asking.result().nodes() & self._state.quiet):
+                self._term.handle(events.Late(node))
+
     async def _beat_team(self, beat: Heartbeat, team: Sequence[str], *, direct: bool, whole: bool) -> None:
         """With `whole`, the reports that haven't changed are passed on too."""
         state, follower = self._state, self._term.follower
@@ -208,19 +214,30 @@ class Heartbeats:
             return state.misses.get(node, 0), is_poor, state.members[node].control
 
         async def through(relay: str) -> TeamEchoes:
-            echoes = await follower.peers.call(follower.me.address if direct else endpoints[relay], call)
+            address = follower.me.address if direct else endpoints[relay]
+            asking = asyncio.create_task(follower.peers.call(address, call))
+            try:
+                echoes = await asyncio.shield(asking)
+            except asyncio.CancelledError:  # It may only be busy, so its answer is still worth having.
+                self._overdue.add(asking)
+                asking.add_done_callback(self._on_overdue)
+                raise
             is_poor = not direct and is_mostly_silent(team, [*{*team} - echoes.nodes()])
             (self._poor_relays.add if is_poor else self._poor_relays.discard)(relay)
             return echoes
 
         async def through_any(relays: Sequence[str], patience_s: float) -> set[str]:
-            with suppress(Unavailable, TimeoutError):
-                async with asyncio.timeout(patience_s * stretch):
-                    attempts = (partial(through, relay) for relay in relays)
-                    echoes = await first_answer(attempts, RELAY_S * stretch)
-                self._on_echoes(echoes)
-                return echoes.nodes()
-            return set()
+            attempts = (partial(through, relay) for relay in relays)
+            asking = asyncio.create_task(first_answer(attempts, RELAY_S * stretch))
+            try:
+                await wait_awake([asking], patience_s * stretch)
+                echoes = asking.result() if asking.done() else TeamEchoes()
+            except Unavailable:
+                return set()
+            finally:
+                asking.cancel()
+            self._on_echoes(echoes)
+            return echoes.nodes()
 
         relays = sorted(team, key=rank)[:RELAY_TRIES]
         echoes = await through_any([follower.me.id] if direct else relays, TEAM_PATIENCE_S)

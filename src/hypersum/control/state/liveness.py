@@ -75,17 +75,21 @@ class Liveness:
         if node not in self.down:
             self._silences.end(node)
 
-    def _is_strained(self, steady_s: float) -> bool:
-        """Whether several nodes have lately answered late. Another's silence then likely has that cause."""
+    def _may_be_busy(self, node: str, steady_s: float) -> bool:
+        """Whether it or several others have lately answered late, or most have fallen silent together."""
         latest_s = list(islice(reversed(self._late_s.values()), STRAINED_NODES))
-        return len(latest_s) == STRAINED_NODES and steady_s < latest_s[-1] + STRAINED_S
+        return (
+            self.heard_s.get(node, self._started_s) < self._late_s.get(node, -inf) + STRAINED_S
+            or (len(latest_s) == STRAINED_NODES and steady_s < latest_s[-1] + STRAINED_S)
+            or len(self.quiet) - len(self.down) > max(STRAINED_NODES, len(self.reports) / 2)
+        )
 
     def on_miss(self, node: str, steady_s: float, patience_s: float) -> Iterator[Effect]:
         self.misses[node] += 1
         self._unanswered[node] += 1
         self.quiet.add(node)
         silence_s = min(self.silence_s(node, steady_s), steady_s - self._late_s.get(node, -inf))
-        patience_s = max(DOWN_S, patience_s, STRAINED_S * self._is_strained(steady_s))
+        patience_s = max(DOWN_S, patience_s, STRAINED_S * self._may_be_busy(node, steady_s))
         overdue = self._unanswered[node] >= DOWN_MISSES and silence_s > patience_s
         if overdue and node not in self.down:
             self.down.add(node)
