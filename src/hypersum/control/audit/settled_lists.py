@@ -8,6 +8,7 @@ import asyncio
 import logging
 from collections import Counter
 from collections.abc import Collection, Mapping
+from itertools import chain
 from time import monotonic
 
 from msgspec import Struct
@@ -24,9 +25,11 @@ from hypersum.protocol.repairs import Survey
 from hypersum.store.blob_names import folder_of
 from hypersum.store.pacing import paced
 from hypersum.work.pages import snapshot_refs
+from hypersum.work.site import all_of
 
 log = logging.getLogger(__name__)
 
+DAYS_AT_ONCE = 8
 KEEP_S = 86400.0  # A list that nobody asks about has gone to another worker, or its day has changed.
 
 
@@ -57,43 +60,39 @@ class CountCopies(Call[Count], frozen=True):
 
 class SettledLists:
     def __init__(self, storage: Storage) -> None:
-        self._storage, self._follower, self._reading = storage, storage.follower, asyncio.Lock()
+        self._storage, self._follower = storage, storage.follower
+        self._turns = asyncio.Semaphore(DAYS_AT_ONCE)
         self._lists: dict[Roots, tuple[Packed, float]] = {}  # Each with when it was last asked for.
 
-    async def _list(self, day: str, roots: Roots) -> Packed | None:
-        async with self._reading:
-            if known := self._lists.get(roots):
-                packed = known[0]
-            else:
-                refs = []
-                try:
-                    for root in roots:
-                        refs += await snapshot_refs(self._storage, root)
-                except HypersumError as error:
-                    log.warning("can't read a snapshot of %s: %s", day, error)
-                    return None
-                packed, since_s = Packed(refs), monotonic() - KEEP_S
-                self._lists = {key: pair for key, pair in self._lists.items() if pair[1] > since_s}
-            self._lists[roots] = packed, monotonic()
-            return packed
+    async def _read(self, roots: Roots) -> Packed | None:
+        async with self._turns:
+            if roots in self._lists:
+                return self._lists[roots][0]
+            try:
+                return Packed(chain(*await all_of(snapshot_refs(self._storage, root) for root in roots)))
+            except HypersumError as error:
+                log.warning("can't read the snapshot %s: %s", roots[0].ref.blob, error)
+                return None
+
+    async def _list(self, days: Mapping[str, Roots]) -> dict[str, Packed]:
+        """Return the lists of those that can be read."""
+        lists = zip(days, await all_of(map(self._read, days.values())), strict=True)
+        found, now_s = {day: packed for day, packed in lists if packed}, monotonic()
+        self._lists = {roots: pair for roots, pair in self._lists.items() if now_s < pair[1] + KEEP_S}
+        self._lists |= {days[day]: (packed, now_s) for day, packed in found.items()}
+        return found
 
     async def on_list_blobs(self, call: ListBlobs) -> dict[str, bytes]:
         found = {}
-        for day, roots in call.days.items():
-            if packed := await self._list(day, roots):
-                stripes = paced(packed.stripes(day, None if call.blobs else call.groups))
-                found[day] = records.encode(
-                    [s async for s in stripes if not call.blobs or s.blob in call.blobs]
-                )
+        for day, packed in (await self._list(call.days)).items():
+            stripes = paced(packed.stripes(day, None if call.blobs else call.groups))
+            found[day] = records.encode([s async for s in stripes if not call.blobs or s.blob in call.blobs])
         return found
 
     async def on_count_copies(self, call: CountCopies) -> Count:
         count, batch = Count(), dict[str, list[Holding]]()
-        for day, roots in call.days.items():
-            if packed := await self._list(day, roots):
-                batch[day] = [
-                    Holding(one, "matrix", (day,)) async for one in paced(packed.stripes(day, None))
-                ]
+        for day, packed in (await self._list(call.days)).items():
+            batch[day] = [Holding(one, "matrix", (day,)) async for one in paced(packed.stripes(day, None))]
             if sum(map(len, batch.values())) >= BATCH_BLOBS:
                 await self._count(call, batch, count)
                 batch = {}
@@ -104,6 +103,8 @@ class SettledLists:
     async def _count(self, call: CountCopies, days: Mapping[str, Collection[Holding]], count: Count) -> None:
         """Add these days to `count`, from one survey. That has no ticket, so nothing can be deleted by it."""
         follower, sizes = self._follower, Counter[str]()
+        while follower.stands_back:
+            await asyncio.sleep(0.1)
         layout, survey = follower.layout, Survey(call.term_id, "", tuple(days))
         if not (stocks := await ask_each(follower, dict.fromkeys(layout.members, survey))):
             raise Unavailable("no node follows the coordinator that asked for a count")
@@ -111,7 +112,6 @@ class SettledLists:
         async for node in paced(stocks, stride=10):
             audit.take_stock(node)
         for day, holdings in days.items():
-            await self._storage.precedence.after_round()
             async for kept in paced(holdings):
                 sizes[day] += audit.add(kept)
             count.blobs += len(holdings)
