@@ -65,7 +65,9 @@ OFFERS_AT_ONCE = 200  # Two commits' worth. Each heartbeat waits for all that ha
 CALLS_A_TURN = 16  # The loop accepts only one connection in each turn, so turns must be short.
 
 ADVISORY = (ReserveFrom, Place, Release, FindStandIns, api.AskForRoom)  # Their answers promise nothing.
-BATCHED: dict[str, type[api.Call[Any]]] = {kind.__name__: kind for kind in (Place, Release, Admit)}
+BATCHED: dict[str, type[api.Call[Any]]] = {
+    kind.__name__: kind for kind in (Place, Release, Admit, api.GetStamp, api.SignOff)
+}
 CALLS: tuple[type[api.Call[Any]], ...] = (
     *(Join, FoundCatalog, api.GetStatus, api.GetStamp, api.Restore),
     *ADVISORY,

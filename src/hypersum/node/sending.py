@@ -69,7 +69,9 @@ class Copier:
 
         if not shortcut or not await shortcut(attempt.target):
             async with self._peers.line(attempt.target.endpoint) as line:
-                await self._peers.finish(line, "PUT", f"/peer/blobs/{blob}", body(line))
+                # A stream takes three writes to the socket, which are most of what a small copy costs.
+                whole = len(data) <= CHUNK_BYTES and b"".join((data, trailer(xxhash.xxh3_128_digest(data))))
+                await self._peers.finish(line, "PUT", f"/peer/blobs/{blob}", whole or body(line))
         self._note_wait(attempt)
 
     async def spread(

@@ -294,7 +294,10 @@ class Routes:
     async def _ask(self, call: api.Call[Any]) -> web.Response:
         """Most calls answer well within `CALL_S`. An operator's may wait for disks."""
         slow = isinstance(call, api.Backup | api.Delete | api.ListReceipts | api.Restore)
-        answer = self._node.follower.ask(call, patience_s=api.CALL_S - 1)
+        # All taps make these at once, and each node that asked directly would cost a handshake.
+        is_funnelled = call == api.GetStamp() or (isinstance(call, api.SignOff) and call.stamp)
+        ask = self._node.ingest.funnel.ask if is_funnelled else self._node.follower.ask
+        answer = ask(call, patience_s=api.CALL_S - 1)
         if isinstance(call, api.FindManifest) and call.known is not None:
             answer = for_new_reader(self._node.storage, answer, call.known)
         return await _in_time(answer, slow=slow)
