@@ -12,6 +12,7 @@ from hypersum.store.blobs import Blobs
 
 log = logging.getLogger(__name__)
 
+BLOBS_AT_ONCE = 4  # A small blob's time is nearly all waiting. They share the rate.
 WAIT_S = 1.0  # A small day is read within its first survey.
 HURRY_S = 60.0  # There is no limit to the rate for so long after a survey says that somebody is waiting.
 FORGET_S = 600.0  # If nobody has asked about a day for so long, the next survey has it read afresh.
@@ -28,7 +29,7 @@ class DayReading:
     def __init__(self, blobs: Blobs, bytes_per_s: Callable[[], float]) -> None:
         self._blobs, self._bytes_per_s = blobs, bytes_per_s
         self._days: dict[str, _Reading] = {}
-        self._turn, self._hurry_until_s = asyncio.Lock(), 0.0
+        self._turns, self._hurry_until_s = asyncio.Semaphore(BLOBS_AT_ONCE), 0.0
 
     async def sound_blobs(self, days: Mapping[str, bool]) -> set[str]:
         """Start on what is unread of a survey's `to_read`, and return the blobs that have proved sound."""
@@ -45,10 +46,9 @@ class DayReading:
         return {blob for reading in readings.values() for blob in reading.sound}
 
     async def _read(self, day: str, sound: set[str]) -> None:
-        async with self._turn:
-            sizes = await asyncio.to_thread(self._blobs.survey, frozenset([day]))
-            for blob in sorted(sizes.keys() - sound):
-                due_s = monotonic() + sizes[blob] / self._bytes_per_s()
+        async def verify(blob: str) -> None:
+            async with self._turns:
+                due_s = monotonic() + BLOBS_AT_ONCE * sizes[blob] / self._bytes_per_s()
                 try:
                     with suppress(NotFound):
                         await asyncio.to_thread(self._blobs.verify, blob, from_disk=True)
@@ -57,3 +57,6 @@ class DayReading:
                     log.warning("%s", error)
                 if monotonic() > self._hurry_until_s:
                     await asyncio.sleep(due_s - monotonic())
+
+        sizes = await asyncio.to_thread(self._blobs.survey, frozenset([day]))
+        await asyncio.gather(*map(verify, sorted(sizes.keys() - sound)))
