@@ -8,7 +8,7 @@ A settled day is not read at all, unless it changes or is recalled: see `settled
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from hypersum.control.audit.blob_index import CaptureKey, Holdings, Packed, Roots
@@ -27,6 +27,8 @@ log = logging.getLogger(__name__)
 
 READERS = 4
 
+GiveWay = Callable[[], Awaitable[None]]  # Returns once nothing more urgent needs the coordinator.
+
 
 def _put(table: dict[str, T], day: str, value: T) -> None:
     table[day] = value
@@ -37,8 +39,8 @@ def _put(table: dict[str, T], day: str, value: T) -> None:
 class _Pages:
     """Reads a day's snapshots, from the newest back. Each page is read once."""
 
-    def __init__(self, site: Site) -> None:
-        self._site, self._refs = site, dict[Part, list[Ref]]()
+    def __init__(self, site: Site, give_way: GiveWay) -> None:
+        self._site, self._give_way, self._refs = site, give_way, dict[Part, list[Ref]]()
         self._turns = asyncio.Semaphore(READS_AT_ONCE)
 
     async def manifest(self, root: Part) -> Manifest:
@@ -50,6 +52,7 @@ class _Pages:
     async def _read(self, page: Part) -> list[Ref]:
         if page not in self._refs:
             async with self._turns:
+                await self._give_way()
                 tiles = tiles_of(await self._site.part(page))
             self._refs[page] = [ref for tile in tiles for ref in tile.refs]
         return self._refs[page]
@@ -68,8 +71,14 @@ class _Pages:
 
 class CatalogReader:
     def __init__(
-        self, site: Site, index: DayIndex, holdings: Holdings, is_busy: Callable[[str], bool]
+        self,
+        site: Site,
+        index: DayIndex,
+        holdings: Holdings,
+        is_busy: Callable[[str], bool],
+        give_way: GiveWay,
     ) -> None:
+        self._give_way = give_way
         self._site, self._index, self._holdings, self._is_busy = site, index, holdings, is_busy
         # Days with blobs that can't be listed. Nothing is deleted from the folders where those may be.
         self.unread_snapshots: dict[str, set[Roots]] = {}
@@ -129,7 +138,7 @@ class CatalogReader:
         await all_of(read_some() for _ in range(READERS))
 
     async def _read_snapshots(self, day: Day, changed: set[str]) -> None:
-        name, known, pages = day.day, self._holdings.snapshots(day.day), _Pages(self._site)
+        name, known, pages = day.day, self._holdings.snapshots(day.day), _Pages(self._site, self._give_way)
         failed, before = self.unread_snapshots.get(name, set()), self._successors.get(name, {})
         unread, lists = set[Roots](), self.list_blobs(name)
         tables, successors, later = dict[Roots, Packed](), dict[Roots, Roots | None](), None

@@ -142,7 +142,10 @@ class Balancer:
         """Appends go to the less busy machines on purpose, and stop going to fuller disks by themselves.
 
         Moving slots would undo that, and take tiles from the workers that add to them every few seconds.
+        A backlog's files go to the emptier disks too, and leave no machine time to spare.
         """
+        if self._term.leases.backlog or self._term.saturation.has_lasted(0, monotonic()):
+            return True
         if self._growing or monotonic() > self._term.appended_s + LAPSE_S:
             return False
         return fmean(self._state.reports[node].busy for node in nodes) > BUSY

@@ -73,7 +73,7 @@ class Janitor:
     ) -> None:
         self._term, self._state, self._heartbeats, self._index = term, term.state, heartbeats, index
         self._journal, self._rounds, self._holdings = journal, rounds, (holdings := Holdings())
-        self._reader = CatalogReader(self._term.storage, index, holdings, rounds.is_running)
+        self._reader = CatalogReader(self._term.storage, index, holdings, rounds.is_running, self._give_way)
         self.redundancy = Redundancy(term, index, holdings, self._reader)
         rounds.runner.is_lost = self.redundancy.is_lost
         rounds.runner.is_matrix_lost = lambda day: bool((loss := self.redundancy.loss(day)) and loss.snapshot)
@@ -131,11 +131,8 @@ class Janitor:
             group.create_task(self._note_disks())
             while True:
                 await asyncio.sleep(TICK_S)
-                # Uploads may be waiting for room, and a loss mustn't wait for what only looks like a close.
-                can_wait = self._state.closing or (self.redundancy.is_current and not self._needs_room())
                 yielding = self._term.leases.backlog and monotonic() < self._passed_s + YIELD_S
-                yielding |= self._state.stands_back and can_wait
-                if not yielding and not self._state.halted:
+                if not (yielding or self._stands_back() or self._state.halted):
                     started_s = monotonic()
                     try:
                         await self._pass()
@@ -145,6 +142,18 @@ class Janitor:
                     # Slow surveys mean busy nodes, which also miss heartbeats and so owe more surveys.
                     if not any(trouble.orders for trouble in self.redundancy.troubles.values()):
                         await asyncio.sleep(min(MAX_BACKOFF_S, self._passed_s - started_s))
+
+    def _stands_back(self) -> bool:
+        """Uploads may be waiting for room, and a loss mustn't wait for what only looks like a close."""
+        state = self._state
+        return state.stands_back and (
+            state.closing or (self.redundancy.is_current and not self._needs_room())
+        )
+
+    async def _give_way(self) -> None:
+        """Halt a pass that a close has overtaken."""
+        while self._stands_back():
+            await asyncio.sleep(TICK_S)
 
     async def _watch(self) -> None:
         while True:
@@ -294,6 +303,7 @@ class Janitor:
         for _ in range(BATCHES_A_PASS):
             if not (sections := self._sections_due[-self._batch_sections :]):
                 break
+            await self._give_way()
             redundancy.has_begun = True
             count, litter = await self._auditor.audit_sections(sections, watermark)
             del self._sections_due[-len(sections) :]
@@ -311,6 +321,7 @@ class Janitor:
         batches = [*self._group_batches([*redundancy.owed_groups])]
         batches += self._group_batches([group for group in due if group not in redundancy.owed_groups])
         for batch in batches[:BATCHES_A_PASS]:
+            await self._give_way()
             settled = {group for group in batch if self._is_settled(group, watermark)}
             done = set(filter(self._is_done, batch))
             troubles = await self._auditor.audit_groups(batch, settled)
