@@ -88,6 +88,7 @@ class Janitor:
         self._rotation: deque[str] = deque()
         self._litter: dict[str, Counter[str]] = {}  # By section and node.
         self._sections_due: list[str] = []
+        self._is_urgent = False  # Somebody waits for the pass that is under way.
         self._batch_sections, self._has_seen_own = 1, False  # Those that aren't left to workers.
         self._routine_s = self._swept_s = self._passed_s = monotonic()
         self._epoch = self._term.commits.head.commit
@@ -138,17 +139,15 @@ class Janitor:
                         await self._pass()
                     except Exception as error:
                         log.warning("housekeeping failed: %s", as_error(error))
-                    self._passed_s = monotonic()
+                    self._passed_s, self._is_urgent = monotonic(), False
                     # Slow surveys mean busy nodes, which also miss heartbeats and so owe more surveys.
                     if not any(trouble.orders for trouble in self.redundancy.troubles.values()):
                         await asyncio.sleep(min(MAX_BACKOFF_S, self._passed_s - started_s))
 
     def _stands_back(self) -> bool:
         """Uploads may be waiting for room, and a loss mustn't wait for what only looks like a close."""
-        state = self._state
-        return state.stands_back and (
-            state.closing or (self.redundancy.is_current and not self._needs_room())
-        )
+        is_wanted = self._is_urgent or self.redundancy.urgent or not self.redundancy.is_current
+        return self._state.stands_back and (self._state.closing or not (is_wanted or self._needs_room()))
 
     async def _give_way(self) -> None:
         """Halt a pass that a close has overtaken."""
@@ -186,6 +185,7 @@ class Janitor:
         await self._take_disturbances()
         redundancy.follow_reading()
         urgent, redundancy.urgent = redundancy.urgent, set()
+        self._is_urgent = bool(urgent)
         routine = monotonic() > min(self._routine_s, self._swept_s + 1 if self.room.is_short else inf)
         due = [group for group, waiting in self._waiting.items() if self._is_due(group, waiting)]
         if not (routine or urgent or due or self._sections_due or not redundancy.is_current):
