@@ -88,6 +88,7 @@ class Heartbeats:
         self._regranted = 0, 0.0  # The first beat that had those, and its time.
         self._knocked_s: dict[str, float] = {}
         self._poor_relays: set[str] = set()  # Each found most of its team silent, when it last relayed.
+        self._failed_relays: set[str] = set()  # The last call to each ended without an answer.
         self._overdue: set[asyncio.Task[TeamEchoes]] = set()  # Calls to relays that a beat went on without.
         self._hurry, self._ended = asyncio.Event(), asyncio.Condition()
         term.handle(events.Joined(Join(term.follower.me, restarted=False)))
@@ -194,6 +195,10 @@ class Heartbeats:
             self._echoed[node] = self._echoed.get(node, (0,))[0], now_s
             self._term.handle(events.Late(node))
 
+    def _on_relayed(self, relay: str, asking: asyncio.Task[TeamEchoes]) -> None:
+        has_failed = asking.cancelled() or asking.exception()
+        (self._failed_relays.add if has_failed else self._failed_relays.discard)(relay)
+
     def _on_overdue(self, asking: asyncio.Task[TeamEchoes]) -> None:
         self._overdue.remove(asking)
         if not asking.cancelled() and not asking.exception():
@@ -216,6 +221,7 @@ class Heartbeats:
         async def through(relay: str) -> TeamEchoes:
             address = follower.me.address if direct else endpoints[relay]
             asking = asyncio.create_task(follower.peers.call(address, call))
+            asking.add_done_callback(partial(self._on_relayed, relay))
             try:
                 echoes = await asyncio.shield(asking)
             except asyncio.CancelledError:  # It may only be busy, so its answer is still worth having.
@@ -249,6 +255,8 @@ class Heartbeats:
                 echoes |= await through_any([random.choice(silent)], RELAY_S)
         if self._term.saturation.has_lasted(LONGER_THAN_A_CLOSE_S, monotonic()):
             stretch = BACKLOG_STRETCH
+        if not echoes:  # A relay that is only slow keeps its call open. One that is gone fails it in the end.
+            self._term.handle(events.Unasked([node for node in team if node not in self._failed_relays]))
         for node in missed:
             if node not in echoes:
                 self._term.handle(events.Missed(node, DOWN_S * stretch))

@@ -33,6 +33,12 @@ class Missed(Struct, frozen=True):
     patience_s: float = 0  # It isn't down before so long a silence, if that is longer than usual.
 
 
+class Unasked(Struct, frozen=True):
+    """No relay of their team has answered in time, so their silence until now shows nothing."""
+
+    nodes: Sequence[str]
+
+
 class Late(Struct, frozen=True):
     """A node has answered an earlier heartbeat, so it is only busy."""
 
@@ -124,7 +130,19 @@ class BandsCut(Struct, frozen=True):
 
 
 Event = (
-    (BeatDue | Echoed | EchoedAgain | Missed | Late | BeatEnded | Joined | Remembered | DrainAsked | Emptied)
+    (
+        BeatDue
+        | Echoed
+        | EchoedAgain
+        | Missed
+        | Unasked
+        | Late
+        | BeatEnded
+        | Joined
+        | Remembered
+        | DrainAsked
+        | Emptied
+    )
     | (SlotsPlanned | StraysFound | GroupAudited | OwnersListed)
     | (TapHeard | api.SetTap | TokenMade | api.RevokeToken | Resumed | CloseAwaited | BandsCut)
     | (Founded | Proven)

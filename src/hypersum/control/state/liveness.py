@@ -31,6 +31,7 @@ class Liveness:
         self.heard_s: dict[str, float] = {}
         self._late_s: dict[str, float] = {}  # When each last answered late, in that order.
         self._unanswered: Counter[str] = Counter()  # Heartbeats since each answered any, even late.
+        self._unasked_s: dict[str, float] = {}
         self._started_s = self._beat_ended_s = steady_s
         self._silences = silences
 
@@ -84,11 +85,15 @@ class Liveness:
             or len(self.quiet) - len(self.down) > max(STRAINED_NODES, len(self.reports) / 2)
         )
 
+    def on_unasked(self, nodes: Collection[str], steady_s: float) -> None:
+        self._unasked_s.update(dict.fromkeys(nodes, steady_s))
+
     def on_miss(self, node: str, steady_s: float, patience_s: float) -> Iterator[Effect]:
         self.misses[node] += 1
         self._unanswered[node] += 1
         self.quiet.add(node)
-        silence_s = min(self.silence_s(node, steady_s), steady_s - self._late_s.get(node, -inf))
+        since_s = max(self._late_s.get(node, -inf), self._unasked_s.get(node, -inf))
+        silence_s = min(self.silence_s(node, steady_s), steady_s - since_s)
         patience_s = max(DOWN_S, patience_s, STRAINED_S * self._may_be_busy(node, steady_s))
         overdue = self._unanswered[node] >= DOWN_MISSES and silence_s > patience_s
         if overdue and node not in self.down:

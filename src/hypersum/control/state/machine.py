@@ -195,6 +195,8 @@ class State:
                 return tables.on_tap_heard(event, self.clock.now_s(steady_s))
             case events.Missed():
                 return self._liveness.on_miss(event.node, steady_s, event.patience_s)
+            case events.Unasked():
+                self._liveness.on_unasked(event.nodes, steady_s)
             case events.Late():
                 self._liveness.on_late(event.node, steady_s)
             case events.BeatDue():
