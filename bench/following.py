@@ -13,11 +13,14 @@ import json
 import multiprocessing
 import os
 import random
+import shutil
 import subprocess
 import sys
 import tempfile
 import time
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from io import BytesIO
 from pathlib import Path
 from typing import Any
 
@@ -89,13 +92,33 @@ def start_stand_ins(folder: Path, cores: list[int]) -> Path:
     return Path(fakes.client_file(f"127.0.0.1:{ports[0]}"))
 
 
+@contextmanager
+def growing(spool: Path) -> Iterator[Callable[[], object]]:
+    """Take the files' ends away, and yield what gives each a byte back. The rest follow after the block.
+
+    For an open file that doesn't grow, a watcher first searches all processes for its writer.
+    """
+    ends = []
+    with ExitStack() as stack:
+        for path in spool.iterdir():
+            file = stack.enter_context(path.open("a+b", buffering=0))
+            at = file.seek(-4096, os.SEEK_END)
+            ends.append((file, end := BytesIO(file.read())))
+            stack.callback(shutil.copyfileobj, end, file)
+            file.truncate(at)
+        yield lambda: [file.write(end.read(1)) for file, end in ends]
+
+
 def follow(spool: Path, store: Path, notes: Path, total: int) -> str:
     command = [sys.executable, "-c", WATCHER, "send", "--watch", str(spool), "--store", str(store)]
     environment, packets = os.environ | {"XDG_STATE_HOME": str(notes)}, dict[int, int]()
     with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as watcher:
         # It waits up to three seconds for its first turn, so the clock starts when it begins to read.
-        while int(Path(f"/proc/{watcher.pid}/io").read_text().split()[1]) < 2**24 and watcher.poll() is None:
-            time.sleep(0.005)
+        with growing(spool) as grow:
+            counters = Path(f"/proc/{watcher.pid}/io")
+            while int(counters.read_text().split()[1]) < 2**24 and watcher.poll() is None:
+                grow()
+                time.sleep(0.005)
         began_s = time.monotonic()
         for line in watcher.stdout or ():
             inode, packets[inode] = map(int, line.split())
