@@ -22,7 +22,7 @@ from xxhash import xxh64_intdigest
 
 from experiments.made_up_blocks import blocks as made_up
 from hypersum.capture import compression, handover_gzip
-from hypersum.capture.compression import Buffers, Content, NoHandOver, can_hand_over
+from hypersum.capture.compression import Buffers, Content, NoHandOver
 from hypersum.capture.handover_checksum import Xxh64
 from hypersum.capture.streams import StoredPiece
 from hypersum.errors import InvariantError, Refused
@@ -311,15 +311,9 @@ def test_the_ratio_is_that_of_the_whole_file(monkeypatch):
 def test_what_cannot_be_handed_over(compress):
     data = traffic("ordinary", 9000)
     packed, first = compress(data), zstd(data)
-    assert not can_hand_over(packed) and not can_hand_over(SKIPPABLE + packed)
     with pytest.raises(NoHandOver):
         decode(first + packed, [len(first) + 100])
     assert decode(first + packed, [100])[0] == data * 2
-
-
-def test_what_can():
-    for head in b"", b"\xd4\xc3\xb2\xa1", gzip.compress(b"a"), zstd(b"a", 19), SKIPPABLE + zstd(b"a"):
-        assert can_hand_over(head)
 
 
 def test_a_foreign_or_damaged_carry_is_not_used(monkeypatch):

@@ -15,7 +15,7 @@ from hypothesis import strategies as st
 from hypersum.capture import cutting, pieces
 from hypersum.capture.cursor import read_packets
 from hypersum.capture.evidence import PcapngWriter
-from hypersum.capture.pieces import NoHandOver, can_hand_over, count_piece, identities, resumed
+from hypersum.capture.pieces import NoHandOver, count_piece, identities, resumed
 from hypersum.errors import InvariantError
 from tests.capture import forms
 from tests.capture.counting import Trickle, copy_piece, count_pieces, outcome, summed
@@ -86,7 +86,6 @@ def test_large_files_cut_anywhere(kind, packing):
 @pytest.mark.parametrize("name", ["xz", "bzip2", "lz4"])
 def test_a_stream_that_cannot_be_handed_over_says_so(name):
     data = COMPRESSORS[name](forms.pcap(PACKETS))
-    assert not can_hand_over(data)
     with pytest.raises(NoHandOver):
         count_pieces(data, [len(data) // 2])
     assert outcome(data) == outcome(forms.pcap(PACKETS))

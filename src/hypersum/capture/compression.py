@@ -18,14 +18,14 @@ from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
 from hypersum.capture.formats import MAX_SNIFF_BYTES, Format, format_of, record_size
 from hypersum.capture.handover import DecoderCarry, NoHandOver, PieceEnd
 from hypersum.capture.handover_gzip import gzip_member
-from hypersum.capture.handover_zstd import window_can_be_carried, zstd_frame
+from hypersum.capture.handover_zstd import zstd_frame
 from hypersum.capture.loaded import LoadedPiece
 from hypersum.capture.members import bzip2_stream, lz4_frame, xz_stream
 from hypersum.capture.recipes import Declined
 from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, Reader, StoredPiece, Stream
 from hypersum.errors import InvariantError, Refused
 
-__all__ = ["Buffers", "Chunk", "Content", "NoHandOver", "Reader", "Stream", "can_hand_over", "codec_of"]
+__all__ = ["Buffers", "Chunk", "Content", "NoHandOver", "Reader", "Stream", "codec_of"]
 
 MAX_RATIO = 500  # Header captures compress about 2 to 10 times.
 FREE_BYTES = 1 << 30  # Content that doesn't count against the ratio.
@@ -138,13 +138,6 @@ def appended_member(data: bytes, own: Codec | None = None) -> int | None:
                 if size and (not any(after) or codec_of(after[:MAGIC_BYTES])):
                     return at
     return None
-
-
-def can_hand_over(head: bytes) -> bool:
-    """Whether a file that begins with these 64 KiB can be decoded in pieces, as far as they show."""
-    if not (codec := codec_of(head)):
-        return True
-    return window_can_be_carried(head) if codec.name == "zstd" else codec.name in _RESUMERS
 
 
 class Content:

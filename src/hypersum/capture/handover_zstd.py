@@ -65,21 +65,11 @@ def zstd_frame(source: Input, buffers: Buffers, state: bytes | None = None) -> I
             else:
                 yield from _Frame(source, buffers, saved).content()
         elif (start := _need(source, _SKIPPABLE_HEAD_BYTES))[:4] != _MAGIC:
-            _skippable_frame(source, _skippable_size(start))
+            _skippable_frame(source, _SKIPPABLE_HEAD_BYTES + int.from_bytes(start[4:], "little"))
         else:
             yield from _new_frame(source, buffers, _need(source, zstandard.frame_header_size(start)))
     except zstandard.ZstdError as error:
         raise (Declined if source.may_decline else undecodable(source, error)) from None
-
-
-def window_can_be_carried(head: bytes) -> bool:
-    """Whether that of the first frame in `head` can."""
-    while len(head) >= _SKIPPABLE_HEAD_BYTES and head[1:4] == b"\x2a\x4d\x18":
-        head = head[_skippable_size(head) :]
-    try:
-        return zstandard.get_frame_parameters(head).window_size <= MAX_CARRIED_WINDOW
-    except zstandard.ZstdError:
-        return False
 
 
 def _new_frame(source: Input, buffers: Buffers, header: Chunk) -> Iterator[Chunk]:
@@ -115,10 +105,6 @@ def _need(source: Input, size: int) -> memoryview:
     if len(data := source.need(size)) < size:
         raise CutShort(data[1:], len(data)) if source.last else PieceEnd
     return data[:size]
-
-
-def _skippable_size(start: Chunk) -> int:
-    return _SKIPPABLE_HEAD_BYTES + int.from_bytes(start[4:_SKIPPABLE_HEAD_BYTES], "little")
 
 
 def _skippable_frame(source: Input, size: int) -> None:

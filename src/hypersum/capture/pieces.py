@@ -31,7 +31,7 @@ from hypersum.capture.census import (
     Leaf,
     PieceCensus,
 )
-from hypersum.capture.compression import Chunk, Content, NoHandOver, Stream, can_hand_over
+from hypersum.capture.compression import Chunk, Content, NoHandOver, Stream
 from hypersum.capture.cursor import Cursor
 from hypersum.capture.cutting import Cutter
 from hypersum.capture.formats import NotACapture
@@ -50,7 +50,6 @@ __all__ = [
     "NotACapture",
     "PieceCensus",
     "beginning",
-    "can_hand_over",
     "count_piece",
     "identities",
     "resumed",

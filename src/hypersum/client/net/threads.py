@@ -10,9 +10,25 @@ The threads are daemons, so that Ctrl-C doesn't wait for a silent node. `ThreadP
 
 import threading
 from collections.abc import Callable
+from concurrent.futures import Future
 from queue import SimpleQueue
+from typing import TypeVar
 
 from hypersum.forks import per_process
+
+T = TypeVar("T")
+
+
+def settle(outcome: Future[T], work: Callable[[], T]) -> None:
+    try:
+        outcome.set_result(work())
+    except BaseException as error:
+        outcome.set_exception(error)
+
+
+def meanwhile(work: Callable[[], T]) -> Future[T]:
+    threading.Thread(target=settle, args=(outcome := Future[T](), work), daemon=True).start()
+    return outcome
 
 
 class Threads:

@@ -25,9 +25,10 @@ from hypersum.capture import names
 from hypersum.capture.files import find_captures, place_of, reason_to_skip
 from hypersum.capture.writers import STILL_S, State
 from hypersum.client.cluster import UPLOAD_PATIENCE_S, Cluster
+from hypersum.client.net.threads import meanwhile
 from hypersum.client.net.transport import Untrusted
 from hypersum.client.send.pipes import Pipes
-from hypersum.client.send.workers import each, meanwhile
+from hypersum.client.send.workers import each
 from hypersum.client.spool import files as tapfiles
 from hypersum.client.spool.files import Stamp
 from hypersum.client.spool.unfinished import Unfinished, skipped_captures, survey

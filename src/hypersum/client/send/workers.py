@@ -14,20 +14,10 @@ from itertools import takewhile
 from queue import SimpleQueue
 from typing import TypeVar
 
+from hypersum.client.net.threads import settle
+
 J = TypeVar("J")
 T = TypeVar("T")
-
-
-def _settle(outcome: Future[T], work: Callable[[], T]) -> None:
-    try:
-        outcome.set_result(work())
-    except BaseException as error:
-        outcome.set_exception(error)
-
-
-def meanwhile(work: Callable[[], T]) -> Future[T]:
-    threading.Thread(target=_settle, args=(outcome := Future[T](), work), daemon=True).start()
-    return outcome
 
 
 def in_background(items: Iterator[T], stop: threading.Event) -> SimpleQueue[T | Exception | None]:
@@ -54,7 +44,7 @@ def each(attempt: Callable[[J], T], jobs: Sequence[J], threads: int) -> Iterator
     def work() -> None:
         with suppress(IndexError):
             while True:
-                _settle(outcome := Future[T](), partial(attempt, waiting.popleft()))
+                settle(outcome := Future[T](), partial(attempt, waiting.popleft()))
                 done.put(outcome)
 
     try:

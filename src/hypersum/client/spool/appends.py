@@ -4,11 +4,12 @@ An append is a run of the file's own bytes, compressed by itself. So joined agai
 """
 
 import os
-import threading
 from collections import Counter, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
+from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from io import FileIO
 from itertools import chain
 from pathlib import Path
@@ -21,6 +22,7 @@ from hypersum.capture.appends import WholeRecords
 from hypersum.capture.census import SHARED_START
 from hypersum.capture.compression import codec_of
 from hypersum.capture.writers import HEAD_BYTES, Overwritten, Past, Progress, has_any_writer
+from hypersum.client.net.threads import meanwhile
 from hypersum.client.spool.files import IDLE_S
 from hypersum.client.spool.notes import Mark
 from hypersum.errors import Corrupt, InvariantError, Refused
@@ -92,7 +94,7 @@ class Chain:
         self._file = FileIO(path)
         self._progress = Progress(self._file.fileno(), past)
         self.inode = os.fstat(self._file.fileno()).st_ino
-        self._ahead: Callable[[], _Cut | None] | None = None  # Waits for what `cut_ahead` has begun.
+        self._ahead: tuple[_Cut, Future[None]] | None = None
         self.restart()
 
     def close(self) -> None:
@@ -204,26 +206,17 @@ class Chain:
         """While an append is sent, begin the next on another thread, from the bytes that its `cut` left."""
         if self._ahead or not self.is_behind or cores < AHEAD_CORES:
             return
-        parent, size, seen = _parent_after(append.records, append.parent, ()), self.size, self._seen
-        cut, is_sound = _Cut(parent, append.digest, size, cores, closed), threading.Event()
-
-        def fill() -> None:
-            with suppress(Refused, OSError):  # The next `cut` starts again, and meets that itself.
-                cut.fill(self._chunks(cut.fed, size))
-                is_sound.set()
-
-        def result() -> _Cut | None:
-            thread.join()
-            with suppress(OSError):
-                return cut if is_sound.is_set() and self._edges_at(size) == seen else None
-            return None
-
-        (thread := threading.Thread(target=fill, daemon=True)).start()
-        self._ahead = result
+        cut = _Cut(_parent_after(append.records, append.parent, ()), append.digest, self.size, cores, closed)
+        self._ahead = cut, meanwhile(partial(cut.fill, self._chunks(cut.fed, self.size)))
 
     def _take_ahead(self) -> _Cut | None:
-        ahead, self._ahead = self._ahead, None
-        return ahead() if ahead else None
+        """Wait for what `cut_ahead` has begun, and return it unless the file has changed meanwhile."""
+        if self._ahead:
+            (cut, filling), self._ahead = self._ahead, None
+            with suppress(Refused, OSError):  # The next `cut` starts again, and meets that itself.
+                filling.result()
+                return cut if self._edges_at(self.size) == self._seen else None
+        return None
 
     def advance(self, append: Append, ack: Ack) -> None:
         records, before = append.records, append.parent
