@@ -4,6 +4,7 @@ import json
 from itertools import chain
 from unittest.mock import patch
 
+import hypersum
 from hypersum.build import build
 from hypersum.matrix.keys import Section
 from hypersum.plan.bands import Shape
@@ -34,3 +35,10 @@ def test_tiles_of_services_gain_cells_without_being_read(tmp_path):
     assert {len(layers) for layers, lo, *_ in calls if lo >= Section.SRC4_SERVICE.prefix} == {1}
     assert ask("verify")["ok"]
     assert keyed(ask("query", "--by-service"), "src", "dst", "service") == by_service([*chain(*files)])
+
+
+def test_a_drill_that_services_can_answer_needs_no_capture(tmp_path):
+    build([path := write(tmp_path / "tap/a.pcap", packets := traffic(300))], tmp_path / "s", jobs=1)
+    path.unlink()
+    rows = hypersum.open(tmp_path / "s").day(DAY).drill("src,dst,service")
+    assert keyed(rows, "src", "dst", "service") == by_service(packets)

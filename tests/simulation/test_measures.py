@@ -4,6 +4,7 @@ The judge checks their cells and copies here, as it does under every other sched
 """
 
 import asyncio
+from collections import defaultdict
 from contextlib import closing
 from unittest.mock import PropertyMock, patch
 
@@ -18,6 +19,7 @@ from hypersum.protocol import api, messages
 from hypersum.protocol.config import Settings
 from hypersum.work import adding
 from hypersum.work.measuring import Pass
+from hypersum.work.round import Round
 from tests.simulation.captures import File, file_of
 from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate
@@ -148,9 +150,7 @@ def test_a_holder_that_falls_silent_costs_a_pass_only_its_own_pieces():
 
 def test_a_pass_that_has_begun_stands_still_for_a_close():
     async def scenario():
-        cluster, calls, stored = await published(), [], []
-        cluster.network.note = lambda sender, _, route, size: calls.append((sender, route))
-        coordinator, write = (await cluster.coordinator()).address, adding._write
+        cluster, stored, write = await published(), [], adding._write
 
         async def write_as_a_close_begins(*given):
             stands_back.return_value = not stored
@@ -167,8 +167,6 @@ def test_a_pass_that_has_begun_stands_still_for_a_close():
             await asyncio.sleep(3)
         assert cluster.judge.day(DAY).newest.is_measured
         assert len(stored) == 3  # Bytes of the hour and of the day, and services. None was attempted twice.
-        own = {route for sender, route in calls if sender == coordinator}
-        assert peer_route(messages.Measure) in own
 
     simulate(scenario(), 0)
 
@@ -183,5 +181,54 @@ def test_a_node_that_is_never_idle_leaves_a_pass_half_of_the_time():
                 await asyncio.sleep(1)
                 ended_s.append(loop.time() - started_s)
         assert (ended_s[0], ended_s[-1]) == pytest.approx((31, 229), abs=0.5)
+
+    simulate(scenario(), 0)
+
+
+def test_a_worker_drives_a_pass_and_each_node_first_sums_its_own_leaves():
+    async def scenario():
+        files = [file_of(number, start_s=number, packets=20) for number in range(12)]
+        cluster, rounds, add = Cluster(files, "abca", Settings()), [], Round.add_leaves
+
+        async def noted(self, old, leaves, *given, **named):
+            rounds.append(len(leaves) - len({(leaf.ref.holders, leaf.epoch_hour) for leaf in leaves}))
+            return await add(self, old, leaves, *given, **named)
+
+        await cluster.start_all()
+        await asyncio.gather(*map(cluster.send, files))
+        await cluster.publish(api.Publish, DAY)
+        senders = defaultdict(set)
+        cluster.network.note = lambda sender, _, route, size: senders[route].add(sender)
+        with patch("hypersum.plan.own_sums.MIN_LEAVES_A_NODE", 1), patch.object(Round, "add_leaves", noted):
+            await asyncio.sleep(10)
+        assert cluster.judge.day(DAY).newest.is_measured
+        assert rounds == [0, 0]
+        assert "n3:1" in senders[peer_route(messages.Lead)]
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("event", ["rebuild", "power loss"])
+def test_a_pass_that_could_no_longer_count_is_dropped(event):
+    async def scenario():
+        running = []
+
+        async def endless(_):
+            running.append(asyncio.current_task())
+            await asyncio.Event().wait()
+
+        with patch.object(Pass, "run", endless):
+            cluster = await published()
+            await asyncio.sleep(10)
+        assert [task.done() for task in running] == [False]
+        if event == "rebuild":
+            with patch.object(NodePieces, "count", side_effect=Unavailable("not yet")):
+                await cluster.ask(api.Rebuild(DAY))
+                await asyncio.sleep(1)
+        else:
+            cluster.host(await cluster.coordinator()).kill(silent=True)
+        await asyncio.sleep(20)
+        assert running[0].cancelled()
+        assert cluster.judge.day(DAY).newest.is_measured
 
     simulate(scenario(), 0)
