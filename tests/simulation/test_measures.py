@@ -18,6 +18,7 @@ from hypersum.node.transport import peer_route
 from hypersum.protocol import api, messages
 from hypersum.protocol.config import Settings
 from hypersum.work import adding
+from hypersum.work.indexes import Indexes
 from hypersum.work.measuring import Pass
 from hypersum.work.round import Round
 from tests.simulation.captures import File, file_of
@@ -117,8 +118,10 @@ def test_a_late_file_gains_its_bytes_while_a_node_is_down_and_the_other_captures
         await asyncio.sleep(10)
         await cluster.send(late)
         await cluster.publish(api.Publish, DAY)
-        await asyncio.sleep(20)
+        with patch.object(Indexes, "summary", return_value=None) as looked_up:
+            await asyncio.sleep(20)
         assert cluster.judge.day(DAY).newest.measured.cutoff == 2
+        assert looked_up.call_count == 1  # The day's tile of bytes. That of services has no index.
 
     simulate(scenario(), 0)
 

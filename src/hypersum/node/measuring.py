@@ -49,7 +49,8 @@ async def on_measure(storage: Storage, pieces: Pieces, call: Measure) -> bytes:
     follower, term_id, turn = storage.follower, storage.follower.term_id, asyncio.Lock()
 
     def workers() -> list[Worker]:
-        return [replace(one, cores=0) if one.id in follower.down else one for one in call.workers]
+        unable = follower.down | follower.slow - {follower.me.id}
+        return [replace(one, cores=0) if one.id in unable else one for one in call.workers]
 
     async def lead(band: Band) -> BandResult:
         async with turn:  # One band to a turn of the loop, so that heartbeats are answered.
