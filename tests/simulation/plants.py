@@ -89,7 +89,9 @@ def _both_attempts_count():
             )
 
     checks = patch.object(snapshot, "check"), patch("hypersum.plan.pages.require_neighbours")
-    return [patch.object(Schedule, "on_result", careless), *checks]
+    # It waits for every attempt. Otherwise a loser ends before its band in only one schedule of about 500.
+    ended = property(lambda self: len(self.results) == len(self.tasks) and not self._running)
+    return [patch.multiple(Schedule, on_result=careless, finished=ended), *checks]
 
 
 def _deletion_without_abort():
