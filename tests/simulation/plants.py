@@ -11,6 +11,7 @@ from hypersum.control.audit.compare import Audit
 from hypersum.control.calls.days import Days
 from hypersum.control.calls.delete_and_salvage import Losses
 from hypersum.control.rounds.runner import Runner
+from hypersum.matrix.summary import Summary
 from hypersum.plan import snapshot
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.schedule import Schedule
@@ -83,13 +84,15 @@ def _both_attempts_count():
     def careless(self, attempt, result, now_s):
         won = self.results.get(attempt.task.id)
         on_result(self, attempt, result, now_s)
-        if won:
+        if won:  # The merging of summaries would refuse the loser's own, and so hide the bug too.
             self.results[attempt.task.id] = replace(
-                won, tiles=won.tiles + result.tiles, summaries=won.summaries + result.summaries
+                won,
+                tiles=won.tiles + result.tiles,
+                summaries=won.summaries + (Summary(),) * len(result.summaries),
             )
 
     checks = patch.object(snapshot, "check"), patch("hypersum.plan.pages.require_neighbours")
-    # It waits for every attempt. Otherwise a loser ends before its band in only one schedule of about 500.
+    # It waits for every attempt, since a loser seldom ends before its band does.
     ended = property(lambda self: len(self.results) == len(self.tasks) and not self._running)
     return [patch.multiple(Schedule, on_result=careless, finished=ended), *checks]
 
