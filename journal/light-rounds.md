@@ -24,7 +24,7 @@ Every owner also fetched a sliver from every other node of its team. With the [i
 | One such file | 49; **23** | 0; 0 | 0.2; 0.1 | 28 to 33; 17 to 31 | 120 to 170; **56 to 99** |
 
 For a full close this is a trade: 22 MB on one link, against 90 call ends and 30 peers on every node, and one more hop. Calls between real machines are dear and idle links wake slowly, so the close is carried.
-**That choice is not measured on separate machines.** `Shape.carried_weight` sets the limit, and a large run should try half of it.
+That was a guess, and [the costs measured on separate machines](early-rounds.md#who-gathers) have since reversed it.
 
 ## Real nodes
 

@@ -64,8 +64,37 @@ With the floors, and with one call for each owner, it took 0.28. The two were no
 A first round has no floors, and a lead would hold 3,000 entries for each tile. It raises floors from the results as they come instead, which keeps a few thousand in all.
 Scans rank only as many entries as they are asked for. The long lists are about 8% of a `build` of 10 million packets, by a profile.
 
+## No top lists in an index
+
+An index first kept its tile's top lists. So each round decoded, changed and encoded them twice, and the lead merged them all again. But the lead has its band's last lists, and needs only the entries that changed.
+Now a worker reports just those. When bands are cut again the lead has no such lists, so that one round reads the tiles. That also removed the indexes' own floors.
+
+CPU milliseconds of a whole round of 2,000 packets, with one worker and its lead in one process, on ext4. Each is the median of eight, with old and new in turn:
+
+| The day's cells | Lists in the index | Only changes |
+| --- | --- | --- |
+| 5 million | 48 | 41 |
+| 50 million | 178 | 135 |
+
+The cost still grows over threefold there, without the fixed costs of a real node. **The target of twofold is missed.** About 145 tiles gain a cell, and each costs 0.65 ms, of which making its index's file is the largest part.
+
+## What late files write
+
+`bench.dense`, with four one-core nodes and 8 million cells on ext4, and forty files of 2,000 packets. In megabytes with all copies, for three such sets in a row:
+
+| The uploads | The round | Afterwards: bytes, services and indexes |
+| --- | --- | --- |
+| 2.1, 2.2, 3.3 | 4.8, 6.1, 6.0 | 189, 11.6, 15.0 |
+
+The 189 were mostly whole indexes, made because their tiles had gained a few cells. For a full day that has gone cold, one late file would so write tens of gigabytes that nothing uses.
+So an old tile now gets an index only when it gains cells a second time within two hours. The table is from before that change.
+
+These files have bare headers. A tap's forty have 4 MB, and three copies of those would bring the steady sum to about nine times (projected).
+On 1,000 machines each owner writes at least a 4 KiB block for each copy and each index, so **ten times can't be met there**.
+
 ## What failed
 
+- Unpacking a group once where several keys share it, and comparing each with all 32 entries (`experiments/unpacked_groups.patch`). The search's share of a close's lookups fell from 40 and 41% to 37 and 39%, by `perf`. A third of the search is spent opening groups, which seems to be the wait for memory.
 - Tiles of 8 million cells gained nothing that showed: 0.84 CPU s for the close and 0.26 for the late file, while the backlog took 63 against 48.
 - Opening each group once for a batch, prefetching more, and decoding values only for hits changed nothing: 147 ns against 140.
 - Indexes first kept their lists down to half the floors, in case a band's floors fell. Ties made those lists hundreds long. Without that, and with insertion in place of sorting, the late file's task fell from 146 ms to 88 under a profiler.

@@ -4,8 +4,6 @@ from collections import defaultdict
 from collections.abc import Iterable
 from functools import partial
 
-from msgspec.structs import replace
-
 from hypersum.control.audit.compare import homes_of
 from hypersum.control.state.term import Term
 from hypersum.errors import Corrupt, NotFound, Unavailable
@@ -26,7 +24,7 @@ SLOW_LEAD_S = 0.5  # Then another holder of its pages is asked too.
 async def require_whole(
     term: Term, day: str, contents: Contents, copies: int = 1, root: Part | None = None
 ) -> None:
-    """Raise unless each blob of a snapshot has so many copies. The holders of its pages ask for the tiles'.
+    """Raise unless each blob of a snapshot has so many copies. Each band's lead asks for those of its tiles.
 
     A manifest that is still being written is left out, since its writer hears of each copy.
     """
@@ -42,8 +40,7 @@ async def require_whole(
 
     async def show(holders: Holders) -> None:
         call = ShowCopies(day, tuple(lists[holders]), tuple(refs[holders]), copies)
-        ref = replace(call.refs[0], holders=holders[::-1])  # The first is the lead, which is the busiest.
-        leads = layout.candidates(ref, term.state.down | term.follower.quiet)[: len(holders)]
+        leads = layout.candidates(call.refs[0], term.state.down | term.follower.quiet)[: len(holders)]
         try:
             await first_answer(
                 (partial(term.follower.peers.call, m.endpoint, call) for m in leads), SLOW_LEAD_S
