@@ -8,7 +8,9 @@ import pytest
 
 from hypersum.control.rounds import standing_back
 from hypersum.node.repair import Repairer
-from tests.placement.site import STRIPED, capture, day_after, run
+from hypersum.protocol.messages import Place
+from hypersum.protocol.uploads import OpenUpload
+from tests.placement.site import STRIPED, run
 
 
 def ticks(is_awaited):
@@ -34,22 +36,30 @@ def test_signs_leave_enough_for_a_publication_that_somebody_awaits():
         assert all(answers[4 * start_s : 4 * (start_s + 14)])
 
 
-@pytest.mark.parametrize(("packets", "moves_meanwhile"), [(STRIPED, False), (20, True)])
-def test_nothing_moves_while_large_files_come(tmp_path, packets, moves_meanwhile):
+@pytest.mark.parametrize(
+    ("request_", "moves_meanwhile"),
+    [
+        (OpenUpload("tap", (4,)), False),
+        (OpenUpload("tap", (1,)), True),
+        (OpenUpload("tap", (4,), is_append=True), True),
+    ],
+)
+def test_nothing_moves_while_a_large_file_comes(tmp_path, request_, moves_meanwhile):
     async def scenario(site):
         await site.found("a" * 6)
         await site.fill(range(-6, 0), sizes=[STRIPED])
         with patch.object(Repairer, "_provide", autospec=True, side_effect=Repairer._provide) as moves:
             await site.add("aaa")
-            while not moves.called:
-                await asyncio.sleep(1)
-            for number in range(10):
-                await site.send(capture(day_after(0), number, packets))
-                await asyncio.sleep(1)
-                if not number:
-                    moves.reset_mock()
+            async with asyncio.timeout(300):
+                while not moves.called:
+                    await asyncio.sleep(1)
+            await asyncio.sleep(10)  # The days' own closes have used some credit.
+            await site.ask(Place(request=request_, upload=""))
+            await asyncio.sleep(1)
+            moves.reset_mock()
+            await asyncio.sleep(9)
             assert moves.called == moves_meanwhile
-            await asyncio.sleep(10)
+            await asyncio.sleep(10)  # Its sender has fallen silent.
             assert moves.called
 
     run(scenario, tmp_path, repair_bytes_per_s=10_000)
