@@ -3,6 +3,7 @@
     python -m bench.hunt_networks college|company DIR [--seeds 1,2,3] [--program HYPERSUM] [--no-home]
 
 `bench/networks/` writes each seed's three weeks into DIR, one for each network, and later runs reuse them.
+`--background 5e6` adds so many packets of a backbone to each day, as one more tap.
 An incident is found if one of its day's first ten findings names one of its addresses in one of its hours.
 """
 
@@ -14,8 +15,13 @@ from collections import Counter
 from ipaddress import ip_network
 from pathlib import Path
 from statistics import mean
+from tempfile import TemporaryDirectory
 
 FIRST = 10
+
+
+def run(*words: object) -> bytes:
+    return subprocess.run(list(map(str, words)), check=True, capture_output=True).stdout
 
 
 def names(finding: dict, incident: dict) -> bool:
@@ -38,21 +44,35 @@ def main() -> None:
     parser.add_argument("--seeds", default="1,2,3")
     parser.add_argument("--program", default="hypersum")
     parser.add_argument("--no-home", action="store_true")
+    parser.add_argument("--background", default="")
     args = parser.parse_args()
     planted, found, quiet = Counter[str](), Counter[str](), []
     for seed in args.seeds.split(","):
-        folder, store = args.dir / f"seed{seed}", args.dir / f"store{seed}"
+        folder, store = args.dir / f"seed{seed}", args.dir / f"store{seed}-{args.background}"
         if not folder.exists():
             subprocess.run(
                 [sys.executable, "-m", f"bench.networks.{args.network}", folder, "--seed", seed], check=True
             )
         if not store.exists():
-            subprocess.run([args.program, "build", folder, "--out", store], check=True, capture_output=True)
+            run(args.program, "build", folder, "--out", store)
+            for day in sorted({file.name[:10] for file in folder.glob("*/*.pcap*") if args.background}):
+                with TemporaryDirectory(dir=args.dir) as taps:
+                    run(
+                        args.program,
+                        "generate",
+                        taps,
+                        "--day",
+                        day,
+                        "--packets",
+                        args.background,
+                        "--taps",
+                        1,
+                    )
+                    run(args.program, "build", taps, "--out", store)
         truth = json.loads((folder / "truth.json").read_text())
         home = [] if args.no_home else ["--home", ",".join(truth["home"])]
         for day in sorted({*truth["quiet_days"], *(incident["day"] for incident in truth["incidents"])}):
-            command = [args.program, "hunt", day, "--json", "--store", store, *home]
-            findings = json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
+            findings = json.loads(run(args.program, "hunt", day, "--json", "--store", store, *home))
             if day in truth["quiet_days"]:
                 quiet.append(len(findings))
             for incident in (incident for incident in truth["incidents"] if incident["day"] == day):
