@@ -185,7 +185,7 @@ def test_a_damaged_request_gets_an_answer_or_a_refusal():
     chosen, rng, answered = Selection.parse(DAY, dst=["0.0.0.0/27"], rollup="31"), random.Random(0), 0
     for _ in range(3000):
         reduction = rng.choice(reductions)
-        layers = REFS * (25 if isinstance(reduction, Survey) and rng.random() < 0.2 else 2)
+        layers = REFS * (24 if isinstance(reduction, Survey) and rng.random() < 0.2 else 2)
         request = bytearray(pack(WHOLE, layers, reduction, chosen.filter, chosen.rollup))
         request[rng.randrange(len(request))] = rng.choice([0, 1, 2, 0x7F, 0xFF, rng.randrange(256)])
         try:

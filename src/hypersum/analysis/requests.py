@@ -78,6 +78,6 @@ def _shared(job: Request, key: bytes, site: JobSite) -> bytes:
             return known
         began_s = time.thread_time()
         reply = pack(job.perform(site))
-        if time.thread_time() - began_s >= REMEMBER_CPU_S and len(reply) <= REMEMBER_BYTES // 64:
+        if time.thread_time() - began_s >= REMEMBER_CPU_S and len(reply) <= REMEMBER_BYTES // 32:
             _answers.put(key, reply, len(reply))
         return reply

@@ -71,9 +71,9 @@ class Recipe(Struct, frozen=True):
 
     @property
     def most_cells(self) -> int:
-        # A survey fetches a slice of every hour, so its scans are as large as those 160 MB allow.
+        # A survey fetches a slice of every hour, so its scans are larger. With the days' sums they hold 160 MB.
         if isinstance(self.reduction, Survey) and self.section.words == 1:
-            return SCAN_CELLS * 5 // 2
+            return SCAN_CELLS * 3 // 2
         return SCAN_CELLS
 
     def sections(self, layers: int) -> list[Section]:

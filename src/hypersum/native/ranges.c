@@ -52,9 +52,10 @@ GENERIC PyObject *run(PyObject *args, Kind kind) {
     size_t days = least(height / 5, MAX_DAYS);
     bool fits = (words == 1 || words == 4) && keys.len == words * counts.len && height >= (kind == CELLS ? 3 : 5);
     Run cells = {keys.buf, counts.buf, counts.len / 8};
-    /* It keeps the GIL: a layer takes microseconds, and getting the lock back may take milliseconds. */
+    Py_BEGIN_ALLOW_THREADS
     if (fits && words == 1) walk(1, kind, cells, ends.buf, size, out.buf, days);
     if (fits && words == 4) walk(4, kind, cells, ends.buf, size, out.buf, days);
+    Py_END_ALLOW_THREADS
     PyBuffer_Release(&keys), PyBuffer_Release(&counts), PyBuffer_Release(&ends), PyBuffer_Release(&out);
     return fits || PyErr_BadArgument() ? Py_NewRef(Py_None) : NULL;
 }

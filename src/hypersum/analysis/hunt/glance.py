@@ -14,8 +14,9 @@ from msgspec.structs import replace
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.events import MAX_COMMON_EVENTS, Day, Event
 from hypersum.analysis.hunt.findings import kind_of
-from hypersum.analysis.hunt.history import History, hourly_packets
+from hypersum.analysis.hunt.history import History
 from hypersum.analysis.hunt.incidents import UNHEARD_OF
+from hypersum.analysis.hunt.ordinary import hourly_packets
 from hypersum.analysis.view import View
 from hypersum.periods import HOURS
 
@@ -76,7 +77,7 @@ def _suspects(history: History, hours: tuple[int, ...]) -> list[Event]:
     layers = list[View]()
     for view, own in (history.views[0], hours), (history.views[like], hours if like else calm * len(hours)):
         taken = dict(zip(hours, zip(own), strict=False))
-        layers += *(view.where(hours=taken.get(hour, ())) for hour in HOURS), view.where(hours=(*{*own},))
+        layers += (view.where(hours=taken.get(hour, ())) for hour in HOURS)
     days = Day(0, False, hours), Day(7, False, hours)
     frame = replace(history.frame, days=days, full_hours=hours, most_events=MAX_COMMON_EVENTS)
     events = History(history.views, frame).survey(layers)

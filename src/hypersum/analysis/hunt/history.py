@@ -11,9 +11,8 @@ from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses, Words
 from hypersum.analysis.hunt.events import Day, Event, Frame, with_busiest_peer
-from hypersum.analysis.hunt.ordinary import STRAY_SHARE
+from hypersum.analysis.hunt.ordinary import STRAY_SHARE, hourly_packets
 from hypersum.analysis.hunt.survey import Survey, gathered
-from hypersum.analysis.hunt.tables import PERIODS
 from hypersum.analysis.reductions import Tabulate, Take
 from hypersum.analysis.rows import Rows, find, joined, prefix_ends
 from hypersum.analysis.selection import Filter, Lengths
@@ -35,10 +34,6 @@ def weekday(day: str) -> int:
 
 def is_weekend(day: str) -> bool:
     return weekday(day) >= SATURDAY
-
-
-def hourly_packets(manifest: Manifest) -> list[int]:
-    return [manifest.periods[hour].packets if hour in manifest.periods else 0 for hour in HOURS]
 
 
 def calendar(manifests: Sequence[Manifest], arrived: int) -> tuple[Day, ...]:
@@ -93,8 +88,8 @@ class History:
         return View(self.views[1].source, replace(self.views[1].selection, days=(*manifests,)), manifests)
 
     def survey(self, layers: Sequence[View] = (), rows: Addresses | None = None) -> list[Event]:
-        """Return the strongest events of all rows, or of some. `layers` replace the days' periods."""
-        layers = layers or [self.period(n, day) for day in range(len(self.views)) for n in range(PERIODS)]
+        """Return the strongest events of all rows, or of some. `layers` replace the days' hours."""
+        layers = layers or [self.period(n, day) for day in range(len(self.views)) for n in HOURS]
         pages_of(layers)
 
         def of_section(section: Section) -> list[Event]:

@@ -25,10 +25,10 @@ def ordinary_hours(
     manifest: Manifest, other_days: Iterable[Manifest], before: int = len(HOURS)
 ) -> tuple[int, tuple[int, ...]]:
     """Return the packets of an ordinary hour, and the hours that have nearly as many or more."""
-    packets = _by_hour(manifest)
+    packets = {hour: period.packets for hour, period in manifest.periods.items() if hour != WHOLE_DAY}
     begun = {hour: count for hour, count in packets.items() if hour <= before}
     packets = {hour: count for hour, count in begun.items() if hour < before} or begun or packets
-    medians = [median_low(own.get(hour, 0) for hour in HOURS) for own in map(_by_hour, other_days)]
+    medians = [median_low(hourly_packets(other)) for other in other_days]
     least = _above_strays(packets.values(), median_high(list(filter(None, medians)) or [0]))
     usual = median_low([count for count in packets.values() if count >= least] or [*packets.values()] or [0])
     return usual, tuple(hour for hour in sorted(packets) if packets[hour] * FULL_SHARE >= usual)
@@ -40,7 +40,7 @@ def day_growth(estimate: float, manifest: Manifest, earlier: Manifest, full_hour
     An ordinary hour jumps from the night's to the day's when the busy hours become the majority,
     so the growth is at most the day's packets over those that both days have, hour by hour.
     """
-    now, then = ([own.get(hour, 0) for hour in HOURS] for own in map(_by_hour, (manifest, earlier)))
+    now, then = hourly_packets(manifest), hourly_packets(earlier)
     if not (shared := sum(map(min, now, then))):
         return estimate
     growth = min(estimate, sum(now) / shared)
@@ -130,5 +130,5 @@ def _above_strays(counts: Collection[int], typical: int) -> float:
     return min(STRAY_PACKETS, median_low(large) / STRAY_SHARE)
 
 
-def _by_hour(manifest: Manifest) -> dict[int, int]:
-    return {hour: period.packets for hour, period in manifest.periods.items() if hour != WHOLE_DAY}
+def hourly_packets(manifest: Manifest) -> list[int]:
+    return [manifest.periods[hour].packets if hour in manifest.periods else 0 for hour in HOURS]

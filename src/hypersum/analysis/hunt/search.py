@@ -43,7 +43,7 @@ from hypersum.plan.manifest import Manifest
 
 MAX_FINDINGS = 200  # Of each kind and address family, among the new and among the recurring.
 MAX_FOLLOWED = 2000  # A new finding must not rank below a list's worth that were reported long ago.
-EVENTS_EACH = 3  # For each finding that may be listed, so many events of a class are asked for at first.
+FIRST_EVENTS = 3 * MAX_FINDINGS  # Of each class. More are asked for only if the list has room for them.
 MAX_BASELINE_DAYS = 366
 MAX_WRITTEN = 200  # Ranges of a set that is written out in each command.
 ARRIVAL_S = 900  # What an hour's last files get to arrive, before their absence means anything.
@@ -99,7 +99,7 @@ def hunt(
     narrowed = _options_of(view.selection.filter, on_note) if narrowed is None else narrowed
     view = view.where(hours=tuple(HOURS), cut=(), rollup=Rollup(), min_packets=1)
     published = [info.day for info in view.source.days()] if baseline_days else []
-    found, most_events = dict[str, Ranked](), MAX_EVENTS if is_glance else min(EVENTS_EACH * most, MAX_EVENTS)
+    found: dict[str, Ranked] = {}
     for day in sorted(view.selection.days):
         hours, notes = set(chosen.hours_of(day)), (on_note, cache(on_lack), cache(on_baseline))
         search = _Search(
@@ -117,7 +117,9 @@ def hunt(
             on_note(caveat)
         own = view.where(days=(day,))  # A command fails if it names a tap that its day lacks.
         taps = [word for tap in view.selection.taps if tap in own.known_taps for word in ("--tap", tap)]
-        for tier, finding in search.day(own, opened, [*narrowed, *taps], most_events):
+        for tier, finding in search.day(
+            own, opened, [*narrowed, *taps], MAX_EVENTS if is_glance else FIRST_EVENTS
+        ):
             if (first := found.get(finding.id)) and first[1].day != day:
                 why = f"{first[1].why}; it went on in hours {hours_text(finding.hours)} of {day}"
                 score = max(first[1].score, finding.score)  # Most of it may have come after midnight.

@@ -9,6 +9,7 @@ from itertools import chain
 from typing import Any
 
 import numpy as np
+import zstandard
 from msgspec import Struct
 from numpy.typing import NDArray
 
@@ -17,12 +18,14 @@ from hypersum.analysis.hunt import rules
 from hypersum.analysis.hunt.beacons import beacons
 from hypersum.analysis.hunt.events import Event, Frame, strongest, with_busiest_peer
 from hypersum.analysis.hunt.tables import PERIODS, Layers, Table, stacked
+from hypersum.analysis.job import pack, unpack
 from hypersum.analysis.reductions import Reduction
 from hypersum.analysis.rows import mask_of, run_starts
 from hypersum.analysis.selection import Lengths
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section
+from hypersum.periods import HOURS
 
 TABLE_SIZE = 500_000  # Rows times layers, in one table: 20 MB.
 HELD_EVENTS = 100_000  # So many more are gathered before the weakest are dropped.
@@ -32,22 +35,30 @@ class Sightings(Struct, frozen=True, array_like=True):
     events: list[Event]
     edges: list[Table]  # For each length of prefix.
 
+    def compressed(self) -> bytes:
+        """It is a fifth as large, so a lead can ask for all scans at once, and nodes can remember theirs."""
+        return zstandard.compress(pack(self), 1)
 
-class Survey(Reduction[Sightings], frozen=True):
+
+def _expanded(data: bytes) -> Sightings:
+    return unpack(zstandard.decompress(data), Sightings)
+
+
+class Survey(Reduction[bytes], frozen=True):
     frame: Frame
 
     @property
     def answer_bytes(self) -> int:
-        return 1 << 19
+        return max(1 << 16, 25 * self.frame.most_events)
 
     @property
     def is_bounded(self) -> bool:
         return True
 
-    def apply(self, layers: Sequence[Cells]) -> Sightings:
+    def apply(self, layers: Sequence[Cells]) -> bytes:
         frame, section = self.frame, layers[0].section
-        if len(layers) != PERIODS * len(frame.days) or section is Section.UNADDRESSED:
-            raise HypersumError("a survey needs addresses, and a layer for each period of each of its days")
+        if len(layers) != len(HOURS) * len(frame.days) or section is Section.UNADDRESSED:
+            raise HypersumError("a survey needs addresses, and a layer for each hour of each of its days")
         cells, edges = Layers(layers, frame.inside), []
 
         def found() -> Iterator[Event]:
@@ -71,9 +82,9 @@ class Survey(Reduction[Sightings], frozen=True):
             row = cells.days[event.day][event.peak].between(first, first + b"\xff" * (len(event.address) + 1))
             return with_busiest_peer(event, row, frame)
 
-        return Sightings(_strongest(found(), frame) if len(cells.rows) else [], edges)
+        return Sightings(_strongest(found(), frame) if len(cells.rows) else [], edges).compressed()
 
-    def merge(self, results: Iterable[Sightings], section: Section) -> Sightings:
+    def merge(self, results: Iterable[bytes], section: Section) -> bytes:
         levels, step = _levels(section), max(TABLE_SIZE // (PERIODS * len(self.frame.days)), 2)
         held: list[list[Table]] = [[] for _ in levels]  # Single rows. The first and the last may go on.
 
@@ -82,7 +93,7 @@ class Survey(Reduction[Sightings], frozen=True):
             return rules.events_of(stacked(inner), self.frame, section, lengths) if inner else ()
 
         def found() -> Iterator[Event]:
-            for part in results:
+            for part in map(_expanded, results):
                 yield from part.events
                 divided: Table | None = None  # The host that this part and the last have in common.
                 for lengths, rows, edges in zip(levels, held, part.edges, strict=False):
@@ -95,12 +106,13 @@ class Survey(Reduction[Sightings], frozen=True):
                     yield from judged(rows, lengths) if len(rows) > step else ()
             yield from chain(*map(judged, held, levels))
 
-        return Sightings(_strongest(found(), self.frame), [stacked(rows) for rows in held if rows])
+        events = _strongest(found(), self.frame)
+        return Sightings(events, [stacked(rows) for rows in held if rows]).compressed()
 
 
-def gathered(parts: Iterable[Sightings], frame: Frame, section: Section) -> list[Event]:
+def gathered(parts: Iterable[bytes], frame: Frame, section: Section) -> list[Event]:
     """Return the strongest events of a section, from its sweep's results in key order."""
-    whole = Survey(frame).merge(parts, section)
+    whole = _expanded(Survey(frame).merge(parts, section))
     ends = zip(whole.edges, _levels(section), strict=False)
     last = (rules.events_of(rows, frame, section, lengths) for rows, lengths in ends)
     return strongest(chain(whole.events, *last), frame)

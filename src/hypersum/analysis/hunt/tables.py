@@ -17,7 +17,7 @@ from hypersum.matrix.cells import Cells, add
 from hypersum.native import _loops
 from hypersum.periods import WHOLE_DAY
 
-PERIODS = WHOLE_DAY + 1  # The layers of one day: its hours, and then all of it.
+PERIODS = WHOLE_DAY + 1  # The periods of one day: its hours, and then all of it.
 # A cell of the days' union packs its packets, whether its column is inside, the number of its days, and the
 # sum of their positions. native/ranges.c has the same numbers.
 _DAYS_SHIFT, _INSIDE_SHIFT, _PACKETS_SHIFT, _MOST_PACKETS = 12, 18, 19, 2**32
@@ -92,7 +92,9 @@ class Layers:
     """The cells of one range of keys, in every period of every day."""
 
     def __init__(self, layers: Sequence[Cells], inside: Addresses) -> None:
-        self.days = [layers[at : at + PERIODS] for at in range(0, len(layers), PERIODS)]
+        """`layers` are each day's hours. Adding those up costs less than fetching their stored sum."""
+        days = (layers[at : at + WHOLE_DAY] for at in range(0, len(layers), WHOLE_DAY))
+        self.days = [[*hours, add(hours)] for hours in days]
         self.section = layers[0].section
         self._inside, union = inside, add([_tagged(day[WHOLE_DAY], at) for at, day in enumerate(self.days)])
         # Over all the days.
