@@ -71,7 +71,7 @@ class Recipe(Struct, frozen=True):
 
     @property
     def most_cells(self) -> int:
-        # A survey fetches a slice of every hour, so its scans are larger. With the days' sums they hold 160 MB.
+        # A survey fetches a slice of every hour, so its scans are large: 160 MB with the days' sums.
         if isinstance(self.reduction, Survey) and self.section.words == 1:
             return SCAN_CELLS * 3 // 2
         return SCAN_CELLS
