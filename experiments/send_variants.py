@@ -14,7 +14,7 @@ from hypersum.client.upload import machine, parity_choice
 
 
 def own_parity() -> None:
-    parity_choice.IDLE_SHARE = parity_choice.FIRST_IDLE_SHARE = inf
+    parity_choice.IDLE_SHARE = parity_choice.FAR_IDLE_SHARE = inf
 
 
 def nodes_parity() -> None:

@@ -31,3 +31,5 @@ Nothing waits for a loan, so no chain of carries can deadlock on memory. Freed m
 | A higher threshold for trimming the heap, since a file of 1.6 GB takes twice the page faults of 0.6.0 | 254,000 faults against 218,000. They are a fresh process's first touch of room for recipes, and not trimming |
 
 On the six nodes, peaks went from 359 to 490 MiB to 344 to 427, and the nodes' CPU from 31.4 s to 31.6. Each is one run on a busy machine, where connections hardly count.
+
+On the 219 machines, the highest peak in the backlog then fell from 1,188 MiB to 931, in one run each. Its rate was 0.39 million packets a second for each node, against 0.41, and equal runs differ by about 5%.

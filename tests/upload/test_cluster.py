@@ -333,7 +333,7 @@ def test_the_timeout_ends_an_upload_that_cannot_be_made_safe(start_cluster, day)
 def test_parity_that_a_node_has_made_gives_lost_pieces_back(nine, client, day, tmp_path, monkeypatch):
     monkeypatch.setattr(cutting, "PIECE_BYTES", 2**18)
     monkeypatch.setattr(parity_choice, "NODE_DELAY_S", -1)
-    monkeypatch.setattr(parity_choice, "FIRST_IDLE_SHARE", -1)
+    monkeypatch.setattr(parity_choice, "IDLE_SHARE", -1)
     data, own, honest = capture(day)[0], set(), driver.shard_chunks
     monkeypatch.setattr(driver, "shard_chunks", lambda *given: own.add(given[1::2]) or honest(*given))
     client.upload("tap", "name", saved(tmp_path, data))

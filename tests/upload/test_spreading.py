@@ -212,7 +212,7 @@ def test_a_file_is_cut_into_whole_stripes_of_bounded_shards(size):
     ("size", "times"), [(0, 3), (MIB, 3), (8 * MIB, 1.5), (80 * MIB, 1.5), (999 * MIB, 1.5)]
 )
 def test_each_shard_is_sent_once(size, times, stream, monkeypatch):
-    monkeypatch.setattr(parity_choice, "FIRST_IDLE_SHARE", 1)
+    monkeypatch.setattr(parity_choice, "IDLE_SHARE", 1)
     world = World(size, stream=stream)
     assert world.run() == ACK
     assert world.sent == pytest.approx(times * size, rel=0.01)
@@ -226,7 +226,7 @@ def test_a_file_that_is_too_large_is_refused_before_anything_is_sent():
 
 @pytest.mark.parametrize(
     ("mib", "put_s", "idle", "delegated_runs"),
-    [(960, 0.4, False, 1), (960, 0.4, True, 5), (232, 0.2, True, 0), (232, 4, True, 3)],
+    [(960, 0.4, False, 0), (960, 0.4, True, 5), (232, 0.2, True, 0), (232, 4, True, 3)],
 )
 def test_idle_nodes_make_the_parity_that_they_can_have_before_the_sender(
     monkeypatch, mib, put_s, idle, delegated_runs

@@ -12,8 +12,9 @@ from hypersum.client.upload.shard_state import Progress, Run
 from hypersum.protocol.stripes import SHARDS
 
 IDLE_SHARE = 0.7  # Of the nodes that were asked. When all taps delegated to busier ones, each lost a second.
-FIRST_IDLE_SHARE = 0.1  # For a lone file's first stripe, and for a far tap, whose link is its limit.
-NODE_BYTES_PER_S, NODE_DELAY_S = 65e6, 0.15  # How long a node takes over a stripe, from its first byte.
+FAR_IDLE_SHARE = 0.1  # A far tap is slow because of its link, and not because the nodes are busy.
+# How long a slow node takes over a stripe. The usual one needs a third less, but a close waits for the last.
+NODE_BYTES_PER_S, NODE_DELAY_S = 48e6, 0.2
 STARTING_S = 0.15  # Until then, the bytes that have left say little of the sender's pace.
 
 
@@ -31,9 +32,7 @@ class Delegation:
 
         `moving` has each shard that is on its way: its stripe's offset, its size, and how much has left.
         """
-        is_first = not run.first_piece and len(link.sending) <= 1
-        least_share = FIRST_IDLE_SHARE if is_first or link.is_far else IDLE_SHARE
-        if not run.may_delegate or link.idle_share <= least_share:
+        if not run.may_delegate or link.idle_share <= (FAR_IDLE_SHARE if link.is_far else IDLE_SHARE):
             return False
         if any(shard.bound for shard in run.shards[len(run.sizes) : SHARDS]):
             return False
