@@ -157,7 +157,7 @@ class Balancer:
             self._changed_s, self._growing, self._spread, self._rest_until_s = now_s, True, inf, -inf
         unheard = joined - disks.keys() - state.down - state.full  # They count as new until they report.
         self._known = {member.id for member in layout.ring} - unheard
-        if not disks or state.stands_back or now_s < self._rest_until_s or self._must_wait(disks):
+        if not disks or state.closing or now_s < self._rest_until_s or self._must_wait(disks):
             return
         settled = now_s > self._changed_s + SETTLE_S
         if sum(disk.used for disk in disks.values()) < EMPTY_BYTES * len(disks):
@@ -173,7 +173,7 @@ class Balancer:
             disks = {node: replace(disk, room=min(disk.room, disk.ready)) for node, disk in disks.items()}
         if not self._redundancy.has_seen_all or (not is_stalled and any(t.orders for t in troubles)):
             self._changed_s = now_s  # The reports have yet to show what has moved.
-        elif settled and self._redundancy.is_current:
+        elif settled and not state.stands_back and self._redundancy.is_current:
             self._growing &= now_s < self._changed_s + rest_s
             deviations = slot_plans.deviations(disks)
             worst = max(map(abs, deviations.values()))
