@@ -152,11 +152,8 @@ async def measure(
             await settle()
     with step("Idle"):
         await asyncio.sleep(30)
-    with step("One more node joins"):
-        await ask(Join(fleet.add_worker(), True))
-        await asyncio.sleep(1)
-    await asyncio.sleep(10)
     fleet.fill(EARLIER_BYTES)
+    fleet.coordinator.janitor._balancer._growing = False  # As ten minutes after the last node was added.
     with (
         step("A day's files are placed and recorded"),
         patch("hypersum.control.rounds.scheduler.GATHER_S", 10**6),
@@ -174,9 +171,11 @@ async def measure(
         await ask(api.GetStatus())
     with step("Health"):
         await ask(api.GetStatus(all_days=False))
-    with step("A failover, to its first close"):
+    with step("A failover, to its first acknowledgement"):
         fleet.kill([fleet.leader.me])
         await fleet.elect()
+        await fleet.upload(FILE_PACKETS, 23)
+    with step("Its first close"):
         await close()
     with step("Its audits"):
         await settle()
@@ -191,6 +190,9 @@ async def measure(
     with step("A rebuild"):
         await publish(api.Rebuild)
     await settle()
+    with step("One more node joins"):
+        await ask(Join(fleet.add_worker(), True))
+        await asyncio.sleep(1)
     with step("A zone is down"):
         fleet.kill(worker for worker in fleet.workers if worker.zone == "b")
         await asyncio.sleep(10)
