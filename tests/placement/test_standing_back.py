@@ -6,11 +6,13 @@ from unittest.mock import patch
 
 import pytest
 
+from hypersum.control.audit import index_loader
 from hypersum.control.rounds import standing_back
 from hypersum.node.repair import Repairer
+from hypersum.protocol import api
 from hypersum.protocol.messages import Place
 from hypersum.protocol.uploads import OpenUpload
-from tests.placement.site import STRIPED, run
+from tests.placement.site import STRIPED, day_after, run
 
 
 def ticks(is_awaited):
@@ -63,3 +65,23 @@ def test_nothing_moves_while_a_large_file_comes(tmp_path, request_, moves_meanwh
             assert moves.called
 
     run(scenario, tmp_path, repair_bytes_per_s=10_000)
+
+
+def test_a_new_coordinator_reads_no_pages_while_the_close_that_it_inherits_goes_on(tmp_path):
+    async def scenario(site):
+        await site.found("a" * 5)
+        await site.fill([-2], sizes=[20])
+        await asyncio.sleep(10)
+        await site.ask(Place(request=OpenUpload("tap", (4,)), upload=""))
+        site.stop(await site.coordinator())
+        with patch.object(index_loader, "tiles_of", wraps=index_loader.tiles_of) as reads:
+            await site.coordinator()
+            await asyncio.sleep(3)  # The files are recorded, and then their taps sign off.
+            for number in range(10):
+                await site.ask(api.SignOff(f"tap{number}", day_after(-1)))
+                await asyncio.sleep(0.3)
+            assert not reads.called
+            await asyncio.sleep(5)
+            assert reads.called
+
+    run(scenario, tmp_path)

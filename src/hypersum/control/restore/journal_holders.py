@@ -72,7 +72,7 @@ class JournalHolders:
         if changed := under(batch.changes.puts, MEMBERS, Member):
             unchanged = self._named.difference(member.id for member in changed)
             self._named = unchanged | _in_service(changed)
-        if self._named == self._noted:
+        if self._named is self._noted:  # To compare thousands of names at every batch would be slow.
             return {}
         self._noted = self._named
         return {NAMED: records.encode(sorted(self._named))}

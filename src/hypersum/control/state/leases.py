@@ -46,6 +46,8 @@ class Leases:
             tap, term_s = records.decode(entries[key], tuple[str, float])
             asked_s = monotonic() + FINDING_S  # It may be under way, and its sender can't yet say so.
             self._leases[key[len(LEASES) : -1]] = _Lease(tap, monotonic() + term_s, asked_s, term_s=term_s)
+        if self._leases:  # They may be a close's, and their senders are about to find this coordinator.
+            self.large_ended_s = monotonic() + UNDER_WAY_S
         self._by_tap = Counter(lease.tap for lease in self._leases.values())
 
     def __contains__(self, upload: str) -> bool:

@@ -146,7 +146,8 @@ class Janitor:
 
     def _stands_back(self) -> bool:
         """Uploads may be waiting for room, and a loss mustn't wait for what only looks like a close."""
-        is_wanted = self._is_urgent or self.redundancy.urgent or not self.redundancy.is_current
+        may_have_lost = self.redundancy.has_begun and not self.redundancy.is_current  # At first, all is news.
+        is_wanted = self._is_urgent or self.redundancy.urgent or may_have_lost
         return self._state.stands_back and (self._state.closing or not (is_wanted or self._needs_room()))
 
     async def _give_way(self) -> None:
