@@ -58,6 +58,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [guessed-framing](guessed-framing.md) | Where an IP header's place is a guess, it must show two of three signs. No address is now made up in 30,000 test frames |
 | [hand-over](hand-over.md) | A decoder's state passes from piece to piece, so one compressed file is counted on many machines, for 0.4 ms a cut in gzip and 10 ms in zstd |
 | [early-rounds](early-rounds.md) | A close's round starts with the last receipt, shows copies and lists receipts beside its leads, and gathers on twelve nodes of a team |
+| [slow-nodes](slow-nodes.md) | Each node times its CPU, disk and link, and work goes round one that is far behind its peers. A close beside one takes 3 to 5 s and not 7 to 10 |
 | [standing-back](standing-back.md) | Work that can wait pauses from a close's first signs, on a credit that leaves it half of the time |
 | [light-rounds](light-rounds.md) | A small round's cells travel through the leads, in one call for each owner, and tiles that gain nothing aren't asked. Larger tiles gained little, and a round for each file lost |
 | [recipes](recipes.md) | Our own decoders undo the entropy coding before a carry comes, so a file's nodes take turns only for copying and the walk |

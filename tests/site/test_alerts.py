@@ -10,7 +10,7 @@ from tests.site.programs import needs
 
 # These kinds have metrics and rules of their own, which tests/faults/test_monitoring.py raises.
 OWN_RULES = {
-    1: {"lost-node", "missing-copies", "silent-tap", "wrong-clock"},
+    1: {"lost-node", "slow-node", "missing-copies", "silent-tap", "wrong-clock"},
     2: {"halted", "late-publication", "inexact", "lost-data", "unsigned-day"},
 }
 

@@ -110,7 +110,7 @@ class State:
 
     def has_quicker_standby(self, coordinator: str) -> bool:
         """Whether that node has long been slow, and a sound control node could take over from it now."""
-        if coordinator not in self.slowness.named or self.halted or self.unproven:
+        if coordinator not in self.slowness.named or self.halted or self.unproven or self.rebuilding:
             return False
         sound = self.reports.keys() - self.down - self.quiet - self.slow
         standbys = (node for node in sound if self.members[node].control and self.members[node].state == "in")

@@ -1,0 +1,70 @@
+# Slow nodes
+
+## The problem
+
+In 0.6.0 a machine that was slow, and not dead, tripled a close while `health` said ok. One 10 Mbit/s link made the repair of another node's loss take 64 to 89 s and not 9.
+Only the CPU was measured, and only on idle nodes. Copies, recounts and senders each had a rule of their own, which learnt the same thing again at every step.
+
+The limit is easy to state. With one of N nodes left out, work should take 1/N longer. A fault that begins during a close should cost one timeout, of about a second, at each of its three or four steps.
+
+## The measure
+
+Each node times three probes, and the coordinator compares them with the median node's ([architecture](../docs/architecture.md#slow-nodes)).
+
+| Choice | Why |
+| --- | --- |
+| Probes, and not the times of real work | A node that gets no work could never show that it has recovered, and an idle one would be found only by the close that it holds up |
+| Each probe allows for the node's own work | The CPU's time is scaled by the probe's share of the node's CPU time, and the link's by its share of the bytes. The disk is allowed 20 ms for each other MB |
+| A reading moves only after three times in a row that are 30% off | Readings are then part of a report's digest, and the coordinator compares nothing until one changes. It used to take a median of all nodes at every heartbeat |
+| A verdict waits for 2 s | Nodes probe at different moments, so the first to feel a load that hits them all would be called slow |
+| A slow node comes last, and is never left out | Copies and zones then need no new rule |
+
+**A wrong guess:** that the old probe of 3 ms saw a crowded core. Beside nine busy loops it read 2.4 to 3.5 ms in 14 tries of 14, just as on a free core, since Linux lets a thread that has just woken finish its slice.
+Probes of 6 ms read 1 to 26 times as long as their CPU time, and those of 9 ms 4.5 to 14 times. Yielding the core after 3 ms read 1 to 9. So it now computes for 10 ms in every 2 s.
+
+With 128 KiB, a link of 10 Mbit/s once took 9 s to be found, so that probe has 192 KiB. A fault is found after 4 to 6 s, and a node is used again 2 to 3 s after its end.
+An idle node of two cores takes 0.034 to 0.038 of a core, and took 0.032. Each second it also writes 130 kB, and sends and receives 200 kB.
+
+On 219 separate one-core machines, the three that ran nine busy loops were found, and that close took 5.05 s against 4.3 to 5.0. In a backlog of 160 s, which the nodes' own machines sent, four nodes were called slow for 3 to 15 s. None was in any other step.
+
+## What it gains
+
+Nine one-core nodes in network namespaces shared four cores of a busy machine, with their disks in memory. Six taps closed a day of 12 million packets, and every cell was checked. Each figure is one run, in seconds.
+
+| One worker's fault, from 8 s before | Close, before | After | Rebuild, before | After |
+| --- | --- | --- | --- | --- |
+| None | 3.4, 3.7 | 2.2, 3.1 | 2.9, 10.2 | 2.0, 2.9 |
+| Syncs of 0.4 s | 7.8 | 2.7 | 6.9 | 3.3 |
+| Writes at 1 MB/s | 7.5 | 4.9 | 1.9 | 5.8 |
+| Reads of 0.5 s | 9.6 | 4.7 | 31.4 | 4.2 |
+| 10 Mbit/s | 8.3 | 3.0 | 17.2 | 2.9 |
+| 5% of a CPU | 7.0 | 7.3 with the probe of 3 ms, and 2.7 with 10 ms | 9.6 | 4.4 |
+
+Tests ran on the same cores during most runs of the old program and the last three of the new, so only the large differences mean anything.
+
+| Further change | Before it | After |
+| --- | --- | --- |
+| A parity job that is late or fails moves its shards to spares, and no longer spends the upload's one overtaking | With a fault from the close's first byte: 7.4, 23 and 27 s at 10 Mbit/s; 10 and 22 s at 1 MB/s | 5.5, 7.0 and 12.3; 6.0 and 6.6. The 12.3 was before a failed job moved its shards too |
+| Calls that others could answer are given up when their node turns slow | 17.9 s with reads of 0.5 s from the first byte | 7.4, though which node leads differs between runs |
+| etcd's leader hands over, and commits go to another member | 13 s, and 2.0 s for a read, with syncs of 0.5 s | 2.6 and 0.05 |
+| Fetches ask slow nodes last, and another node when far behind | 64 to 89 s for a drain beside a slow link | 14, against 10 without the link |
+| A coordinator that is slow for 15 s resigns, unless a rebuild would start again | 6.6 s with its syncs at 0.5 s; 7.9 s, and 0.74 for a read, with 5% of its CPU | Tested only in simulation |
+
+## Repairs
+
+A node has ten slots, and a shard is made from four. So 4.5 GB cost ten repairers about 2 GB each, and the group's eight other nodes as much. That is 20 s at 1 Gbit/s.
+
+| Change | Gain |
+| --- | --- |
+| A repairer's share is a tenth of the lost node, and not a quarter | In `bench.placement_year`'s layout of 1,000 nodes with 4.5 GB, the busiest fetches 2.0 to 2.6 GB and not 3.3 to 3.8, or 4.9 to 5.3 beside empty nodes. The chance that ten lost machines lose data is the same after a year: 3.7% against 3.8% |
+| The default rate is 100 MB/s and not 50, and falls to a quarter from a close's first signs | Projected: 20 to 26 s, and about 12 s of audits, where it was 66 to 105 s and the same audits |
+| Decoding reads past the page cache | 0.12 to 0.16 s of CPU for a shard of 20 MiB on a real disk, and not 0.28 to 0.33 |
+
+Seven nodes drained a dead one with 709 MB in 8.4 s, and with 667 MB in 11.6 s before.
+
+## What was left
+
+- **A read still waits for one commit, and for the journal.** The commit shows that the coordinator hasn't been replaced. The journal could be skipped for a reply that was given before, but a value that changes and changes back would then break invariant 3. With the hand-over a read takes 0.05 s.
+- **A rebuild's copies still pass over a node that lags.** That [gained 4%](rebuild.md) with a machine that had lost a quarter of its time, which no probe calls slow.
+- **A sender still judges nodes itself,** since its own path to one may be the slow part.
+- A link that loses 15% of its packets wasn't found within a close of 5 s, and one of 100 Mbit/s is never slow.
