@@ -19,7 +19,7 @@ None has been timed by itself on separate machines, so the gains are projections
 | Change | Why | Gain, s |
 | --- | --- | --- |
 | The stamp is fetched while the pieces leave, and no file ends before it has come. The sign-off tries the same stamp first | It only has to be older than every receipt | 0.12 before the acknowledgement, and 0.12 after |
-| A sender counts its pace from its first byte, and the kernel holds only 1 MiB unsent for each shard | It took 20 MB in socket buffers for sent, and left out its first 0.1 s. So it thought itself twice as fast, and that no node could keep up | Up to 0.3 |
+| A sender counts its pace from its first byte, and allows for what the kernel holds | It took 20 MB in socket buffers for sent, and left out its first 0.1 s. So it thought itself twice as fast, and that no node could keep up | Up to 0.3 |
 | The next piece's node is greeted during every walk | A request of over 512 KiB closes its connection. [Greeting only now and then](cost-of-a-shard.md) had put a handshake into the chain, since its trial had smaller carries | 0.05 to 0.09 for each such hop |
 | Recipes wait while another piece is walked on that core | They took half of the walk's core | Unknown |
 
@@ -39,6 +39,8 @@ In two of those closes, in seconds from a file's first byte, as the median (wors
 **The gain from more delegation was a wrong guess.** Only a fifth of the taps delegated, since they knew their pace only after half a second. The node mostly ended 0.3 s before the rest.
 But in two other closes one took 2.4 s, and made the slowest upload. A sender had reckoned with the median node, of 1.66 s. It now reckons with 2.25 s, so only a clearly slow tap delegates.
 A file's first stripe also used to go to busy nodes. Straight after a backlog, 33 taps that those had slowed gave them this work too, so that exception is gone. Neither change has run on separate machines.
+
+That run also limited each socket's unsent bytes to 1 MiB, to make the pace exact. It cost a sender 5% more CPU, in five pairs of runs in namespaces, so the sender now just deducts 3 MiB.
 
 ## What was left
 

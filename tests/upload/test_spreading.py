@@ -237,6 +237,16 @@ def test_idle_nodes_make_the_parity_that_they_can_have_before_the_sender(
     assert world.sent == size + 2 * sum(map(max, cut(size)[delegated_runs:]))
 
 
+@pytest.mark.parametrize(("bytes_per_s", "delegates"), [(100e6, True), (170e6, False)])
+def test_bytes_in_the_kernels_buffers_do_not_make_a_tap_think_itself_fast(bytes_per_s, delegates):
+    (world := World(232 * MIB, idle=True)).run(until_s=0.05)
+    progress, choice = world.sender.progress, parity_choice.Delegation()
+    for now_s, moved in (0, 0), (0.4, int(0.4 * bytes_per_s / 4) + 3 * MIB):
+        moving = [(0, 24 * MIB, moved)] * 4
+        is_worthwhile = choice.is_worthwhile(progress.runs[0], progress, world.sender.link, moving, now_s)
+    assert is_worthwhile == delegates
+
+
 def test_a_sender_makes_the_parity_that_nodes_decline(monkeypatch):
     monkeypatch.setitem(globals(), "PUT_S", 4)
     world = World(size := 232 * MIB, idle=True)

@@ -24,7 +24,6 @@ from typing import TypeVar
 from aiohttp import web
 from msgspec.structs import replace
 
-from hypersum.client.upload.exchange import TCP_NOTSENT_LOWAT
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.matrix.tile import slice_stretches
 from hypersum.node.storage import MAX_READ_BYTES, Storage
@@ -37,6 +36,7 @@ T = TypeVar("T")
 ReadAt = Callable[[int, int], bytes | memoryview]  # (offset, size)
 
 # A connection keeps TLS buffers of a few writes, even when idle. A reply of one write is never held back.
+TCP_NOTSENT_LOWAT = 25  # Linux's number. A Python built with old headers lacks the name.
 WRITE_BYTES = 2**16
 MAX_PIECE_BYTES = 2**20
 PIECES_BYTES = 2**23  # Shared by the replies under way, down to one write each.

@@ -23,8 +23,6 @@ from hypersum.protocol.stripes import Bytes
 from hypersum.protocol.uploads import unwrap
 
 LISTEN_S = 0.25
-TCP_NOTSENT_LOWAT = 25  # Linux's number. A Python built with old headers lacks the name.
-UNSENT_BYTES = 2**20  # The kernel would take four times that at once, and its sender think itself fast.
 
 
 class Exchange:
@@ -55,7 +53,6 @@ class Exchange:
                 connection.request(method, path, headers=headers)
                 # TLS writes 16 KiB at a time, and each packet costs both ends as much as a full one.
                 connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
-                connection.sock.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
                 connection.sock.setblocking(False)
             if link.is_far:  # Linux's usual choice takes each lost packet for a full link.
                 with suppress(OSError):  # Its module isn't loaded.

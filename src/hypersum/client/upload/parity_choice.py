@@ -16,6 +16,7 @@ FAR_IDLE_SHARE = 0.1  # A far tap is slow because of its link, and not because t
 # How long a slow node takes over a stripe. The usual one needs a third less, but a close waits for the last.
 NODE_BYTES_PER_S, NODE_DELAY_S = 48e6, 0.2
 STARTING_S = 0.15  # Until then, the bytes that have left say little of the sender's pace.
+BUFFERED_BYTES = 3 * 2**20  # On a fast link, so much of a shard that seems to have left is in the kernel.
 
 
 class Delegation:
@@ -36,7 +37,7 @@ class Delegation:
             return False
         if any(shard.bound for shard in run.shards[len(run.sizes) : SHARDS]):
             return False
-        sent = self._stored_bytes + sum(moved for *_, moved in moving)
+        sent = self._stored_bytes + sum(max(moved / 2, moved - BUFFERED_BYTES) for *_, moved in moving)
         self._began_s = min(self._began_s, now_s) if sent else now_s
         took_s = now_s - self._began_s if now_s > self._began_s + STARTING_S else 0
         # The node gets the stripe's bytes only after the shards that are ahead of it.
