@@ -120,7 +120,8 @@ class Tally(Reduction[Rows], frozen=True):
 
     @property
     def answer_bytes(self) -> int:
-        return min((self.top or self.among) * _ENTRY_BYTES, _ARRAY_BYTES) or _ARRAY_BYTES
+        rows = self.top or -(-self.among // 16)  # Where scans are many, none has more than that share.
+        return min(rows * _ENTRY_BYTES, _ARRAY_BYTES) or _ARRAY_BYTES
 
     def apply(self, layers: Sequence[Cells]) -> Rows:
         return self._kept(rows_of(layers[0]))
@@ -146,7 +147,7 @@ class Sight(Reduction[Words], frozen=True):
 
     @property
     def answer_bytes(self) -> int:
-        return self.groups * _ENTRY_BYTES or TILE_BYTES // 8
+        return self.groups * _ENTRY_BYTES or TILE_BYTES // 64
 
     def apply(self, layers: Sequence[Cells]) -> Words:
         filled = {n: transpose(cells) if self.groups else cells for n, cells in enumerate(layers) if cells}

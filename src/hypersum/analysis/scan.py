@@ -5,7 +5,7 @@ tiles' worth of cells: given more, it answers with the keys at which to split it
 """
 
 from collections.abc import Iterator, Sequence
-from itertools import chain, compress, pairwise, product
+from itertools import chain, compress, pairwise
 from typing import Annotated, ClassVar
 
 import msgspec
@@ -40,6 +40,7 @@ SCAN_CELLS = 4_000_000  # Two tiles: 64 MB of IPv4, or 160 MB of IPv6.
 MAX_SLICES = 1024  # Each may add a block to SCAN_CELLS. Of more, a scan keeps only the cells that it needs.
 MAX_LAYERS = 1 + HARD.additions  # Of one tile, whose additions don't count towards MAX_SLICES.
 MAX_SCANS = 4096  # In one job.
+SLICE_BYTES = 120_000  # One more slice costs as much as decoding so many.
 LIGHT_BYTES = 1 << 18
 FETCHED_FIRST, FETCHED_TOGETHER = 8, 32  # Slices. The first show whether a scan is too large.
 
@@ -88,7 +89,7 @@ class Scan(Struct, frozen=True, array_like=True):
 
     spans: Annotated[tuple[Span, ...], Meta(min_length=1, max_length=MAX_SLICES)]
     layers: Annotated[tuple[tuple[Ref, ...], ...], Meta(min_length=1, max_length=2 * MAX_DAYS)]
-    rows: Addresses | None = None  # Those that are wanted, if the spans also cover others.
+    rows: Addresses | None = None  # Those that are wanted, unless one span is exactly those.
 
     @property
     def is_narrow(self) -> bool:
@@ -171,10 +172,17 @@ def evaluate(recipe: Recipe, scan: Scan, fetch: Slices) -> Answer:
 
     sections = recipe.sections(len(scan.layers))
     spans = {own: [moved_span(span, section, own) for span in scan.spans] for own in set(sections)}
+
+    def stretches(ref: Ref, own: Section) -> list[Span]:
+        """A small tile, such as an hour's or an addition, is read through the gaps."""
+        is_small = scan.rows is not None and ref.size < SLICE_BYTES * len(scan.spans)
+        return [(spans[own][0][0], spans[own][-1][1])] if is_small else spans[own]
+
     wanted = [
         (ref, *span)
         for refs, own in zip(scan.layers, sections, strict=True)
-        for ref, span in product(refs, spans[own])
+        for ref in refs
+        for span in stretches(ref, own)
     ]
     slices: dict[tuple[Ref, bytes, bytes], bytes] = {}
     blocks, held = list[Block](), 0
@@ -200,7 +208,7 @@ def evaluate(recipe: Recipe, scan: Scan, fetch: Slices) -> Answer:
     def total(refs: Sequence[Ref], own: Section) -> Cells:
         if scan.rows is not None and len(refs) > 1:  # A list leaves far fewer cells to add.
             return add([total([ref], own) for ref in refs])
-        sums = chain.from_iterable(summed(refs, lo, hi) for lo, hi in spans[own])
+        sums = chain.from_iterable(summed(refs, lo, hi) for ref in refs[:1] for lo, hi in stretches(ref, own))
         links = (one if recipe.service is None else links_with(one, recipe.service) for one in sums)
         sent = (filtered(chunk, recipe.mirrored or Filter()) for chunk in links)
         chunks = [filtered(Cells(section, chunk.keys, chunk.counts), by) for chunk in sent]

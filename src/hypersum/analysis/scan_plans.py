@@ -156,9 +156,9 @@ def plan_scans(layers: Sequence[Sequence[Tiles]], recipe: Recipe, spans: Sequenc
             for layer in layers
         )
         few = len(inside) <= min(MAX_SPANS, MAX_SLICES // (sum(map(len, refs)) or 1))
-        # Spans that are exact select the rows already. Otherwise a scan carries its own part of the list.
+        # One exact span selects the rows already. Otherwise a scan carries its own part of the list.
         needed = None
-        if rows is not None and not (few and rows.count(width) <= MAX_RANGES):
+        if rows is not None and not (len(inside) == 1 and rows.count(width) <= MAX_RANGES):
             last = hull[1][1:] if hull[1] < section_end(section) else b"\xff" * width
             needed = rows.near(*(key[:width].ljust(width, b"\0") for key in (hull[0][1:], last)))
         scans += [Scan(inside if few else (hull,), refs, needed)] * any(refs)
@@ -222,7 +222,7 @@ def choose_nodes(
         # Of many periods every node lacks most, so it matters more that all of them work.
         most, whole = max(held.values(), default=0), sum(ref.size // uses[ref] + 1 for ref in refs)
         nodes = [node for node, size in held.items() if most - size <= whole // 4]
-        share = NARROW_SHARE if scan.is_narrow else 1
+        share = max(NARROW_SHARE // len(scan.spans), 1) if scan.is_narrow else 1
         ranks = {
             node: (
                 held[node] < whole,
