@@ -13,6 +13,7 @@ from msgspec import Meta, Struct
 
 from hypersum.analysis.addresses import Addresses, words_of
 from hypersum.analysis.grouping import GroupTable, Regroup, regrouped
+from hypersum.analysis.hunt.by_service import ByService
 from hypersum.analysis.hunt.survey import Survey
 from hypersum.analysis.job import Job, pack
 from hypersum.analysis.reductions import Bin, Compare, Piece, Sight, Summarize, Tabulate, Take, Tally
@@ -53,7 +54,7 @@ class Recipe(Struct, frozen=True):
     """What all scans of a sweep do: add each layer's tiles, select as `Selection` describes, and reduce."""
 
     section: Section
-    reduction: Take | Summarize | Tally | Tabulate | Bin | Compare | Sight | Regroup | Survey
+    reduction: Take | Summarize | Tally | Tabulate | Bin | Compare | Sight | Regroup | Survey | ByService
     filter: Filter = Filter()
     rollup: Rollup = Rollup()
     min_packets: Count = 1
@@ -65,7 +66,9 @@ class Recipe(Struct, frozen=True):
     groups: GroupTable | None = None  # The columns are added up by these, as a roll-up does by prefixes.
 
     def __post_init__(self) -> None:
-        if self.section.has_service and (self.reduction != Take() or self.service is not None):
+        if self.section.has_service and (
+            self.reduction not in (Take(), ByService()) or self.service is not None
+        ):
             raise HypersumError("cells with their services can only be taken as they are")
         for addresses in filter(None, msgspec.structs.astuple(self.filter)):
             addresses.require_sendable()

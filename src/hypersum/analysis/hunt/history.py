@@ -1,10 +1,12 @@
 """A day and the days before it: which of them can be compared, and how to look a few rows up in them."""
 
-from collections.abc import Callable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass
 from datetime import date
 from itertools import chain
 from statistics import median_high
+from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -23,9 +25,10 @@ from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY
 from hypersum.plan.manifest import Manifest
 
+T = TypeVar("T")
 Note = Callable[[str], None]
 SATURDAY = 5
-LOOK_UPS = 24  # At once. Each is a round trip, and little work.
+BATCH, BATCHES = 32, 16  # So many look-ups share a question, and so many questions are asked at once.
 
 
 def weekday(day: str) -> int:
@@ -109,6 +112,17 @@ class History:
         """Return the like day that is longest ago, the oldest if none is like, or else the day itself."""
         others = self.frame.others(0)
         return (self.frame.like(0, others) or others or [0])[-1]
+
+
+def in_batches(
+    look: Callable[[Sequence[T]], Iterable[Event]], items: Iterable[T], key: Callable[[T], Hashable]
+) -> list[Event]:
+    """Look into the items of one key together, since a question costs far more than a row."""
+    alike = defaultdict[Hashable, list[T]](list)
+    for item in items:
+        alike[key(item)].append(item)
+    batches = [own[at : at + BATCH] for own in alike.values() for at in range(0, len(own), BATCH)]
+    return list(chain(*each(lambda batch: list(look(batch)), batches, BATCHES)))
 
 
 def between(view: View, section: Section, rows: Addresses, columns: Addresses | None = None) -> View:

@@ -10,13 +10,14 @@ from hypersum.analysis.addresses import Addresses, packed, words_of
 from hypersum.analysis.hunt.beacons import KNOWN_CALLERS
 from hypersum.analysis.hunt.events import PEER_RULES, Event, hours_of
 from hypersum.analysis.hunt.findings import Kind, kind_of
-from hypersum.analysis.hunt.history import LOOK_UPS, History, between, look_up, section_of
+from hypersum.analysis.hunt.history import History, between, in_batches, look_up, section_of
 from hypersum.analysis.hunt.rules import CARPET_LINKS, MIN_NEW_NEIGHBOURS, SHARED_TIMES, SUBNET, WIDER
 from hypersum.analysis.notation import prefix_range
 from hypersum.analysis.reductions import Compare, Tabulate
-from hypersum.analysis.rows import column_of, concatenate, distinct, joined
+from hypersum.analysis.rows import Rows, column_of, concatenate, distinct, joined
 from hypersum.analysis.selection import Lengths
 from hypersum.analysis.threads import each
+from hypersum.matrix.keys import Section
 from hypersum.periods import WHOLE_DAY
 
 UNHEARD_OF = 0.25  # Stands for the bar of a class that earlier days lack, so such an event ranks high.
@@ -203,15 +204,25 @@ def _carpets(history: History, events: Sequence[Event], most: int) -> list[Event
         together = next((own for own in near if _is_together(own[0], event)), None)
         near.append([event]) if together is None else together.append(event)
 
-    def named(own: list[Event]) -> Event:
-        own = _narrowest(own)
-        event = max(own, key=lambda event: (event.peak != WHOLE_DAY, event.score))
-        section, width = section_of(event.address, True), len(event.address)
+    def lead(own: Sequence[Event]) -> Event:
+        return max(own, key=lambda event: (event.peak != WHOLE_DAY, event.score))
+
+    def to_read(own: Sequence[Event]) -> tuple[Section, int, int]:
+        """Return the section, the period, and the one to compare that with."""
+        event = lead(own)
         calm = min(history.frame.full_hours, key=lambda hour: hour in event.hours)
-        like = history.like_day()
-        layers = [history.period(event.peak), history.period(event.peak if like else calm, like)]
-        view = between(layers[0], section, Addresses.of(part.range for part in own))
+        return section_of(event.address, True), event.peak, event.peak if history.like_day() else calm
+
+    def all_named(carpets: Sequence[list[Event]]) -> Iterator[Event]:
+        section, peak, before = to_read(carpets[0])
+        layers = [history.period(peak), history.period(before, history.like_day())]
+        view = between(layers[0], section, Addresses.of(part.range for own in carpets for part in own))
         hosts = concatenate(list(joined(view.reduce(section, Tabulate(), layers))))
+        for own in carpets:
+            yield named(own, hosts[Addresses.of(part.range for part in own).holds(hosts.addresses)])
+
+    def named(own: list[Event], hosts: Rows) -> Event:
+        event, width = lead(own), len(own[0].address)
         now, before = hosts.degree.T
         if not len(hit := hosts[now >= 2 * before + CARPET_LINKS]):
             return event
@@ -232,7 +243,7 @@ def _carpets(history: History, events: Sequence[Event], most: int) -> list[Event
         return replace(event, rule="packets", value=value, usual=usual, hours=hours or event.hours)
 
     groups = sorted((own for near in targets.values() for own in near), key=lambda own: -own[0].score)
-    return each(named, groups[: most + 1], LOOK_UPS)
+    return in_batches(all_named, map(_narrowest, groups[: most + 1]), to_read)
 
 
 def _narrowest(parts: Sequence[Event]) -> list[Event]:

@@ -2,15 +2,15 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Sequence
+from functools import partial
 
 from msgspec.structs import replace
 
-from hypersum.analysis.addresses import Addresses, words_of
+from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.common import EVEN
 from hypersum.analysis.hunt.events import Event
-from hypersum.analysis.hunt.history import LOOK_UPS, History, look_up, section_of
-from hypersum.analysis.selection import Lengths
-from hypersum.analysis.threads import each
+from hypersum.analysis.hunt.history import History, between, in_batches, section_of
+from hypersum.analysis.reductions import Take
 from hypersum.periods import WHOLE_DAY
 
 CHECKED, CHECKED_EARLIER = 50, 4  # The strongest of each class and day, whose replies are looked up.
@@ -33,7 +33,7 @@ def transfers(history: History, events: Iterable[Event]) -> Iterator[Event]:
             unsure.append(event)
         elif is_sure or event.day == 0:
             yield event
-    yield from filter(None, each(lambda event: _with_replies(history, event), unsure, LOOK_UPS))
+    yield from in_batches(partial(_with_replies, history), unsure, lambda e: (e.day, e.peak, e.bits))
 
 
 def _one(events: Sequence[Event]) -> tuple[Event, bool]:
@@ -52,13 +52,16 @@ def _one(events: Sequence[Event]) -> tuple[Event, bool]:
     return _two_way(best) if is_even else best, len({event.address for event in during}) > 1
 
 
-def _with_replies(history: History, event: Event) -> Event | None:
-    """Return None if these packets are themselves the replies, to something that didn't stand out."""
-    peer, layers = words_of(event.peer or b"", len(event.address)), [history.period(event.peak, event.day)]
-    rows = look_up(layers, section_of(event.address, False), peer, Lengths(), Addresses.of([event.range]))
-    if event.packets < EVEN * (back := int(rows.packets[0, 0])):
-        return None
-    return _two_way(event) if back >= EVEN * event.packets else event
+def _with_replies(history: History, events: Sequence[Event]) -> Iterator[Event]:
+    """Drop those of one period that are themselves the replies, to something that didn't stand out."""
+    period, section = history.period(events[0].peak, events[0].day), section_of(events[0].address, False)
+    peers, senders = (Addresses.of(one.range for one in own) for own in (map(_swapped, events), events))
+    pieces = between(period, section, peers, senders).reduce(section, Take(len(events) ** 2))
+    chunks = (cells for piece in pieces for cells in piece.cells())
+    links = {cells.key(at)[1:]: int(count) for cells in chunks for at, count in enumerate(cells.counts)}
+    for event in events:
+        if event.packets >= EVEN * (back := links.get((event.peer or b"") + event.address, 0)):
+            yield _two_way(event) if back >= EVEN * event.packets else event
 
 
 def _two_way(event: Event) -> Event:

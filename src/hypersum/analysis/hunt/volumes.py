@@ -6,10 +6,9 @@ from operator import add
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.hunt.by_service import ByService
 from hypersum.analysis.hunt.findings import Finding
 from hypersum.analysis.notation import parse_range
-from hypersum.analysis.reductions import Take
-from hypersum.analysis.selection import Rollup
 from hypersum.analysis.services import service_text
 from hypersum.analysis.threads import each, helpers
 from hypersum.analysis.view import View
@@ -41,9 +40,8 @@ def _described(view: View, finding: Finding) -> Finding:
 
 
 def _services(way: View, by_destination: bool) -> Counter[int]:
-    way, packets = way.reading(by_service=True, rollup=Rollup.both(0, 0)), Counter[int]()
+    way, packets = way.reading(by_service=True), Counter[int]()
     for section in addressed_sections(by_destination):
-        for cells in (cells for part in way.reduce(section.with_service, Take()) for cells in part.cells()):
-            pairs = zip(cells.keys[:, -1].tolist(), cells.counts.tolist(), strict=True)
-            packets.update({word // 2: count for word, count in pairs if word % 2 == 0})
+        for lines in way.reduce(section.with_service, ByService()):
+            packets.update(dict(lines.tolist()))
     return packets
