@@ -270,6 +270,8 @@ class Node:
 
     async def keep_indexes(self) -> None:
         async def give_way() -> None:
+            if self.follower.stands_back:  # Slower nodes may still need this one for their copies.
+                await asyncio.sleep(1)
             # A backlog's steps write most tiles again, so their indexes would be made in vain.
             while (beat := self.follower.heartbeat) and (beat.closing or beat.strained):
                 await asyncio.sleep(0.1)

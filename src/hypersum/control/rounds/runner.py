@@ -157,21 +157,22 @@ class Runner:
             raise
 
     @contextmanager
-    def _showing(self, running: Running) -> Iterator[asyncio.Future[bool]]:
+    def _showing(self, running: Running) -> Iterator[asyncio.Future[float]]:
         """No task reads the old tiles, so before a publication the nodes show that they have them.
 
-        That goes on beside the round, which hears of each copy of its own blobs. Yield whether it succeeds.
+        That goes on beside the round, which hears of each copy of its own blobs. Yield when they last did.
         """
 
-        async def show(day: Day) -> bool:
+        async def show(day: Day) -> float:
             may_publish = running.awaited or running.is_early or day.publication
             if may_publish and day.newest and not running.rebuilds and day.day not in self._failures:
+                await running.is_led.wait()
                 with suppress(Unavailable, NotFound, Corrupt, TimeoutError):
                     async with asyncio.timeout(SHOWN_S):
-                        await running.is_led.wait()
+                        asked_s = monotonic()
                         await self.require_copies(day)
-                        return True
-            return False
+                        return asked_s
+            return -inf
 
         try:
             yield (showing := asyncio.ensure_future(show(running.day)))
@@ -186,9 +187,9 @@ class Runner:
             with self._or_afresh(name, afresh=False):
                 return await self.require_copies(running.day)
         afresh = failure.afresh or running.rebuilds
-        with self._showing(running) as was_shown:
+        with self._showing(running) as showing:
             round_, new, contents = await self._add(running, new_id)
-            is_shown = await was_shown
+            shown_s = await showing
         if running.is_early and not running.is_step:
             await wait_at_most(running.asked, running.started_s + EARLY_S - monotonic())
         if running.rebuilds and running.is_step:
@@ -209,7 +210,7 @@ class Runner:
         unsigned = day.unsigned(sorted(taps), at_cutoff=at_cutoff, sent_since=sent_since)
 
         async def show() -> None:
-            is_fresh = is_shown and monotonic() < running.started_s + SHOWN_S and not self._term.disturbed
+            is_fresh = monotonic() < shown_s + SHOWN_S and not self._term.disturbed
             if (publishes and not is_fresh) or failure.damaged or running.salvage:
                 with self._or_afresh(name, afresh=afresh):
                     await require_whole(self._term, name, contents)
