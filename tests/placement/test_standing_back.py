@@ -11,6 +11,7 @@ from hypersum.control.rounds import standing_back
 from hypersum.node.repair import Repairer
 from hypersum.protocol import api
 from hypersum.protocol.messages import Place
+from hypersum.protocol.repairs import Repair, Want
 from hypersum.protocol.uploads import OpenUpload
 from tests.placement.site import STRIPED, day_after, run
 
@@ -48,14 +49,10 @@ def test_signs_leave_enough_for_a_publication_that_somebody_awaits():
 )
 def test_nothing_moves_while_a_large_file_comes(tmp_path, request_, moves_meanwhile):
     async def scenario(site):
-        await site.found("a" * 6)
-        await site.fill(range(-6, 0), sizes=[STRIPED])
-        with patch.object(Repairer, "_provide", autospec=True, side_effect=Repairer._provide) as moves:
-            await site.add("aaa")
-            async with asyncio.timeout(300):
-                while not moves.called:
-                    await asyncio.sleep(1)
-            await asyncio.sleep(10)  # The days' own closes have used some credit.
+        [machine, *_] = await site.found("aaa")
+        wants = tuple(Want(blob=str(number), size=1000, sources=(), urgent=False) for number in range(100))
+        with patch.object(Repairer, "_provide", autospec=True, return_value=1000) as moves:
+            await site.on(machine, machine.host.node.repairer.on_repair(Repair(wants)))
             await site.ask(Place(request=request_, upload=""))
             await asyncio.sleep(1)
             moves.reset_mock()
@@ -64,7 +61,7 @@ def test_nothing_moves_while_a_large_file_comes(tmp_path, request_, moves_meanwh
             await asyncio.sleep(10)  # Its sender has fallen silent.
             assert moves.called
 
-    run(scenario, tmp_path, repair_bytes_per_s=10_000)
+    run(scenario, tmp_path, repair_bytes_per_s=4000)
 
 
 def test_a_new_coordinator_reads_no_pages_while_the_close_that_it_inherits_goes_on(tmp_path):
