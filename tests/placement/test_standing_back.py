@@ -13,7 +13,7 @@ from hypersum.protocol import api
 from hypersum.protocol.messages import Place
 from hypersum.protocol.repairs import Repair, Want
 from hypersum.protocol.uploads import OpenUpload
-from tests.placement.site import STRIPED, day_after, run
+from tests.placement.site import day_after, run
 
 
 def ticks(is_awaited):

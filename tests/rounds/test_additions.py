@@ -3,6 +3,8 @@
 import pytest
 
 from hypersum.plan.merging import HARD, PACE, SOFT
+from hypersum.plan.task import ranges_of
+from hypersum.work.batching import Batching
 from tests.rounds.memory import SHAPE, Day, Site
 
 
@@ -126,3 +128,21 @@ def test_the_hour_and_the_day_store_their_new_cells_once():
         tile.size - tile.ref.size for page in day.pages.values() for tile in page.tiles
     )
     day.check()
+
+
+def test_a_worker_gets_one_call_for_tiles_that_lie_apart():
+    (day := Day()).add(40_000, merge=False)
+    calls = []
+
+    def wrap(band, _):
+        def send(worker, orders):
+            calls.append((band.lo, worker, ranges_of(orders)) if orders[0].final else None)
+            return day.send(worker, orders)
+
+        batching = Batching(send)  # A team's first worker gets the last one's tiles too.
+        return lambda worker, order: batching({"c": "a", "f": "d"}.get(worker, worker), order)
+
+    assert not day.run(day.plan([day.leaf(2000), day.leaf(2000)]), wrap)
+    day.check()
+    final = list(filter(None, calls))
+    assert len({call[:2] for call in final}) == len(final) and max(len(call[2]) for call in final) > 1

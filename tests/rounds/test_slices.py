@@ -18,7 +18,7 @@ def read_all(refs):
         return call.ref.blob.encode() + b"".join(call.keys)
 
     async def call(_, call):
-        calls.append(len(call.refs))
+        calls.append(len(call.reads))
         return await slices.on_read_slices(call)
 
     async def read_alone(ref, *keys):

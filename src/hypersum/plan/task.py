@@ -60,6 +60,15 @@ class Result(Struct, frozen=True):
     data: bytes = b""  # Of a carried partial, whose `marks` are then those of all its blocks.
 
 
+def ranges_of(orders: Sequence[Order]) -> list[tuple[bytes, bytes]]:
+    """Return the unbroken runs of keys that they cover together."""
+    ranges = list[tuple[bytes, bytes]]()
+    for order in sorted(orders, key=lambda order: order.lo):
+        lo, hi = ranges.pop() if ranges and order.lo <= ranges[-1][1] else (order.lo, order.hi)
+        ranges.append((lo, max(hi, order.hi)))
+    return ranges
+
+
 def refuse_overlap(inputs: Sequence[Input]) -> None:
     """Raise if any key could get one contribution from two inputs."""
     inputs = sorted(inputs, key=lambda one: one.covers)

@@ -328,14 +328,13 @@ class ReadAll(Call[list[bytes]], frozen=True):
 
 
 class ReadSlices(Call[list[bytes]], frozen=True):
-    """Return the same slice of several local tiles, which have the same holders."""
+    """Return slices of several local tiles, which have the same holders."""
 
-    refs: tuple[Ref, ...]
-    keys: tuple[bytes, bytes]
+    reads: tuple[Read, ...]
 
     @property
     def hasty(self) -> bool:
-        return Read(self.refs[0]).hasty
+        return self.reads[0].hasty
 
 
 class PieceSource(Struct, frozen=True, array_like=True, gc=False):

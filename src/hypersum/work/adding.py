@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterable, Sequence
 from functools import partial
-from itertools import chain, islice
+from itertools import chain, islice, starmap
 from typing import Any
 
 from msgspec.structs import replace
@@ -21,7 +21,7 @@ from hypersum.plan.manifest import TileEntry
 from hypersum.plan.merging import HARD, layers_kept
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.stored import Ref
-from hypersum.plan.task import OLD, Input, Order, Result, refuse_overlap
+from hypersum.plan.task import OLD, Input, Order, Result, ranges_of, refuse_overlap
 from hypersum.store.blob_names import PARTIAL
 from hypersum.work.indexes import Due, Growth, Indexes
 from hypersum.work.site import Site, all_of
@@ -34,25 +34,30 @@ async def perform(site: Site, order: Order) -> Result:
 async def perform_together(
     site: Site, orders: Sequence[Order], indexes: Indexes | None = None
 ) -> list[Result]:
-    """Perform orders that add the same new cells over one run of keys, fetching and adding those once."""
+    """Perform orders that add the same new cells, fetching and adding those once."""
     new = list(dict.fromkeys(one for order in orders for one in order.inputs))
     for order in orders:
         refuse_overlap([*(Input(tile.lo, tile.hi, tile.ref, OLD) for tile in order.old), *order.inputs])
     refuse_overlap(new)
-    lo, hi = min(order.lo for order in orders), max(order.hi for order in orders)
+    ranges = ranges_of(orders)
+
+    async def fetch(lo: bytes, hi: bytes) -> list[bytes]:
+        stored = [one.ref for one in new if not one.data and one.lo < hi and lo < one.hi]
+        return [*await _fetch(site, stored, lo, hi), *(one.data for one in new if one.data)]
+
     try:
-        inputs = await _fetch(site, [one.ref for one in new if not one.data], lo, hi)
-        inputs += (one.data for one in new if one.data)
+        inputs = await all_of(starmap(fetch, ranges))
         if orders[0].cuts:
-            return [await site.compute(partial(_carried, orders[0], inputs))]
+            return [await site.compute(partial(_carried, orders[0], inputs[0]))]
         if len(orders) == 1 and not orders[0].kept:
-            steps, done = [[*orders]], [await _write(site, orders[0], inputs)]
-            sizes = [sum(map(len, inputs))]
+            steps, done = [[*orders]], [await _write(site, orders[0], inputs[0])]
+            sizes = [sum(map(len, inputs[0]))]
         else:
             steps = [_steps(order) for order in orders]
             cuts = sorted({key for own in steps for step in own for key in (step.lo, step.hi)})
-            blocks = await site.compute(partial(add_apart, inputs, cuts))
-            del inputs
+            sums = map(add_apart, inputs, ([key for key in cuts if lo <= key <= hi] for lo, hi in ranges))
+            blocks = await site.compute(partial(list[StoredBlock], chain.from_iterable(sums)))
+            del inputs, sums
             done = await _extend(site, list(chain.from_iterable(steps)), blocks, indexes)
             runs = (_run_of(blocks, step) for step in chain.from_iterable(steps))
             sizes = [sum(blocks[at][0].size for at in run) for run in runs]

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from hypersum.matrix.tile import assemble, stored_blocks
-from hypersum.plan.task import Input, Order, Result
+from hypersum.plan.task import Input, Order, Result, ranges_of
 
 Send = Callable[[str, Sequence[Order]], Awaitable[list[Result]]]
 KEPT_EACH = 4  # With fewer orders that only add to tiles, another core's call and blob aren't worth it.
@@ -22,7 +22,7 @@ class _Turn:
 
 
 class Batching:
-    """A `Dispatch`. It makes a call for each run of neighbouring orders, and for each core."""
+    """A `Dispatch`. It makes a call for each core, and for each run of neighbouring tiles to write."""
 
     def __init__(self, send: Send, cores_of: Callable[[str], int] = lambda _: 1) -> None:
         self._send, self._cores_of = send, cores_of
@@ -45,14 +45,14 @@ class Batching:
 
 
 def _batches(orders: Sequence[Order], cores: int) -> Iterator[list[int]]:
-    """A call fetches all the keys between its orders, so they must be neighbours or have carried inputs."""
+    """Writing a tile takes long, so such an order joins only its neighbours, unless it fetches nothing."""
     runs, hi, inputs = list[list[int]](), b"", dict[Hashable, Input]()
     for at, order in sorted(enumerate(orders), key=lambda pair: pair[1].lo):
         own = _by_place(order)
         # A lone input is an hour's new tiles, of which each order reads its own.
-        touches = order.lo < hi or (order.lo == hi and (len(own) > 1 or bool(order.kept)))
+        touches = order.lo < hi or (order.lo == hi and len(own) > 1)
         agrees = all(inputs.get(place, one).ref == one.ref for place, one in own.items())
-        if not (runs and agrees and (touches or all(one.data for one in order.inputs))):
+        if not (runs and agrees and (touches or order.kept or all(one.data for one in order.inputs))):
             runs.append([])
             hi, inputs = b"", {}
         runs[-1].append(at)
@@ -74,10 +74,7 @@ def _packed(orders: Sequence[Order]) -> list[Order]:
         blocks = {stored[0].first: stored for lo, hi in ranges for stored in stored_blocks(one.data, lo, hi)}
         return replace(one, data=assemble(list(blocks.values())))
 
-    ranges = list[tuple[bytes, bytes]]()
-    for order in orders:
-        lo, hi = ranges.pop() if ranges and order.lo <= ranges[-1][1] else (order.lo, order.hi)
-        ranges.append((lo, max(hi, order.hi)))
+    ranges = ranges_of(orders)
     inputs = {(one.ref, one.covers): one for order in orders for one in order.inputs}.values()
     first = replace(orders[0], inputs=tuple(narrowed(one) if one.data else one for one in inputs))
     return [first, *(replace(order, inputs=()) for order in orders[1:])]
