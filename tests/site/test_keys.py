@@ -194,6 +194,11 @@ def test_a_revoked_machine_is_shut_out_until_it_has_a_new_key(site):
     assert cells_of(site.store[1], "2027-01-04") == traffic.cells()
     wait_for(lambda: has_ended(site.pids[WORKERS[0]]), "the node gives up")
     assert "has been revoked" in site.log(WORKERS[0]).splitlines()[-1]
+    lose_the_catalog(site)
+    for host in CONTROL, *WORKERS[1:]:
+        with pytest.raises(Unwelcome, match="revoked"):
+            as_worker(site, host, messages.Ping())
+    run("cluster", "restore", *site.store)
     site.start(WORKERS[0])
     site.wait()
 

@@ -27,7 +27,7 @@ from hypersum.protocol.messages import Echo, GetView, Heartbeat, HeartbeatTeam, 
 from hypersum.protocol.placement import Layout
 from hypersum.protocol.tls_names import plain_host
 from hypersum.protocol.tokens import token_digest
-from hypersum.protocol.view import Tokens, View
+from hypersum.protocol.view import Grant, Tokens, View
 from hypersum.protocol.witness import Witness, witness_of
 from hypersum.work.site import all_of
 
@@ -83,7 +83,7 @@ class Follower:
         self.heartbeat: Heartbeat | None = None
         self._grants: dict[bytes, api.Token] = {}
         self.signing = Signing()
-        self.revoked_s: dict[str, float] = {}  # By host. Its keys that were issued until then are refused.
+        self.revoked_s = self._revocations(())  # By host. Its keys that were issued until then are refused.
         self._fetched: View | None = None
         self._vouched: View | None = None  # The last that matched a signed heartbeat.
         self._served: tuple[View, int, bytes] | None = None
@@ -285,10 +285,14 @@ class Follower:
         if self._joined_s is None and listed and replace(listed, changed=0) == self.me:
             self._joined_s = monotonic()
 
+    def _revocations(self, grants: Iterable[Grant]) -> dict[str, float]:
+        """Those that the disk remembers count too, since a lost catalog has none."""
+        known = *grants, *(self.disk.tokens.admins if self.disk.tokens else ())
+        return dict(sorted((str(g.token.tap), g.token.created_s) for g in known if g.token.role == "node"))
+
     def _shut_out(self, view: View) -> None:
-        revocations = sorted((g.token.created_s, g.token.tap) for g in view.grants if g.token.role == "node")
-        self.revoked_s = {str(host): issued_s for issued_s, host in revocations}
-        members = sorted(view.members if revocations else (), key=lambda member: member.enrolled_s)
+        self.revoked_s = self._revocations(view.grants)
+        members = sorted(view.members if self.revoked_s else (), key=lambda member: member.enrolled_s)
         self.peers.barred = frozenset(
             address
             for address, enrolled_s in {member.address: member.enrolled_s for member in members}.items()

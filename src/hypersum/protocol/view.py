@@ -32,13 +32,13 @@ class Grant(Struct, frozen=True):
 class Tokens(Struct, frozen=True):
     """What a disk remembers of the tokens, so that a revocation outlasts the loss of its record."""
 
-    admins: tuple[Grant, ...]
+    admins: tuple[Grant, ...]  # With the revocations of machines, which a lost catalog needs as much.
     marks: bytes  # The start of every token's digest.
     signature: bytes = b""  # A coordinator's, at an enrolled site.
 
     @classmethod
     def of(cls, grants: Sequence[Grant], signature: bytes = b"") -> "Tokens":
-        admins = tuple(grant for grant in grants if grant.token.role == "admin")
+        admins = tuple(grant for grant in grants if grant.token.role in ("admin", "node"))
         return cls(admins, b"".join(grant.digest[:MARK_BYTES] for grant in grants), signature)
 
     def has(self, grant: Grant) -> bool:

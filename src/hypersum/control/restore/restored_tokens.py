@@ -98,6 +98,7 @@ def restored_tokens(
         made = made if all(map(remembered.has, grants)) else []  # A revocation was lost with the journal.
         grants = [*remembered.admins, *filter(remembered.has, known)]
     grants += made
+    grants += (grant for grant in known if grant.token.role == "node")  # Dropping one would let a machine in.
     revoked = {key for history in found for key in history.entries if key.startswith(REVOKED)}
     unmarked = (grant for side in found[1:] for grant in _revoked_in(side, first))
     tombstones = {revoked_key(grant.digest): records.encode((grant.token.name, "")) for grant in unmarked}
