@@ -295,7 +295,7 @@ Each of the five has a test that demands as much, which its page in `bugs/` name
 
 ## Set-ups that went by the order of tasks
 
-No limit, seed or assertion was eased. Nobody but their author has checked these yet.
+No limit, seed or assertion was eased. A second reader found these four as strict as before.
 
 | Test | Change |
 | --- | --- |

@@ -58,3 +58,19 @@ It is a share of what the node holds, and not of its disk, so that `cluster up` 
 | A share of what the disks report now | One mistyped quota deletes every published capture ([C1](bugs/C1.md)), which brings the guards back |
 
 The disks' room is worked out only after a node's report, or a sender, has said that it is short. Otherwise `RoomMaker.watch` reads a few flags.
+
+## What a test found
+
+Real nodes ran on loopback addresses, with quotas or small file systems, and every day's cells were compared with a separate count. Nothing was lost or wrong in these runs.
+
+| Tried | Outcome |
+| --- | --- |
+| Disks that 0.6.0 had filled, then an upgrade, a rebuild and four to seven more days | Uploads waited for up to 32 s, and the oldest captures went first |
+| A node of a full cluster lost and drained, or its disk emptied | The drains took 21 and 51 s. Where a zone was left with one node, captures took twice the room, so three days lost theirs |
+| A day of 0.6.0 taken back onto full disks | It waited 9 s for room |
+| Restores with enrolled keys: half enrolled, with a backup of 0.6.0, after a revocation, with new keys, and with an unsigned journal | Right, but a revoked machine [could come back](machine-keys.md#certificates-were-not-enough), which is mended |
+| Expiry into an archive, taking back, late files and deletion, between restores and a control node's old disk | Right, with bytes and caveats |
+
+Two messages mislead. On full disks, a `send` whose `--timeout` is a few seconds says that no node answered, as it did in 0.6.0. The drain of a dead node may say to leave it on.
+
+The four [changed set-ups](changed-tests.md#set-ups-that-went-by-the-order-of-tasks) keep every assertion and limit.

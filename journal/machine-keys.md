@@ -22,6 +22,8 @@ Every machine had `ca.key` ([tls](tls.md), bug J13). One stolen worker of 2,000 
 | Keep the token of an admin who reads a tile from it | An admin's token is a hash chain. Workers get the second link, and admin calls need the first |
 
 A revocation is stored as a token that nobody has. So it reaches the nodes, the journal and backups with no new mechanism.
+But dropping a token is safe, and dropping this one is not. A test saw a revoked worker join a cluster whose catalog was lost, and a restore that drops an old catalog's tokens let it in for good.
+Now each disk remembers the revocations beside the admins' tokens, a node obeys those from its start, and no restore drops one.
 
 ## The journal
 

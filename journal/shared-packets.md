@@ -147,3 +147,11 @@ No sample of 64 can say whether 2,000 packets are among 8 million, so the late f
 
 A whole file is read only for its earliest packets, so the second rule judges a followed file as it would be judged whole. One that goes back in time, as two joined files do, is read again.
 One that turns into a copy while its time goes on is refused at the first packet that both samples mark, and no longer at once.
+
+## What a second test found
+
+Forty sets of files went to three real nodes, whole and followed: threads, floods, keepalives, common broadcasts, restarted writers, merges, parts, and filters of up to one packet in 20,000. Five threads were also followed across an upgrade from 0.6.0. No sound file was refused, unless its own filter or part had come first.
+
+**A filter of merged threads counted twice if 0.6.0 had taken some of them:** 151,233 packets for 150,730, with status 0. Those receipts have no sample, so no tracer was sought in them. Now they are read for it.
+
+A followed file with 150 packets of its own, and then 1,500 of another file, had 678 of those counted twice before it was refused. Sent whole, its like was refused at once. So following is not quite as strict, and the manual says so.

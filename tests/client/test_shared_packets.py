@@ -119,6 +119,20 @@ def test_a_copy_is_refused_after_its_original_has_gone(name, cause):
     with_days(scenario)
 
 
+@pytest.mark.parametrize("older", [1, 3, 8])
+@pytest.mark.parametrize("every", [37, 501])
+def test_a_filter_of_merged_threads_is_refused_though_an_earlier_release_took_some(older, every):
+    async def scenario(days):
+        threads = [link(2000, seed) for seed in range(8)]
+        for number, thread in enumerate(threads):
+            await days.send(wire.pcap(thread), rule=TRUSTING_RULE if number < older else COUNTING_RULE)
+        with pytest.raises(Refused, match="shares packets"):
+            await days.send(wire.pcap(merged(*threads)[9::every]))
+        assert days.total == 16_000
+
+    with_days(scenario)
+
+
 def test_only_two_listed_taps_may_see_the_same_packets():
     async def scenario(days):
         days.listed_taps = "a", "b"

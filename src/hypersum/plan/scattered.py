@@ -80,13 +80,15 @@ def _speak_for(tracers: Sequence[Mark], one: Receipt, new: Receipt, others: Sequ
 
 def _beyond_sample(tracers: Iterable[Mark], holder: Receipt, factor: float) -> list[Mark]:
     """Return those that only a reading could find in it, up to `factor` times its sample's last rank."""
-    sample = holder.segment.census.sample
-    if not (sample and sample.marks) or sample.is_complete:
-        return []
-    last = Mark(*MARK.unpack_from(sample.marks, -MARK.size))
     first_us, last_us = times_us(holder.segment.census)
-    beyond = (mark for mark in tracers if last.order <= mark.order and mark.rank <= factor * (last.rank + 1))
-    return [mark for mark in beyond if first_us <= mark.time_us <= last_us]
+    if sample := holder.segment.census.sample:  # An earlier release kept none, so all are beyond it.
+        if not sample.marks or sample.is_complete:
+            return []
+        last = Mark(*MARK.unpack_from(sample.marks, -MARK.size))
+        tracers = (one for one in tracers if last.order <= one.order and one.rank <= factor * (last.rank + 1))
+    elif factor == NEAR:  # Only its seconds are known, and the outer ones are its neighbours' too.
+        first_us, last_us = first_us + US, last_us - US
+    return [mark for mark in tracers if first_us <= mark.time_us <= last_us]
 
 
 class Tracing:
