@@ -14,7 +14,7 @@ On 219 one-core machines, each with its share of a full day, answers came 1.6 to
 | A new reader: find the manifest, the roster, the manifest, a summary, rows | 0.12 | The first reply brings the manifest and the roots |
 
 A call cost each end about 1 ms there, a byte 12 to 15 ns, and a new connection 55 to 90 ms of waiting. The slowest workers had no more to do than others. Their hosts withheld the core, or a pass for bytes ran beside them.
-The steps that have left the path took about 0.45 s of that close. That is read off the trace; [thousand-machines.md](thousand-machines.md) has the later runs.
+The steps that have left the path took about 0.45 s of that close. The next run on those machines had answers after 1.1 to 1.6 s, in five closes. It also had a cheaper pass for bytes, so the changes were not timed apart. **The target is still missed there.**
 
 ## Starting early
 
@@ -41,6 +41,13 @@ For a full close on 1,000 machines, a team has 31 nodes and 15 MB of slices. The
 | **Twelve gather, and each node reads from those** | 43 | 1.7 MB | 0.07, and 12,000 connections |
 
 So a lead now carries at most 3 MB. Nodes open the connections to their gatherers while the cluster [stands back](standing-back.md) for the uploads. A backlog's steps still use every node.
+
+## The slowest workers
+
+In that next run, the slowest workers had tiles that lay apart, since the bands had moved in the backlog's last step. Each stretch cost them a call, twelve reads and a blob with three copies: one had six stretches, and took 0.67 s against a median of 0.23.
+Now one call has all of a worker's stretches, with one read from each gatherer and one blob.
+
+Workers that were done also began to tidy their indexes, while slower ones still sent them copies. They now wait a second. Neither change has been timed on separate machines.
 
 ## Not built
 

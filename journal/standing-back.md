@@ -22,6 +22,10 @@ With one plain credit, ordinary five-minute files could use it up just before a 
 - Merges are part of a background round. They stop for a minute after a sign-off, and a publication cancels a small round that may be merging.
 - Urgent repairs, making room, and audits that an operator waits for don't stand back.
 
+## A mistake
+
+The balancer first stood back for everything. So a new cluster that got files at once missed the sharing out of its empty slots, which is free, and moved data later instead.
+
 ## Limits
 
 A close of tiny files gives no sign before its sign-offs, so only each node's own precedence protects its first half second. Closes that follow each other without a pause use the credit up after about three.

@@ -92,6 +92,17 @@ So an old tile now gets an index only when it gains cells a second time within t
 These files have bare headers. A tap's forty have 4 MB, and three copies of those would bring the steady sum to about nine times (projected).
 On 1,000 machines each owner writes at least a 4 KiB block for each copy and each index, so **ten times can't be met there**.
 
+## Live taps on a dense day
+
+One node of one core had nearly 80 million drawn cells, with its blobs in memory and its indexes on ext4. Then two real watchers of `bench.live` sent 135,000 packets a second, in files of 100 s, with compaction and the passes for bytes running.
+
+| Run | Seconds | The oldest packet that `--so-far` lacked, s | Close, s | The node's share of its core |
+| --- | --- | --- | --- | --- |
+| With top lists in the indexes. A run of 176 nodes disturbed its last third | 300 | 10.5, and 8.8 at the 99th percentile | 3.1 | About 0.5 |
+| Without them | 348 | 7.7 | Not reached: it was stopped at 9.6 GB of files | 0.53, and 0.89 in the worst 15 s |
+
+Usually the oldest packet was 6 s old, of which 3 are the watcher's. Neither run checked its cells, and an hour has not been run.
+
 ## What failed
 
 - Unpacking a group once where several keys share it, and comparing each with all 32 entries (`experiments/unpacked_groups.patch`). The search's share of a close's lookups fell from 40 and 41% to 37 and 39%, by `perf`. A third of the search is spent opening groups, which seems to be the wait for memory.
