@@ -39,9 +39,68 @@ Either way the walk sums each second's bytes and their fingerprint for the recei
 - Compaction moves packets to a later receipt, so a pass would add those twice that an earlier one had added. The manifest of bytes now records how far each run of appends had got.
 - A day that was added up again after a loss inherited bytes whose tiles were lost too. Such a round now checks them.
 
+## The pass at full size
+
+On 219 one-core machines with a quarter of a day, the first design took 250 s. Each node made 17,000 small reads, 16 at once to each of all its peers, and the connections that this opened took over 2 GB.
+A close beside a pass took 3.0 to 3.3 s after its last acknowledgement, against 1.6. A pass after a close wrote 17 GB, since it merged tiles. The coordinator handled every piece and leaf.
+
+`bench.passes` has one one-core node and 50 million cells. These are CPU seconds of single runs on a busy machine, whose speed varied by about a quarter.
+
+| | Whole day | Three late files of 2,000 packets | Three closes |
+| --- | --- | --- | --- |
+| The first design | 132 | 8.2, 5.9, 5.3 | 7.4, 10.3, 8.2 |
+| Indexes for bytes, and only totals for services | 169 | 0.9, 0.6, 1.3 | 1.8, 1.8, 1.5 |
+| No indexes before a backlog's last step, and the quicker codec below | 105 | 3.9, 0.6, 0.7 | 1.8, 1.7, 1.6 |
+
+| Change | Why, and what it gave |
+| --- | --- |
+| A tile of services has only totals | We meant to teach the index keys of two and five words. But no reader uses those tiles' top lists or degrees, and totals add. That also saves an index of about 2.5 GB a core (projected) |
+| A worker drives the pass | The coordinator makes one call a step, and reads two manifests. Going through 11,520 receipts for the check takes it 21 ms |
+| Tasks read as a round's do, with one call for each holder and two at once, and nodes first sum their own leaves | On 52 nodes with 200 files, a node made 78 reads from 29 peers at the median. It had too few leaves to sum, so that part's gain is not measured |
+| No merges in a published day's last step | Only later passes would gain by them |
+| A lost leaf has only its node's pieces counted again | In a simulation, 4 of 12 in place of all |
+| Only a pass's new blobs must have all their copies | Its old ones are no worse than before. Asking for all cost calls for the whole day, and made a late file wait for a node that was down |
+
+Each task used to wait up to 4 s once, and then ran through any close. Now it stops before each computation and each write, and its lead allows for that before a second attempt.
+Below, two nodes and a tap have a core each (`bench.day --mbit 2000`), and every close begins in the middle of a day's pass. The figures are medians, with the worst in brackets.
+
+| | Three closes of a full file | Five of 2,000 packets |
+| --- | --- | --- |
+| No passes | 2.62 s (3.02) | 0.54 s (0.66) |
+| During a pass | 2.76 s (2.89) | 0.60 s (0.74) |
+
+A computation that has begun still runs to its end, which takes 0.1 to 0.3 s.
+
+A test of rebuilds under failing coordinators then failed, and we blamed a pass beside the rebuild. None ran. The nodes went on counting for dead coordinators, and every small file was counted by the holder of its first copy. Both are mended.
+
+## The cost in `build`
+
+One walk already gave all three kinds. These are CPU seconds for 20 million packets of `backbone`, before the changes below:
+
+| | Packets only | Added by bytes and services |
+| --- | --- | --- |
+| Decompressing, walking and sifting | 2.3 | 0.35 |
+| Sorting and coding leaves | 0.3 | 1.4, of which coding services 0.6 and sorting 0.55 |
+| Adding | 0.75 | 0.9 for bytes, and 1.4 for services |
+
+If each further matrix cost what the packets' does for each period, the whole would be 1.5 times packets only. It was 2.1.
+
+| Change | Gain |
+| --- | --- |
+| The codec passes over each cell of bytes, whose key is one above the last. Keys of two words are merged in two halves at once | Coding services' leaves 0.59 to 0.38 s, and adding them 1.39 to 1.10 |
+| One sort carries packets and bytes, and a transposition sorts only columns | About a tenth of the sorting, which is within the noise |
+
+| Three runs side by side, in CPU s | Before | After | Packets only |
+| --- | --- | --- | --- |
+| `backbone` | 8.4, 8.6, 8.9 | 7.7, 7.9, 8.1 | 4.0, 4.1, 4.1 |
+| `lifelike` | 4.6, 4.9, 5.3 | 4.4, 4.8, 5.0 | 3.1, 3.3, 3.5 |
+
 ## What is left
 
-- Keys of two and five words have no vector loops and no tile index, so a pass reads each tile that gains a cell.
+- `build` takes 1.9 and 1.5 times the CPU of packets alone, and no loop of the difference has over 5% of the whole.
+- The room is unchanged: 69 MB of packets, 86 of bytes and 43 of services for that `backbone` day. Bytes repeat the packets' keys, which only a second count in each cell would end.
+- A question about one service reads all services in its range of addresses.
+- A backlog of over about 600 million packets a core takes more than ten minutes to catch up on (projected).
 - A lost tile of bytes counts as a loss of the day's matrix.
 
 ## What a test found
@@ -59,11 +118,10 @@ The truth came from a packet writer that shares no code with hypersum.
 Also mended:
 
 - `hypersum.read` refused an `mtx` or `grb` of bytes that had a second file, and otherwise called its values packets.
-- Parquet didn't record `--service`, so one service passed for the whole day.
+- No export recorded `--service`, and a `d4m` of bytes was read back as packets. A file beside it would be lost on a pipe, so it begins with a triple whose value is 0.
 - After `--packets-only`, a plain `build` of the same files added no bytes, and `rebuild` couldn't if earlier files had gone. Its advice in a folder spoke of nodes.
 
-What remains: with captures gone and one of five nodes down, a late file's version had no bytes until the node came back.
-A `d4m` of bytes has no place to say so, and is read back as packets. With `tile_cells=300` on busy cores, passes took 40 s where the rebuild took 2 s, and the cause wasn't sought.
+With `tile_cells=300` on busy cores, passes took 40 s where the rebuild took 2 s, and the cause wasn't sought.
 
 Of the changed tests, the judge, `promised` and the lost pages are stricter. `test_answers_end_with_the_captures` had lost its drill by protocol, which is back with hours and with taps.
 The test of a day's record now allows up to 300 more bytes for each snapshot's `measured` and for the first close, and still bounds its growth.
