@@ -44,11 +44,11 @@ Tests ran on the same cores during most runs of the old program and the last thr
 
 | Further change | Before it | After |
 | --- | --- | --- |
-| A parity job that is late or fails moves its shards to spares, and no longer spends the upload's one overtaking | With a fault from the close's first byte: 7.4, 23 and 27 s at 10 Mbit/s; 10 and 22 s at 1 MB/s | 5.5, 7.0 and 12.3; 6.0 and 6.6. The 12.3 was before a failed job moved its shards too |
+| A parity job that is late or fails moves its shards to spares, and no longer spends the upload's one overtaking | With a fault from the close's first byte: 7.4, 23 and 27 s at 10 Mbit/s; 10 and 22 s at 1 MB/s | 6.0, 6.1, 9.4 and 9.4; 5.1. While only a late job moved its shards, one took 12.3 |
 | Calls that others could answer are given up when their node turns slow | 17.9 s with reads of 0.5 s from the first byte | 7.4, though which node leads differs between runs |
 | etcd's leader hands over, and commits go to another member | 13 s, and 2.0 s for a read, with syncs of 0.5 s | 2.6 and 0.05 |
 | Fetches ask slow nodes last, and another node when far behind | 64 to 89 s for a drain beside a slow link | 14, against 10 without the link |
-| A coordinator that is slow for 15 s resigns, unless a rebuild would start again | 6.6 s with its syncs at 0.5 s; 7.9 s, and 0.74 for a read, with 5% of its CPU | Tested only in simulation |
+| A coordinator that is slow for 15 s resigns, unless a rebuild would start again | 6.6 s with its syncs at 0.5 s; 7.9 s, and 0.74 for a read, with 5% of its CPU | 1.9; 3.7 and 0.05, from 32 s into the fault |
 
 ## Repairs
 
@@ -64,6 +64,7 @@ Seven nodes drained a dead one with 709 MB in 8.4 s, and with 667 MB in 11.6 s b
 
 ## What was left
 
+- **A fault that begins with the close can cost 7 s, and the target is 5.** That was so in two runs of four at 10 Mbit/s, and with 5% of the coordinator's CPU. Syncs of 3 s cost 5.3 s. The node isn't yet called slow, so each level waits for it. Some took 3 s, perhaps because its own long waits make a copier more patient with it.
 - **A read still waits for one commit, and for the journal.** The commit shows that the coordinator hasn't been replaced. The journal could be skipped for a reply that was given before, but a value that changes and changes back would then break invariant 3. With the hand-over a read takes 0.05 s.
 - **A rebuild's copies still pass over a node that lags.** That [gained 4%](rebuild.md) with a machine that had lost a quarter of its time, which no probe calls slow.
 - **A sender still judges nodes itself,** since its own path to one may be the slow part.
