@@ -69,8 +69,9 @@ def write_parquet(cells: int, folder: Path, threads: int) -> None:
     with duckdb.connect(config={"threads": threads, "temp_directory": str(folder / "spill")}) as db:
         db.execute("SET enable_progress_bar = false")
         for name, keys in ("hours", "src, dst, hour"), ("day", "src, dst"):
+            sizes = ", 20 * count(*)::UBIGINT bytes" * (name == "hours")  # `host` gives each hour's.
             db.execute(
-                f"CREATE OR REPLACE TABLE cells AS SELECT {keys}, count(*)::UBIGINT packets "
+                f"CREATE OR REPLACE TABLE cells AS SELECT {keys}, count(*)::UBIGINT packets{sizes} "
                 "FROM read_parquet(?) GROUP BY ALL",
                 [str(folder / "packets.parquet")],
             )

@@ -56,13 +56,18 @@ def questions(seed: int) -> Iterator[Question]:
         return np.reshape(astuple(found), (3, 3)).tolist()
 
     def by_hour(found: Any) -> Any:
-        sides = ((row.hour, *astuple(row)[at : at + 2]) for at in (2, 4) for row in found.hours)
+        sides = (
+            (row.hour, *astuple(row)[at : at + 2], astuple(row)[5 + at // 2])
+            for at in (2, 4)
+            for row in found.hours
+        )
         total, best = astuple(found.total), (*found.top_destinations, *found.top_sources)
         return [*(row for row in sides if row[1]), total[2:4], total[4:6], *([one.value] for one in best)]
 
     def hours_of(address: int) -> list[str]:
         text = (
-            "SELECT hour, sum(packets), count(*) FROM hours_{0} WHERE {0} = {1} GROUP BY hour ORDER BY hour"
+            "SELECT hour, sum(packets), count(*), sum(bytes) FROM hours_{0} "
+            "WHERE {0} = {1} GROUP BY hour ORDER BY hour"
         )
         day = "SELECT coalesce(sum(packets), 0), count(*) FROM day_{0} WHERE {0} = {1}"
         best = "SELECT packets FROM day_{0} WHERE {0} = {1} ORDER BY packets DESC LIMIT 10"
@@ -128,7 +133,9 @@ def connect_clickhouse(folder: Path, threads: int) -> Callable[[str], Rows]:
     db.query("CREATE DATABASE IF NOT EXISTS days; USE days")
     for path in folder.glob("parquet/*-*.parquet") if is_new else ():
         table, order = path.stem.replace("-", "_"), "src, dst" if path.stem.endswith("src") else "dst, src"
-        columns = "src UInt32, dst UInt32, packets UInt64" + ", hour UInt8" * table.startswith("hours")
+        columns = "src UInt32, dst UInt32, packets UInt64" + ", hour UInt8, bytes UInt64" * table.startswith(
+            "hours"
+        )
         db.query(f"CREATE TABLE {table} ({columns}) ENGINE MergeTree ORDER BY ({order})")
         duckdb.read_parquet(str(path)).write_parquet(plain := f"{folder}/plain.parquet")  # In version 1.
         db.query(f"INSERT INTO {table} SELECT * FROM file('{plain}', Parquet, '{columns}')")

@@ -72,6 +72,56 @@ A group isn't a range of keys, so it can't be a roll-up. Each scan puts numbers 
 
 `--new-since` is one more layer of a scan, whose keys are dropped before any roll-up. So a prefix's new packets are the sum of its hosts', which `host` relies on.
 
+## On separate machines
+
+`bench.day`'s `ask`, on 219 one-core machines with a full share each (a quarter of a day). Seconds, with start-up, one run each. The first ran beside a pass over bytes and the second didn't, so the pair overstates the gain.
+
+| | Row | Column | `top` | `-n 1000` | `host` | The scanner's | 5,000: `stats` | `seen` | `export` | A close beside 30 readers; alone |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The tree above | 1.14 | 0.57 | 0.55 | 0.57 | 1.24 | 2.11 | 4.18 | 3.56 | 1.27 | 9.0; 5.1 to 8.6 |
+| With the next table's changes, but for its last two | 0.42 | 0.55 | 0.38 | 0.64 | 0.75 | 1.06 | 1.48 | 4.40 | 1.59 | 5.3; 4.3 to 5.0 |
+
+There `hypersum --version` takes 0.17 s and NumPy 0.14, so 0.31 of the 0.5 s is gone before any question. A new TLS connection takes 13 ms or more.
+
+| Change | Why, and what it gains by itself where that is known |
+| --- | --- |
+| A reader gets its roots, and no roster. Its two links are opened while NumPy is imported | The roster grew with the cluster, and four links were woken in turn |
+| Roots ping the relays, and even one row goes through its band's relay | Two open links are quicker than one idle one |
+| Only the command that is run is prepared | Typer took 4 ms for each of five |
+| `host` gets a side's totals, hours and top peers from one sweep, and bytes from the hours alone | Four sweeps for six, and three readings of a scanner's row for five. In a folder, from 4.9 to 1.4 times ClickHouse's time |
+| A job's reads from one holder share a call | |
+| The reader turns columns round only if they are likely to fit | It read 8 MB of a /3 or of a long list, gave up, and then scanned |
+| A reader that has asked for 3 s waits from a close's first signs | Thirty readers in a loop got remembered answers, so the load was calls, and only scans gave way. Making everybody wait would cost single questions seconds, half of the time |
+| A root with several readers has other nodes lead | Calculated: 90 sweeps of 32 calls are 5 s of one relay's core. Not measured |
+| A small tile is read through a list's gaps, and scans with many spans are spread | That `seen` made 400,000 slices, since each addition was sliced for each address. Its scans counted as narrow, so they went to nodes by the dozen: a few were at 90% and the mean at 15% |
+
+**`seen`** now adds each day's rows to its columns on the nodes, for every entry. A prefix is counted from its peers' rows, since a range of those has its own distinct peers. That is also how one grouped end is added up.
+In a folder of 30 million cells, old and new in turn, once: `seen` of a /3 2.3 to 1.0 s, `top --group-src` with 3,000 groups 3.5 to 2.1, and `seen` of 500,000 addresses **2.9 to 3.6**.
+
+**A slow root.** Probing roots would miss one that is slow only at the job. So a second root gets a sweep after a second, whatever the first says. Equal jobs wait for each other, and small answers are remembered, so its leads seldom work twice. Handing a large answer to all who waited took a node to 1 GB with 200 readers.
+
+**A plan's memory.** A lazy plan would still hold every day's list of tiles. So a sweep takes only the first tiles of each period, and leaves the rest of its range as a reply does.
+
+**Many days** (`experiments.many_days`, one core's full shares). `top` of 30 days takes 1.0 CPU s and reads 330 MB, `stats` 2.1 s and 630 MB, and `seen` of 90 days 0.2 s and 31 MB. A lead plans its 931 scans in 0.09 s, and no node gets over 33.
+Most of those bytes cross the network. **Projected** at an assumed 5 ns a byte at each end: 5 s for `top`, 9 s for `stats`, and 3 to 8 s for `seen`, by how many days are some entry's first or last.
+
+`bench.questions` again: 30 million cells, four cores of a busy machine, median and worst of nine in milliseconds. The peers now give `host`'s bytes too.
+
+| | hypersum | DuckDB | ClickHouse |
+| --- | --- | --- | --- |
+| A row | 4.8; 6 | 7.6; 38 | **4.5**; 6 |
+| A column | **3.8**; 5 | 5.7; 8 | 4.3; 89 |
+| `host` | 18.7; 27 | 54; 88 | **17.6**; 33 |
+| The scanner's `host` | 56; 78 | 75; 120 | **50**; 65 |
+| `top -n 1000` | **7.8**; 115 | 217; 226 | 138; 162 |
+| `stats` of a /3 | **143**; 154 | 325; 413 | 237; 292 |
+| `stats` of 5,000 | **388**; 457 | 991; 1,141 | 832; 1,137 |
+| `seen` of 5,000 | **379**; 507 | 400; 509 | 497; 727 |
+| `top` of six hours | **64**; 79 | 561; 616 | 387; 485 |
+| `top` of new links | **206**; 248 | 741; 869 | 490; 694 |
+
+`host` is 98 slices of about 350 µs, of which 75 are native. Four threads took longer than one (64 ms against 38), and the folder's workers 21.
+
 ## What a test found
 
 About 650 random questions went through the commands to a folder, 3 nodes and 36 nodes, and were compared with a count of the written packets in plain Python. Half ran while two nodes at a time were killed or paused. Six large ones, of up to 1.4 million rows, were compared with DuckDB on a folder and on 40 nodes. No count was wrong. Under those faults the slowest small question took 6.7 s, with all nodes on three cores.

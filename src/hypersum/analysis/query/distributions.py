@@ -4,10 +4,10 @@ from collections.abc import Sequence
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from hypersum.analysis.reductions import Bin, Histogram
-from hypersum.analysis.rows import joined
 from hypersum.analysis.threads import each
 from hypersum.analysis.view import View
 from hypersum.matrix.keys import Section
@@ -32,13 +32,10 @@ def distributions(view: View) -> dict[str, Distribution]:
     """Return all five. Those of packets take a pass over the tiles, since no summary has them."""
 
     def count(section: Section) -> tuple[Histogram, Histogram, Histogram]:
-        cells, packets, degrees, ends = Histogram(), Histogram(), Histogram(), []
-        for part in view.reduce(section, Bin()):
-            cells, packets, degrees = cells + part.cells, packets + part.packets, degrees + part.degrees
-            ends.append(part.ends)
-        for rows in joined(ends):
-            packets, degrees = packets + Histogram.of(rows.packets), degrees + Histogram.of(rows.degree)
-        return cells, packets, degrees
+        if not (parts := list(view.reduce(section, Bin()))):
+            return Histogram(), Histogram(), Histogram()
+        cells, packets, degrees, ends = astuple(Bin().merge(parts, section))
+        return cells, packets + Histogram.of(ends.packets), degrees + Histogram.of(ends.degree)
 
     view.pages()  # Fetched once, before the threads start.
     src4, src6, dst4, dst6 = each(count, list(Section)[1:])
