@@ -6,6 +6,7 @@ The judge checks their cells and copies here, as it does under every other sched
 import asyncio
 from collections import defaultdict
 from contextlib import closing
+from dataclasses import replace
 from unittest.mock import PropertyMock, patch
 
 import pytest
@@ -83,7 +84,7 @@ def test_lost_bytes_are_counted_again():
         cluster = await published()
         await asyncio.sleep(10)
         lost = cluster.judge.day(DAY).newest.measured
-        cluster.lose_everywhere(lost.roots[0].ref.blob.replace("manifest", "tile"))
+        cluster.lose_everywhere(lost.roots[0].ref.blob.partition(".")[0] + ".tile")
         await asyncio.sleep(40)
         assert (newest := cluster.judge.day(DAY).newest).is_measured
         assert newest.measured != lost
@@ -233,5 +234,21 @@ def test_a_pass_that_could_no_longer_count_is_dropped(event):
         await asyncio.sleep(20)
         assert running[0].cancelled()
         assert cluster.judge.day(DAY).newest.is_measured
+
+    simulate(scenario(), 0)
+
+
+def test_a_pass_that_is_run_twice_uses_no_name_twice():
+    async def scenario():
+        outcomes, run = [], Pass.run
+
+        async def twice(pass_):
+            outcomes.extend([await run(replace(pass_, _jobs=[], _leaves={})) for _ in range(2)])
+            return outcomes[0]
+
+        with patch.object(Pass, "run", twice):
+            await published()
+            await asyncio.sleep(10)
+        assert len({root.ref.blob for one in outcomes for root in one.measured.roots}) == 4
 
     simulate(scenario(), 0)

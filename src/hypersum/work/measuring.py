@@ -4,6 +4,7 @@ Each is a matrix with a manifest of its own, which ordinary rounds make from lea
 reads the pieces a second time for those, so that no upload or close waits (journal/bytes-and-services.md).
 """
 
+import os
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -94,6 +95,7 @@ class Pass:
         cutoff = step.base.cutoff + len(step.receipts)
         for at, (kind, round_id) in enumerate(zip(MEASURES, step.round_ids, strict=True)):
             round_ = Round(site, day=step.day, round_id=round_id, shape=step.shape)
+            round_.manifest_blob += f"-{os.urandom(6).hex()}"  # A call may come twice, and no name may.
             try:
                 periods = await self._add(round_, kind, old[at].periods if old else {})
             except CapturesMissing as error:

@@ -122,6 +122,7 @@ class Round:
         self.id = round_id
         self.site, self.day, self.shape = site, day, shape
         self.prefix = f"{day}/{round_id}"  # Of the names of its blobs.
+        self.manifest_blob = f"{self.prefix}.manifest"
         self.bands: list[BandResult] = []
         self.listed: Sequence[Receipt] = ()  # The last receipts of its snapshot, as far as it wrote them.
         self._summaries: list[bytes] = []  # They go in front of the manifest, which saves a wait for copies.
@@ -256,7 +257,7 @@ class Round:
     def _joined(self, bands: Sequence[BandResult], period: int) -> Period:
         summary = shortened(merge(band.pages[period].summary for band in bands), SHORT_TOP)
         data = records.pack(BandSummary(summary))
-        ref = Ref(f"{self.prefix}.manifest", (), sum(map(len, self._summaries)), len(data))
+        ref = Ref(self.manifest_blob, (), sum(map(len, self._summaries)), len(data))
         self._summaries.append(data)
         pages, part = tuple(band.stored[period] for band in bands), Part(ref, records.digest(data))
         return Period(summary.packets, summary.cells, summary.unaddressed, bands=pages, summary=part)
@@ -290,7 +291,7 @@ class Round:
             reach=dict(contents.reach),
         )
         *_, root = await save_parts(
-            self.site, f"{self.prefix}.manifest", [*self._summaries, records.encode_manifest(manifest)]
+            self.site, self.manifest_blob, [*self._summaries, records.encode_manifest(manifest)]
         )
         manifest = records.placed(manifest, root.ref)
         packets = sum(sum(tap.packets) for tap in contents.taps.values())
