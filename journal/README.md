@@ -66,6 +66,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [host-and-hunt-speed](host-and-hunt-speed.md) | `host` sends one request to each node and spreads its load, which more than halved its time without changing where tiles lie |
 | [hunt-blind](hunt-blind.md) | The first blind test of the new `hunt` failed, on services that move. After three corrections, a second found 46 of 50 incidents, with 1.5 findings on a quiet day |
 | [hunt-history](hunt-history.md) | `hunt` judges each address against its own history, merges an incident's events, and learns from the earlier days what is common |
+| [hunt-speed](hunt-speed.md) | `hunt` reads a week in one native pass and keeps no profile, and a follower only glances at the newest hours |
 | [hunt](hunt.md) | `hunt` judges every row of every hour on the nodes, so it finds scans far too small for a top list |
 | [identity](identity.md) | A capture is identified by its packets, so a converted copy counts once and pieces can be counted apart. That costs 2 to 11 ns a packet |
 | [lifelike-sites](lifelike-sites.md) | `generate` has a second profile, of offices that reply and keep habits, whose routine imitates each incident |

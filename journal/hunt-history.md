@@ -21,7 +21,7 @@ A scan holds 10 million cells at most, and one table of 20 MB at a time. It answ
 | --- | --- | --- |
 | Hours of the day, totals of half the earlier days, then look-ups (0.6.0) | A quarter of the time | Candidates must be cut before their hours are known, which is the second fault |
 | Every hour of every day (chosen) | One stage, and the earlier days can be judged too | 15 to 18 s against 3.3 to 4.1 s, for days of 1e8 packets on three busy cores |
-| A stored profile for each day | Reads one day | A new stored format. Not built. It is the way to a full day in seconds |
+| A stored profile for each day | Reads one day | A new stored format. Not built. It seemed the way to a full day in seconds, but see [hunt-speed.md](hunt-speed.md) |
 
 Of 37 CPU-seconds under a profiler, reading and adding the tiles took 10, the tables 14, the beacons 6 and the days' union 4. The rules themselves took about 2.
 Bytes would be two more members of `Measure`, and one more rule name for `rises`.

@@ -47,7 +47,8 @@ def test_a_glance_gives_a_whole_hunt_s_finding_from_few_of_the_other_cells(monke
         return apply(self, layers)
 
     monkeypatch.setattr(Survey, "apply", counted)
-    assert not news(store_with([], days), site=HOME, lookout=lookout)
+    assert not news(store := store_with([], days), lookout=lookout, is_glance=True) and not read
+    assert not news(store, site=HOME, lookout=lookout)
     whole, read[:], store = sum(read), [], store_with(INCIDENTS[name], days)
     found = news(store, site=HOME, lookout=lookout, is_glance=True)
     assert sum(read) <= whole * 2 / (24 * len(days))
@@ -68,10 +69,11 @@ def test_a_slow_whole_hunt_holds_up_no_alert_and_repeats_none(tmp_path, monkeypa
     follower = follow.Follower(open_source(store), Selection((DAY,)), search, tmp_path / "state", **options)
     with closing(follower):
         may_end.set()
-        monkeypatch.setattr(follow, "SLOW_S", 60)
+        monkeypatch.setattr(follow, "SLOW_S", 600)
+        monkeypatch.setattr(follow, "PATIENCE_S", 60)
         follower.turn()
         may_end.clear()
-        monkeypatch.setattr(follow, "SLOW_S", 0)
+        monkeypatch.setattr(follow, "PATIENCE_S", 0)
         publish(tmp_path, {(DAY, 9): scan("192.0.2.1", 1200)})
         follower.turn()
         publish(tmp_path, {(DAY, 10): scan("192.0.3.1", 1200) | {("10.3.0.1", "192.0.9.9"): 9000}})

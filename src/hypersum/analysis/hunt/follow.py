@@ -35,8 +35,8 @@ from hypersum.store.folder import Folder
 from hypersum.store.source import Source
 
 PAUSE_S = 3.0
-SLOW_S = 5.0  # A whole hunt that takes longer is not waited for,
-REST_TIMES, MAX_REST_S = 9, 900.0  # and its day's next begins only after so many times as long.
+PATIENCE_S = 5.0  # A whole hunt is waited for so long, unless its day's last was slow.
+SLOW_S, REST_TIMES, MAX_REST_S = 2.0, 9, 900.0  # After a slow one, the next waits so many times as long.
 WEBHOOK_TIMEOUT_S = 10.0
 SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;
@@ -198,24 +198,27 @@ class Follower:
         for caveat in () if view.is_unfinished(day) else view.where(so_far=False).shortfalls():
             self._note_once(caveat)
         stamp = day, manifest.version, manifest.created_s
-        if stamp == self._db.execute("SELECT * FROM hunted WHERE day = ?", [day]).fetchone():
+        hunted = self._db.execute("SELECT * FROM hunted WHERE day = ?", [day]).fetchone()
+        if (
+            stamp == hunted and day in self._due_s
+        ):  # After a restart, glances must learn again what is common.
             return
         view = view.of_taps(wanted, expected=wanted) if wanted else view
         if not self._running and time.monotonic() >= self._due_s.get(day, 0):
             self._running = self._background.submit(self._hunt_whole, stamp, view)
-            if self._collect(0 if self._due_s.get(day) else SLOW_S):
+            if self._collect(0 if self._due_s.get(day) else PATIENCE_S):
                 return
-        # A glance needs to know what is common, from a whole hunt of this day or an earlier one.
-        if self._glanced.get(day) != stamp and any(hunted <= day for hunted in [*self._due_s]):
+        if self._glanced.get(day) != stamp and self._due_s:
             self._report(self._search(view, True))
             self._glanced[day] = stamp
 
     def _hunt_whole(self, stamp: Stamp, view: View) -> tuple[Stamp, Findings]:
-        began_s, findings = time.monotonic(), self._search(view, False)
-        took_s = time.monotonic() - began_s
-        rest_s = min(REST_TIMES * took_s, MAX_REST_S)
-        self._due_s[stamp[0]] = time.monotonic() + rest_s if took_s > SLOW_S else 0
-        return stamp, findings
+        began_s = time.monotonic()
+        try:
+            return stamp, self._search(view, False)
+        finally:  # One that keeps failing rests too, or no other day would get its turn.
+            took_s = (now_s := time.monotonic()) - began_s
+            self._due_s[stamp[0]] = now_s + min(REST_TIMES * took_s, MAX_REST_S) if took_s > SLOW_S else 0
 
     def _collect(self, patience_s: float) -> bool:
         """Report the whole hunt's findings if it has ended, and say whether it has."""

@@ -37,6 +37,8 @@ class Lookout:
     def glance(self, history: History) -> list[Event]:
         """Return the day's events of the addresses that have become suspects."""
         day, bars = history.name(), self.bars(history)
+        if all(other > day for other in [*self._bars]):  # It doesn't know yet what is common.
+            return []
         packets = hourly_packets(history.views[0].manifests[day])
         growth = [now - then for now, then in zip_longest(packets, self._packets.get(day, ()), fillvalue=0)]
         hours = sorted(nlargest(MAX_HOURS, filter(growth.__getitem__, HOURS), key=growth.__getitem__))
