@@ -308,3 +308,15 @@ All three pay for something that 0.4.0 got wrong. Six attempts to win it back el
 no table, and a table from the first window. Mapping the file would save much of the 7 ns that reading it costs, but a file that shrank would then kill the worker, so it was not built.
 
 One zstd file on all cores is now level. The decoding thread used to copy all its input, to join each read to the end of the last. Now it copies only the block that lies across them.
+
+## Where the gap to the peers is now
+
+`python -m bench.build DIR --files 4 --cores 1 4` on a busy machine, as the median (worst) seconds of three. The peers count only packets, and are timed without their start-up.
+
+| Cores | `build` | `--packets-only` | GraphBLAS | Polars | DuckDB | ClickHouse |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 5.67 (6.16) | 2.84 (3.03) | 2.25 (2.46) | 2.61 (2.69) | 3.00 (3.75) | 2.79 (3.02) |
+| 4 | 1.61 (2.07) | 1.00 (1.02) | 0.83 (0.84) | 0.69 (0.90) | 0.73 (0.98) | 1.10 (1.20) |
+
+On four cores, counting runs from 0.25 s to 0.85, and the round takes 0.12 more. So the gap there is about the start-up. Of 0.17 s of imports, NumPy has 0.04, and no other package over 0.015.
+Counting needs most of them, so beginning it sooner would gain 0.1 s at most, by projection. That wasn't built, and the target is still missed.

@@ -49,5 +49,18 @@ A plain file of 1.0 GB became 596 MB, for 5.5 s of one core. Only the watcher do
 
 ## The interpreter's lock
 
-`py-spy --gil` found the lock held for 140 ns a packet, which allows the 7 million a second that were measured. Our guess above was wrong: `ssl` had a twentieth of that.
+`py-spy --gil` found the lock held for 140 ns a packet, which allows the 7 million a second that were measured. `ssl` had only a twentieth of that, though it makes most of the hand-overs.
 A quarter was a `BytesIO` that grew as an append was compressed. `bytes.join` copies without the lock, which leaves 98 ns. Each is one run of 16 files on four busy cores.
+
+Millions of packets a second in 16 files, on 16 cores against stand-ins, at a load average of 30 to 60:
+
+| | Runs | Peak MiB |
+| --- | --- | --- |
+| Before, in turn with the next | 5.9, 6.0, 5.1 | 1,070 |
+| **With `bytes.join`** | 6.8, 7.3, 6.1 | 1,620 |
+| The same in a quieter minute, in turn with the next two | 9.6, 10.3 | 1,690 |
+| And with `--jobs 16` | 7.0, 10.7 | 2,220 |
+| With reads of 2 MiB, copies by NumPy, and OpenSSL's partial writes turned off through `ctypes` | 12.0, 14.1 | 1,810 |
+
+The last way reads a private field of `ssl`'s objects, so it wasn't taken. Without that part, its other two changes gained nothing.
+The benchmark's files now grow at first, as a tap's do. A watcher searches all processes for the writer of a file that doesn't, which is slow on a crowded machine. The last three rows had that search stubbed out instead.
