@@ -31,7 +31,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [console-digits](console-digits.md) | A table that is too wide stacks its rows and fields fit their text, since a broken or cut number reads as another |
 | [control-majority](control-majority.md) | A majority of control nodes restarts the catalog after 15 s, so an outage that used to wait for an operator ends in 17 to 19 s |
 | [control-plane](control-plane.md) | The coordinator works in short turns and sends only changes, so at 2,000 simulated nodes it no longer stalls for long enough to be replaced |
-| [coordinator-work](coordinator-work.md) | The coordinator looks only at open days and changed reports, and has a matrix read before its captures go. Audits on workers were tried, and are not in the product |
+| [coordinator-work](coordinator-work.md) | The coordinator looks only at open days and changed reports, and has a matrix read before its captures go. Workers list and count the settled days, and busy nodes aren't called down |
 | [coverage](coverage.md) | The receipts decide what is called complete. Readers are told of each stretch that a tap's files don't cover, judged by the pace of the files beside it |
 | [cost-of-rules](cost-of-rules.md) | The rules that ended 0.6.0's losses add no cost to a close or a backlog that shows above the noise |
 | [crowds](crowds.md) | Uploads reach the coordinator in batches, with their pieces packed, so it takes a full day from 954 stand-in senders in a minute where it managed 22 files a second. Bundles cut a tiny file from 36 ms to 7 |
