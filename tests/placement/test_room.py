@@ -465,6 +465,13 @@ def test_days_that_free_nothing_do_not_put_off_the_one_that_makes_room(tmp_path)
             await site.publish(day)
         await site.fill([-3, -2], sizes=[5000])
         await asyncio.sleep(15)
+
+        async def garbage():  # What the counting of 22 days' bytes leaves behind would make the room.
+            return [
+                blob for one in machines for blob in one.blobs() if blob[0].isdigit() and ".leaves" in blob
+            ]
+
+        await until(garbage, 30)
         leave_spare(-20_000, machines)
         await asyncio.sleep(3)
         async with asyncio.timeout(30):
