@@ -74,3 +74,7 @@ Real nodes ran on loopback addresses, with quotas or small file systems, and eve
 Two messages mislead. On full disks, a `send` whose `--timeout` is a few seconds says that no node answered, as it did in 0.6.0. The drain of a dead node may say to leave it on.
 
 The four [changed set-ups](changed-tests.md#set-ups-that-went-by-the-order-of-tasks) keep every assertion and limit.
+
+`test_days_that_free_nothing...` sized its disks while 96 kB of garbage from the counting of bytes lay on each, so the cluster rightly deleted no capture. It now waits for that to go. It still times out if days expire one at a time. Nobody else has checked that change.
+
+A case of `test_returns.py` failed while an empty cluster's slots weren't shared out at once. It left a node without room for five shards ([C204](bugs/C204.md)), of whose missing copies `health` said for minutes that they were being made.
