@@ -67,5 +67,6 @@ Seven nodes drained a dead one with 709 MB in 8.4 s, and with 667 MB in 11.6 s b
 - **A fault that begins with the close can cost 7 s, and the target is 5.** That was so in two runs of four at 10 Mbit/s, and with 5% of the coordinator's CPU. Syncs of 3 s cost 5.3 s. The node isn't yet called slow, so each level waits for it. Some took 3 s, perhaps because its own long waits make a copier more patient with it.
 - **A read still waits for one commit, and for the journal.** The commit shows that the coordinator hasn't been replaced. The journal could be skipped for a reply that was given before, but a value that changes and changes back would then break invariant 3. With the hand-over a read takes 0.05 s.
 - **A rebuild's copies still pass over a node that lags.** That [gained 4%](rebuild.md) with a machine that had lost a quarter of its time, which no probe calls slow.
+- **A recount still judges its own pace.** That rule was deleted for a while, and a node whose counting stalled with sound probes then held a rebuild up for as long as the stall lasted.
 - **A sender still judges nodes itself,** since its own path to one may be the slow part.
 - A link that loses 15% of its packets wasn't found within a close of 5 s, and one of 100 Mbit/s is never slow.

@@ -28,8 +28,9 @@ async def started(data_stripes=4):
     return cluster, cluster.host(cluster.members[4]).node
 
 
+@pytest.mark.parametrize("probes_show_it", [False, True])
 @pytest.mark.parametrize("data_stripes", [1, 4])
-def test_a_slow_nodes_group_counts_its_captures_in_a_rebuild(data_stripes):
+def test_a_slow_nodes_group_counts_its_captures_in_a_rebuild(data_stripes, probes_show_it):
     async def scenario():
         cluster, slow = await started(data_stripes)
         for file in FILES:
@@ -39,7 +40,8 @@ def test_a_slow_nodes_group_counts_its_captures_in_a_rebuild(data_stripes):
         assert sum(slow.follower.layout.homes[stripe.holders[0]] == slow.me.id for stripe in stripes) >= 2
 
         async def stall(run, function):
-            set_probes(cluster, slow, "cpu")
+            if probes_show_it:
+                set_probes(cluster, slow, "cpu")
             await asyncio.sleep(SLOW_S)
             return await run(function)
 

@@ -34,6 +34,7 @@ from hypersum.protocol.messages import (
     CountStored,
     FindIdentities,
     HasBlobs,
+    HelpCount,
     Obstacle,
     PieceSource,
     Read,
@@ -49,6 +50,8 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 LOOK_S = 0.3
+STUCK_S = 2.0  # A node that has finished no piece for this long offers even those that it has begun.
+LAGGING_S = 0.8  # For a piece, which usually takes 0.1 to 0.25 s.
 TRIES = 3  # Nodes that are asked for one piece. Any of them can fetch it, or make it from parity.
 FAILED_CARRY_S = 3.0
 SILENT = Obstacle("the nodes that could read it don't answer", is_absence=True)
@@ -63,6 +66,7 @@ class NodePieces:
         # A core counts one piece while the next is read. The other threads are left for uploads.
         self._turns = asyncio.Semaphore(self._follower.me.cores + 1)
         self._idle_turns = asyncio.Semaphore(self._follower.me.cores)
+        self._jobs = 0  # Those that are running or waiting here, but for passes.
         self._remaking: dict[str, asyncio.Future[bytes]] = {}
         self._walks = asyncio.Semaphore(self._follower.me.cores)  # Those that make a carry again.
 
@@ -179,24 +183,75 @@ class NodePieces:
         return Piece(0, 0, census, ()).with_leaves(leaves)
 
     async def _count_here(self, job: CountStored) -> Counted:
-        # A call to itself, so that any of the node's processes may answer.
-        async with self._idle_turns if job.gives_way else self._turns:
-            return await self._follower.peers.call(self._follower.me.address, job)
+        self._jobs += not job.gives_way
+        try:
+            # A call to itself, so that any of the node's processes may answer.
+            async with self._idle_turns if job.gives_way else self._turns:
+                return await self._follower.peers.call(self._follower.me.address, job)
+        finally:
+            self._jobs -= not job.gives_way
+
+    async def on_help_count(self, call: HelpCount) -> Counted:
+        return None if self._jobs >= self._follower.me.cores else await self._count_here(call.job)
+
+    def _from_parity(self, job: CountStored) -> CountStored:
+        """Leave this node out of a job's stripes. Eight fetches from a slow disk would only queue there."""
+        homes, me = self._follower.layout.homes, self._follower.me.id
+        stripes = []
+        for stripe in job.source.stored.stripes:
+            slots = tuple("" if homes.get(slot) == me else slot for slot in stripe.holders)
+            copies = tuple(filter(None, slots)) or stripe.holders
+            stripes.append(replace(stripe, holders=slots if len(stripe.sizes) > 1 else copies))
+        return replace(job, source=replace(job.source, stored=Stored(tuple(stripes))))
 
     async def on_count_pieces(self, call: CountPieces) -> list[Counted]:
-        """A node that turns slow leaves the rest to its group. One that already was is the last resort."""
-        follower, began_s = self._follower, monotonic()
-        was_slow, term_id = follower.me.id in follower.slow, follower.term_id
-        own = [asyncio.ensure_future(self._count_here(job)) for job in call.jobs]
-        left = set(own)
+        """A node that turns slow leaves the rest to its group. One that already was is the last resort.
+
+        Probes don't show every stall, so idle neighbours also attempt the last pieces of a node that lags.
+        """
+        follower, helped = self._follower, dict[int, Counted]()
+        began_s = progressed_s = monotonic()
+        pace_s = 0.0  # From one piece to the next, lately.
+
+        async def count(job: CountStored) -> Counted:
+            nonlocal progressed_s, pace_s
+            piece = await self._count_here(job)
+            pace_s, progressed_s = (pace_s + monotonic() - progressed_s) / 2, monotonic()
+            return piece
+
+        async def seek_help(member: Member) -> None:
+            while True:
+                await asyncio.sleep(LOOK_S)
+                while left := [at for at, task in enumerate(own) if not task.done() and at not in helped]:
+                    lags = pace_s > LAGGING_S and len(left) > follower.me.cores + 1
+                    if self._is_absent(member) or not (lags or monotonic() > progressed_s + STUCK_S):
+                        break
+                    helped[at := left[-1]] = None
+                    job = self._from_parity(call.jobs[at])
+                    with suppress(Unavailable):
+                        helped[at] = await follower.peers.call(member.endpoint, HelpCount(job))
+                    if not isinstance(helped[at], Piece):
+                        del helped[at]
+                        break
+                    own[at].cancel()
+
+        me, layout = follower.me.id, follower.layout
+        groups = [] if any(job.gives_way for job in call.jobs) else layout.groups_of(me)[:1]
+        others = [member for group in groups for member in layout.slots(group).values() if member.id != me]
+        was_slow, term_id = me in follower.slow, follower.term_id
+        own = [asyncio.ensure_future(count(job)) for job in call.jobs]
+        seeking, left = [asyncio.ensure_future(seek_help(member)) for member in others], set(own)
         try:
-            while left and follower.term_id == term_id and (was_slow or follower.me.id not in follower.slow):
+            while left and follower.term_id == term_id and (was_slow or me not in follower.slow):
                 _, left = await asyncio.wait(left, timeout=LOOK_S)
             fields = {"pieces": len(own), "left": len(left), "seconds": round(monotonic() - began_s, 3)}
-            log.info("recounted", extra={"fields": fields})
-            return [SILENT if task in left else task.result() for task in own]
+            log.info("recounted", extra={"fields": fields | {"helped": len(helped)}})
+            return [
+                SILENT if task in left else helped[at] if task.cancelled() else task.result()
+                for at, task in enumerate(own)
+            ]
         finally:
-            for task in own:
+            for task in (*own, *seeking):
                 task.cancel()
 
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:

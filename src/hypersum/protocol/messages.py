@@ -380,6 +380,16 @@ class RemakeCarry(Call[bytes], frozen=True):
     source: PieceSource
 
 
+class HelpCount(Call[Counted], frozen=True):
+    """Count a piece that another node is stuck with, but only if this one has a core to spare."""
+
+    job: CountStored
+
+    @property
+    def hasty(self) -> bool:
+        return True
+
+
 class CountPieces(Call[list[Counted]], frozen=True):
     jobs: tuple[CountStored, ...]
 

@@ -178,6 +178,7 @@ class Node:
                 messages.Compact: self.ingest.on_compact,
                 messages.CountStored: self.pieces.on_count_stored,
                 messages.RemakeCarry: self.pieces.on_remake_carry,
+                messages.HelpCount: self.pieces.on_help_count,
                 messages.CountPieces: self.pieces.on_count_pieces,
                 messages.FindIdentities: self.pieces.on_find_identities,
                 messages.SearchPiece: self.pieces.on_search_piece,
