@@ -88,6 +88,7 @@ class Janitor:
         self._rotation: deque[str] = deque()
         self._litter: dict[str, Counter[str]] = {}  # By section and node.
         self._sections_due: list[str] = []
+        self._inherits_uploads = bool(len(term.leases))
         self._is_urgent = False  # Somebody waits for the pass that is under way.
         self._batch_sections, self._has_seen_own = 1, False  # Those that aren't left to workers.
         self._routine_s = self._swept_s = self._passed_s = monotonic()
@@ -146,7 +147,9 @@ class Janitor:
 
     def _stands_back(self) -> bool:
         """Uploads may be waiting for room, and a loss mustn't wait for what only looks like a close."""
-        may_have_lost = self.redundancy.has_begun and not self.redundancy.is_current  # At first, all is news.
+        # To a new coordinator every node is news, which is no reason to hold up the uploads that it inherits.
+        is_taking_over = self._inherits_uploads and not self.redundancy.has_begun
+        may_have_lost = not (self.redundancy.is_current or is_taking_over)
         is_wanted = self._is_urgent or self.redundancy.urgent or may_have_lost
         return self._state.stands_back and (self._state.closing or not (is_wanted or self._needs_room()))
 
