@@ -219,10 +219,7 @@ def test_full_disks_keep_unreadable_copies_since_the_others_may_have_rotted(tmp_
     run(scenario, tmp_path, scrub_bytes_per_s=1)
 
 
-FORGETS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="C232: it takes them for old nodes")
-
-
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=[FORGETS, pytest.mark.slow])])
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=pytest.mark.slow)])
 def test_added_nodes_take_their_share_though_a_swap_of_slots_has_stalled(tmp_path, restarts):
     async def scenario(site):
         machines = await stocked(site, "aaaaaa", range(-20, 0), [STRIPED])

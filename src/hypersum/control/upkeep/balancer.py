@@ -31,6 +31,7 @@ log = logging.getLogger(__name__)
 TICK_S, NODES_A_TICK = 0.25, 250
 EMPTY_BYTES = 2**16  # A cluster with less than this on each disk has only its journal.
 SETTLE_S = 2.0  # Nodes that are added together are evened out together.
+NEW_DEVIATION = -0.5  # A disk with under half of its share is as good as new.
 SMALL_CLUSTER = 64
 STEPS_A_TURN = 4
 LISTED_GROUPS = 64  # At once, since each may have years of blobs.
@@ -168,7 +169,9 @@ class Balancer:
                 self._growing = False
             return
         troubles = self._redundancy.troubles.values()
-        if is_stalled := self._growing and room_estimates.are_stalled(state, troubles, {}):
+        # An earlier coordinator may have seen them join.
+        has_new = self._growing or min(slot_plans.deviations(disks).values()) < NEW_DEVIATION
+        if is_stalled := has_new and room_estimates.are_stalled(state, troubles, {}):
             # Only the new nodes can end those moves. No room that they would free may be counted on.
             disks = {node: replace(disk, room=min(disk.room, disk.ready)) for node, disk in disks.items()}
         if not self._redundancy.has_seen_all or (not is_stalled and any(t.orders for t in troubles)):
