@@ -199,6 +199,19 @@ def test_nor_does_a_tiny_one_that_begins_as_a_thread_does_or_crosses_midnight(fi
 
 
 @pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize(("common", "size"), [(1, 2), (30, 99), (30, 200)])
+def test_files_that_begin_alike_until_midnight_are_both_taken(common, size, order):
+    async def scenario(days):
+        start_us = NOON_US + (43_200 - common) * 10**6
+        one, other = (link(200, seed, start_us, 200) for seed in (0, 1))
+        for packets in [one, one[:common] + other[common:size]][::order]:
+            await days.send(wire.pcap(packets))
+        assert days.total == 200 + size
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("order", [1, -1])
 @pytest.mark.parametrize("common", [3000, 6000])
 def test_a_converted_beginning_is_refused_whatever_follows_it(common, order):
     async def scenario(days):

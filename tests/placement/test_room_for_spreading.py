@@ -103,7 +103,9 @@ def test_uploads_get_the_room_that_they_would_have_had_and_then_go_on(tmp_path):
 
 @pytest.mark.slow
 def test_uploads_get_the_room_of_added_copies_and_then_go_on(tmp_path):
-    assert files_until_a_capture_goes(tmp_path / "even", "aa aa aa") >= 14
+    with patch.object(SpreadingRoom, "spreads", lambda *_: False):
+        with_none_added = files_until_a_capture_goes(tmp_path / "plain", "aa aa aa")
+    assert files_until_a_capture_goes(tmp_path / "added", "aa aa aa") >= with_none_added >= 12
 
 
 def test_copies_that_had_to_share_a_machine_count_as_stored_for_a_compaction(tmp_path):

@@ -61,23 +61,6 @@ def are_one_file(one: Segment, other: Segment) -> bool:
     return one.key == other.key or (bool(one.start) and one.start == other.start)
 
 
-def _alike(new: Segment, other: Segment, *, crosses_midnight: bool) -> int:
-    """Return how many first packets two captures may have in common, though they aren't one file.
-
-    Long ones with different starts aren't compared. That matters only to a day that has just their starts.
-    """
-    known = (fact.shared for fact in new.comparisons if fact.other == other.key)
-    is_unknown = crosses_midnight and new.head == other.head and new.start and other.start
-    return next(known, SHARED_START if is_unknown else 0)
-
-
-def _speak_for(tracers: Sequence[Mark], one: Receipt, new: Receipt, others: Sequence[Receipt]) -> bool:
-    """Whether a day's tracers stand for a file, and not just for a beginning that unrelated files share."""
-    alike = max(_alike(new.segment, other.segment, crosses_midnight=bool(one.other_days)) for other in others)
-    are_enough = len(tracers) >= min(ENOUGH_MARKS, (one.segment.end - one.first) / 2)
-    return are_enough and any(mark.number >= alike for mark in tracers)
-
-
 def _beyond_sample(tracers: Iterable[Mark], holder: Receipt, factor: float) -> list[Mark]:
     """Return those that only a reading could find in it, up to `factor` times its sample's last rank."""
     first_us, last_us = times_us(holder.segment.census)
@@ -98,9 +81,10 @@ class Tracing:
         self._new, self._recorded = new, recorded
         self._found = defaultdict[str, set[int]](set)
         self._asked = defaultdict[tuple[str, str], set[int]](set)
+        self._found_in = defaultdict[tuple[str, str], set[int]](set)  # Both are by capture and holder.
         for one in sightings:
             self._asked[one.sought, one.holder].update(one.asked)
-            self._note(one.sought, one.found)
+            self._note(one.sought, one.holder, one.found)
 
     @property
     def repeats(self) -> Repeats:
@@ -127,21 +111,37 @@ class Tracing:
             tracers = _tracers(one)
             before = [mark for mark in tracers if mark.number not in self._recorded.get(key, ())]
             left = [mark for mark in before if mark.number not in self._found.get(key, ())]
-            if before and not left and _speak_for(tracers, one, new, beside if one is new else [one]):
+            if before and not left and self._speak_for(tracers, one, holders):
                 raise _refusal(one.segment, is_upload=one is new)
             if one is not new and key not in self._recorded:  # Those that came earlier weren't read for it.
                 holders = [new, *beside_of(one)]
             yield from self._unasked(key, left, holders, float("inf"))
 
-    def _note(self, key: str, found: Sequence[int]) -> None:
+    def _speak_for(self, tracers: Sequence[Mark], one: Receipt, holders: Sequence[Receipt]) -> bool:
+        """Whether a day's tracers stand for a file, and not only for a beginning that others have too.
+
+        A day may have no more of a file than that. `sharing.py` then judges the two as a whole.
+        """
+        own, numbers = one.segment, {mark.number for mark in tracers}
+        elsewhere = numbers
+        for other in (other for other in holders if other.segment.head == own.head):
+            elsewhere = {
+                n for n in elsewhere - self._found_in[own.key, other.segment.key] if n >= other.first
+            }
+        are_enough = len(tracers) >= min(ENOUGH_MARKS, (own.end - one.first) / 2)
+        return are_enough and (bool(elsewhere) or max(numbers) >= SHARED_START)
+
+    def _note(self, key: str, holder: str, found: Sequence[int]) -> None:
         if found:
             self._found[key].update(found)
+            self._found_in[key, holder].update(found)
 
     def _compare(self, sought: Receipt, holder: Receipt) -> None:
         theirs = [mark for mark in read_marks(_marks(holder)) if mark.number >= holder.first]
         orders = {mark.order for mark in theirs}
         alike = (mark for mark in _tracers(sought) if mark.order in orders)
-        self._note(sought.segment.key, [mark.number for mark in alike if any(map(mark.is_same_as, theirs))])
+        found = [mark.number for mark in alike if any(map(mark.is_same_as, theirs))]
+        self._note(sought.segment.key, holder.segment.key, found)
 
     def _unasked(
         self, key: str, tracers: Sequence[Mark], holders: Iterable[Receipt], factor: float
