@@ -129,7 +129,7 @@ So if the filter comes first, the threads before the refused one have counted it
 A day's tracers stand for the file if they are eight, or half of its packets, and aren't all within a beginning that it has in common with an unrelated file.
 
 **Filters of under 100 packets** counted twice with status 0 in two cases (16,054 for 16,000). One whose first packet was a thread's first passed for that thread's beginning, and wasn't traced there.
-One that crossed midnight had only "first packets" in both days. Both now go by what the comparison of the two beginnings found.
+One that crossed midnight had only "first packets" in both days. Now only tracers that all lie in the first 100 packets of files with the same first packet pass for a beginning.
 The first try refused the second of two sound files that each went on from one short beginning, which the simulation showed.
 
 **A converted copy that goes on with other packets** had too little in common too. The share is now also taken over each beginning of the rare packets, with ten matches, or one if the two files have the same first 100 packets.
@@ -155,3 +155,5 @@ Forty sets of files went to three real nodes, whole and followed: threads, flood
 **A filter of merged threads counted twice if 0.6.0 had taken some of them:** 151,233 packets for 150,730, with status 0. Those receipts have no sample, so no tracer was sought in them. Now they are read for it.
 
 A followed file with 150 packets of its own, and then 1,500 of another file, had 678 of those counted twice before it was refused. Sent whole, its like was refused at once. So following is not quite as strict, and the manual says so.
+
+The simulation showed two more faults, which are mended. **Two sound files that were alike until midnight were refused,** since the comparison of two beginnings reports none under 100 packets. And a deposed coordinator refused an append whose parent only its successor had, so that the watcher began the file again. Every refusal now waits for a commit.

@@ -30,13 +30,12 @@ from hypersum.control.state.machine import LINEAGE, MIGRATING
 from hypersum.control.state.term import Term
 from hypersum.control.upkeep.janitor import Janitor
 from hypersum.control.uploads.stripe_placement import Slots
-from hypersum.errors import Busy, HypersumError, NotFound, Stale
+from hypersum.errors import Busy, HypersumError, NotFound, Refused, Stale
 from hypersum.node.follower import first_digest
 from hypersum.node.storage import Storage
 from hypersum.node.transport import outcome
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict
-from hypersum.plan.sharing import MayRepeat
 from hypersum.protocol import api
 from hypersum.protocol.messages import (
     Admit,
@@ -332,8 +331,8 @@ class Coordinator:
             verdict = await self.index.offer(call.offer, check, self.term.now_s(), self.state.listed_taps)
         except _Restarted as found:
             return Admitted(Verdict(), self.term.witness, *found.args)
-        except MayRepeat:
-            await self.journal.secure()  # It says that another file has been counted, so that must last.
+        except Refused:
+            await self.journal.secure()  # What it says of the counted files must be current, and must last.
             raise
         if verdict.ack:
             self.term.leases.end(segment.upload)
