@@ -52,6 +52,9 @@ A close beside a pass took 3.0 to 3.3 s after its last acknowledgement, against 
 | Indexes for bytes, and only totals for services | 169 | 0.9, 0.6, 1.3 | 1.8, 1.8, 1.5 |
 | No indexes before a backlog's last step, and the quicker codec below | 105 | 3.9, 0.6, 0.7 | 1.8, 1.7, 1.6 |
 
+The first late file after a backlog still reads the day's tiles of bytes once, since an old tile gets its index only at its second gain.
+On the 219 machines the pass now took 129 s, with the cores 47% busy and at most 675 MiB a node. A step of 659 files took 33 s, where it had taken 53.
+
 | Change | Why, and what it gave |
 | --- | --- |
 | A tile of services has only totals | We meant to teach the index keys of two and five words. But no reader uses those tiles' top lists or degrees, and totals add. That also saves an index of about 2.5 GB a core (projected) |
@@ -69,8 +72,10 @@ Below, two nodes and a tap have a core each (`bench.day --mbit 2000`), and every
 | No passes | 2.62 s (3.02) | 0.54 s (0.66) |
 | During a pass | 2.76 s (2.89) | 0.60 s (0.74) |
 
+A tiny close straight after another, on nine nodes that share four cores, took 0.84, 0.67 and 0.59 s, and 0.67, 0.60 and 0.68 with no passes.
 A computation that has begun still runs to its end, which takes 0.1 to 0.3 s.
 
+The simulation doubled the coordinator's call, and both attempts wrote one manifest's name. Each now has its own.
 A test of rebuilds under failing coordinators then failed, and we blamed a pass beside the rebuild. None ran. The nodes went on counting for dead coordinators, and every small file was counted by the holder of its first copy. Both are mended.
 
 ## The cost in `build`
