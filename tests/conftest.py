@@ -2,14 +2,22 @@
 
 import itertools
 import signal
+from pathlib import Path
 
 import pytest
 
+from hypersum.capture import nfs
 from hypersum.deploy import local
 from hypersum.protocol.config import Settings
 
 # A shell starts a background job with Ctrl-C ignored, which the commands under test would inherit.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+@pytest.fixture(autouse=True)
+def no_nfs_server():
+    """A process never forgets a sign of one, so a passing sign on this machine would fail all later tests."""
+    nfs.SERVER = nfs.Server(root=Path(__file__).parent)
 
 
 def _clusters(folder):

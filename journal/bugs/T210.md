@@ -6,4 +6,4 @@
 - **Fix:** A folder that has been seen exported stays so until the process ends. The folders in `/etc/exports` and `/etc/exports.d` count too, whether the server runs or not (`capture/nfs.py`).
 - **Cost:** Once an export has been taken away, the watcher must be started again before it removes files there.
 - **Test:** `test_a_file_is_kept_while_the_server_restarts`, and the cases with `/etc/exports` of the test before it, in `tests/client/test_nfs_server.py`.
-- **Since changed:** A sign counts only for as long again as it had lasted. One moment's listener on port 2049 had stopped a watcher's removals for good. About 60 tests once failed in that way together, though what they saw was never found. A watcher that is younger than its server's outage now relies on `/etc/exports`, and on [keeping each writer's latest file](../writers-by-time.md).
+- **Tried, and taken back:** letting a sign count only for as long again as it had lasted. About 60 tests had once failed together as if they had seen a server, though what they saw was never found. But a watcher that was younger than its server's outage then removed a file that was still being written, which loses packets, while a false sign only keeps files. So the tests now look at no real machine (`tests/conftest.py`).

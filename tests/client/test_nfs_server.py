@@ -17,9 +17,9 @@ IDLE, SERVING = (f"rc 0 0 1\nfh 0 0 0 0 0\nio 0 0\nth {threads} 0 0.000\n" for t
 
 
 @pytest.fixture
-def machine(tmp_path, monkeypatch, spool):
+def machine(tmp_path, monkeypatch):
     """Stands for the root of the machine's files."""
-    monkeypatch.setattr(nfs, "SERVER", nfs.Server(root := tmp_path / "machine", lambda: spool.now_s))
+    monkeypatch.setattr(nfs, "SERVER", nfs.Server(root := tmp_path / "machine"))
     monkeypatch.setattr(nfs, "LOOK_S", 0)
     return root
 
@@ -86,18 +86,16 @@ def test_a_server_outside_the_kernel_is_known_by_its_port(machine, spool, monkey
 def test_a_file_is_kept_while_the_server_restarts(tmp_path, machine, spool, name):
     write(machine / name, (f"{tmp_path}\t*(rw)\n" if name == ETAB else SERVING).encode())
     assert is_kept_and_holds_its_day(spool)
-    spool.wait(60)
     write(machine / name, b"" if name == ETAB else IDLE.encode())
     assert is_kept_and_holds_its_day(spool)
 
 
 @pytest.mark.usefixtures("as_if_rotated")
-def test_a_passing_sign_of_a_server_stops_nothing_for_good(machine, spool):
+def test_so_it_is_if_the_watcher_had_only_just_started(machine, spool):
     write(machine / STATS, SERVING.encode())
-    spool.wait(10)
-    assert (spool.folder / "east/a.pcap").exists()
+    nfs.SERVER.folders()
     write(machine / STATS, IDLE.encode())
-    assert not is_kept_and_holds_its_day(spool)
+    assert is_kept_and_holds_its_day(spool)
 
 
 @pytest.mark.parametrize("name", [ETAB, "etc/exports"])

@@ -1,13 +1,13 @@
 """The folders that this machine may serve to NFS writers, who keep no file open on it.
 
-A writer outlasts a restart of its server, during which nothing is exported. But any program may listen on the
-server's port for a moment. So once a sign has gone, it still counts for as long again as it had lasted.
+A writer outlasts a restart of its server, during which nothing is exported. So a folder stays among them
+until this process ends.
 """
 
 import os
 import re
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from itertools import islice
 from math import inf
@@ -21,24 +21,20 @@ _LISTENING = "0A"
 
 
 class Server:
-    def __init__(self, root: Path = Path("/"), clock: Callable[[], float] = time.monotonic) -> None:
-        self._root, self._clock, self._looked_s = root, clock, -inf
-        self._seen_s: dict[Path, tuple[float, float]] = {}  # When each was first and last seen to be served.
+    def __init__(self, root: Path = Path("/")) -> None:
+        self._root, self._looked_s = root, -inf
+        self._folders = frozenset[Path]()
 
-    def folders(self) -> list[Path]:
-        if (now_s := self._clock()) - self._looked_s >= LOOK_S:
-            seen = self._seen_s.items()
-            kept = {folder: (first, last) for folder, (first, last) in seen if now_s - last < last - first}
-            served = {one: (self._seen_s.get(one, (now_s,))[0], now_s) for one in self._served_now()}
-            self._seen_s, self._looked_s = kept | served, now_s
-        return list(self._seen_s)
-
-    def _served_now(self) -> list[Path]:
+    def folders(self) -> frozenset[Path]:
         """A server that runs though no table has an export is another container's, or outside the kernel."""
-        if exports := list(self._exports()):
-            # Links in their paths aren't followed, since that asks the export's disk, which may hang.
-            return [folder for folder, is_writable in exports if is_writable]
-        return [Path("/")] if self._runs_in_the_kernel() or self._listens() else []
+        if (now_s := time.monotonic()) - self._looked_s >= LOOK_S:
+            if exports := list(self._exports()):
+                # Links in their paths aren't followed, since that asks the export's disk, which may hang.
+                self._folders |= {folder for folder, is_writable in exports if is_writable}
+            elif self._runs_in_the_kernel() or self._listens():
+                self._folders |= {Path("/")}
+            self._looked_s = now_s
+        return self._folders
 
     def _text(self, name: str | Path) -> str:
         with suppress(OSError):
