@@ -143,13 +143,15 @@ def test_a_long_list_of_sources(hours):
     assert_same(view, total[total.keys[:, 0] >> np.uint64(32) & np.uint64(1) == 0])
 
 
-def test_a_small_tile_is_sliced_once_for_a_short_list(hours):
+def test_a_small_tile_is_sliced_once_for_a_short_list(hours, monkeypatch):
     store, total = Memory().publish(DAY, hours), add([cells for (cells,) in hours.values()])
     reads, read = [], store.slice
     store.slice = lambda *asked: reads.append(asked) or read(*asked)
     view = view_of(store, src=[f"0.0.{n >> 8}.{n & 255}" for n in range(0, 600, 20)])
     assert_same(view, total[(total.keys[:, 0] >> 32) % 20 == 0])
     assert len(reads) == 1
+    monkeypatch.setattr(scan, "SCAN_CELLS", 4000)  # Several cuts then fall in one gap.
+    assert_same(view, total[(total.keys[:, 0] >> 32) % 20 == 0])
 
 
 def pack(spans, layers, reduction, *rest, times=1):

@@ -172,7 +172,7 @@ def row_end(section: Section) -> str:
 
 def split(scan: Scan, cuts: Sequence[bytes]) -> list[Scan]:
     bounds = pairwise([scan.spans[0][0], *cuts, scan.spans[-1][1]])
-    return [replace(scan, spans=clip(scan.spans, lo, hi)) for lo, hi in bounds]
+    return [replace(scan, spans=spans) for lo, hi in bounds if (spans := clip(scan.spans, lo, hi))]
 
 
 def _cuts(periods: Sequence[Tiles], lo: bytes, hi: bytes, most_cells: int) -> list[bytes]:
