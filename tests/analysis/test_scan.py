@@ -151,7 +151,8 @@ def test_a_small_tile_is_sliced_once_for_a_short_list(hours, monkeypatch):
     assert_same(view, total[(total.keys[:, 0] >> 32) % 20 == 0])
     assert len(reads) == 1
     monkeypatch.setattr(scan, "SCAN_CELLS", 4000)  # Several cuts then fall in one gap.
-    assert_same(view, total[(total.keys[:, 0] >> 32) % 20 == 0])
+    monkeypatch.setattr(scan, "SLICE_BYTES", 2**30)
+    assert_same(view_of(store, src=["0.0.0.0", "0.0.2.0"]), total[(total.keys[:, 0] >> 32) % 512 == 0])
 
 
 def pack(spans, layers, reduction, *rest, times=1):
