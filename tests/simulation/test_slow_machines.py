@@ -138,7 +138,7 @@ def test_a_coordinator_that_stays_slow_leaves_its_work_to_a_standby_if_there_is_
         assert await cluster.coordinator() == first
         await asyncio.sleep(10)
         second = await cluster.coordinator()
-        assert second != first
+        assert second != first and f"{first.id} (cpu)" in (await findings(cluster))["slow-node"]
         term = (await cluster.ask(api.GetStatus())).term
         for member in cluster.members:
             cluster.host(member).node.etcd.waiting = True

@@ -5,7 +5,7 @@ Part of `State`, with no I/O. A slow node is only asked last, so a wrong verdict
 
 from collections.abc import Iterator, Mapping, Set
 from logging import INFO, WARNING
-from math import ceil
+from math import ceil, inf
 from statistics import median
 
 from hypersum.control.state.events import Effect, Log
@@ -22,6 +22,7 @@ class Slowness:
         self.slow: dict[str, Resource] = {}
         self.named: dict[str, Resource] = {}  # Those that `health` names.
         self.usual_s: dict[Resource, float] = {}  # The medians.
+        self.inherited: Set[str] = frozenset()  # Slow in the last term, so one report confirms it.
         self._times_s: dict[str, Mapping[Resource, float]] = {}
         self._judged_without: Set[str] | None = None  # The nodes then down. None if a time has changed since.
         self._behind: dict[str, tuple[Resource, float]] = {}  # With since when. The furthest comes first.
@@ -54,5 +55,7 @@ class Slowness:
                 behind |= {n: (s / usual_s, resource) for n, s in known_s.items() if s > FACTOR * usual_s}
         worst = sorted(behind, key=behind.__getitem__, reverse=True)[: ceil(MOST_SHARE * len(up))]
         since_s = {node: at_s for node, (_, at_s) in self._behind.items()}
+        since_s |= dict.fromkeys(self.inherited, -inf)
+        self.inherited -= up.keys()
         self._behind = {node: (behind[node][1], since_s.get(node, steady_s)) for node in worst}
         self._judged_without = frozenset(down)

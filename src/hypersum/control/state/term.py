@@ -32,6 +32,7 @@ class Term:
         self.state = State(
             entries, self.witness, settings, wall_s=time.time(), steady_s=monotonic(), absent=absent
         )
+        self.state.slowness.inherited = self.follower.slow
         self.leases = Leases(commits, entries)
         self.capacities = Capacities(self.state, commits, entries)
         self.spared = Spared(commits, entries)
