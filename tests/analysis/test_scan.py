@@ -155,6 +155,14 @@ def test_a_small_tile_is_sliced_once_for_a_short_list(hours, monkeypatch):
     assert_same(view_of(store, src=["0.0.0.0", "0.0.2.0"]), total[(total.keys[:, 0] >> 32) % 512 == 0])
 
 
+def test_a_scan_of_small_tiles_may_be_cut_between_the_rows_of_a_short_list(hours, monkeypatch):
+    store, total = Memory().publish(DAY, hours), add([hours[hour][0] for hour in range(3)])
+    monkeypatch.setattr(scan, "SCAN_CELLS", 20_000)
+    monkeypatch.setattr(scan, "SLICE_BYTES", 10**7)
+    view = view_of(store, hour="0-2", src=["0.0.0.0", "0.0.2.0"])
+    assert_same(view, total[(total.keys[:, 0] >> 32) % 512 == 0])
+
+
 def pack(spans, layers, reduction, *rest, times=1):
     return Scans(Recipe(Section.SRC4, reduction, *rest), (Scan(spans, layers),) * times).encoded()
 

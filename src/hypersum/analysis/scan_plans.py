@@ -171,6 +171,7 @@ def row_end(section: Section) -> str:
 
 
 def split(scan: Scan, cuts: Sequence[bytes]) -> list[Scan]:
+    """Small tiles are read through the gaps between spans, so a piece may lie in one. It is left out."""
     bounds = pairwise([scan.spans[0][0], *cuts, scan.spans[-1][1]])
     return [replace(scan, spans=spans) for lo, hi in bounds if (spans := clip(scan.spans, lo, hi))]
 
