@@ -16,7 +16,7 @@ from hypersum.analysis.store import open_source
 from tests.analysis import planted
 from tests.analysis.stores import publish
 from tests.analysis.test_follow import DAY, USUAL, scan
-from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, news, store_of
+from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, named, news, store_of
 from tests.client.commands import wait_for
 
 FORGED, SWEPT = (40 << 24) + 4099 * np.arange(3000), ip("10.64.0.0") + np.arange(2048)
@@ -28,12 +28,14 @@ INCIDENTS = {
 }
 
 
-def store_with(incident, days):
+def store_with(incident, days, later=None):
+    """The incident is in hour 9, and `later` has those of other hours."""
+
     def traffic(day, hour):
         yield cells((60 << 24) + 65537 * (600 * hour + np.arange(600)), FORGED[:600] + hour, 9)
         # A habit that the one like day has in the next hour.
         yield from [cells("10.7.0.1", SWEPT[:300], 1)] * (len(days) > 1 and hour == 10 - (day == DAYS[-1]))
-        yield from incident * ((day, hour) == (DAYS[-1], 9))
+        yield from {9: incident, **(later or {})}.get(hour, []) * (day == DAYS[-1])
 
     return store_of(traffic, days)
 
@@ -55,6 +57,24 @@ def test_a_glance_gives_a_whole_hunt_s_finding_from_few_of_the_other_cells(monke
     read.clear()
     assert not news(store, site=HOME, lookout=lookout, is_glance=True) and not read
     assert len(found) == 1 and found == news(store, site=HOME)
+
+
+def test_a_glance_makes_no_finding_of_a_suspect_s_part_in_an_earlier_incident():
+    reflectors, hosts = np.meshgrid(FORGED[:150], ip("10.2.0.0") + np.arange(256))
+    carpet, lookout = [cells(reflectors.ravel(), hosts.ravel(), 1)], Lookout()
+    before = news(store_with(carpet, DAYS), site=HOME, lookout=lookout)
+    store = store_with(carpet, DAYS, {13: INCIDENTS["small sweep"]})
+    found = news(store, site=HOME, lookout=lookout, is_glance=True)
+    assert named(found) == [("scan", "10.2.0.1")]
+    assert sorted(named(before + found)) == sorted(named(news(store, site=HOME)))
+
+
+def test_a_tap_s_backlog_of_other_hours_does_not_hide_a_sweep_from_glances():
+    backlog = {hour: [cells((60 << 24) + 65537 * 600 * hour, FORGED[:1] + hour, 900)] for hour in (2, 3)}
+    news(store_with([], DAYS), site=HOME, lookout=(lookout := Lookout()))
+    store = store_with(INCIDENTS["small sweep"], DAYS, backlog)
+    found = [one for _ in range(2) for one in news(store, site=HOME, lookout=lookout, is_glance=True)]
+    assert named(found) == [("scan", "10.2.0.1")]
 
 
 def test_a_slow_whole_hunt_holds_up_no_alert_and_repeats_none(tmp_path, monkeypatch):

@@ -69,6 +69,7 @@ def test_a_first_flood_on_a_weekend_is_news_though_weekdays_are_busier(packets):
 
 
 def test_what_recurs_is_summed_up_and_crowds_out_nothing(monkeypatch):
+    monkeypatch.setattr(search, "FIRST_EVENTS", 220)
     monkeypatch.setattr(search, "MAX_EVENTS", 220)
 
     def traffic(day, hour):

@@ -20,7 +20,7 @@ from hypersum.analysis.hunt.ordinary import hourly_packets
 from hypersum.analysis.view import View
 from hypersum.periods import HOURS
 
-MAX_HOURS = 2  # Those that have grown most.
+MAX_HOURS = 2  # Those that have grown most. The others keep their growth for the next glance.
 MAX_SUSPECTS = 20  # That are read in one glance. The others wait for the next.
 GROWTH = 1.5  # A suspect is read again when its score has grown so much.
 URGENT = ("flood", "scan", "quiet-tap")  # The last shows in the manifests alone.
@@ -31,7 +31,7 @@ class Lookout:
     """What a follower keeps between its hunts."""
 
     _bars: dict[str, dict[Hashable, float]] = field(default_factory=dict)  # Of each day's last whole hunt.
-    _packets: dict[str, list[int]] = field(default_factory=dict)  # Of its hours, at the last look.
+    _packets: dict[str, list[int]] = field(default_factory=dict)  # Of its hours, when last read.
     _scores: dict[str, dict[Hashable, float]] = field(default_factory=dict)  # Of its suspects, when read.
 
     def glance(self, history: History) -> list[Event]:
@@ -50,13 +50,15 @@ class Lookout:
         # The strongest are read with them, since they may be the cause of the others.
         ranges = {event.range for event in due + nlargest(MAX_SUSPECTS, suspects, key=lambda e: e.score)}
         events = history.survey(rows=Addresses.of(ranges)) if due else []
-        self._packets[day] = packets
+        self._packets[day] = [packets[hour] - growth[hour] * (hour not in hours) for hour in HOURS]
         self._scores[day] = scores | {_name(event): event.score for event in due}
 
         def is_whole(event: Event) -> bool:
             own = event.range
             return any(len(lo) == len(own[0]) and lo <= own[0] and own[1] <= hi for lo, hi in ranges)
 
+        # What a suspect did in other hours may be part of an incident whose cause hasn't been read.
+        events = [event for event in events if not set(hours).isdisjoint(event.hours)]
         return [e for e in events if e.day == 0 and not e.peer and e.rule != "silence" and is_whole(e)]
 
     def learn(self, history: History, bars: dict[Hashable, float]) -> None:
