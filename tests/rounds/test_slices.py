@@ -19,7 +19,7 @@ def read_all(refs):
 
     async def call(_, call):
         calls.append(len(call.reads))
-        return await slices.on_read_slices(call)
+        return list(map(read_local, call.reads))
 
     async def read_alone(ref, *keys):
         calls.append(1)

@@ -9,7 +9,7 @@ from hypersum.errors import Corrupt, NotFound
 from hypersum.node.storage import SLOW_READ_S, Storage
 from hypersum.node.transport import first_answer
 from hypersum.plan.stored import Ref
-from hypersum.protocol.messages import Read, ReadSlices
+from hypersum.protocol.messages import Read, ReadAll
 
 READS_EACH = 2  # At once from one node. Each more needs a handshake, which costs more than a slice.
 Holders = tuple[str, ...]
@@ -43,7 +43,7 @@ class Slices:
             finally:
                 del self._open[ref.holders]
             if len(reads) > 1:
-                ask = partial(storage.follower.peers.call, call=ReadSlices(tuple(reads)))
+                ask = partial(storage.follower.peers.call, call=ReadAll(tuple(reads)))
                 with suppress(NotFound, Corrupt):  # Single reads then find which it is.
                     async with self._turns[ref.holders]:
                         attempts = (partial(ask, member.endpoint) for member in storage.sources(ref))
@@ -51,6 +51,3 @@ class Slices:
             return found
         finally:
             reply.set_result(found)
-
-    async def on_read_slices(self, call: ReadSlices) -> list[bytes]:
-        return await asyncio.to_thread(lambda: list(map(self._storage.read_local, call.reads)))

@@ -322,19 +322,13 @@ class Read(Call[bytes], frozen=True):
 
 
 class ReadAll(Call[list[bytes]], frozen=True):
-    """Several reads for a reader's job, since a call costs as much as ten narrow slices."""
-
-    reads: tuple[Read, ...]
-
-
-class ReadSlices(Call[list[bytes]], frozen=True):
-    """Return slices of several local tiles, which have the same holders."""
+    """Several reads, since a call costs as much as ten narrow slices."""
 
     reads: tuple[Read, ...]
 
     @property
     def hasty(self) -> bool:
-        return self.reads[0].hasty
+        return all(read.hasty for read in self.reads)
 
 
 class PieceSource(Struct, frozen=True, array_like=True, gc=False):

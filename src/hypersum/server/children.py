@@ -45,7 +45,6 @@ JOBS = messages.Add, messages.CountStored, messages.FindIdentities, messages.Sea
 LOCAL = (
     messages.Read,
     messages.ReadAll,
-    messages.ReadSlices,
     messages.HasBlobs,
     messages.PassCarry,
     messages.ReadPiece,

@@ -164,7 +164,6 @@ class Node:
                 messages.ReadPushed: self.pushing.on_read_pushed,
                 messages.Read: self.storage.on_read,
                 messages.ReadAll: self.storage.on_read_all,
-                messages.ReadSlices: self.pushing.slices.on_read_slices,
                 messages.PassCarry: self.ingest.shards.carries.on_pass_carry,
                 uploads.AwaitReady: self._readiness.on_await_ready,
                 uploads.CountPiece: self.ingest.shards.on_count_piece,
