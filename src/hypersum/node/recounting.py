@@ -185,8 +185,11 @@ class NodePieces:
     async def _count_here(self, job: CountStored) -> Counted:
         self._jobs += not job.gives_way
         try:
-            # A call to itself, so that any of the node's processes may answer.
             async with self._idle_turns if job.gives_way else self._turns:
+                for holder in self._holders(job.source)[1] if job.holders_were_absent else ():
+                    with suppress(Unavailable):
+                        return await self._follower.peers.call(holder.endpoint, job)
+                # A call to itself, so that any of the node's processes may answer.
                 return await self._follower.peers.call(self._follower.me.address, job)
         finally:
             self._jobs -= not job.gives_way
@@ -286,10 +289,11 @@ class NodePieces:
             # Nearly all succeed at once, so the first calls leave out what a lost carry would need.
             source = source_of(jobs[at].segment, jobs[at].index, with_earlier=False)
             node = min(self._holders(source)[1], key=lambda one: len(shares.get(one.id, ())), default=None)
+            job = CountStored(source, prefix, jobs[at].skip, jobs[at].kinds, not (attempt or node))
             if attempt or not node:
                 nodes = self.nodes_for(source := source_of(jobs[at].segment, jobs[at].index))
-                node = nodes[max(0, attempt - 1) % len(nodes)]
-            shares[node.id][at] = CountStored(source, prefix, jobs[at].skip, jobs[at].kinds)
+                node, job = nodes[max(0, attempt - 1) % len(nodes)], replace(job, source=source)
+            shares[node.id][at] = job
         calls = {name: CountPieces(tuple(share.values())) for name, share in shares.items()}
         replies, found = await ask_each(self._follower, calls), dict[int, Counted]()
         async for name in paced(list(replies), stride=DECODED_A_TURN):  # Freeing a day's jobs takes long too.

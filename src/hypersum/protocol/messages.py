@@ -361,6 +361,7 @@ class CountStored(Call[Counted], frozen=True):
     prefix: str | None
     skip: int
     kinds: tuple[Kind, ...] = ONLY_PACKETS
+    holders_were_absent: bool = False  # So one that is back by the job's turn gets it after all.
 
     @property
     def gives_way(self) -> bool:
