@@ -67,6 +67,7 @@ class NodePieces:
         self._turns = asyncio.Semaphore(self._follower.me.cores + 1)
         self._idle_turns = asyncio.Semaphore(self._follower.me.cores)
         self._jobs = 0  # Those that are running or waiting here, but for passes.
+        self._counted_s = 0.0  # When one last ended.
         self._remaking: dict[str, asyncio.Future[bytes]] = {}
         self._walks = asyncio.Semaphore(self._follower.me.cores)  # Those that make a carry again.
 
@@ -213,13 +214,16 @@ class NodePieces:
         Probes don't show every stall, so idle neighbours also attempt the last pieces of a node that lags.
         """
         follower, helped = self._follower, dict[int, Counted]()
-        began_s = progressed_s = monotonic()
+        began_s = monotonic()
         pace_s = 0.0  # From one piece to the next, lately.
 
+        def waited_s() -> float:
+            return monotonic() - max(began_s, self._counted_s)
+
         async def count(job: CountStored) -> Counted:
-            nonlocal progressed_s, pace_s
+            nonlocal pace_s
             piece = await self._count_here(job)
-            pace_s, progressed_s = (pace_s + monotonic() - progressed_s) / 2, monotonic()
+            pace_s, self._counted_s = (pace_s + waited_s()) / 2, monotonic()
             return piece
 
         async def seek_help(member: Member) -> None:
@@ -227,7 +231,7 @@ class NodePieces:
                 await asyncio.sleep(LOOK_S)
                 while left := [at for at, task in enumerate(own) if not task.done() and at not in helped]:
                     lags = pace_s > LAGGING_S and len(left) > follower.me.cores + 1
-                    if self._is_absent(member) or not (lags or monotonic() > progressed_s + STUCK_S):
+                    if self._is_absent(member) or not (lags or waited_s() > STUCK_S):
                         break
                     helped[at := left[-1]] = None
                     job = self._from_parity(call.jobs[at])

@@ -4,6 +4,7 @@ Receipts are taken in their order, so shared packets go to the tap that was ackn
 can't be read is taken last instead, and then costs nothing if the others hold all its packets.
 """
 
+import asyncio
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 
@@ -14,9 +15,12 @@ from hypersum.plan.receipt import VOID, Receipt
 from hypersum.plan.stored import LeafEntry, Piece, Ref, agree
 from hypersum.store.pacing import paced
 from hypersum.work.pieces import Pieces, Recount, Uncounted
+from hypersum.work.site import all_of
 
 NAMED_CAPTURES = 20
 RECEIPTS_A_TURN = 40  # Each has about 16 pieces.
+# Listing and checking a day's pieces takes as long as counting them. In batches, the three overlap.
+BATCHES, LEAST_BATCH = 6, 400  # The second is in receipts.
 
 
 class CapturesMissing(Unavailable):
@@ -71,26 +75,28 @@ async def gather(
     counted: dict[tuple[int, int, int], Piece | None] = {}  # By receipt, piece and skip. None if lost.
     lost, probing = set[int](), bool(suspects) and not salvages
     obstacle = ""  # To a recount, other than copies that are gone or on silent nodes.
-    while True:
-        if salvages:
-            firsts, left = _share_out_around(ledger, indexes, lost, day.receipts)
-        else:
-            firsts, left = ledger.share_out(start, day.receipts, lost, adds_last=True, owed=owed), set()
-        wanted, jobs = dict[int, list[tuple[int, int, int]]](), dict[tuple[int, int, int], Recount]()
-        async for at, receipt in paced(receipts.items(), stride=RECEIPTS_A_TURN):
-            wanted[at] = [(at, *pair) for pair in receipt.segment.added_from(firsts[at])]
-            for key in (key for key in wanted[at] if key not in counted):
-                piece = receipt.segment.counted(*key[1:])
-                if at < day.expired:
-                    counted[key] = None
-                elif again := recounted.get((receipt.segment.upload, *key[1:])):
-                    counted[key] = again
-                elif piece and piece.leaves and not any(distrusts(leaf.ref) for leaf in piece.leaves):
-                    counted[key] = piece
-                elif receipt.segment.refusal:
-                    counted[key] = piece  # No other leaves can be made of it.
-                elif at not in left and (not probing or receipt.segment.key in suspects):
-                    jobs[key] = Recount(receipt.segment, *key[1:])
+    wanted, listing = dict[int, list[tuple[int, int, int]]](), asyncio.Lock()
+    pairs, size = list(receipts.items()), max(LEAST_BATCH, -(-len(receipts) // BATCHES))
+    batches = [pairs[first : first + size] for first in range(0, len(pairs), size)]
+
+    async def find_leaves(batch: Sequence[tuple[int, Receipt]]) -> None:
+        nonlocal obstacle
+        jobs = dict[tuple[int, int, int], Recount]()
+        async with listing:
+            async for at, receipt in paced(batch, stride=RECEIPTS_A_TURN):
+                wanted[at] = [(at, *pair) for pair in receipt.segment.added_from(firsts[at])]
+                for key in (key for key in wanted[at] if key not in counted):
+                    piece = receipt.segment.counted(*key[1:])
+                    if at < day.expired:
+                        counted[key] = None
+                    elif again := recounted.get((receipt.segment.upload, *key[1:])):
+                        counted[key] = again
+                    elif piece and piece.leaves and not any(distrusts(leaf.ref) for leaf in piece.leaves):
+                        counted[key] = piece
+                    elif receipt.segment.refusal:
+                        counted[key] = piece  # No other leaves can be made of it.
+                    elif at not in left and (not probing or receipt.segment.key in suspects):
+                        jobs[key] = Recount(receipt.segment, *key[1:])
         try:
             results = await pieces.count(list(jobs.values()), prefix) if jobs else []
         except Uncounted as error:
@@ -99,6 +105,13 @@ async def gather(
             counted[key] = piece and checked(job, piece.within(day.day))
             if again := counted[key]:
                 recounted[job.segment.upload, job.index, job.skip] = again
+
+    while True:
+        if salvages:
+            firsts, left = _share_out_around(ledger, indexes, lost, day.receipts)
+        else:
+            firsts, left = ledger.share_out(start, day.receipts, lost, adds_last=True, owed=owed), set()
+        await all_of(map(find_leaves, batches))
         missing = {
             at
             for at, keys in wanted.items()
