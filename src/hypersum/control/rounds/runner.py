@@ -210,7 +210,7 @@ class Runner:
         unsigned = day.unsigned(sorted(taps), at_cutoff=at_cutoff, sent_since=sent_since)
 
         async def show() -> None:
-            is_fresh = monotonic() < shown_s + SHOWN_S and not self._term.disturbed
+            is_fresh = shown_s > max(monotonic() - SHOWN_S, self._term.disturbed_s)
             if (publishes and not is_fresh) or failure.damaged or running.salvage:
                 with self._or_afresh(name, afresh=afresh):
                     await require_whole(self._term, name, contents)

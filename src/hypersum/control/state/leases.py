@@ -32,7 +32,7 @@ class _Lease:
     day: str = ""  # Of its first packet, once that is known.
     term_s: float = 0  # As the catalog has it.
     nonce: bytes = b""
-    is_large_file: bool = False  # A tap's whole file, of several pieces.
+    large_until_s: float = 0  # For so long it counts as a tap's whole file, of several pieces.
 
 
 class Leases:
@@ -44,10 +44,9 @@ class Leases:
         self._changed_s = self.large_ended_s = -inf
         for key in (key for key in entries if key.startswith(LEASES)):
             tap, term_s = records.decode(entries[key], tuple[str, float])
-            asked_s = monotonic() + FINDING_S  # It may be under way, and its sender can't yet say so.
-            self._leases[key[len(LEASES) : -1]] = _Lease(tap, monotonic() + term_s, asked_s, term_s=term_s)
-        if self._leases:  # They may be a close's, and their senders are about to find this coordinator.
-            self.large_ended_s = monotonic() + UNDER_WAY_S
+            asked_s = monotonic() + FINDING_S  # It may be a close's, and its sender can't yet say so.
+            lease = _Lease(tap, monotonic() + term_s, asked_s, term_s=term_s, large_until_s=asked_s)
+            self._leases[key[len(LEASES) : -1]] = lease
         self._by_tap = Counter(lease.tap for lease in self._leases.values())
 
     def __contains__(self, upload: str) -> bool:
@@ -64,8 +63,8 @@ class Leases:
 
     @property
     def has_large_file(self) -> bool:
-        since_s = monotonic() - LEASE_S / 3
-        return any(lease.is_large_file and lease.asked_s > since_s for lease in self._leases.values())
+        now_s = monotonic()
+        return any(now_s < lease.large_until_s for lease in self._leases.values())
 
     def begin(self, request: OpenUpload) -> str:
         """Return a new id, unless the request is a repeat: its twin's lease would hold up a sign-off."""
@@ -94,7 +93,8 @@ class Leases:
         lease.term_s, lease.day, lease.asked_s = term_s, request.day or "", monotonic()
         lease.expires_s, self._changed_s = lease.asked_s + term_s, lease.asked_s
         is_file = not request.is_append and request.tap != COMPACTION
-        lease.is_large_file |= is_file and max(request.runs, default=1) > 1
+        is_large = is_file and (lease.large_until_s or max(request.runs, default=1) > 1)
+        lease.large_until_s = lease.asked_s + LEASE_S / 3 if is_large else 0
 
     def save(self) -> None:
         """Stage the small files' leases that are still open."""
@@ -105,7 +105,7 @@ class Leases:
     def end(self, upload: str) -> None:
         if lease := self._leases.pop(upload, None):
             self._by_nonce.pop((lease.tap, lease.nonce), None)
-            if lease.is_large_file:
+            if lease.large_until_s:
                 self.large_ended_s = monotonic()
             self._by_tap[lease.tap] -= 1
             if not self._by_tap[lease.tap]:

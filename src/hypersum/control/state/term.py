@@ -42,6 +42,7 @@ class Term:
         self.has_captures_to_expire: Callable[[], bool] = lambda: False  # See `RoomMaker`.
         self._running: set[str] = set()  # Ids of this coordinator's own rounds and writes.
         self._nodes, self._groups = set(self.state.down), set[str]()  # To be checked again.
+        self.disturbed_s = monotonic()  # When one was last added to those.
 
     @classmethod
     async def load(cls, storage: Storage, commits: Commits, absent: str | None) -> "Term":
@@ -59,6 +60,7 @@ class Term:
                 case Recheck():
                     self._nodes.update(effect.nodes)
                     self._groups.update(effect.groups)
+                    self.disturbed_s = monotonic()
                 case Log():
                     log.log(effect.level, effect.text)
 
