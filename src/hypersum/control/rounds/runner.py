@@ -318,16 +318,20 @@ class Runner:
         for together in [[receipt] for receipt in missing] if lost else [missing]:
             await failure.leaves.check(self._term, together)
 
-        def distrusts(leaf: Ref) -> bool:
+        def is_absent(leaf: Ref) -> bool:
             # In a close, a piece is sooner counted again than its quiet node is given up on.
-            missed = state.quiet if running.awaited else ()
+            missed = state.quiet if is_close else ()
             holders = map(state.layout.member, leaf.holders)
-            absent = all(not m or m.id in state.down or m.id in missed for m in holders)
-            return rebuild or not failure.leaves.allows(leaf, is_absent=absent)
+            return all(not m or m.id in state.down or m.id in missed for m in holders)
+
+        def distrusts(leaf: Ref) -> bool:
+            return rebuild or not failure.leaves.allows(leaf, is_absent=not beside and is_absent(leaf))
 
         sums = OwnSums(self._term.follower, day.day, shape)
-        tries = 0
+        tries, is_close = 0, running.awaited or running.is_early
         while True:
+            # A close makes absent leaves again beside its first try, since their slices may have been pushed.
+            beside = is_close and not (tries or afresh or day.day in self._failures)
             round_ = Round(self._term.storage, day=day.day, round_id=new_id(), shape=shape)
             round_.started_s, round_.is_led = started_s, running.is_led
             new = await gather(
@@ -356,6 +360,7 @@ class Runner:
             if not (running.awaited or day.awaited or running.salvage or base.left_out):
                 running.compactions = self.compactor.ready(day.day, ledger, base.cutoff)
             self._stand_ins[round_.id] = stand_ins
+            stand_ins.start([leaf.ref for leaf in new.leaves if beside and is_absent(leaf.ref)])
             try:
                 contents = await round_.add(
                     base,

@@ -1,4 +1,4 @@
-"""Makes a leaf again when a lead finds it silent or lost, while the rest of its round goes on.
+"""Makes a leaf again when it is silent or lost, while the rest of its round goes on.
 
 A *stand-in* has the same cells as its leaf, so each band may use whichever of the two it gets.
 """
@@ -34,10 +34,13 @@ class StandIns:
     def _source_of(self) -> dict[Ref, int]:
         return {leaf.ref: at for at, (_, piece) in enumerate(self._sources) for leaf in piece.leaves}
 
-    async def find(self, leaves: Sequence[Ref]) -> list[Ref | None]:
-        """Return a stand-in for each, or None. Every band asks for the same ones, and each is made once."""
+    def start(self, leaves: Sequence[Ref]) -> None:
         if new := [leaf for leaf in leaves if leaf not in self._making]:
             self._making |= dict.fromkeys(new, asyncio.ensure_future(self._make(new)))
+
+    async def find(self, leaves: Sequence[Ref]) -> list[Ref | None]:
+        """Return a stand-in for each, or None. Every band asks for the same ones, and each is made once."""
+        self.start(leaves)
         return [(await asyncio.shield(self._making[leaf])).get(leaf) for leaf in leaves]
 
     def close(self) -> None:
