@@ -1,14 +1,17 @@
 """Neither a silent leaf, nor a merge, nor short terms hold a publication up."""
 
 import asyncio
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
+from hypersum.control.rounds import runner
 from hypersum.control.rounds.runner import Runner
+from hypersum.control.upkeep.janitor import Janitor
 from hypersum.node.recounting import NodePieces
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
+from hypersum.work.gathering import BATCHES
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
@@ -19,10 +22,10 @@ def no_background_rounds(monkeypatch):
     monkeypatch.setattr("hypersum.control.rounds.scheduler.GATHER_S", 1e9)
 
 
-async def with_files(count, zones, pause_s=0, **settings):
-    files = [file_of(stream, start_s=0, packets=10) for stream in range(count)]
+async def with_files(count, zones, pause_s=0, unsent=0, **settings):
+    files = [file_of(stream, start_s=0, packets=10) for stream in range(count + unsent)]
     await (cluster := Cluster(files, zones, Settings(**settings))).start_all()
-    for file in files:
+    for file in files[:count]:
         await cluster.send(file)
         await asyncio.sleep(pause_s)
     return cluster
@@ -56,6 +59,79 @@ def test_holders_that_fail_as_a_round_begins_cost_only_their_own_pieces(how, own
                 await asyncio.sleep(0.1)
         assert cluster.judge.day(DAY).published == 30 and not cluster.judge.broken
         assert (len(rounds), len(counted)) == (1, sum(held.count(victim.id) for victim in victims))
+
+    simulate(scenario(), 0)
+
+
+def test_a_close_calls_its_leads_while_a_dead_nodes_pieces_are_counted_again():
+    lead, count, led, counted = Runner._lead, NodePieces._count_here, asyncio.Event(), []
+
+    async def leading(runner, band):
+        await asyncio.sleep(1)
+        assert counted, "the recount waits for a task to miss the leaf"
+        led.set()
+        return await lead(runner, band)
+
+    async def counting(pieces, job):
+        counted.append(job)
+        await led.wait()
+        return await count(pieces, job)
+
+    async def scenario():
+        cluster = await with_files(30, "abc" * 3)
+        held = [r.segment.pieces[0].leaves[0].ref.holders[0] for r in cluster.judge.receipts(DAY)]
+        victim = max((m for m in cluster.members if not m.control), key=lambda m: held.count(m.id))
+        cluster.host(victim).kill(silent=False)
+        await asyncio.sleep(6)
+        with patch.object(Runner, "_lead", leading), patch.object(NodePieces, "_count_here", counting):
+            await asyncio.wait_for(cluster.publish(api.Publish, DAY), 10)
+        assert len(counted) == held.count(victim.id) and not cluster.judge.broken
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize(("when", "shows"), [("before", 1), ("during", 2)])
+def test_copies_are_shown_again_only_if_a_node_has_restarted_since(when, shows):
+    lead = Runner._lead
+
+    async def scenario():
+        cluster = await with_files(1, "abcabc", unsent=1)
+        await cluster.publish(api.Publish, DAY)
+        await cluster.send(cluster.files[1])
+
+        async def restart(now):
+            if now == when:
+                cluster.host(cluster.members[5]).kill(silent=False)
+                cluster.start(cluster.members[5])
+            await asyncio.sleep(5)
+
+        async def leading(runner, band):
+            await asyncio.sleep(1)
+            await restart("during")
+            return await lead(runner, band)
+
+        with patch.object(Janitor, "_pass"), patch.object(Runner, "_lead", leading):
+            await restart("before")
+            with patch.multiple(runner, require_whole=(show := AsyncMock()), SHOWN_S=60):
+                await cluster.publish(api.Publish, DAY)
+        assert show.call_count == shows
+
+    simulate(scenario(), 0)
+
+
+def test_a_rebuilds_batches_are_counted_side_by_side():
+    count, sizes, together = NodePieces.count, [], asyncio.Barrier(BATCHES)
+
+    async def counting(pieces, jobs, prefix):
+        sizes.append(len(jobs))
+        await together.wait()
+        return await count(pieces, jobs, prefix)
+
+    async def scenario():
+        cluster = await with_files(3 * BATCHES - 1, "abc")
+        with patch("hypersum.work.gathering.LEAST_BATCH", 1), patch.object(NodePieces, "count", counting):
+            await asyncio.wait_for(cluster.publish(api.Rebuild, DAY), 60)
+        assert sizes[:BATCHES] == [3] * (BATCHES - 1) + [2] and not cluster.judge.broken
 
     simulate(scenario(), 0)
 

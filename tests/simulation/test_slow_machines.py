@@ -3,6 +3,7 @@
 import asyncio
 import time
 from functools import partial
+from unittest.mock import AsyncMock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from hypersum.client.health import judge
 from hypersum.control.rounds import scheduler
 from hypersum.control.state.slowness import NAMED_S
-from hypersum.node import sending
+from hypersum.node import recounting, sending
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Lead, ReserveFrom
@@ -50,6 +51,31 @@ def test_a_slow_nodes_group_counts_its_captures_in_a_rebuild(data_stripes, probe
         async with asyncio.timeout(SLOW_S / 2):
             await cluster.publish(api.Rebuild, DAY)
         assert not cluster.judge.broken and cluster.judge.day(DAY).publication.version == 2
+
+    simulate(scenario(), 0)
+
+
+def test_a_node_that_recovers_as_a_rebuild_begins_counts_its_own_pieces():
+    async def scenario():
+        cluster, slow = await started()
+        for file in FILES:
+            await cluster.send(file)
+        await cluster.publish(api.Publish, DAY)
+        set_probes(cluster, slow, "cpu")
+        await asyncio.sleep(60)
+        ask_each, others = recounting.ask_each, []
+
+        async def once_recovered(follower, calls):
+            assert slow.me.id not in calls
+            others.extend(job for call in calls.values() for job in call.jobs if job.holders_were_absent)
+            set_probes(cluster, None, "cpu")
+            await asyncio.sleep(5)
+            return await ask_each(follower, calls)
+
+        slow.counting.count = AsyncMock(wraps=slow.counting.count)
+        with patch.object(recounting, "ask_each", once_recovered):
+            await cluster.publish(api.Rebuild, DAY)
+        assert slow.counting.count.call_count == len(others) > 0 and not cluster.judge.broken
 
     simulate(scenario(), 0)
 

@@ -42,6 +42,16 @@ def test_a_new_coordinator_gives_each_lease_one_more_term(clock, resumable, term
     assert successor.open_ids() == [] and catalog == {}
 
 
+def test_inherited_leases_count_as_a_closes_files_until_they_end_or_stay_silent(clock):
+    held = Leases(catalog := Catalog(), {})
+    first, _ = opened(held), opened(held, b"b")
+    successor, clock.now_s = Leases(catalog, catalog), 1
+    successor.end(first)
+    assert successor.has_large_file and successor.large_ended_s == 1
+    clock.now_s = leases.FINDING_S
+    assert not successor.has_large_file
+
+
 def test_a_repeated_call_or_a_late_renewal_leaves_no_lease_behind(clock):
     held = Leases(catalog := Catalog(), {})
     upload = opened(held)
