@@ -18,7 +18,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hypersum.control.audit.blob_index import Holdings, Packed
-from hypersum.control.audit.compare import Audit, homes_of
+from hypersum.control.audit.compare import Audit
 from hypersum.control.state import slot_plans
 from hypersum.control.state.slot_plans import UNEVEN, Space
 from hypersum.plan import records
@@ -205,7 +205,7 @@ def hold(year: Year, days: int) -> None:
     groups = set(layout.groups_of(dead := layout.ring[0].id))
     stocks = {node: Stock({}) for group in groups for node in layout.groups[group].nodes}
     for kept in holdings.kept(None, groups):
-        for blob, nodes in zip(kept.blobs, homes_of(kept.stripe, layout), strict=True):
+        for blob, nodes in zip(kept.blobs, layout.shard_homes(kept.stripe), strict=True):
             for node in nodes:
                 stocks[node].sizes[blob] = 1
     stocks[dead].sizes.clear()

@@ -7,7 +7,6 @@ from itertools import combinations
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.audit.compare import homes_of
 from hypersum.control.state import slot_plans
 from hypersum.control.state.clock import Clock
 from hypersum.control.state.slot_plans import Space
@@ -59,7 +58,7 @@ def written(layout, rng):
 
 
 def assert_survives(layout, stripe):
-    homes = homes_of(stripe, layout)
+    homes = layout.shard_homes(stripe)
     nodes = {node for some in homes for node in some}
     assert nodes <= {member.id for member in layout.ring}
     assert nodes <= {member.id for member in layout.candidates(Ref("blob", stripe.holders[:1], 0, 0), ())}

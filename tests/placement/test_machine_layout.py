@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.control.audit.blob_index import Holding
-from hypersum.control.audit.compare import Audit, homes_of
+from hypersum.control.audit.compare import Audit
 from hypersum.control.state import slot_plans
 from hypersum.control.state.slot_plans import Space
 from hypersum.plan.stored import Stripe
@@ -72,7 +72,7 @@ def assert_spread(layout, stripes):
     best = min(2, len({member.machine for member in layout.ring}) - 1)
     for stripe in stripes:
         assert_survives(layout, stripe)
-        assert outlasted(layout, homes_of(stripe, layout), len(stripe.sizes)) == best, stripe
+        assert outlasted(layout, layout.shard_homes(stripe), len(stripe.sizes)) == best, stripe
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -83,7 +83,7 @@ def test_new_blobs_are_spread_and_stay_so_through_turnover(shape, seed):
     stripes = list(written(layout, rng))
     assert any(len(stripe.sizes) > 1 for stripe in stripes) == layout.can_code(layout.ring)
     for stripe in stripes:  # A writer's own choice needs no repair.
-        assert {node for home in homes_of(stripe, layout) for node in home} == {
+        assert {node for home in layout.shard_homes(stripe) for node in home} == {
             layout.homes[slot] for slot in stripe.holders
         }
     for step in range(8):
@@ -107,7 +107,7 @@ def test_blobs_that_were_placed_by_node_get_homes_on_different_machines(shape):
     stripes = list(written(before, rng))
     assert_spread(after, stripes)
     if after.can_code(after.ring):  # Then no stripe needs full copies.
-        assert {len(home) for s in stripes if len(s.sizes) > 1 for home in homes_of(s, after)} <= {1}
+        assert {len(home) for s in stripes if len(s.sizes) > 1 for home in after.shard_homes(s)} <= {1}
     assert settled(after, rng).groups == after.groups
 
 

@@ -36,7 +36,7 @@ class Cluster:
         heartbeat = SimpleNamespace(bands=[(day_of(0), self.day.starts)], strained=False)
         follower = SimpleNamespace(me=me, heartbeat=heartbeat, layout=SimpleNamespace(ring=ring), peers=self)
         follower.down = follower.quiet = follower.stands_back = ()
-        return SimpleNamespace(follower=follower, read_local=read_local, slice=fetch)
+        return SimpleNamespace(follower=follower, read_local=read_local, slice=fetch, part=None)
 
     def call(self, address, call):
         node = self.nodes[address]

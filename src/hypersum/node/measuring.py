@@ -12,7 +12,6 @@ from hypersum.node.storage import Storage
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
 from hypersum.plan.bands import Band, Worker
-from hypersum.plan.manifest import Part
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.stored import Ref
 from hypersum.protocol.messages import Lead, Measure
@@ -29,12 +28,7 @@ class GivingWay:
 
     def __init__(self, storage: Storage, site: Site) -> None:
         self._give_way, self._site = storage.give_way, site
-
-    async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
-        return await self._site.slice(ref, lo, hi)
-
-    async def part(self, part: Part) -> bytes:
-        return await self._site.part(part)
+        self.slice, self.part = site.slice, site.part
 
     async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
         await self._give_way()

@@ -17,7 +17,6 @@ from hypersum.node.slices import Slices
 from hypersum.node.storage import Storage
 from hypersum.periods import day_of
 from hypersum.plan.bands import GATHERERS, Shape, origin_of, seat_of, shares_of
-from hypersum.plan.manifest import Part
 from hypersum.plan.stored import CAPTURES, LeafEntry, Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import HasBlobs, PushSlice, Read, ReadPushed
@@ -42,7 +41,7 @@ class Pushing:
         self._pushing: set[asyncio.Task[None]] = set()
         self._held: dict[Ref, tuple[float, PushSlice]] = {}  # The oldest first.
         self._starts: dict[str, tuple[bytes, ...]] = {}
-        self.slices = Slices(storage)
+        self.slices, self.part = Slices(storage), storage.part
         self._held_bytes, self._greeted_s = 0, -inf
 
     def push(self, leaves: Sequence[LeafEntry]) -> None:
@@ -127,9 +126,6 @@ class Pushing:
         me, peers = self._follower.me, self._follower.peers
         pushed = await peers.call(me.address, ReadPushed(ref, lo, hi)) if _is_pushed(ref) else None
         return pushed or await self.slices.read(ref, lo, hi)
-
-    async def part(self, part: Part) -> bytes:
-        return await self._storage.part(part)
 
     async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
         return await self._storage.save(blob, data, durable=durable)

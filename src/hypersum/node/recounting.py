@@ -4,7 +4,7 @@ import asyncio
 import logging
 import random
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from time import monotonic
@@ -22,6 +22,7 @@ from hypersum.node.captures import Captures
 from hypersum.node.carries import is_carry
 from hypersum.node.counting import Counting
 from hypersum.node.relay import DECODED_A_TURN, ask_each
+from hypersum.node.showing import are_held, copies_of
 from hypersum.node.storage import MAX_READ_BYTES, Storage
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
@@ -293,11 +294,11 @@ class NodePieces:
             # Nearly all succeed at once, so the first calls leave out what a lost carry would need.
             source = source_of(jobs[at].segment, jobs[at].index, with_earlier=False)
             node = min(self._holders(source)[1], key=lambda one: len(shares.get(one.id, ())), default=None)
-            job = CountStored(source, prefix, jobs[at].skip, jobs[at].kinds, not (attempt or node))
+            were_absent = not (attempt or node)
             if attempt or not node:
                 nodes = self.nodes_for(source := source_of(jobs[at].segment, jobs[at].index))
-                node, job = nodes[max(0, attempt - 1) % len(nodes)], replace(job, source=source)
-            shares[node.id][at] = job
+                node = nodes[max(0, attempt - 1) % len(nodes)]
+            shares[node.id][at] = CountStored(source, prefix, jobs[at].skip, jobs[at].kinds, were_absent)
         calls = {name: CountPieces(tuple(share.values())) for name, share in shares.items()}
         replies, found = await ask_each(self._follower, calls), dict[int, Counted]()
         async for name in paced(list(replies), stride=DECODED_A_TURN):  # Freeing a day's jobs takes long too.
@@ -345,22 +346,8 @@ class NodePieces:
         return not call.blobs or await asyncio.to_thread(has_all)
 
     async def is_whole(self, segment: Segment) -> bool:
-        blobs = defaultdict[str, list[str]](list)
-        for node, blob in self._homes(segment.stored or Stored(())):
-            blobs[node].append(blob)
-        calls = {node: HasBlobs(tuple(own), verified=True) for node, own in blobs.items()}
-        replies = await ask_each(self._follower, calls)
-        return bool(blobs) and all(replies.get(node) for node in blobs)
-
-    def _homes(self, stored: Stored) -> Iterator[tuple[str, str]]:
-        layout = self._follower.layout
-        for stripe in stored.stripes:
-            homes = (
-                layout.shard_homes(stripe) if len(stripe.sizes) > 1 else [layout.copy_homes(stripe.holders)]
-            )
-            yield from (
-                (node, stripe.shard(index)) for index, nodes in enumerate(homes) for node in nodes or [""]
-            )
+        stripes = segment.stored.stripes if segment.stored else ()
+        return await are_held(self._follower, copies_of(stripes, self._follower.layout), verified=True)
 
 
 def _require_carries(source: PieceSource) -> None:

@@ -1,16 +1,18 @@
 """Ask the nodes whether they have some blobs now. What an audit or a round saw may be old."""
 
 import asyncio
-from collections import Counter
-from collections.abc import Iterable
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
 from hypersum.errors import HypersumError, NotFound, Unavailable
 from hypersum.node.follower import Follower
+from hypersum.node.relay import ask_each
 from hypersum.node.storage import Storage
-from hypersum.plan.stored import Ref
+from hypersum.plan.stored import Ref, Stripe
 from hypersum.protocol.api import Member
-from hypersum.protocol.messages import Inventory, ShowCopies
+from hypersum.protocol.messages import HasBlobs, Inventory, ShowCopies
+from hypersum.protocol.placement import Layout
 from hypersum.store.blobs import Blobs
 from hypersum.store.payload import TRAILER_BYTES
 from hypersum.work.pages import read_tiles
@@ -67,6 +69,22 @@ async def require_copies(follower: Follower, day: str, refs: Iterable[Ref], copi
             f"the matrix of {day} has {amount} of {min(wanted)}{more} on the nodes that answer: "
             "see `hypersum health`"
         )
+
+
+async def are_held(follower: Follower, copies: Iterable[tuple[str, str]], *, verified: bool) -> bool:
+    """Whether there are any `copies`, each a node and a blob, and every node says that it has its own."""
+    blobs = defaultdict[str, list[str]](list)
+    for node, blob in dict.fromkeys(copies):
+        blobs[node].append(blob)
+    calls = {node: HasBlobs(tuple(own), verified) for node, own in blobs.items()}
+    return bool(calls) and all(map((await ask_each(follower, calls)).get, calls))
+
+
+def copies_of(stripes: Iterable[Stripe], layout: Layout) -> Iterator[tuple[str, str]]:
+    """Yield each node that should have a shard, with that blob. One that has no home goes with no node."""
+    for stripe in stripes:
+        for index, nodes in enumerate(layout.shard_homes(stripe)):
+            yield from ((node, stripe.shard(index)) for node in nodes or [""])
 
 
 async def on_inventory(blobs: Blobs, call: Inventory) -> dict[str, int]:

@@ -271,6 +271,8 @@ class Layout:
 
     def shard_homes(self, stripe: Stripe) -> Homes:
         """Where too few machines or zones are left for the code, each data shard has full copies too."""
+        if len(stripe.sizes) == 1:
+            return (self.copy_homes(stripe.holders),)
         own = [member for member in map(self.member, stripe.holders) if member]
         if len(own) == len(stripe.holders) and self.is_safe(own, striped=True):  # As nearly all are.
             return tuple([(member.id,) for member in own])

@@ -49,10 +49,6 @@ class _Plan(NamedTuple):
     is_thin: bool  # A stripe's data shards have full copies.
 
 
-def homes_of(stripe: Stripe, layout: Layout) -> Homes:
-    return layout.shard_homes(stripe) if len(stripe.sizes) > 1 else (layout.copy_homes(stripe.holders),)
-
-
 def _outlasts_losses(layout: Layout, places: Sequence[frozenset[str]], needed: int) -> bool:
     """Whether each data shard has enough copies, or enough shards outlast any two nodes or one zone."""
     if all(layout.is_safe([layout.members[node] for node in nodes]) for nodes in places[:needed]):
@@ -127,7 +123,7 @@ class Audit:
             self.survived[group] = machines
 
     def _plan(self, stripe: Stripe, layout: Layout) -> _Plan:
-        homes = homes_of(stripe, layout)
+        homes = layout.shard_homes(stripe)
         is_thin = len(homes) > 1 and any(len(home) > 1 for home in homes)
         return _Plan(homes, self._is_safe(stripe, homes), self._survived(stripe, homes), is_thin)
 

@@ -4,16 +4,14 @@ from collections import defaultdict
 from collections.abc import Iterable
 from functools import partial
 
-from hypersum.control.audit.compare import homes_of
 from hypersum.control.state.term import Term
 from hypersum.errors import Corrupt, NotFound, Unavailable
-from hypersum.node.relay import ask_each
-from hypersum.node.showing import on_show_copies, require_copies
+from hypersum.node.showing import are_held, copies_of, on_show_copies, require_copies
 from hypersum.node.transport import first_answer
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.stored import Ref, Stripe
-from hypersum.protocol.messages import HasBlobs, ShowCopies
+from hypersum.protocol.messages import ShowCopies
 from hypersum.work.round import Contents
 from hypersum.work.site import all_of
 
@@ -61,23 +59,12 @@ async def are_in_place(term: Term, stripes: Iterable[Stripe]) -> bool:
 
     That goes by node: a writer may have had to let copies share a machine, and no audit has moved them yet.
     """
-    blobs = defaultdict[str, list[str]](list)
-    for stripe in stripes:
-        for index, nodes in enumerate(homes_of(stripe, term.state.layout.by_node)):
-            for node in nodes or [""]:
-                blobs[node].append(stripe.shard(index))
-    replies = await ask_each(term.follower, {node: HasBlobs(tuple(own)) for node, own in blobs.items()})
-    return all(map(replies.get, blobs))
+    return await are_held(term.follower, copies_of(stripes, term.state.layout.by_node), verified=False)
 
 
 async def have_leaves(term: Term, receipts: Iterable[Receipt]) -> bool:
     """Whether each of their pieces has its leaves, sound and on nodes that answer."""
-    blobs = defaultdict[str, set[str]](set)
-    for piece in (piece for receipt in receipts for piece in receipt.segment.pieces):
-        for leaf in piece.leaves:
-            member = term.state.layout.member(leaf.ref.holders[0])
-            if not member or member.id in term.state.down:
-                return False
-            blobs[member.id].add(leaf.ref.blob)
-    calls = {node: HasBlobs(tuple(sorted(own)), verified=True) for node, own in blobs.items()}
-    return bool(calls) and all(map((await ask_each(term.follower, calls)).get, calls))
+    refs = (leaf.ref for receipt in receipts for piece in receipt.segment.pieces for leaf in piece.leaves)
+    members = [(term.state.layout.member(ref.holders[0]), ref.blob) for ref in refs]
+    copies = [(member.id, blob) for member, blob in members if member and member.id not in term.state.down]
+    return len(copies) == len(members) and await are_held(term.follower, copies, verified=True)

@@ -15,7 +15,6 @@ from time import monotonic
 
 from hypersum.control.audit import room_estimates
 from hypersum.control.audit.blob_index import Holding, Holdings
-from hypersum.control.audit.compare import homes_of
 from hypersum.control.audit.findings import Redundancy
 from hypersum.control.audit.settled_days import SettledDays
 from hypersum.control.state import events, slot_plans
@@ -89,7 +88,7 @@ class Balancer:
             async for kept in paced(holdings):
                 stripe = kept.stripe
                 if not (homes := known.get(key := (stripe.holders, len(stripe.sizes)))):
-                    homes = known[key] = homes_of(stripe, layout)
+                    homes = known[key] = layout.shard_homes(stripe)
                 for index, nodes in enumerate(homes):
                     for node in nodes:
                         sizes[kept.group][node] += shard_size(stripe.sizes, index)
