@@ -105,6 +105,27 @@ So neither is in use, and `experiments/even_pieces.patch` keeps the second. On 1
 
 Running the tree beside the counting is still not built. It could use the time that is now spent waiting, a third of the whole, but it can't get below the cores' 26 s.
 
+## On 219 machines
+
+A traced rebuild took 58 s. Counting began after 3 s, and took the median node 14 s and the slowest 32. Own sums began 2 s later and took 3, and the tree took 16.
+
+**The slowest nodes were counting other nodes' pieces.** Our first guesses were slow machines and slow disks. But three nodes were called slow as the rebuild was planned, and all had recovered within 0.3 s of its first count.
+Each of the ten last nodes had 14 to 37 pieces whose carries lay elsewhere, nearly all on those three. Such a piece is made from parity, and took about 1 s against 0.15.
+Now such a piece goes back to its holder if that has recovered by its turn. Without them, the slowest node of that trace would have needed 22.5 s. That is a projection, and a node that stays slow costs what it did.
+
+**The coordinator worked while the nodes waited.** It listed every piece before it sent one, and checked none until all were back. That was 5 s here, and grows with the day. Now the receipts go in batches, which overlap.
+These are virtual seconds to gather 138,240 pieces among the 1,000 stand-ins of `bench.control_plane`, changed so that a piece takes 0.1 s and the coordinator's CPU moves the clock:
+
+| Batches | Three runs, in turn | The coordinator's CPU, s |
+| --- | --- | --- |
+| 1 | 27.2, 26.4, 27.1 | 8.9 to 9.8 |
+| **6** | 21.3, 20.9, 21.2 | 8.2 to 9.5 |
+| 12 | 20.4, 20.4, 20.7 | 9.3 to 12.1 |
+
+Each batch costs a relay a connection to each node of its team, which that model leaves out. So there are six.
+
+**The tree was left alone.** Its 17,000 handshakes are 80 for each node. In the first level the median core was idle for under 5% of the time, with half of it going to the kernel and the host, so only fewer bytes would help much.
+
 ## After a change of rule
 
 No stored carry fits a new counting rule. Each piece used to fetch and walk all the pieces before it, which was quadratic in a file's size. Now it asks the node of the piece before for its carry.

@@ -31,6 +31,15 @@ Each took one round, and counted just those two nodes' pieces. A pause costs at 
 
 The first version made one try. With two nodes just killed, and no heartbeat yet missed, all the attempts for one piece went to those two. It now tries again after 0.3 s and 0.7 s.
 
+## Nodes that were absent before the round
+
+Their pieces were still counted again before any lead was called. On 219 machines, with the coordinator and three workers killed, that was 1.6 s of a close of 11.1 s.
+Our first plan had the leads wait for those stand-ins without trying the leaves. By the trace, that would have gained 0.3 s, since the second level waits for the first.
+But a node that dies in a close has mostly pushed its slices already. So a close's first try now uses the leaves, and starts their stand-ins beside it. Only a band whose gatherer lacks a slice waits. Any other round counts first, as before.
+
+That close lost time in two more ways. The new coordinator didn't know that the leases it inherited were large files, so its round began only with the request to publish. It now takes them for such until they end, or their senders have had 7 s to find it.
+And copies were shown again at the end, for 0.25 s, whenever an audit was owed. Now they are only if a node or a group has changed since they were asked for.
+
 ## Short terms
 
 A step was the same in every term, so coordinators that lived 6 s never ended one that took longer. A long step is now noted in the day's record as it starts, and the next term halves it.
