@@ -5,8 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from hypersum.control.rounds.priority import STEP_RECEIPTS, STEP_TILES, step_of
-from hypersum.control.rounds.runner import AWAITED_STEPS
+from hypersum.control.rounds.priority import MOST_STEPS, STEP_RECEIPTS, STEP_TILES, step_of
 from hypersum.periods import WHOLE_DAY
 from hypersum.protocol import api
 from tests.ops.days import connect
@@ -29,10 +28,17 @@ def test_how_many_receipts_a_round_takes(packets, step):
     assert step_of([SimpleNamespace(packets=count) for count in packets], cores=2, tile_cells=5) == step
 
 
+@pytest.mark.parametrize(("packets", "step"), [(STEP_TILES, 10), (0, STEP_RECEIPTS)])
+def test_a_round_that_must_catch_up_takes_several_steps(packets, step):
+    waiting = [SimpleNamespace(packets=packets)] * 10 * step
+    counts = [step_of(waiting, 2, 5, wanted * step) for wanted in (0, 2, 9)]
+    assert counts == [step, 2 * step, MOST_STEPS * step]
+
+
 def test_each_step_is_a_snapshot_that_calls_no_tap_complete_too_soon(start_cluster, monkeypatch):
     monkeypatch.setattr("os.sched_getaffinity", lambda _: {0})  # So that the node is given one core.
     files = [file_of(stream, start_s=0, packets=200) for stream in range(9)]
-    with connect(start_cluster(1, tile_cells=400 // (AWAITED_STEPS * STEP_TILES))) as client:
+    with connect(start_cluster(1, tile_cells=400 // (MOST_STEPS * STEP_TILES))) as client:
         client.upload("west", "0", files[0].data)
         client.publish(DAY)
         for number, file in enumerate(files[1:], 1):

@@ -7,7 +7,10 @@ import pytest
 
 from hypersum.control.rounds import runner
 from hypersum.control.rounds.runner import Runner
+from hypersum.control.rounds.stand_ins import StandIns
 from hypersum.control.upkeep.janitor import Janitor
+from hypersum.errors import Unavailable
+from hypersum.node.pushing import Pushing
 from hypersum.node.recounting import NodePieces
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
@@ -59,6 +62,28 @@ def test_holders_that_fail_as_a_round_begins_cost_only_their_own_pieces(how, own
                 await asyncio.sleep(0.1)
         assert cluster.judge.day(DAY).published == 30 and not cluster.judge.broken
         assert (len(rounds), len(counted)) == (1, sum(held.count(victim.id) for victim in victims))
+
+    simulate(scenario(), 0)
+
+
+def test_a_background_round_waits_for_a_busy_holder(monkeypatch):
+    fetch, refused = Pushing.slice, []
+
+    async def scenario():
+        cluster, clock = await with_files(6, "abc"), asyncio.get_running_loop().time
+        until_s = clock() + 12
+
+        async def busy(site, ref, *keys):
+            if ".leaves-" in ref.blob and clock() < until_s:
+                refused.append(ref)
+                raise Unavailable("no answer")
+            return await fetch(site, ref, *keys)
+
+        with patch.object(Pushing, "slice", busy), patch.object(StandIns, "_make") as remade:
+            monkeypatch.setattr("hypersum.control.rounds.scheduler.GATHER_S", 0)
+            cluster.host(await cluster.coordinator()).node.election.coordinator.rounds._due_s.clear()
+            await asyncio.sleep(15)
+        assert refused and not remade.called and cluster.judge.day(DAY).included == 6
 
     simulate(scenario(), 0)
 

@@ -300,7 +300,8 @@ class Node:
             return self.follower.down | self.follower.quiet
 
         working = {member.id: member.cores for member in self.follower.layout.ring}
-        dispatch = with_stand_ins(band, Batching(send, lambda worker: working.get(worker, 1)), find, down)
+        batching = Batching(send, lambda worker: working.get(worker, 1))
+        dispatch = with_stand_ins(band, batching, find, lambda: self.follower.down, down)
         return records.pack(await lead(self.storage, band, dispatch, down, worker_of))
 
     async def _routine(self) -> None:

@@ -27,29 +27,37 @@ from hypersum.work.pages import read_tiles, save_pages
 from hypersum.work.site import Site, all_of
 
 TICK_S = 0.1  # How often to look for slow attempts when nothing ends.
+PATIENCE_S = 20.0  # With a leaf's busy holder, unless the round is a close. Its neighbours are as busy.
 STILL_S = 30.0  # A task of bytes or services may stand still for so long, to give way.
 Dispatch = Callable[[str, Order], Awaitable[Result]]
+Nodes = Callable[[], Collection[str]]
 FindStandIns = Callable[[tuple[Ref, ...]], Awaitable[list[Ref | None]]]
 
 
 def with_stand_ins(
-    band: Band, dispatch: Dispatch, find: FindStandIns, down: Callable[[], Collection[str]]
+    band: Band, dispatch: Dispatch, find: FindStandIns, down: Nodes, absent: Nodes
 ) -> Dispatch:
     """Return a `Dispatch` whose attempt, if it can't read a leaf, goes on with one that is made again."""
-    known = dict[Ref, Ref]()
+    known, clock = dict[Ref, Ref](), asyncio.get_running_loop().time
+    is_patient = band.merge or band.gather_weight == band.shape.most_task_weight
 
     async def attempt(worker: str, order: Order) -> Result:
-        tried = set[Ref]()
+        tried, until_s = set[Ref](), clock() + PATIENCE_S * is_patient
         while True:
             used = {one.ref: known.get(one.ref, one.ref) for one in order.inputs} if known else {}
             inputs = tuple(replace(one, ref=used[one.ref]) for one in order.inputs) if used else order.inputs
             if not (lost := (result := await dispatch(worker, replace(order, inputs=inputs))).lost):
                 return result
-            every = {leaf.ref for leaf in band.leaves}
+            every = dict.fromkeys(leaf.ref for leaf in band.leaves)
             leaves = {used.get(one.ref, one.ref): one.ref for one in order.inputs if one.ref in every}
             if lost not in leaves or leaves[lost] in tried:
                 return replace(result, lost=leaves.get(lost, lost))
-            wanted = tuple(ref for ref in leaves if ref.holders == lost.holders or ref.holders[0] in down())
+            if result.silent and lost.holders[0] not in down() and clock() < until_s:
+                await asyncio.sleep(5 * TICK_S)
+                continue
+            gone = {*lost.holders, *(down() if is_patient else absent())}
+            leaves |= {now: ref for ref in every if (now := known.get(ref, ref)).holders == lost.holders}
+            wanted = tuple(ref for ref in leaves if ref.holders[0] in gone)
             found = dict(zip(wanted, await find(wanted), strict=True))
             known.update({leaves[ref]: again for ref, again in found.items() if again})
             tried.update(map(leaves.__getitem__, wanted))
@@ -63,7 +71,7 @@ async def lead(
     site: Site,
     band: Band,
     dispatch: Dispatch,
-    down: Callable[[], Collection[str]] = tuple,
+    down: Nodes = tuple,
     worker_of: Callable[[str], Worker | None] = lambda _: None,
 ) -> BandResult:
     """Read the band's pages, have its team add the new cells, and store the next pages."""
@@ -100,7 +108,7 @@ async def store(site: Site, band: Band, result: BandResult) -> BandResult:
     return replace(result, pages=short, stored=stored, copies=copies)
 
 
-async def drive(band: Band, dispatch: Dispatch, down: Callable[[], Collection[str]]) -> BandResult:
+async def drive(band: Band, dispatch: Dispatch, down: Nodes) -> BandResult:
     """Run the band's tree on its team. `dispatch` has a worker perform an order."""
     clock = asyncio.get_running_loop().time
     schedule, started_s = Schedule(band.team, band.guests, patient=band.merge), clock()

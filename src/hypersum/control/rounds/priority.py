@@ -20,6 +20,7 @@ STRAY_SPAN = 4  # Days in one file.
 # A backlog is added in steps, each a round of its own, so that a failure or a new coordinator loses only one.
 STEP_TILES = 8  # For each core, a step has as many packets as these have cells: about 4 s of its work.
 STEP_RECEIPTS = 1500  # Or about 20,000 leaves, which bounds the coordinator's planning.
+MOST_STEPS = 4  # In one round. Each round writes much of the day again, and waits for its slowest node.
 
 
 class Standing(IntEnum):
@@ -63,11 +64,12 @@ def choose(ready: Iterable[Need], running: Collection[Need], now_s: float) -> li
     return chosen
 
 
-def step_of(waiting: Sequence[Receipt], cores: int, tile_cells: int) -> int:
-    """Return how many of the receipts the next round adds. It doesn't leave less than half a step."""
+def step_of(waiting: Sequence[Receipt], cores: int, tile_cells: int, wanted: int = 0) -> int:
+    """Return how many receipts a round adds: 1 to MOST_STEPS steps, as `wanted`. It leaves no small rest."""
     packets = 0
     for count, receipt in enumerate(waiting, 1):
         packets += receipt.packets
-        if count == STEP_RECEIPTS or packets >= STEP_TILES * tile_cells * cores:
+        steps = max(count / STEP_RECEIPTS, packets / (STEP_TILES * tile_cells * max(1, cores)))
+        if steps >= (MOST_STEPS if count < wanted else 1):
             return count if 2 * (len(waiting) - count) > count else len(waiting)
     return len(waiting)

@@ -48,7 +48,6 @@ from hypersum.work.site import all_of
 
 log = logging.getLogger(__name__)
 
-AWAITED_STEPS = 4  # In one round, when someone waits, since each writes much of the day again.
 TRIES_AT_ONCE = 4  # After a band fails. Each keeps the pieces that were counted again.
 LEAD_TRIES = 4
 CACHED_DAYS = 4
@@ -266,7 +265,7 @@ class Runner:
             index.put(replace(index.day(name), first_close=close))
         if measures_afresh:
             index.put((day := index.day(name)).with_measured(day, Measured()))
-        self._steps.on_end(name)
+        self._steps.on_end(name, len(new.receipts))
         self._contents.pop(name, None)
         self._contents[name] = pointer.manifest, written
         if len(self._contents) > CACHED_DAYS:
@@ -305,9 +304,8 @@ class Runner:
         # What stands in for a missing capture may come much later. A new number needn't wait for that.
         if not (afresh or running.salvage or base.left_out) and (day.is_outnumbered or not failure.missing):
             waiting = () if failure.missing else ledger.receipts[base.cutoff : day.receipts]
-            step = waiting[
-                : step_of(waiting, cores * (AWAITED_STEPS if day.awaited else 1), shape.tile_cells)
-            ]
+            wanted = len(waiting) if day.awaited else 2 * self._steps.added.get(day.day, 0)
+            step = waiting[: step_of(waiting, cores, shape.tile_cells, wanted)]
             cutoff = base.cutoff + self._steps.shortened(day.day, step, cores * shape.tile_cells)
         if cutoff < day.receipts:
             day, running.is_step, running.awaited = replace(day, receipts=cutoff), True, False
