@@ -190,14 +190,17 @@ class _Table:
         return (node for node in self.emptiest(zones) if self.machine(node) not in machines)
 
     def _first_with_room(self, nodes: Iterable[str], size: int, *, now: bool) -> str:
-        """One that is slow, or has its share of the repairs, is passed over while another has room."""
-        busy = ""
+        """One that is slow, or has its share of the repairs, is passed over while another has room.
+
+        A small zone has too few nodes for such shares, and the rest goes to those that have taken least.
+        """
+        busy = []
         for node in nodes:
             if self.has_room(node, size, now=now):
                 if self.has_time(node, size):
                     return node
-                busy = busy or node
-        return busy
+                busy.append(node)
+        return min(busy, key=lambda node: (self.disks[node].is_slow, self.gained[node]), default="")
 
     def _account(self, node: str, group: str, size: int, *, joins: bool) -> None:
         if node in self.disks:
