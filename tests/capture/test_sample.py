@@ -68,12 +68,19 @@ def test_a_flood_is_sampled_by_its_first_packets():
 def test_only_a_capture_in_order_is_searched_no_further_than_the_time(cut):
     data = wire.pcap(packets := PACKETS[2000:] + PACKETS[:2000])
     assert not outcome(data, [len(wire.pcap(packets[:1000])) + 16] * cut)["sample"].is_ordered
-    probe = mark_of(1005, PACKETS[5])
-    query = Query(probe.time_us, probe.time_us, probes=packed_marks([probe]))
+    probe = mark_of(1007, PACKETS[7])
+    query = Query(probes=packed_marks([probe]))
     assert list(read_marks(search(io.BytesIO(data), None, query, last=True, is_ordered=False))) == [probe]
     stream = io.BytesIO(long := forms.bulk([forms.NOON + n // 1000 for n in range(10**6)], [1] * 10**6))
     search(stream, None, query, last=True, is_ordered=True)
     assert stream.tell() < len(long) / 2
+
+
+def test_one_search_gives_the_first_packets_of_a_time_and_those_like_its_probes():
+    marks = [mark_of(number, packet) for number, packet in enumerate(PACKETS)]
+    query = Query(marks[990].time_us, marks[2000].time_us, 1000, packed_marks([marks[1010], marks[2900]]))
+    found = search(io.BytesIO(wire.pcap(PACKETS)), None, query, last=True, is_ordered=True)
+    assert list(read_marks(found)) == [*marks[1000 : 1000 + SAMPLE_MARKS], marks[2900]]
 
 
 @pytest.mark.parametrize(("after_us", "number"), [(0, 3), (1, 0)])

@@ -18,7 +18,7 @@ from hypersum.periods import start_s
 from tests.capture import forms, wire
 from tests.capture.counting import outcome
 from tests.client.commands import cells_of, run, write
-from tests.client.copies import with_days
+from tests.client.copies import Pieces, with_days
 from tests.client.test_identity import way  # noqa: F401
 
 # ruff: noqa: F811
@@ -316,11 +316,49 @@ async def follow(days, packets, size):
         parent = await days.send(wire.pcap(packets[first : first + size]), parent)
 
 
-def test_a_followed_file_is_sought_in_a_whole_one_only_at_its_start():
+def test_an_append_costs_at_most_one_reading_of_a_whole_file(monkeypatch):
+    async def counted(self, segment, index, query):
+        readings[-1] += segment.upload == "1-0"
+        return await search(self, segment, index, query)
+
     async def scenario(days):
-        await days.send(wire.pcap(link(48_000)))
-        await follow(days, link(4000, seed=1), 100)
-        assert days.total == 52_000 and days.searches <= 2
+        await days.send(wire.pcap(whole))
+        parent = None
+        for first in range(0, len(followed), 100):
+            readings.append(0)
+            parent = await days.send(wire.pcap(followed[first : first + 100]), parent)
+        assert days.total == len(whole) + len(followed) and set(readings) == {0, 1}
+
+    # The unaddressed frames are alike in both, which would be cause for a closer look.
+    files = link(48_000), link(4000, seed=1)
+    whole, followed = ([packet for packet in own if packet.pair[0] != "unaddressed"] for own in files)
+    search, readings = Pieces.search, []
+    monkeypatch.setattr(Pieces, "search", counted)
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("size", [48_000, 16_000], ids=["whole", "in long appends"])
+@pytest.mark.parametrize("own", [150, 1000, 2500])
+def test_a_followed_file_is_refused_at_its_first_append_that_repeats_another(own, size):
+    async def scenario(days):
+        await follow(days, link(48_000), size)
+        beginning = link(4000, seed=1)[:own]
+        copied = [packet for packet in link(48_000) if packet.time_us > beginning[-1].time_us]
+        parent = await days.send(wire.pcap(beginning))
+        with pytest.raises(Refused, match="shares packets"):
+            await days.send(wire.pcap(copied[:50]), parent)
+        assert days.total == 48_000 + own
+
+    with_days(scenario)
+
+
+def test_a_followed_file_is_refused_at_its_first_append_that_repeats_several_threads():
+    async def scenario(days):
+        for thread in range(4):
+            await days.send(wire.pcap(link(48_000)[thread::4]))
+        parent = await days.send(wire.pcap(link(4000, seed=1)[:1000]))
+        with pytest.raises(Refused, match="shares packets"):
+            await days.send(wire.pcap(link(48_000)[12_000:12_020]), parent)
 
     with_days(scenario)
 

@@ -56,13 +56,15 @@ class Sample(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Query(Struct, frozen=True):
-    """Asks for the marks of a capture's packets within a time, from an index on."""
+    """Asks for the marks of a capture's first few packets within a time, from an index on."""
 
-    first_us: int
-    last_us: int
+    first_us: int = NEVER_US  # By default no packet is within it.
+    last_us: int = 0
     first: int = 0
-    # If there are any, it asks for those that may be the same packets. Otherwise for the first few.
-    probes: bytes = b""
+    probes: bytes = b""  # It also asks for the packets, of any time, that may be the same as these.
+
+    def covers(self, mark: Mark) -> bool:
+        return mark.number >= self.first and self.first_us <= mark.time_us <= self.last_us
 
 
 def read_marks(data: bytes) -> Iterator[Mark]:

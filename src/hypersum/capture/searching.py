@@ -17,8 +17,11 @@ assert _MARK.itemsize == MARK.size
 def search(stream: Stream, carry: bytes | None, query: Query, *, last: bool, is_ordered: bool) -> bytes:
     """Return the marks that the query asks for. A piece that `is_ordered` is read only up to its time."""
     probes = np.frombuffer(query.probes, _MARK)
-    most_rank = int(probes["rank"].max()) if len(probes) else 2**32 - 1
-    sampler = Sampler(WINDOW_PACKETS + 1, most_rank, (query.first_us, query.last_us))
+    most_rank, seconds = int(probes["rank"].max(initial=0)), (probes["time_us"] // US).tolist()
+    first_us = min([query.first_us, *(second * US for second in seconds)])
+    last_us = max([query.last_us, *((second + 1) * US - 1 for second in seconds)])
+    few = SAMPLE_MARKS if query.first_us <= query.last_us else 0  # How many of the first are still wanted.
+    sampler = Sampler(WINDOW_PACKETS + 1, 2**32 - 1 if few else most_rank, (first_us, last_us))
     cursor, found = Cursor(stream, carry, last=last, sampler=sampler), list[Mark]()
     numbers, taken = set(probes["number"].tolist()), Counter[int]()
     contents = set(probes["content"].tolist())
@@ -27,12 +30,16 @@ def search(stream: Stream, carry: bytes | None, query: Query, *, last: bool, is_
         missing[probe.order].append(probe)
     while cursor.step(WINDOW_PACKETS):
         marks = np.frombuffer(sampler.marks, _MARK)
-        marks = marks[marks["number"] >= query.first]
         sampler.clear()
-        if not len(probes):
-            found += read_marks(marks[: SAMPLE_MARKS - len(found)].tobytes())
-            if len(found) == SAMPLE_MARKS:
+        if few:
+            is_within = (query.first_us <= marks["time_us"]) & (marks["time_us"] <= query.last_us)
+            firsts = marks[is_within & (marks["number"] >= query.first)][:few]
+            found += read_marks(firsts.tobytes())
+            few -= len(firsts)
+        if not few:
+            if not len(probes):
                 break
+            sampler.limit(most_rank)
         is_alike = np.isin(marks["content"], probes["content"]) | np.isin(marks["time_us"], probes["time_us"])
         for mark in read_marks(marks[is_alike & np.isin(marks["rank"], probes["rank"])].tobytes()):
             is_sought = any(map(mark.is_same_as, missing.get(mark.order, ())))
@@ -44,6 +51,6 @@ def search(stream: Stream, carry: bytes | None, query: Query, *, last: bool, is_
             ):
                 taken[mark.content] += 1
                 found.append(mark)
-        if is_ordered and cursor.window.latest_s >= query.last_us // US + 2:
+        if is_ordered and cursor.window.latest_s >= last_us // US + 2:
             break
-    return packed_marks(found)
+    return packed_marks(dict.fromkeys(found))

@@ -81,6 +81,9 @@ class Sampler:
     def clear(self) -> None:
         struct.pack_into("<Q", self.data, 24, 0)
 
+    def limit(self, most_rank: int) -> None:
+        struct.pack_into("<Q", self.data, 0, most_rank)
+
     def sample(self) -> Sample:
         *_, first_us, last_us, is_unordered, _ = self._HEAD.unpack_from(self.data)
         return Sample(first_us, last_us, not is_unordered, lowest(self.marks))

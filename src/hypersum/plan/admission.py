@@ -4,7 +4,7 @@ Each day decides from its own ledger alone, once an append has shown its parent.
 happen with nothing in between, so two files are compared even when they arrive together.
 """
 
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -17,7 +17,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
 from hypersum.plan.scattered import Lookup, Sighting, Tracing, are_one_file
-from hypersum.plan.sharing import Search, goes_on_beside, searches
+from hypersum.plan.sharing import Search, searches
 from hypersum.plan.stored import Piece
 
 _AFRESH = "send the file again from its beginning"
@@ -199,15 +199,6 @@ def _other_observers(tap: str, listed_taps: Collection[str]) -> set[str]:
     return set(listed_taps) - {tap} if tap in listed_taps else set()
 
 
-def _goes_on(new: Receipt, ledger: Ledger) -> Callable[[Receipt], bool]:
-    """Return the test of `goes_on_beside`. It never holds if the parent had any tracer in another capture."""
-    own = new.segment
-    parent = ledger.ending_with(own.head, own.parent.identity) if own.parent else None
-    if not parent or parent.segment.key in ledger.repeats:
-        return lambda _: False
-    return lambda other: goes_on_beside(own, parent.segment, other.segment)
-
-
 def _lookups(
     tracing: Tracing, new: Receipt, day: Day, ledger: Ledger, listed_taps: Collection[str]
 ) -> Iterator[Lookup]:
@@ -219,13 +210,7 @@ def _lookups(
             other for at in indexes if not are_one_file(one.segment, (other := ledger.receipts[at]).segment)
         ]
 
-    beside = beside_of(new)
-    known = {other.segment.key for other in filter(_goes_on(new, ledger), beside)}
-    for lookup in tracing.lookups(beside, beside_of) if beside else ():
-        if known & {lookup.sought, lookup.holder.key} and not (
-            tracing.repeats or lookup.sought in ledger.repeats
-        ):
-            continue
+    for lookup in tracing.lookups(beside, beside_of) if (beside := beside_of(new)) else ():
         index = ledger.index_of(lookup.holder.key)
         if index is None or _as_kept(day, ledger, index).is_readable:
             yield lookup
@@ -236,13 +221,13 @@ def _searches(
 ) -> Iterator[Search]:
     """Yield what must be read before a day adds a receipt. Raises Refused if it would count packets again."""
     own, shared = new.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
-    observers, goes_on = _other_observers(own.tap, listed_taps), _goes_on(new, around[name][1])
+    observers = _other_observers(own.tap, listed_taps)
     here = *around[name], around[name][1].at_same_time(own, observers)
     for day, ledger, indexes in here, *_others(own, name, around):
         for index in indexes:
             other = ledger.receipts[index]
             if (key := other.segment.key) not in offer.distinct and other.tap not in observers:
-                for search in searches(new, other, shared.get(key, 0), goes_on=goes_on(other)):
+                for search in searches(new, other, shared.get(key, 0)):
                     yield replace(search, other=_as_kept(day, ledger, index))
 
 

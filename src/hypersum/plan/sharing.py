@@ -170,25 +170,10 @@ def _are_days_apart(one: Receipt, other: Receipt) -> bool:
     return any(days.isdisjoint(ours) or days.isdisjoint(theirs) for days in days_of_runs)
 
 
-def goes_on_beside(append: Segment, parent: Segment, other: Segment) -> bool:
-    """Whether an append merely goes on in time from a part that has been compared with another capture.
-
-    A whole file is read only for its earliest packets, so one that comes in appends needs no more reading.
-    """
-    ours, before = append.census.sample, parent.census.sample
-    if not (ours and before and ours.is_ordered and before.is_ordered) or append.head == other.head:
-        return False
-    other_from, other_to = times_us(other.census)
-    common_us = min(before.last_us, other_to) - max(before.first_us, other_from)
-    is_later = ours.first_us >= before.last_us - US
-    return is_later and bool(other.census.sample) and 2 * common_us >= before.last_us - before.first_us
-
-
-def searches(new: Receipt, earlier: Receipt, shared: int, *, goes_on: bool = False) -> list[Search]:
+def searches(new: Receipt, earlier: Receipt, shared: int) -> list[Search]:
     """Return what is left to find out before a `new` receipt is added beside an `earlier` one.
 
     The two begin with the same `shared` packets. Raises Refused if the samples show that they share others.
-    One that `goes_on` beside the other is read only if they show something.
     """
     own, other = new.segment, earlier.segment
     # The last packet of one may differ because a cut has spoiled it, but only a conversion moves it by days.
@@ -224,7 +209,7 @@ def searches(new: Receipt, earlier: Receipt, shared: int, *, goes_on: bool = Fal
     if not (ours and theirs) or ours.marks is None or theirs.marks is None:
         return [] if is_brief else both
     is_alike = share_ranks(ours.marks, theirs.marks)
-    if (is_brief or goes_on) and not is_alike:
+    if is_brief and not is_alike:
         return []
     answers = [_decided(search, ours, theirs, is_alike=is_alike) for search in both]
     if any(answers):

@@ -12,7 +12,7 @@ from hypersum.plan.scattered import Sighting
 from hypersum.plan.stored import CAPTURES
 from hypersum.work.comparing import compare
 from hypersum.work.pieces import Pieces, Recount
-from hypersum.work.searching import look_up, require_distinct
+from hypersum.work.searching import require_distinct
 from hypersum.work.site import all_of
 
 
@@ -49,8 +49,7 @@ async def admit(
             raise lost
         try:
             facts = await compare(pieces, segment, verdict.relatives, separate=separate)
-            readings = require_distinct(pieces, segment, verdict.searches), look_up(pieces, verdict.lookups)
-            seen += tuple(one for sightings in await all_of(readings) for one in sightings)
+            seen += tuple(await require_distinct(pieces, segment, verdict.searches, verdict.lookups))
         except Refused as error:
             # A relative's bytes also go when a re-send replaces them, it is compacted, or its day is deleted.
             if not error.__cause__ or (verdict.relatives, verdict.searches) == unreadable:

@@ -1,8 +1,10 @@
 """Reads two captures, where their samples can't say whether they share packets (`plan/sharing.py`)."""
 
 from collections import defaultdict
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Sequence
+from itertools import groupby
+
+from msgspec.structs import replace
 
 from hypersum.capture.sample import SAMPLE_MARKS, US, Mark, Query, packed_marks, read_marks
 from hypersum.errors import NotFound, Refused
@@ -15,52 +17,107 @@ from hypersum.work.site import all_of
 SCOUTS = 2  # The earliest probes go first. A copy has them, and anything else is read only that far.
 
 
-async def require_distinct(pieces: Pieces, segment: Segment, searches: Sequence[Search]) -> list[Sighting]:
-    """Return the packets that the searches found in common, which were too few to show a copy.
+async def require_distinct(
+    pieces: Pieces, segment: Segment, searches: Sequence[Search], lookups: Sequence[Lookup]
+) -> list[Sighting]:
+    """Return what the lookups found, and what the searches did, which was too little to show a copy.
 
     Raises Refused if the upload shares packets with one of the others, or that one can't be read.
     """
-    probes_of = await all_of(_probes(pieces, segment, search) for search in searches)
-    # A whole file may meet hundreds of appends, and is read once for all their scouts.
-    holders = [search.other.key * search.is_of_upload for search in searches]
-    scouts, a_search_in = defaultdict[str, list[Mark]](list), dict(zip(holders, searches, strict=True))
-    for holder, probes in zip(holders, probes_of, strict=True):
-        scouts[holder] += probes[:SCOUTS]
-    seen = await all_of(_find(pieces, segment, a_search_in[holder], scouts[holder]) for holder in scouts)
-    ranks = {holder: {mark.rank for mark in marks} for holder, marks in zip(scouts, seen, strict=True)}
-    sightings = []
-    for search, holder, probes in zip(searches, holders, probes_of, strict=True):
-        if any(mark.rank in ranks[holder] for mark in probes[:SCOUTS]):
+    scouting, sightings = _Scouting(pieces, segment), []
+    for one in lookups:
+        scouting.want(one.holder, read_marks(one.tracers))
+    sampled = [scouting.sampled_probes(search) for search in searches]
+    unsampled = [search for search, probes in zip(searches, sampled, strict=True) if probes is None]
+    read = iter(await all_of(map(scouting.read_probes, unsampled)))
+    await scouting.finish()
+    for search, known in zip(searches, sampled, strict=True):
+        (inner, outer), probes = _sides(segment, search), next(read) if known is None else known
+        if any(mark.rank in scouting.ranks[outer.key] for mark in probes[:SCOUTS]):
             first = search.other_first if search.is_of_upload else search.own_first
-            found = [mark for mark in await _find(pieces, segment, search, probes) if mark.number >= first]
+            found = [mark for mark in await _find(pieces, outer, probes, segment) if mark.number >= first]
             if are_found(search, probes, probes, found):
                 raise refusal(search.other)
-            inner, outer = (segment, search.other)[:: 1 if search.is_of_upload else -1]
             sightings.append(_sighting(inner.key, outer, probes, found))
-    return sightings
-
-
-async def look_up(pieces: Pieces, lookups: Sequence[Lookup]) -> list[Sighting]:
-    """Read each capture once for all the tracers that are sought in it. One that has gone has none."""
-
-    async def read(holder: Segment) -> list[Mark]:
-        tracers = [
-            mark for one in lookups if one.holder.key == holder.key for mark in read_marks(one.tracers)
-        ]
-        query, indexes = _query(holder, tracers)
-        with suppress(NotFound, Refused):
-            return list(
-                read_marks(b"".join(await all_of(pieces.search(holder, at, query) for at in indexes)))
-            )
-        return []
-
-    holders = {one.holder.key: one.holder for one in lookups}
-    found = dict(zip(holders, await all_of(map(read, holders.values())), strict=True))
-    sightings = []
     for one in lookups:
-        added = [mark for mark in found[one.holder.key] if mark.number >= one.first]
+        added = [mark for mark in scouting.seen[one.holder.key] if mark.number >= one.first]
         sightings.append(_sighting(one.sought, one.holder, list(read_marks(one.tracers)), added))
     return sightings
+
+
+class _Scouting:
+    """Seeks scouts and tracers in as few readings as it can, since a piece is decoded from its start.
+
+    A whole file may meet hundreds of appends, and an append may have three questions for one whole file.
+    """
+
+    def __init__(self, pieces: Pieces, upload: Segment) -> None:
+        self._pieces, self._upload = pieces, upload
+        self._holders: dict[str, Segment] = {}
+        self._unasked = defaultdict[tuple[str, int], list[Mark]](list)  # By a capture's key, and its piece.
+        self._required = set[str]()  # The keys of those without which the upload can't be judged.
+        self.seen = defaultdict[str, list[Mark]](list)  # By a capture's key, as are their ranks.
+        self.ranks = defaultdict[str, set[int]](set)
+
+    def want(self, holder: Segment, marks: Iterable[Mark]) -> None:
+        self._holders[holder.key] = holder
+        for index, own in _by_piece(holder, marks).items():
+            self._unasked[holder.key, index] += own
+
+    def sampled_probes(self, search: Search) -> list[Mark] | None:
+        """Return some of the packets that are sought, or None if their capture's sample has too few."""
+        sample, query = _sides(self._upload, search)[0].census.sample, _query_for_probes(search)
+        marks = list(filter(query.covers, read_marks(sample.marks or b""))) if sample else []
+        are_enough = len(marks) >= ENOUGH_MARKS or (sample and sample.is_complete)
+        return self._as_probes(search, marks) if are_enough else None
+
+    async def read_probes(self, search: Search) -> list[Mark]:
+        """Read some of the packets that are sought, and with them whatever is wanted of the same seconds."""
+        inner, query, marks = _sides(self._upload, search)[0], _query_for_probes(search), list[Mark]()
+        seconds = range(query.first_us // US, query.last_us // US + 1)
+        for index in _pieces_within(inner, query.first_us, query.last_us):
+            if len(marks) < SAMPLE_MARKS and inner.pieces[index].census.end > query.first:
+                wanted = self._unasked[inner.key, index]
+                along = packed_marks(mark for mark in wanted if mark.time_us // US in seconds)
+                wanted[:] = [mark for mark in wanted if mark.time_us // US not in seconds]
+                found = await self._ask(inner, index, replace(query, probes=along))
+                marks += sorted(filter(query.covers, found), key=lambda mark: mark.number)[:SAMPLE_MARKS]
+        return self._as_probes(search, marks)
+
+    async def finish(self) -> None:
+        """Read, side by side, each piece of which something is still wanted."""
+
+        async def read(key: str, index: int, marks: Sequence[Mark]) -> None:
+            try:
+                await self._ask(self._holders[key], index, Query(probes=packed_marks(marks)))
+            except (NotFound, Refused):
+                if key in self._required:  # Otherwise only tracers are sought, and a lost capture has none.
+                    raise
+
+        await all_of(read(key, index, marks) for (key, index), marks in self._unasked.items() if marks)
+
+    def _as_probes(self, search: Search, marks: Iterable[Mark]) -> list[Mark]:
+        """Return them with the earliest first, and have those sought as scouts."""
+        if probes := sorted(marks, key=lambda mark: mark.time_us):
+            self.want(outer := _sides(self._upload, search)[1], probes[:SCOUTS])
+            self._required.add(outer.key)
+        return probes
+
+    async def _ask(self, holder: Segment, index: int, query: Query) -> list[Mark]:
+        found = await _read(self._pieces, holder, index, query, self._upload)
+        self.seen[holder.key] += found
+        self.ranks[holder.key].update(mark.rank for mark in found)
+        return found
+
+
+def _sides(upload: Segment, search: Search) -> tuple[Segment, Segment]:
+    """Return the capture whose packets are sought, and the one in which they are."""
+    return (upload, search.other) if search.is_of_upload else (search.other, upload)
+
+
+def _query_for_probes(search: Search) -> Query:
+    first = search.own_first if search.is_of_upload else search.other_first
+    return Query(search.first_us, search.last_us, first)
 
 
 def _sighting(sought: str, holder: Segment, probes: Sequence[Mark], found: Sequence[Mark]) -> Sighting:
@@ -68,37 +125,21 @@ def _sighting(sought: str, holder: Segment, probes: Sequence[Mark], found: Seque
     return Sighting(sought, holder.key, tuple(probe.number for probe in probes), there)
 
 
-async def _probes(pieces: Pieces, segment: Segment, search: Search) -> list[Mark]:
-    """Return some of the packets that are sought, the earliest first."""
-    inner, first = (segment, search.own_first) if search.is_of_upload else (search.other, search.other_first)
-    sample, query = inner.census.sample, Query(search.first_us, search.last_us, first)
-    known = read_marks(sample.marks or b"") if sample else ()
-    marks = [
-        mark for mark in known if mark.number >= first and query.first_us <= mark.time_us <= query.last_us
-    ]
-    if len(marks) < ENOUGH_MARKS and not (sample and sample.is_complete):
-        marks = []
-        for index in _pieces_within(inner, query.first_us, query.last_us):
-            if len(marks) < SAMPLE_MARKS and inner.pieces[index].census.end > first:
-                marks += await _read(pieces, inner, index, query, search.other)
-    return sorted(marks, key=lambda mark: mark.time_us)
-
-
-async def _find(pieces: Pieces, segment: Segment, search: Search, probes: Sequence[Mark]) -> list[Mark]:
-    """Return the packets like these of the capture in which they are sought."""
-    outer = search.other if search.is_of_upload else segment
-    if not probes:
-        return []
-    query, indexes = _query(outer, probes)
-    found = await all_of(_read(pieces, outer, index, query, search.other) for index in indexes)
+async def _find(pieces: Pieces, holder: Segment, probes: Sequence[Mark], upload: Segment) -> list[Mark]:
+    """Return a capture's packets that are like these."""
+    queries = ((index, Query(probes=packed_marks(own))) for index, own in _by_piece(holder, probes).items())
+    found = await all_of(_read(pieces, holder, index, query, upload) for index, query in queries)
     return [mark for marks in found for mark in marks]
 
 
-def _query(segment: Segment, probes: Sequence[Mark]) -> tuple[Query, list[int]]:
-    """Return the query for packets like these, and the indexes of the pieces that may have them."""
-    seconds = {mark.time_us // US for mark in probes}
-    indexes = {index for at in seconds for index in _pieces_within(segment, at * US, (at + 1) * US - 1)}
-    return Query(min(seconds) * US, (max(seconds) + 1) * US - 1, probes=packed_marks(probes)), sorted(indexes)
+def _by_piece(segment: Segment, marks: Iterable[Mark]) -> dict[int, list[Mark]]:
+    """Return, by each piece's index, the marks of the seconds that it covers."""
+    found = defaultdict[int, list[Mark]](list)
+    for second, group in groupby(marks, lambda mark: mark.time_us // US):
+        own = list(group)
+        for index in _pieces_within(segment, second * US, (second + 1) * US - 1):
+            found[index] += own
+    return found
 
 
 def _pieces_within(segment: Segment, first_us: int, last_us: int) -> list[int]:
@@ -106,12 +147,12 @@ def _pieces_within(segment: Segment, first_us: int, last_us: int) -> list[int]:
     return [index for index, span in enumerate(spans) if max(first_us, span[0]) <= min(last_us, span[1])]
 
 
-async def _read(pieces: Pieces, segment: Segment, index: int, query: Query, other: Segment) -> list[Mark]:
+async def _read(pieces: Pieces, segment: Segment, index: int, query: Query, upload: Segment) -> list[Mark]:
     try:
         if not (segment.stored or segment.path):
             raise NotFound(f"{segment.origin} is no longer kept")
         return list(read_marks(await pieces.search(segment, index, query)))
     except (NotFound, Refused) as error:  # This release may refuse a file that format 1 took.
-        if segment is not other:
+        if segment is upload:
             raise
-        raise uncomparable(other, "covers the same time as") from error
+        raise uncomparable(segment, "covers the same time as") from error
