@@ -140,3 +140,19 @@ The faults were where two features meet, and where too many nodes are down:
 What remains: when all holders of a page are down, a question may say at once that its version may have expired, since `_fetch_all` believes the nodes that are up. `--skip-missing` prints a line for each missing day, and JSON repeats them all in each row. An empty `drill(...).to_pandas()` has no columns. `--each day` has a row of zeros for a day of which `--hour` leaves nothing.
 
 The changed tests in `faults/panels.py`, `test_children`, `test_readers`, `test_precedence`, `test_forks` and `kept/stale.py` are as strict as before. `test_limits` no longer checked that another token's question is read beside stalled bodies, and now does again. `test_scan` no longer holds `host` to one request, since it now makes several.
+
+## What a second test found
+
+About 4,000 random questions were compared with sums of the packets of seven hand-made days, with IPv6, the ends of both address spaces, and a day of ARP alone. They went through the commands, Python and the console's JSON, to folders (one built by 0.6.0) and to 6 and 12 local nodes, with nodes paused or killed, and after late files. None had a wrong number.
+The 12 nodes had teams of 4, and scans and replies some hundreds of times smaller, so that small days took a full day's paths. Only that showed the first fault below.
+`hunt` and `--follow` gave twelve planted incidents of a generated day, four of them in IPv6, and nothing else.
+
+| Fault | Rule now |
+| --- | --- |
+| A short list failed over many small periods, such as 8 addresses over 90 days of 100,000 cells. Small tiles are read through a list's gaps, so two cuts of a scan could fall in one gap | A piece with no span is left out |
+| A glance reported a flood of a host that had only been part of a carpet, hours before it became a suspect | A glance reports only what touches the hours that it read |
+| A glance forgot the growth of the hours that it didn't read, so a tap's backlog could hide a scan from all glances | Those hours keep their growth, and get a turn at a later snapshot |
+
+What remains: with a range of hours, the console's list of services shows a refusal in a command's words. `--new-since` fails despite `--skip-missing` if all its days are missing. A follower's findings on a cluster seldom have bytes, since it hunts a snapshot before they are counted.
+
+Of the changed tests, `test_what_recurs_is_summed_up_and_crowds_out_nothing` had stopped reaching its limit, since a hunt's first survey has a limit of its own. It now lowers both. Those in `kept/`, `test_scan`, `test_follow`, `test_against_oracle`, `test_against_duckdb` and `simulation/test_measures` read as strict as before.
