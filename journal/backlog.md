@@ -84,3 +84,11 @@ With 20 nodes that also sent their own backlog, a packet cost a machine 1,768 ns
 Two nodes were called down when the rounds began. The coordinator had too few leases open to know the backlog for one. It now also waits three times as long for a heartbeat once senders have queued at most nodes for 10 s.
 
 That was not enough. On 120 nodes that sent their own backlog, at `8477843`, a packet cost a machine 2,019 ns, of which 950 were the kernel and the tunnel. Seven nodes were called down, and one step of adding took 110 s. Steps now [come before new shards](last-second.md#a-backlog).
+
+## Rounds that fell behind
+
+In a full day's backlog on 459 machines, files came at 25 to 30 a second. Steps of about 1,400 files took up to 108 s, so the close after the backlog took 52 s.
+A round of 527 files took 55 s, and one of 1,951 took 115: much of the time goes to the slowest of many saturated nodes. Two things were changed together, and neither has been timed alone.
+
+- **Rounds double while their day stays behind,** up to four steps. An awaited round was meant to take four already, but its limit of 1,500 receipts had stayed that of one. A pass keeps its single steps, since one worker gets all of its receipts in one call.
+- **A large or background round waits for a busy holder.** Stand-ins were made 444 times, mostly while a holder was quiet or slow, and each costs its equally busy neighbours a piece from parity. Such a round now tries for 20 s, or until the holder is down. Then it asks for all of that holder's leaves at once.

@@ -82,7 +82,9 @@ def test_a_days_record_stays_small_however_often_it_is_published(tmp_path, monke
         fixed = [len(records.encode(one)) for one in (day.first_close, *(s.measured for s in day.snapshots))]
         assert len(record) - sum(fixed) < 800 and max(fixed) < 300
         assert len([key for key in backup if key.startswith(layout.SHELVES)]) == 3
-        await asyncio.sleep(5)  # The last gains its bytes.
+        async with asyncio.timeout(15):  # The last gains its bytes, though simulated threads may stall.
+            while (await site.ask(api.FindManifest(DAY, version=20))).measured.cutoff < 20:
+                await asyncio.sleep(0.25)
         found = [await site.ask(api.FindManifest(DAY, version=number)) for number in range(1, 21)]
         site.stop(coordinator := await site.coordinator())
         await site.start(coordinator)
