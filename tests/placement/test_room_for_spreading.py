@@ -15,12 +15,17 @@ from tests.placement.test_room import expired, fill_to
 from tests.placement.test_shared_machines import found, on_disks, stated, until_both_are
 
 
-async def upgraded(site, shape, share):
-    """Return the machines of a cluster that was filled by node to this share, and now knows its machines."""
+async def upgraded(site, shape, share, capacity=None):
+    """Return the machines of a cluster that was filled by node, and now knows its machines.
+
+    Its disks have this `capacity`, or else one that the fullest fills to this `share`.
+    """
     machines = await found(site, shape, named=False)
     await site.fill(range(-9, -1), sizes=(STRIPED, STRIPED))
     await asyncio.sleep(15)
     fill_to(share, site.machines)
+    for node in site.machines:
+        node.capacity = capacity or node.capacity
     await asyncio.sleep(5)
     site.stop(*site.machines)
     for number, nodes in enumerate(machines):
@@ -76,12 +81,12 @@ def test_a_stripes_added_copies_are_all_given_back_before_a_capture_goes_early(t
     run(scenario, tmp_path, keep_captures_s=1e8)
 
 
-def files_until_a_capture_goes(folder, shape):
+def files_until_a_capture_goes(folder, shape, capacity=None):
     files = 0
 
     async def scenario(site):
         nonlocal files
-        await upgraded(site, shape, 0.62)
+        await upgraded(site, shape, 0.62, capacity)
         await asyncio.sleep(60)
         while not await expired(site):
             await site.fill([-1], sizes=[300])
@@ -103,9 +108,8 @@ def test_uploads_get_the_room_that_they_would_have_had_and_then_go_on(tmp_path):
 
 @pytest.mark.slow
 def test_uploads_get_the_room_of_added_copies_and_then_go_on(tmp_path):
-    with patch.object(SpreadingRoom, "spreads", lambda *_: False):
-        with_none_added = files_until_a_capture_goes(tmp_path / "plain", "aa aa aa")
-    assert files_until_a_capture_goes(tmp_path / "added", "aa aa aa") >= with_none_added >= 12
+    """The disks have a fixed size. Sized by the fullest, they shrink if the first files fall more evenly."""
+    assert files_until_a_capture_goes(tmp_path / "even", "aa aa aa", capacity=545_000) >= 14
 
 
 def test_copies_that_had_to_share_a_machine_count_as_stored_for_a_compaction(tmp_path):

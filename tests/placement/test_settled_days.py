@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from hypersum.control.audit import index_loader
 from hypersum.control.audit.settled_lists import Count, CountCopies, ListBlobs
+from hypersum.errors import HypersumError
 from hypersum.plan import records
 from hypersum.plan.stored import Stripe
 from hypersum.protocol import api
@@ -105,6 +106,22 @@ def test_one_workers_false_lists_move_nothing_and_strand_nothing(tmp_path, lie):
         )
         await site.drain(drained)
         site.destroy(drained)
+        assert {blob: len(nodes) for blob, nodes in copies_of_days(site).items()} == dict.fromkeys(before, 3)
+
+    run(scenario, tmp_path, **SETTINGS)
+
+
+def test_a_settled_day_whose_manifest_is_lost_keeps_its_blobs_and_their_nodes(tmp_path):
+    async def scenario(site):
+        workers, day = await settle(site), day_after(AGES[0])
+        for blob, machines in copies_of_days(site).items():
+            for machine in machines if blob.startswith(day) and ".manifest" in blob else ():
+                machine.blobs()[blob].unlink()
+        before = copies_of_days(site)
+        site.stop(*site.machines)
+        await site.start(*site.machines)
+        with pytest.raises(HypersumError, match=f"may hold parts of {day}"):
+            await site.drain(max(workers, key=lambda one: sum(blob.startswith(day) for blob in one.blobs())))
         assert {blob: len(nodes) for blob, nodes in copies_of_days(site).items()} == dict.fromkeys(before, 3)
 
     run(scenario, tmp_path, **SETTINGS)
