@@ -111,6 +111,7 @@ def test_one_workers_false_lists_move_nothing_and_strand_nothing(tmp_path, lie):
     run(scenario, tmp_path, **SETTINGS)
 
 
+@pytest.mark.slow
 def test_a_settled_day_whose_manifest_is_lost_keeps_its_blobs_and_their_nodes(tmp_path):
     async def scenario(site):
         workers, day = await settle(site), day_after(AGES[0])
@@ -123,5 +124,19 @@ def test_a_settled_day_whose_manifest_is_lost_keeps_its_blobs_and_their_nodes(tm
         with pytest.raises(HypersumError, match=f"may hold parts of {day}"):
             await site.drain(max(workers, key=lambda one: sum(blob.startswith(day) for blob in one.blobs())))
         assert {blob: len(nodes) for blob, nodes in copies_of_days(site).items()} == dict.fromkeys(before, 3)
+
+    run(scenario, tmp_path, **SETTINGS)
+
+
+def test_no_repair_waits_for_a_slow_workers_lists(tmp_path):
+    async def scenario(site):
+        workers = await settle(site)
+        coordinator = (leader := await site.coordinator()).host.node.election.coordinator
+        listers = coordinator.janitor._auditor.settled._workers(day_after(AGES[0])[:7])
+        slow = next(m for at in listers for m in site.running if at.endswith(m.address) and m is not leader)
+        slow.host.node.handlers[ListBlobs] = lambda _: asyncio.sleep(50, {})
+        with patch.object(type(coordinator.state), "slow", {slow.id}):
+            site.destroy(max((one for one in workers if one is not slow), key=lambda one: len(one.blobs())))
+            await until_exact(site, 40, counts=({3}, set()))
 
     run(scenario, tmp_path, **SETTINGS)

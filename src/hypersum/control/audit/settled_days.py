@@ -63,7 +63,9 @@ class SettledDays:
             self._circle = state.layout, sorted(state.layout.ring, key=lambda member: _place(member.id))
         start = bisect_left(circle := self._circle[1], _place(month), key=lambda member: _place(member.id))
         for member in circle[start:] + circle[:start]:
-            if member.id not in state.down and (host := plain_host(host_of(member.address))) not in hosts:
+            if member.id in state.down or member.id in state.slow:  # Every repair would wait for it.
+                continue
+            if (host := plain_host(host_of(member.address))) not in hosts:
                 hosts.add(host)
                 yield member.endpoint
 
