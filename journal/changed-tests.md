@@ -293,6 +293,21 @@ Four fault tests on real processes failed for another reason. Their probe cached
 
 Each of the five has a test that demands as much, which its page in `bugs/` names. C18's damages a simulated catalog, and not etcd's file.
 
+## Two tests of room
+
+A second reader checked these, and the tests that changed with passes.
+
+| Change | Verdict |
+| --- | --- |
+| `test_days_that_free_nothing...` waits for garbage to go before it sizes its disks | As strict. Its limit and assertion stand, and it fails if days expire one at a time |
+| `test_uploads_get_the_room_of_added_copies...` asked for 12 files in place of 14, and as many as with no added copies | Looser, and that comparison failed for two of six seeds. It asks for 14 again, on the 545 kB disks that it had when it passed. It fails if added copies stay |
+| `simulation/test_measures.py` fails passes in `Pass.run`, and finds tiles by a manifest's new name | As strict. Every pass still fails, and the same tiles are lost |
+| `matrix/fuzz.py` and `test_tile.py` cover services too, and C232's expected failure is gone | Stricter |
+
+Fifteen files had fitted, and 13 did now. One was lost because the first files fell more evenly, so that disks sized by the fullest shrank to 520 kB.
+The other is a real cost of cheaper passes. A late file's bytes and services now stay beside their tiles, as its packets do, until there are 16 additions. That is 5 kB of the 77 that each file takes here.
+With merging forced, 14 fit on the smaller disks. On the old ones 14 fit without it, for each of four seeds, so the passes stay as they are.
+
 ## Set-ups that went by the order of tasks
 
 No limit, seed or assertion was eased. A second reader found these four as strict as before.

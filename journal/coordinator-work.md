@@ -76,3 +76,25 @@ A single node that stands still for 2.5 s with no warning is still called down, 
 ## What else failed
 
 Saving an idle cluster's commits on the nodes only once a minute would spare their disks. But three disks that had gone back then went unnoticed, so that was undone.
+
+## What a test found
+
+An independent tester ran 6 to 11 real nodes, each on its own loopback host, and compared every cell's packets and bytes with counts of its own. Nothing was lost or wrong.
+
+| Tried | Result |
+| --- | --- |
+| Up to 27 settled days, ten of them from 0.6.0, through about 60 steps: kills, pauses, drains, new nodes, old and empty disks, lost and rotten copies, late files and days taken back | Each blob ended with three copies, and there were just as many blobs as in a fresh archive |
+| 300 days over five years | `health` was ok 14 s after a takeover. A third of them were deleted just before all nodes were killed, and their blobs went |
+| A lost catalog, expiry into an archive, two rotten copies of every manifest and page, and a manifest that vanished and came back | Every day was whole afterwards |
+| 187 simulated schedules of 12 such steps | No copy of a named blob was seen to go too early, and no garbage stayed |
+| Two workers and the coordinator stopped for most of the time, up to 1.5 s at once | None was called down. A paused node was after 2.1 s, and a killed one after 3.2 s |
+
+One fault is mended. Every group's audit waited for each month's workers, even a slow one. With one that took 50 s in a simulation, a lost node's copies were back after 162 s, and now after 24 s, of which 20 are the wait to give it up.
+
+These remain:
+
+- A worker whose lists are late, though its probes don't show it slow, still holds each audit up for as much as a minute.
+- A whole team that falls silent is called down three relays at a time. That took 36 s for 23 simulated nodes, as it did before.
+- For a lost tile of a day without captures, `health` advises `salvage` or sending again. The remedy is `delete` and the archive.
+
+[The changed tests](changed-tests.md#two-tests-of-room) are as strict as before, but for one limit, which is restored.

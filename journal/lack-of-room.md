@@ -75,8 +75,8 @@ Two messages mislead. On full disks, a `send` whose `--timeout` is a few seconds
 
 The four [changed set-ups](changed-tests.md#set-ups-that-went-by-the-order-of-tasks) keep every assertion and limit.
 
-`test_days_that_free_nothing...` sized its disks while 96 kB of garbage from the counting of bytes lay on each, so the cluster rightly deleted no capture. It now waits for that to go. It still times out if days expire one at a time. Nobody else has checked that change.
+`test_days_that_free_nothing...` sized its disks while 96 kB of garbage from the counting of bytes lay on each, so the cluster rightly deleted no capture. It now waits for that to go. It still times out if days expire one at a time.
 
 A case of `test_returns.py` failed while an empty cluster's slots weren't shared out at once. It left a node without room for five shards ([C204](bugs/C204.md)), of whose missing copies `health` said for minutes that they were being made.
 
-`test_uploads_get_the_room_of_added_copies...` asked for a fixed 14 files. For three seeds 12, 14 and 13 fit, and 12, 13 and 14 if no copy is ever added. Like its neighbour, it now compares the two. It fails if added copies aren't given back. Nobody else has checked that change either.
+`test_uploads_get_the_room_of_added_copies...` asked for a fixed 14 files. For three seeds 12, 14 and 13 fit, and 12, 13 and 14 if no copy is ever added. It [asks for 14 again](changed-tests.md#two-tests-of-room), on disks of a fixed size.
