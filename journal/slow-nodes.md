@@ -70,3 +70,28 @@ Seven nodes drained a dead one with 709 MB in 8.4 s, and with 667 MB in 11.6 s b
 - **A recount still judges its own pace.** That rule was deleted for a while, and a node whose counting stalled with sound probes then held a rebuild up for as long as the stall lasted.
 - **A sender still judges nodes itself,** since its own path to one may be the slow part.
 - A link that loses 15% of its packets wasn't found within a close of 5 s, and one of 100 Mbit/s is never slow.
+
+## What a test found
+
+Each node had its own network namespace, and one to three cores. All shared four cores of a busy machine. Three taps sent files, a watcher followed a fourth, and each day gained up to 22 rounds of late files, with scanners and floods among them.
+Two nodes at a time were killed, paused or given an old or empty disk, often the coordinator, and indexes were damaged. Senders and watchers were killed too. In the smaller clusters a node could also get 5% of a CPU, a disk of 1 MB/s or a link of 10 Mbit/s.
+
+| Promise | Check | Result |
+| --- | --- | --- |
+| Answers are exact | In each read, the nine statistics and the five top lists of 20 and 1,000, for the day and one hour, against a separate count. At the end, all hours, the IPv4 cells, the degrees' distributions, and `verify --deep` | Right in 222 versions and 435 reads, on 6 to 40 nodes and up to six bands |
+| A publication has all that was acknowledged, has whole files, never changes or goes back, and waits for every sign-off | The same reads | Kept |
+| A watcher neither signs off nor removes too soon | Four writers that rotate, gzip and rename, over six midnights | Kept |
+| `health` names a slow node and no sound one | 14 slow spells | It named no sound node. It named each worker after 20 to 30 s, but none of three coordinators within 27 s |
+
+The scenarios `stripes` and `flaky` of `tests/faults` passed with 14 faults each. A first run of `flaky` was stopped by the tester's time limit, and so can't be judged.
+
+**Mended.** A slow coordinator resigned just as it was to be named, and its successor began the 15 s again. A new term now inherits the slow nodes, and three more coordinators were named after 24 to 33 s.
+
+**Changed tests.** Two had become weaker, and are strict again with the rules that they need: the rebuild beside a stalled node, and [the restart of an NFS server](bugs/T210.md).
+The others of closes, uploads and slow nodes are as strict as before, by reading. The planted `both-attempts-count` strikes more often, and must still be caught as a wrong answer. The shared bound on recipes' memory has only a unit test.
+
+**What remains.**
+
+- A slow node was found after 6 to 17 s, and not 5. A close of 1 to 2 s took 2 to 12 s if the fault began with it, and once 24 s, with 5% of the coordinator's CPU and other tests on the same cores.
+- In a zone of only two nodes no spare may take a slow node's shard, so uploads go at its pace.
+- A watcher tries its sign-offs only between batches of closed files, and two tries must agree. One that was short of CPU, and was killed twice meanwhile, signed off 80 s after midnight.
