@@ -68,7 +68,8 @@ static void make_states(State *states, const Shares *shares, uint32_t least, con
 
 enum { HUFFMAN_BITS = 11 };
 /* For any next bits: the literal that they begin with, times 256, plus how many of them it takes. */
-typedef struct { uint16_t entries[1 << HUFFMAN_BITS]; } Huffman;
+typedef struct { uint16_t entries[(1 << HUFFMAN_BITS) + 8]; } Huffman;
+typedef uint16_t Entries __attribute__((vector_size(16), aligned(2), may_alias)); /* Eight of them */
 
 /* The size of a Huffman table's description, by its first byte. */
 INLINE int huffman_bytes(int first) { return 1 + (first < 128 ? first : (first - 126) / 2); }
@@ -108,12 +109,16 @@ static int make_huffman(Huffman *table, Bytes description) {
     uint32_t longest = top_bit(total) + 1, rest = (1u << longest) - total, scale = HUFFMAN_BITS - longest;
     if (rest & (rest - 1)) return 0;
     weights[count++] = top_bit(rest) + 1; /* The last literal fills the table. */
-    for (uint32_t i = 0; i < count; i++) starts[weights[i] + 1] += 1u << weights[i] >> 1 << scale;
+    for (uint32_t i = 0; i < count; i++) starts[weights[i] + 1]++;
     if (!starts[2]) return 0; /* No code has the longest length. */
     for (int weight = 1; weight <= HUFFMAN_BITS; weight++) starts[weight + 1] += starts[weight];
-    for (uint32_t i = 0; i < count; i++)
-        for (uint32_t n = 1u << weights[i] >> 1 << scale; n; n--)
-            table->entries[starts[weights[i]]++] = i << 8 | (longest + 1 - weights[i]);
+    /* In the table's order, loops of one length follow each other, so no branch is missed. Each may overshoot. */
+    uint8_t in_order[256];
+    for (uint32_t i = 0; i < count; i++) in_order[starts[weights[i]]++] = i;
+    uint16_t *out = table->entries;
+    for (uint32_t weight = 1, size = 1 << scale; weight <= longest; weight++, size *= 2)
+        for (uint32_t i = starts[weight - 1]; i < starts[weight]; i++, out += size)
+            for (uint32_t n = 0; n < size; n += 8) *(Entries *)(out + n) = (Entries){0} + (uint16_t)(in_order[i] << 8 | (longest + 1 - weight));
     return 1;
 }
 
