@@ -59,7 +59,7 @@ class Sketch:
 
     def __init__(self, seed: int) -> None:
         self._seed, self._blocks, self._rest = seed, 0, b""
-        self._buckets = bytearray(TABLES * 256 * BLOCK_BYTES)
+        self._buckets = bytearray((TABLES * 256 + 1) * BLOCK_BYTES)
 
     def update(self, chunk: Bytes) -> None:
         view = memoryview(chunk)
