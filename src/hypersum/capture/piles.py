@@ -65,9 +65,7 @@ class ServicePile:
     def __init__(self, section: Section) -> None:
         self.size = 0
         self._section = section
-        self._parts: list[
-            Words
-        ] = []  # Their rows, like the table's, are a link, a service, packets and bytes.
+        self._parts: list[Words] = []  # Rows, here and in the table: a link, a service, packets and bytes.
         self._table: Words = np.zeros((0, section.words + 3), np.uint64)
 
     def put(self, keys: Words) -> None:

@@ -163,6 +163,8 @@ class Shards:
 
         async def count() -> tuple[bytes | None, Piece]:
             piece = LoadedPiece(partial(self._blobs.load, kept.blob, kept.checksum, kept.size))
+            # In a backlog it is only loaded. No file gains from a quick chain, and recipes take memory.
+            piece.is_awaited = bool(self._follower.heartbeat and self._follower.heartbeat.pause_s)
             work: list[Any] = [earlier(piece)]
             # Without the memory for that, it stays on the disk until its turn.
             if loan.enter_context(self._loans.of(prepared_bytes(kept.size))):
