@@ -62,15 +62,7 @@ class Sketch:
         self._buckets = bytearray((TABLES * 256 + 1) * BLOCK_BYTES)
 
     def update(self, chunk: Bytes) -> None:
-        view = memoryview(chunk)
-        if self._rest:
-            missing = BLOCK_BYTES - len(self._rest)
-            self._add(memoryview(self._rest + view[:missing]))
-            view = view[missing:]
-        if view:
-            self._add(view)
-
-    def _add(self, view: memoryview) -> None:
+        view = memoryview(self._rest + chunk if self._rest else chunk)  # On a node, no chunk follows a rest.
         blocks = len(view) // BLOCK_BYTES
         _loops.scatter(self._buckets, view[: blocks * BLOCK_BYTES], self._seed, self._blocks)
         self._blocks, self._rest = self._blocks + blocks, bytes(view[blocks * BLOCK_BYTES :])
