@@ -3,11 +3,14 @@
 import asyncio
 import os
 from collections import Counter
+from unittest.mock import PropertyMock, patch
 
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.state.leases import BACKLOG_LEASES
+from hypersum.capture import loaded
+from hypersum.control.rounds.measurer import GATHER_S
+from hypersum.control.state.leases import BACKLOG_LEASES, Leases
 from hypersum.errors import Busy
 from hypersum.plan.admission import Offer
 from hypersum.plan.receipt import VOID
@@ -15,7 +18,8 @@ from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Admit, Heartbeat
 from hypersum.protocol.uploads import OpenUpload
-from tests.simulation.loop import simulate
+from tests.simulation.captures import file_of
+from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
 
 TEAMS = 3
@@ -136,5 +140,44 @@ def test_a_coordinator_that_stands_still_keeps_its_place_for_longer_in_a_backlog
         site.leader.process.resume()
         await asyncio.sleep(3)
         assert (site.cluster.host(await site.cluster.coordinator()) is site.leader) == stays
+
+    simulate(scenario(), 0)
+
+
+def in_backlog(backlog=True):
+    return patch.object(Leases, "backlog", PropertyMock(return_value=backlog))
+
+
+async def with_one_file():
+    cluster = Cluster([file := file_of(23, start_s=0, packets=9)], "abc", Settings(), piece_bytes=200)
+    await cluster.start_all()
+    await asyncio.sleep(12)
+    await cluster.send(file)
+    return cluster
+
+
+@pytest.mark.parametrize("backlog", [False, True])
+def test_recipes_are_made_ahead_only_outside_a_backlog(backlog):
+    stopped = []
+
+    class Piece(loaded.LoadedPiece):
+        @property
+        def prepare(self):  # It is looked up before any carry can have come, which stops it too.
+            stopped.append(self.is_awaited)
+            return super().prepare
+
+    with in_backlog(backlog), patch("hypersum.node.shards.LoadedPiece", Piece):
+        simulate(with_one_file(), 0)
+    assert set(stopped) == {backlog}
+
+
+def test_no_pass_begins_in_a_backlog_though_no_sender_queues_just_then():
+    async def scenario():
+        with in_backlog():
+            cluster = await with_one_file()
+            await asyncio.sleep(2 * GATHER_S)
+            assert not cluster.judge.day(DAY).newest.is_measured
+        await asyncio.sleep(5)
+        assert cluster.judge.day(DAY).newest.is_measured
 
     simulate(scenario(), 0)

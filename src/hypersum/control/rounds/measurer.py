@@ -105,7 +105,8 @@ class Measurer:
         owed, now_s = self._owed[day.day], monotonic()
         if now_s < owed.retry_s or (self._term.is_crowded and not day.publication):
             return False
-        if self._rounds.closing or self._term.state.stands_back or self._term.saturation.has_lasted(0, now_s):
+        is_backlog = self._term.leases.backlog or self._term.saturation.has_lasted(0, now_s)
+        if self._rounds.closing or self._term.state.stands_back or is_backlog:
             return bool(owed.is_wanted or day.publication) and now_s >= owed.since_s + MAX_REST_S
         return owed.is_wanted or now_s >= owed.since_s + (PUBLISHED_S if day.publication else GATHER_S)
 
