@@ -143,10 +143,24 @@ No sample of 64 can say whether 2,000 packets are among 8 million, so the late f
 | Change | Gain by itself |
 | --- | --- |
 | All of an upload's readings run at once | With four full files and nine nodes on one busy machine, the late file took 0.36, 0.53 and 0.41 s with `send`'s start, against 0.51, 0.50 and 0.98. Its disks were memory, so that says little about separate machines |
-| An append isn't read for in a capture that its parent was compared with, if it goes on in time and neither their samples nor the parent's tracers show anything | 40 appends beside a file twelve times their size cost at most 2 readings, against 70 |
+| Scouts and tracers are sought in one reading of each piece, which goes only as far as its own | 40 appends beside a file twelve times their size cost 59 readings, against 70 |
+| The reading that takes probes from a piece seeks those of the same seconds too | 52, against 59 |
 
-A whole file is read only for its earliest packets, so the second rule judges a followed file as it would be judged whole. One that goes back in time, as two joined files do, is read again.
-One that turns into a copy while its time goes on is refused at the first packet that both samples mark, and no longer at once.
+**Not reading for later appends was a mistake.** For a while an append wasn't read for in a capture that its parent had been compared with, if it went on in time and their samples showed nothing. Those 40 appends then cost no reading.
+But a followed file with 150 packets of its own, and then 1,500 of another file, had 678 of those counted twice before both samples marked one. A parent says nothing of the packets after it, so every append is judged by itself again.
+
+| | Later appends skipped | Each question read for by itself | Now |
+| --- | --- | --- | --- |
+| Readings for about 150 appends of eight like threads | 26 | 26 | 22 |
+| The same, if two are ten times as busy | 74 | 79 | 73 |
+| The same, if three are 50 times as busy | 203 | 229 | 171 |
+| Readings in three steps `live` of `bench.day`, after six closes | 6 | 81 | 54 |
+| Their decoding and search, in CPU seconds | 0.15 | 2.4 | 1.5 |
+| Seconds to those steps' acknowledgement: the median of six, and the range | 0.37 (0.14 to 0.42) | 0.47 (0.23 to 0.65) | 0.65 (0.35 to 0.71) |
+
+That is one tap with files of 5.2 million packets, and nine nodes on three cores of a busy machine, in two runs each. Readings were counted in the second.
+Sharing the readings saves a third of the work, but didn't shorten the wait there, whose median was even longer. It hasn't been timed on separate machines.
+An append still waits for two readings in turn: first of the captures that give probes, and then of the others. And each append decodes a piece from its start again. Only one that overlaps a far larger capture pays that.
 
 ## What a second test found
 
@@ -154,6 +168,6 @@ Forty sets of files went to three real nodes, whole and followed: threads, flood
 
 **A filter of merged threads counted twice if 0.6.0 had taken some of them:** 151,233 packets for 150,730, with status 0. Those receipts have no sample, so no tracer was sought in them. Now they are read for it.
 
-A followed file with 150 packets of its own, and then 1,500 of another file, had 678 of those counted twice before it was refused. Sent whole, its like was refused at once. So following is not quite as strict, and the manual says so.
+It also found the followed file that turns into a copy, which is described above and mended.
 
 The simulation showed two more faults, which are mended. **Two sound files that were alike until midnight were refused,** since the comparison of two beginnings reports none under 100 packets. And a deposed coordinator refused an append whose parent only its successor had, so that the watcher began the file again. Every refusal now waits for a commit.

@@ -57,6 +57,7 @@ A node has ten slots, and a shard is made from four. So 4.5 GB cost ten repairer
 | Change | Gain |
 | --- | --- |
 | A repairer's share is a tenth of the lost node, and not a quarter | In `bench.placement_year`'s layout of 1,000 nodes with 4.5 GB, the busiest fetches 2.0 to 2.6 GB and not 3.3 to 3.8, or 4.9 to 5.3 beside empty nodes. The chance that ten lost machines lose data is the same after a year: 3.7% against 3.8% |
+| Once all have their shares, a slot goes to the node that has taken least, and not to the emptiest | With 27 nodes, only six can take a lost one's 12 slots. Shares of a tenth had given an empty disk seven of them, and now it gets two |
 | The default rate is 100 MB/s and not 50, and falls to a quarter from a close's first signs | Projected: 20 to 26 s, and about 12 s of audits, where it was 66 to 105 s and the same audits |
 | Decoding reads past the page cache | 0.12 to 0.16 s of CPU for a shard of 20 MiB on a real disk, and not 0.28 to 0.33 |
 
