@@ -105,6 +105,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [rebuild](rebuild.md) | Each node adds up its own leaves before a large round, so the reads follow the number of nodes and not of pieces. Pieces are counted where they lie, since moving one costs more. Copies pass over a node that lags. Evening out the pieces gained little, and slowed a backlog |
 | [rebuild-against-peers](rebuild-against-peers.md) | A rebuild was 1.4 to 1.7 times as fast as Dask and 3.4 times as fast as Spark. The aim of twice Dask leaves too little beyond decompression |
 | [cost-of-a-shard](cost-of-a-shard.md) | Storing a shard takes 3 ms, and the rest of its supposed 50 is counting, rounds and routine. No other TLS library clearly wins |
+| [cpu-of-a-packet](cpu-of-a-packet.md) | A backlog starts no pass and makes no recipes ahead. Huge pages, another scheduler and another cipher gained too little |
 | [even-backlog](even-backlog.md) | In a backlog, fuller disks get fewer shards, and fast machines get the pieces among them |
 | [backlog-memory](backlog-memory.md) | A node's memory grew with the cluster, through idle connections. Those are limited, and early pieces and parity share one budget |
 | [one-core-tap](one-core-tap.md) | Where a close's upload spent 3.5 s on separate machines, and what was taken off its path |
