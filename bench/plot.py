@@ -10,7 +10,7 @@ import matplotlib.pyplot as plt
 import numpy as np
 
 DOCS = Path(__file__).parent.parent / "docs"
-CLOSE_TARGET, PACKETS_TARGET = 1.3 + 1.5 / 2.8, 0.5  # For a floor of 2.8 s, and a share in 120 s.
+CLOSE_TARGET, PACKETS_TARGET = 1.3 + 1.5 / 2.1, 0.6  # The first is for a floor of 2.1 s.
 
 
 def rows() -> list[tuple[str, list[float]]]:
@@ -33,8 +33,9 @@ def main() -> None:
     ):
         axes.axhline(target, color="gray", linestyle=":", label="Target")
         axes.margins(y=0.4)
-        axes.set(title=title, xlabel="Nodes", xscale="log", xlim=(16, 1300), ylim=(0, None))
-        axes.set_xticks(ticks := [36, 120, 959], map(str, ticks))
+        axes.set(title=title, xlabel="Nodes", xscale="log", xlim=(90, 1300), ylim=(0, None))
+        axes.set_xticks(ticks := [120, 219, 459, 1000], map(str, ticks))
+        axes.minorticks_off()
     rate.legend()
     figure.savefig(DOCS / "machines.svg", metadata={"Date": None, "Creator": None})
 

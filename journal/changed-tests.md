@@ -318,3 +318,6 @@ No limit, seed or assertion was eased. A second reader found these four as stric
 | `test_a_rebuild_that_cannot_fit...` | It first demands the new refusal, and then switches that off, to demand all that it did before |
 | `test_moves_keep_to_their_rate...` | It adds the node once every day has its bytes. Half of what it had counted as moves were new blobs of passes |
 | `test_a_delete_of_captures_that_is_repeated...` | Its first deletion is repeated while the cluster is busy, as a client would repeat it |
+
+A second reader checked two later changes. `test_uploads_get_the_room_of_added_copies…` asks for its 14 files again, on disks of the size that it used to compute.
+`test_a_days_record_stays_small…` slept 5 s for a pass in its set-up, and now waits for that pass for up to 15 s. It asserts the same about the record, and nothing about the pass's speed.

@@ -12,7 +12,7 @@ The files come from this checkout's generator whichever release is driven, so bo
 
 ## Three series at a full share
 
-All are of the same 120 nodes and 40 taps, but for one node that was replaced after the first. Each has a backlog of 7.2 billion packets. [docs/benchmarks.md](../docs/benchmarks.md#120-nodes) has the last in full.
+All are of the same 120 nodes and 40 taps, but for one node that was replaced after the first. Each has a backlog of 7.2 billion packets. [docs/benchmarks.md](figures-of-0.5.0.md#120-nodes) has the last in full.
 
 | Seconds | `8477843` | `e9f6857` | `07e7821` |
 | --- | --- | --- | --- |

@@ -6,7 +6,7 @@ the verdict on each target, the comparison with 0.4.0, the runs that later ones 
 ## Targets
 
 Release 0.5.0 closes about twice as fast as 0.4.0 on the same machines, and **misses most of its targets**. It ran on 120 nodes with their share of a day.
-Times are in seconds, and are from [the runs on 120 nodes](../docs/benchmarks.md#120-nodes) unless a link says otherwise. Where a step was repeated, the worst is given.
+Times are in seconds, and are from [the runs on 120 nodes](figures-of-0.5.0.md#120-nodes) unless a link says otherwise. Where a step was repeated, the worst is given.
 
 | Measure | Target | Measured | Verdict |
 | --- | --- | --- | --- |
@@ -19,13 +19,13 @@ Times are in seconds, and are from [the runs on 120 nodes](../docs/benchmarks.md
 | A zone cut off, once | 10.2 | 21.5, until the publication | Missed |
 | Straight after a backlog | 10.3 | 12.1 | Missed, though under twice an ordinary close. [On 36 nodes](#beside-040) it was 16.6, or 2.6 times |
 | During a repair | 10.2 | 15.7 | Missed |
-| Under 30 heavy readers | 6.2 | 16.8, with the readers on the nodes' own cores | Missed. It is [met on 18 nodes](../docs/benchmarks.md#after-the-last-acknowledgement), with readers elsewhere |
+| Under 30 heavy readers | 6.2 | 16.8, with the readers on the nodes' own cores | Missed. It is [met on 18 nodes](figures-of-0.5.0.md#after-the-last-acknowledgement), with readers elsewhere |
 | From the last acknowledgement to the answers | 1 | 2.4 | Missed |
 | The same with a scanner; a flood | 2 | 3.4; 4.5 | Missed |
-| The same with ten times the cells | 2 | [4.0](../docs/benchmarks.md#after-the-last-acknowledgement), on 36 nodes | Missed |
+| The same with ten times the cells | 2 | [4.0](figures-of-0.5.0.md#after-the-last-acknowledgement), on 36 nodes | Missed |
 | With `send --watch`, from the files' closing | 3 | 2.1; [7.2](../docs/benchmarks.md#half-an-hour-on-eight-nodes) on eight nodes | Met on 120 |
 | The age of `--so-far` | 10 | [16.2](../docs/benchmarks.md#half-an-hour-on-eight-nodes), on eight nodes | Missed |
-| A backlog from a tap for each node, in million packets a second for each | 0.8 | [0.59](../docs/benchmarks.md#a-tap-for-each-node), on nine nodes | Missed |
+| A backlog from a tap for each node, in million packets a second for each | 0.8 | [0.59](figures-of-0.5.0.md#a-tap-for-each-node), on nine nodes | Missed |
 | A share offered at once, by a sender on each machine | 120 | 186 | Missed |
 | Nodes called down in that backlog | 0 | 1 | Missed |
 | A rebuild of a share | 25 | 52.5 | Missed |
@@ -155,3 +155,130 @@ Each such day was published, read back whole, compared with the generator's chec
 
 Every answer was right. But service was slow: through these faults, and with over 60 days waiting for rounds, the cluster took only about 12 and 20 million packets a second. A tap's 250 files of 2 MB took about four minutes.
 [The diary](fault-runs.md#after-the-work-on-backlogs) has what is known of the causes, and every other run.
+
+## A day on separate machines
+
+`python -m bench.day`, with machines of their own for the taps and the client. The nodes' machines generate and send the backlog. Every answer was compared with the generator's truth, and was right.
+[The journal](close-time.md) has the other series, including a slower one. Times are in seconds.
+
+### 120 nodes
+
+This is one run of `07e7821`, with 40 taps and a backlog of 7.2 billion packets. The floor for equal files was 2.8 s. The steps ran in this order, and each close added 208 million packets to the day's last hour.
+So the later rows are of a larger day: after the files of 2,000 packets it had 11.2 billion packets in 633 million cells, which is over twice these nodes' share of cells.
+
+| Step | Median and slowest acknowledgement | From then to the answers | Close | Its target |
+| --- | --- | --- | --- | --- |
+| Backlog, whose target is 120. One sound node was called down | 166, 186 | | | |
+| A close straight after it | 7.2, 10.1 | 2.0 | 12.1 | 10.3 |
+| Ten closes of equal files: median (worst) | 4.4 (4.8), 5.5 (6.2) | 2.0 (2.4) | 7.8 (8.5) | 5.2 |
+| A rebuild, of 79 million packets a node | | | 63.5 | |
+| `send --watch`, from the files' closing | 0.6, 0.8 | 1.3 | 2.1 | 3 |
+| The coordinator and two workers killed | 5.3, 6.6 | 4.6 | 11.1 | 10.2 |
+| The same paused | 6.4, 7.1 | 4.5 | 11.6 | 10.2 |
+| Three nodes ten times slower | 5.6, 7.3 | 3.6 | 10.9 | 10.2 |
+| 30 readers on the nodes' own cores, whose sets of answers took 190 ms, and at worst 887 | 5.1, 6.7 | 2.6 | 9.3 | |
+| 30 such readers that also scan the whole day | 6.2, 10.6 | 6.2 | 16.8 | 6.2 |
+| A scanner of 60 million destinations, only in the last files | 4.7, 6.6 | 3.4 | 10.0 | |
+| Then a flood of as many sources | 4.5, 5.6 | 4.5 | 10.1 | |
+| A file of 2,000 packets from each tap. For these 4 MB the nodes wrote 349 MB | 0.7, 0.9 | 2.7 | 3.6 | |
+| The coordinator's zone cut off 2 to 4 s before the close. The time is the publication's, by the coordinator's log | | | 21.5 | 10.2 |
+| All nodes started after a power cut, and 40 files sent again | 10.4, 11.1 | 0.4 | 11.5 | |
+| During the repair of two lost machines, 20 s after that restart | 4.1, 6.4 | 9.3 | 15.7 | 10.2 |
+
+From the last acknowledgement to the answers, the target is 1 s for equal files, and 2 s with a scanner or a flood.
+The power cut killed every process of an idle cluster, but these disks kept their unsynced writes. The first right answers came 5.9 s after the nodes were started.
+The two lost machines had about 7 GB each, and were drained. Full redundancy was back after 300 s. Without the drain, repair would start 300 s later.
+Captures with their leaves took 1.60 times their size on disk, for a target of 1.7. A tiny file on the published day cost the nodes 50 ms of CPU with its rounds, for a target of 10.
+
+The next two tables are of `e9f6857`, on the same machines. Its rounds were about a second slower, since it was moving data to even out the disks.
+
+| Step | Floor | Slowest acknowledgement | Close | Its target |
+| --- | --- | --- | --- | --- |
+| Largest file 1.6 GB of zstd: median (worst) of three | 8.6 | 14.5 (14.7) | 17.4 (18.2) | 12.7 |
+| Mixed files, largest 1.7 GB of gzip: the same | 9.5 | 18.5 (18.6) | 21.2 (21.6) | 13.8 |
+| A rebuild, of 62 million packets a node | | | 52.5 | 25 |
+
+| The real command, with its start-up | A row | A column | `top` | `top -n 1000` | `host` | `hunt` | 5,000 addresses: `stats` | `seen` | `export` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| After the rebuild | 0.6 | 0.5 | 0.4 | 2.5 | 0.4 | 9.6 | 4.1 | 5.7 | 7.7 |
+| Straight after ten more closes, which added 28% more packets and made thousands of hosts stand out | 0.5 | 0.5 | 0.4 | 3.2 | 0.6 | 25 | 5.6 | 10.6 | 5.0 |
+
+**Where the seconds go.** A tap sends 1.5 times its file, with the parity, and a slow tap's one core takes [about the whole target](late-binding.md#the-roofline) for that.
+Of the 2.0 s after the last acknowledgement, 0.3 go on gathering the new cells and 1.2 on adding them to the tiles. That [reads each worker's tiles](last-second.md), so it grows with the day, and ends with the slowest machine.
+In the backlog a packet cost a machine 2,150 ns, of which the node had 860, its sender 270, and the kernel and tunnel the rest. That is 129 s for a share, and the hosts withheld another 16% of the time.
+The rebuild counted for 30 s and added for 22, with the machines half idle, since each step waits for its slowest.
+
+| In the backlog; in a close | Workers: median, most | Control nodes: median, most |
+| --- | --- | --- |
+| The node's share of its core | 0.28, 0.37; 0.22, 0.30 | 0.06, 0.16; 0.07, 0.21 |
+| Peak memory until then, in MiB, for a target of 1,024 | 713, 897; 747, 912 | 89, 204; 89, 205 |
+
+### 959 nodes
+
+An earlier commit, `5490742`, ran once at this size, and **did not take a full day offered at once**. Its senders were stopped at 44% of the day. [The journal](close-time.md#the-figures-at-959-nodes) has its figures.
+The coordinator of 0.5.0 took a full day's files [from stand-ins](#the-coordinator-among-stand-ins), which is no run of that size.
+
+## After the last acknowledgement
+
+`python -m bench.day` on 36 separate nodes with 12 taps, which gives each node the close of 40 taps on 120. The day has 1.7 million cells a node, and every answer was right.
+[The journal](last-second.md) has the trace.
+
+| Seconds to a new client's answers | Target | Measured |
+| --- | --- | --- |
+| Equal files, six closes | 1 | 0.7 to 1.0 |
+| With a scanner only in the last files | 2 | 1.3 |
+| With a flood only in the last files; and if that follows the scanner | 2 | 1.7; 2.3 |
+| With 22 million cells a node, two closes | 2 | 3.7 and 4.0 |
+
+| Other costs of rounds | Target | Measured | Method |
+| --- | --- | --- | --- |
+| A whole close under 30 heavy readers, who have their own machines | A fifth more | 5.9 to 6.4 s, against 5.8 to 6.3 | `bench.day` on 18 nodes, three closes each |
+| Tiles written for a late file of 103 kB | In proportion | 69 kB | `experiments/steady_day.py`, busy |
+| Bytes that reach the disk for each byte of a steady day, by quarter | Under 3, and level | 2.4, 2.7, 3.0 and 2.7. The third is just under 3, and has the scanner | The same |
+| Rows, columns, `host`, `top`, `hunt` and exports straight after three closes | A fifth more | At most 8% more | `experiments.layered_reads`, busy, four local nodes |
+| The same in a folder, from Python | A fifth more | Rows and columns take up to two thirds more, which is about 1 ms each | The same |
+
+## A tap for each node
+
+`python -m bench.day` with the steps `start backlog publish rebuild`, on separate machines: nine nodes that hold data, three control nodes that hold none, and eight taps. Each of the nine gets 60 million packets.
+The backlog ran twice and the rebuild once, at about `7a7f469`. All answers were right, and no node was called down.
+
+| Measure | Target | Measured | What holds it |
+| --- | --- | --- | --- |
+| A backlog with its adding, in million packets a second for each of the nine | 0.8 | 0.59 and 0.62 | [Their cores](backlog.md#the-roofline), which are 96% busy. The tunnels and the kernel have two fifths |
+| Publishing straight after it | | 2.2 and 4.8 s | |
+| A rebuild | 25 s | 33.8 s | [28 s of each core](rebuild.md#a-full-share-on-each-node), of which about 7 are decompression and 9 are moving bytes |
+| A node's memory | 1,024 MiB | 583 MiB | |
+
+## The coordinator among stand-ins
+
+`python -m bench.crowd` offers a full day at once to five real control nodes, each on a separate machine. 954 further nodes and their senders share 27 more, and speak real TLS.
+Their files are records of 16 pieces with no packets behind them, so no round ends and no audit runs. It shows whether the coordinator keeps up with the 96 files a second that the target needs, and is no run on 959 machines.
+
+| One run each, looked at every 5 s | Seconds for 11,448 files | Nodes called down | The coordinator's CPU | Most memory of a control node |
+| --- | --- | --- | --- | --- |
+| No fault | 60 | None | 28 s, or 2.5 ms a file with its heartbeats | 391 MiB |
+| The coordinator is killed after 20 s | 65 | That one | | 478 MiB |
+
+A real cluster of 28 separate machines took a full day's 11,521 files and their pieces, shrunk to 336 million packets, with rounds and audits. Its workers were the limit, at 18 files a second.
+No node was called down, the coordinator stayed, and its memory peaked at 496 MiB. A close on that day took 6.9 s, and 11.4 s with the coordinator and a worker killed.
+A rebuild of a day with so many files has ended only in simulation.
+
+`python -m bench.control_plane --nodes N` runs the real coordinator, its rounds and its audits against simulated nodes, without TLS or HTTP.
+Its day has 11,520 files, in about 190,000 pieces. These are single runs on a busy machine, at a load average of 50 to 90:
+
+| Measure | 2,000 nodes | 20,000 nodes |
+| --- | --- | --- |
+| The longest pause of its loop. 2 s would depose it | 0.8 s | 2.5 s, when a zone is given up on. Otherwise 1.8 s |
+| Its share of a core for heartbeats | 8% | 19%, with one every 2.5 s |
+| Its CPU to place and record the day's files, with 23 s of heartbeats | 15 s | 28 s |
+| Its peers meanwhile | 49 | 151 |
+| Its share of a core while 40 taps send every 5 s. At 2,000 nodes, half of that is one audit | 98% | 237% |
+| Its CPU in a close | 0.8 s | 2.7 s |
+| Its CPU in a rebuild | 20 s | Not run |
+| All traffic in the second that a node joins | 3.6 MB | 15 MB |
+| What it moves from a failover to its first close; all nodes' traffic then | 49 MB; 109 MB | 98 MB; 318 MB |
+| All traffic when every node joins at once | 0.2 GB | 14 GB |
+
+So one core is nearly saturated by 2,000 simulated nodes, without the cost of TLS and HTTP. It may not keep up with 2,000 real ones, and would not with 20,000. The last row still grows with the square of the nodes, since each node that starts fetches the whole list of them.
+A full day's rebuild would miss its 25 s on the coordinator's work alone.

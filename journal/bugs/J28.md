@@ -6,4 +6,4 @@ Status: open. Rank 3, promise.
 - **How it shows:** That happened in one close of a large day on 120 nodes, though the changelog said that a late file writes in proportion to itself. On a smaller day, files of 1.2 MB wrote 8.6 MB. No answer was wrong.
 - **Cause:** Not traced.
 - **Fix:** None. It needs work on speed, on separate machines. The changelog's sentence is corrected, which is no fix.
-- **Test:** None. It has been seen only on that day of 120 machines. See [the benchmarks](../../docs/benchmarks.md#120-nodes).
+- **Test:** None. It has been seen only on that day of 120 machines. See [the benchmarks](../figures-of-0.5.0.md#120-nodes).
