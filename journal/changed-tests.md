@@ -321,3 +321,4 @@ No limit, seed or assertion was eased. A second reader found these four as stric
 
 A second reader checked two later changes. `test_uploads_get_the_room_of_added_copies…` asks for its 14 files again, on disks of the size that it used to compute.
 `test_a_days_record_stays_small…` slept 5 s for a pass in its set-up, and now waits for that pass for up to 15 s. It asserts the same about the record, and nothing about the pass's speed.
+The two tests of searches that changed when a followed file's every append was compared again were read too. One tested the skip that was deleted, and the other asserts the same of another packet.
