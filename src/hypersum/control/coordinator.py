@@ -64,6 +64,8 @@ OFFERS_AT_ONCE = 200  # Two commits' worth. Each heartbeat waits for all that ha
 CALLS_A_TURN = 16  # The loop accepts only one connection in each turn, so turns must be short.
 
 ADVISORY = (ReserveFrom, Place, Release, FindStandIns, api.AskForRoom)  # Their answers promise nothing.
+# Requests for leases that may wait here. Behind more, each would be answered after its sender had given up.
+MOST_PLACES = 256
 BATCHED: dict[str, type[api.Call[Any]]] = {
     kind.__name__: kind for kind in (Place, Release, Admit, api.GetStamp, api.SignOff)
 }
@@ -140,6 +142,7 @@ class Coordinator:
         self._restoring = Restoring(term, self.heartbeats, self._opening, orphans, admin_token)
         self._starting = {kind: asyncio.Semaphore(CALLS_A_TURN) for kind in BATCHED}
         self._offers = asyncio.Semaphore(OFFERS_AT_ONCE)
+        self._places = 0  # Requests for leases that have been taken from the relays, and not yet answered.
         self.restored = self._restoring.restored
         self._handlers: dict[type[api.Call[Any]], Handler] = {
             Join: self._join,
@@ -233,7 +236,13 @@ class Coordinator:
                     await asyncio.sleep(0)
                 return await self.answer(records.decode(body, BATCHED[call.kind]))
 
-        return await asyncio.gather(*(outcome(partial(answer, body)) for body in call.bodies))
+        is_place = call.kind == Place.__name__
+        taken = call.bodies[: MOST_PLACES - self._places] if is_place else call.bodies
+        self._places += len(taken) * is_place
+        try:
+            return await asyncio.gather(*(outcome(partial(answer, body)) for body in taken))
+        finally:
+            self._places -= len(taken) * is_place
 
     async def answer(self, call: api.Call[T]) -> T:
         if isinstance(call, AskAll):

@@ -101,6 +101,10 @@ class Funnel:
                     replies = await self._follower.way.call(heartbeat.coordinator, call)
                 except HypersumError as error:
                     replies = [records.encode((error.status, str(error)))] * len(batch)
-                for (_, waiter), reply in zip(batch, replies, strict=True):
+                for (_, waiter), reply in zip(batch, replies, strict=False):
                     if not waiter.done():
                         waiter.set_result(reply)
+                if untaken := batch[len(replies) :]:
+                    # They go last. Were the oldest always first, each would be answered just too late.
+                    queue.waiting.extend(untaken)
+                    await asyncio.sleep(RETRY_S)
