@@ -7,3 +7,4 @@ Status: open. Rank 3, promise.
 - **Cause:** Half of that share is one audit, which runs on the coordinator's one core.
 - **Fix:** None. It needs work on speed, and this release has none. It has not been measured again.
 - **Test:** None. One machine can't run 2,000 real nodes, and a share of a core depends on the machine. `python -m bench.control_plane --nodes 2000` measures it with stand-ins.
+- **In 0.7.0:** Among 2,000 real nodes it had 0.34 to 0.39 of its core when idle, and 0.44 in a backlog, in which its machine had no idle time. See [the runs on separate machines](../thousand-machines.md).

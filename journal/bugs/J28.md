@@ -7,3 +7,4 @@ Status: open. Rank 3, promise.
 - **Cause:** Not traced.
 - **Fix:** None. It needs work on speed, on separate machines. The changelog's sentence is corrected, which is no fix.
 - **Test:** None. It has been seen only on that day of 120 machines. See [the benchmarks](../figures-of-0.5.0.md#120-nodes).
+- **In 0.7.0:** Forty such files still came with 2.4 to 2.8 GB of writes, on 459 and 219 nodes. That counts all work in those seconds, and was not split. See [the runs on separate machines](../thousand-machines.md).

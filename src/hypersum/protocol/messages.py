@@ -149,7 +149,7 @@ class Forward(Call[bytes], frozen=True):
 
 
 class AskAll(Call[list[bytes]], frozen=True):
-    """Answer encoded calls of one kind, each with its own status. Too few replies leave the rest for later."""
+    """Answer encoded calls of one kind, each with its own status. Any without a reply must be sent again."""
 
     kind: str
     bodies: tuple[bytes, ...]
