@@ -61,3 +61,7 @@ A round that opens a hundred new connections from a node is projected to cost th
 ## What is left open
 
 Workers store and add the data, so one that is taken can read and falsify it until it is shut out. It can also halt the cluster by claiming a lost commit, and `cluster revoke` waits for the restore.
+
+## Surveys are not signed
+
+A node's list of its blobs reaches the coordinator through its team's relay, unsigned. The deletion of surplus copies and the expiry of captures rest on those lists, so a stolen relay could bring either about too soon. This was found by reading, and is not mended.
