@@ -13,7 +13,8 @@ from bench.node_memory import BLOB, Reader, fresh_node, peak_mib, random_tile, r
 from hypersum.analysis.job import unpack
 from hypersum.analysis.reductions import Piece
 from hypersum.analysis.sites import ask
-from hypersum.client.cluster import Cluster, _blob_path
+from hypersum.client.cluster import Cluster
+from hypersum.client.reader import _blob_path
 from hypersum.deploy import local
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.matrix.keys import FIRST, LAST

@@ -62,7 +62,7 @@ def test_a_new_reader_has_a_top_list_after_two_requests(published, monkeypatch):
         return stream(transport, address, route, *rest)
 
     monkeypatch.setattr(Transport, "stream", noting)
-    monkeypatch.setattr("hypersum.client.cluster.load", lambda *_: published[0].source.config)
+    monkeypatch.setattr("hypersum.client.requester.load", lambda *_: published[0].source.config)
     monkeypatch.setattr("hypersum.analysis.outline._recent.get", lambda _: None)
     with Cluster("client.toml") as reader:
         assert top(View.open(reader, Selection((DAY,))), "fan-out", 1)

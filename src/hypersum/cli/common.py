@@ -38,7 +38,8 @@ told_caveats: "list[Caveat]" = []  # Of the views that the running command has o
 
 def connect(store: Path, patience_s: float = math.inf) -> "Cluster":
     """Return the cluster that a client file names. `patience_s` can only shorten the usual wait."""
-    from hypersum.client.cluster import PATIENCE_S, Cluster
+    from hypersum.client.cluster import Cluster
+    from hypersum.client.requester import PATIENCE_S
 
     return Cluster(store, patience_s=min(patience_s, PATIENCE_S))
 

@@ -93,7 +93,7 @@ class Routes:
         for method in "GET", "POST":
             add(method, ADVERT_ROUTE, "node", self._advert)
         for kind in coordinator.CALLS:
-            if kind.__module__ == api.__name__:
+            if kind in api.CALLS:
                 add("POST", kind.route(), kind.role, partial(self._forward, kind))
         for kind in (
             uploads.AwaitReady,

@@ -1,0 +1,70 @@
+"""The calls about the cluster as a whole: its status, and its catalog's backup and restore."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct, field
+
+from hypersum.protocol.api.calls import Call, Change, Halts
+from hypersum.protocol.api.days import DayStatus
+from hypersum.protocol.api.nodes import NodeReport, Resource, Roster
+from hypersum.protocol.copies import DayUsage, Upkeep
+
+
+class Close(Struct, frozen=True):
+    """Of a day that was first published within the last 24 hours."""
+
+    day: str
+    seconds: float  # This and the next are as in `FirstClose`.
+    asked: bool
+    unsigned_taps: tuple[str, ...]  # Those that hadn't signed off then, haven't since, and are still listed.
+
+
+class ClusterStatus(Struct, frozen=True):
+    coordinator: str
+    term: int
+    roster: Roster  # Without the nodes that were drained and switched off.
+    reports: dict[str, NodeReport]
+    copies: int  # How many nodes have each blob that isn't coded: 3, or fewer in a tiny cluster.
+    days: tuple[DayStatus, ...]
+    usage: tuple[DayUsage, ...]
+    halted: str  # Why deletion and publication have stopped; or empty.
+    upkeep: Upkeep = Upkeep()
+    closes: tuple[Close, ...] = ()  # Of the last week's days.
+    slow: dict[str, Resource] = field(default_factory=dict)  # The nodes that work goes round, and why.
+
+
+class GetStatus(Call[ClusterStatus], frozen=True, omit_defaults=True):
+    """A halted catalog may lack days, so whoever will act on the answer asks with `in_halt="none"`."""
+
+    role = "read"
+    in_halt: Halts = "any"  # type: ignore[misc]
+    all_days: bool = True  # Otherwise those are left out that are wholly published, and have no trouble.
+
+
+class Discard(Change[None], frozen=True):
+    """Delete unexplained blobs for good, by their ids in `Upkeep.unexplained`."""
+
+    ids: tuple[str, ...]
+
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return ("unexplained",)
+
+
+class Backup(Call[dict[str, bytes]], frozen=True):
+    """Return the whole catalog."""
+
+
+class Restore(Change[list[DayStatus]], frozen=True):
+    """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
+
+    in_halt = "any"
+    backup: dict[str, bytes] = field(default_factory=dict)
+    without: Annotated[int, Meta(ge=0)] = 0  # How many nodes may be given up, if that is more than two.
+    prefer: Literal["catalog", "disks"] | None = None  # If the cluster has been founded twice.
+    no_backup: bool = False  # Do without the taps and tokens that only a backup of format 1 has.
+    trust_unsigned: bool = False  # Believe blobs of the journal that no control node has signed.
+
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return ("catalog",)

@@ -1,0 +1,94 @@
+"""The calls that taps make besides their uploads, and those that list the taps."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from hypersum.protocol.api.calls import (
+    Call,
+    Change,
+    Day,
+    Name,
+    R,
+)
+
+
+class _TapsDay(Change[R], frozen=True):
+    tap: Name
+    day: Day
+
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return "day", self.day, self.tap
+
+
+MAKING_ROOM = "room is being made for it"
+ASK_FOR_ROOM_S = 2.0  # How often a sender repeats that call.
+_Size = Annotated[int, Meta(ge=0, lt=2**62)]
+_Digest = Annotated[bytes, Meta(max_length=32)]
+_Key = Annotated[str, Meta(max_length=100)]
+
+
+class AskForRoom(Call[str], frozen=True):
+    """Describe a file that was refused for lack of room. The reply says why it must wait, if it must."""
+
+    role = "tap"
+    tap: Name
+    name: Name
+    size: _Size
+    leaf_bytes: _Size
+    held_by: Name | None  # The node that must also hold all of it, as its sender.
+    days: Annotated[tuple[Day, ...], Meta(max_length=400)]
+    key: _Key  # This and the rest are as in a `Segment`.
+    head: _Digest
+    start: _Digest
+    end: _Size
+
+
+class Tap(Struct, frozen=True):
+    name: str
+    listed: bool  # It must sign each day off.
+    last_heard_s: float
+    newest_packet_s: float = 0  # The latest time in its acknowledged packets, or 0 before the first.
+    live: bool = False  # It is sending its open files, so more should follow within seconds.
+    silence_s: int = 0  # The operator's word that its link falls silent for so long. No shorter gap is told.
+
+    def lag_s(self, now_s: float) -> float | None:
+        return max(0, now_s - self.newest_packet_s) if self.newest_packet_s else None
+
+
+class Reserve(Call[str], frozen=True):
+    """Return the address of a node that has time to take a whole file and spread it."""
+
+    role = "tap"
+    avoid: tuple[str, ...] = ()  # Addresses that have just failed.
+
+
+class SignOff(_TapsDay[None], frozen=True):
+    """Say that a tap has sent all of a day. Unavailable while one of its uploads is under way."""
+
+    role = "tap"
+    ended: bool = False  # It rests on the tap's clock, so it is refused unless the coordinator's agrees.
+    since: int | None = None  # It is refused if the day has been deleted since this commit.
+    resent: int | None = None  # It is refused if the day's deletions took more of the tap's files than this.
+    resent_packets: int | None = None  # Or if their lengths sum to more than this.
+
+
+class WithdrawSignOff(_TapsDay[None], frozen=True):
+    """Have a day wait for a tap again. If it is published, its readers are told."""
+
+
+class ListTaps(Call[list[Tap]], frozen=True):
+    role = "read"
+
+
+class SetTap(Change[None], frozen=True):
+    tap: Name
+    listed: bool
+    # Set in the same step, so that no day falls due in between.
+    others: Annotated[tuple[Name, ...], Meta(max_length=1000)] = ()
+    silence_s: Annotated[int, Meta(ge=0, le=86400)] | None = None  # None leaves each tap's as it is.
+
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return ("taps",)
