@@ -6,7 +6,7 @@ import sys
 import pytest
 
 import hypersum
-from hypersum.errors import HypersumError
+from hypersum.errors import HypersumError, NotFound
 from tests.analysis.stores import publish
 from tests.analysis.test_commands import read, run
 from tests.console.browsing import console
@@ -42,6 +42,12 @@ def test_a_range_with_none_of_the_selected_hours_is_refused(store, line):
 
 def test_new_since_ends_before_the_first_selected_hour(store):
     assert links(read(store, f"query {FIRST}T22..{SECOND}T05 --hour 1 --new-since 2h")) == [NEW]
+
+
+@pytest.mark.parametrize("since", ["1d", "3d", "3d --skip-missing"])
+def test_new_since_says_that_it_is_the_earlier_days_that_are_missing(store, since):
+    with pytest.raises(NotFound, match=r"which links are new .*earlier days.*2026-02-28"):
+        run(store, f"top {FIRST} --new-since {since}")
 
 
 @pytest.mark.filterwarnings("ignore:2026-03")

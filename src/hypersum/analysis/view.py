@@ -103,7 +103,10 @@ class View:
 
     def _after(self, before: Selection | None) -> "View":
         source = getattr(self.source, "all_taps", self.source)
-        return dataclasses.replace(self, earlier=View.open(source, before) if before else None)
+        try:
+            return dataclasses.replace(self, earlier=View.open(source, before) if before else None)
+        except NotFound as error:  # Not even `skip_missing` skips them all, or every link would pass for new.
+            raise NotFound(f"which links are new can't be told without the earlier days: {error}") from None
 
     def require_all_links(self, what: str) -> None:
         if self.earlier:

@@ -94,15 +94,29 @@ def sightings(view: View, query: Query) -> object:
 
 def volumes(view: View, query: Query) -> object:
     """It waits for the bytes, so it has a page of its own. `by` asks for one list alone."""
-    if (service := read(query, "service", parse_service)) is not None:
+    service, by = read(query, "service", parse_service), query.get("by")
+    if service is not None or by == "service":
+        _require_services(view)
+    if service is not None:
         view = view.reading(service=service)
-    if by := query.get("by"):
+    if by:
         return (
             {"entries": top.top(view, by, _length(query))}
             if by != "service"
             else drilled(view, {**query, "fields": by, "sort": "bytes"})
         )
     return {"totals": view.totals(), "bytes": view.in_bytes().totals().packets}
+
+
+def _require_services(view: View) -> None:
+    """Refuse a selection that has no services, naming a page's fields and not a command's options."""
+    try:
+        view.where(by_service=True)
+    except HypersumError:
+        raise HypersumError(
+            "services are kept only for whole days of all taps: choose whole days and clear Hours, Taps "
+            "and New since, or look at the ports under Drill"
+        ) from None
 
 
 def findings(view: View, query: Query, site: Site | None = None) -> object:

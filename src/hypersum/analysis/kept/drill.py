@@ -85,7 +85,7 @@ def _is_stored(view: View, by: Sequence[str], conditions: Conditions) -> bool:
         return suffices and is_whole and any(m.expired >= m.cutoff for m in view.manifests.values())
     if not suffices:
         raise HypersumError(
-            "services are kept for whole days, by src, dst and proto: for anything else, use --port and dport"
+            "services are kept for whole days, by src, dst and proto: for anything else, go by ports"
         )
     return True
 
