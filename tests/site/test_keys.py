@@ -137,6 +137,16 @@ def test_a_worker_can_pass_on_the_coordinators_words_but_not_make_or_alter_them(
     assert not signing.believed(messages.Echo(None, 9, tokens=replace(true, admins=(INTRUDER,)))).tokens
 
 
+def test_each_machine_signs_for_its_own_disk_alone(site):
+    signing, members = Signing(site.identity(CONTROL)), site.client.call(api.GetRoster()).members
+    question = messages.HasBlobs.route(), records.encode(messages.HasBlobs(()))
+    for member in members:
+        reply = as_worker(site, member.machine, call := repairs.Vouch(member.endpoint, b"", *question))
+        assert [one for one in members if signing.has_vouched(one, call, *reply)] == [member]
+    with pytest.raises(Denied, match="its own disk"):
+        as_worker(site, members[0].machine, call)
+
+
 def test_what_a_worker_sees_of_an_admins_token_opens_no_admin_call(site, monkeypatch):
     sent, request = {}, http.client.HTTPConnection.request
 

@@ -45,7 +45,7 @@ class Repairer:
         self._urgent: dict[str, Want] = {}
         self._moving: dict[str, Want] = {}
         self._verified_s: dict[str, float] = {}
-        self._ticket = ""
+        self._ticket, self._tickets_seen = "", 0
         self._reading = DayReading(storage.blobs, self._reading_rate)
         self._scrubbed_s: float | None = None  # When the last whole pass over the disk began.
         self._has_skipped = False  # The present pass has left out some copy that may still count.
@@ -58,6 +58,10 @@ class Repairer:
     @property
     def unread_s(self) -> float | None:
         return None if self._scrubbed_s is None else monotonic() - self._scrubbed_s
+
+    @property
+    def _serial(self) -> str:
+        return f"{self._storage.boot}-{self._tickets_seen}"
 
     def _require_term(self, term_id: str) -> None:
         # A catalog that has gone backwards takes live blobs for garbage, and this node won't follow it.
@@ -72,13 +76,15 @@ class Repairer:
         read = await self._reading.sound_blobs(call.to_read)
         async with self._surveying:
             self._require_term(call.term_id)
-            self._ticket = call.ticket or self._ticket
+            if call.ticket not in ("", self._ticket):
+                self._ticket, self._tickets_seen = call.ticket, self._tickets_seen + 1
             sections = None if call.sections is None else frozenset(call.sections)
             sizes = await asyncio.to_thread(self._blobs.survey, sections)
         since_s = monotonic() - TRUST_CHECK_S
         self._verified_s = {blob: at_s for blob, at_s in self._verified_s.items() if at_s > since_s}
         verified = frozenset(self._verified_s.keys() & sizes.keys())
-        return Stock(sizes, verified, self._blobs.stuck_names, frozenset(filter(sizes.get, read)))
+        sound = frozenset(filter(sizes.get, read))
+        return Stock(sizes, verified, self._blobs.stuck_names, sound, self._serial)
 
     async def on_remove(self, call: Remove) -> None:
         """A late order could take a copy that a later survey has counted on."""
@@ -86,7 +92,7 @@ class Repairer:
         async def locked() -> None:
             async with self._surveying:
                 self._require_term(call.term_id)
-                if call.ticket != self._ticket:
+                if (call.ticket, call.serial) != (self._ticket, self._serial):
                     raise Unavailable(f"node {self._follower.me.id} has had a later survey")
                 await asyncio.to_thread(self._blobs.delete_all, call.blobs)
 

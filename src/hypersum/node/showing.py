@@ -7,8 +7,8 @@ from contextlib import suppress
 
 from hypersum.errors import HypersumError, NotFound, Unavailable
 from hypersum.node.follower import Follower
-from hypersum.node.relay import ask_each
 from hypersum.node.storage import Storage
+from hypersum.node.vouching import ask_holders
 from hypersum.plan.stored import Ref, Stripe
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import HasBlobs, Inventory, ShowCopies
@@ -77,7 +77,7 @@ async def are_held(follower: Follower, copies: Iterable[tuple[str, str]], *, ver
     for node, blob in dict.fromkeys(copies):
         blobs[node].append(blob)
     calls = {node: HasBlobs(tuple(own), verified) for node, own in blobs.items()}
-    return bool(calls) and all(map((await ask_each(follower, calls)).get, calls))
+    return bool(calls) and all(map((await ask_holders(follower, calls)).get, calls))
 
 
 def copies_of(stripes: Iterable[Stripe], layout: Layout) -> Iterator[tuple[str, str]]:

@@ -1,4 +1,7 @@
-"""Signing and checking what the coordinator says through workers: heartbeats, deletions, tokens, journal."""
+"""Signing and checking what is said through workers.
+
+That is the coordinator's heartbeats, deletions, tokens and journal, and each node's word on what it holds.
+"""
 
 import hashlib
 from functools import cached_property
@@ -8,9 +11,12 @@ from msgspec.structs import replace
 
 from hypersum.errors import Denied
 from hypersum.plan import records
-from hypersum.protocol.api import Call, Signed
+from hypersum.protocol.api import Call, Member, Signed
+from hypersum.protocol.config import host_of
 from hypersum.protocol.messages import Echo, Heartbeat
+from hypersum.protocol.repairs import Vouch
 from hypersum.protocol.tls import Identity, checksum
+from hypersum.protocol.tls_names import plain_host
 from hypersum.protocol.view import Tokens, View
 
 if TYPE_CHECKING:
@@ -64,6 +70,15 @@ class Signing:
     def require(self, call: Signed[Any], node: str) -> None:
         if not self._signatures.is_by_control(_text(call, node), call.signature):
             raise Denied(f"only a coordinator may send {type(call).__name__}, and none has signed this one")
+
+    def vouch(self, call: Vouch, reply: bytes) -> bytes:
+        return self._signatures.sign(records.encode(("Vouch", call, reply)))
+
+    def has_vouched(self, member: Member, call: Vouch, reply: bytes, signature: bytes) -> bool:
+        """Whether its machine has signed, and with no key that an enrolment has since replaced."""
+        signer = self._signatures.signer(records.encode(("Vouch", call, reply)), signature)
+        host = plain_host(host_of(member.address))
+        return bool(signer and signer.host == host and signer.issued_s >= member.enrolled_s)
 
     def believed(self, echo: Echo) -> Echo:
         """Drop the tokens that a disk claims to remember, unless a coordinator once signed them."""

@@ -29,6 +29,7 @@ class Stock(Struct, frozen=True, gc=False):
     verified: frozenset[str] = frozenset()  # Those that a `Want` has lately had read or written whole.
     stuck: frozenset[str] = frozenset()  # Blobs and folders that can't be looked at, so `sizes` lacks them.
     read: frozenset[str] = frozenset()  # Those of `Survey.to_read` that have been read by now, and are sound.
+    serial: str = ""  # A `Remove` must repeat it. Unlike a ticket, it can't be brought back by a relay.
 
 
 class Survey(Call[Stock], frozen=True):
@@ -45,6 +46,16 @@ class Remove(Signed[None], frozen=True):
     term_id: str
     ticket: str
     blobs: tuple[str, ...]
+    serial: str = ""
+
+
+class Vouch(Call[tuple[bytes, bytes]], frozen=True):
+    """Answer an encoded call, and return the encoded reply with a signature: see `node/vouching.py`."""
+
+    endpoint: str  # Of the node that is to answer, since those of one machine share a key.
+    nonce: bytes  # So that no earlier reply passes for this one.
+    question: str  # The call's route.
+    body: bytes
 
 
 class Want(Struct, frozen=True, array_like=True, gc=False):

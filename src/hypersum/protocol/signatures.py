@@ -1,4 +1,4 @@
-"""Whose key a certificate is, and signatures by which a control node's word survives a worker's relaying.
+"""Whose key a certificate is, and signatures by which a node's word survives a worker's relaying.
 
 Only enrolled sites import this. journal/machine-keys.md has the design.
 """
@@ -38,23 +38,27 @@ class Signatures:
     def __init__(self, own_pem: bytes, authority_pem: bytes) -> None:
         self._key, self._authority = parse_key(own_pem), x509.load_pem_x509_certificate(authority_pem)
         self._certificate = x509.load_pem_x509_certificate(own_pem).public_bytes(serialization.Encoding.DER)
-        self._control_key = lru_cache(16)(self._check_certificate)
+        self._key_in = lru_cache(4096)(self._check_certificate)
 
     def sign(self, data: bytes) -> bytes:
         """Return a signature, together with the certificates that it is checked by."""
         return msgpack.encode((self._certificate, self._key.sign(data, _ECDSA)))
 
     def is_by_control(self, data: bytes, signed: bytes) -> bool:
+        return bool((signer := self.signer(data, signed)) and signer.is_control)
+
+    def signer(self, data: bytes, signed: bytes) -> KeyHolder | None:
+        """Return which of the cluster's machines has signed this, if any has."""
         try:
             der, signature = msgpack.decode(signed, type=tuple[bytes, bytes])
-            self._control_key(der).verify(signature, data, _ECDSA)
+            self._key_in(der).verify(signature, data, _ECDSA)
         except (DecodeError, InvalidSignature, TypeError, ValueError):
-            return False
-        return True
+            return None
+        return holder_of(der)
 
     def _check_certificate(self, der: bytes) -> ec.EllipticCurvePublicKey:
         (certificate := x509.load_der_x509_certificate(der)).verify_directly_issued_by(self._authority)
         key = certificate.public_key()
-        if not (holder_of(der).is_control and isinstance(key, ec.EllipticCurvePublicKey)):
-            raise ValueError("not a control machine's certificate")
+        if not isinstance(key, ec.EllipticCurvePublicKey):
+            raise ValueError("not a machine's certificate")
         return key

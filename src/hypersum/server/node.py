@@ -48,6 +48,7 @@ from hypersum.node.signing import Signing
 from hypersum.node.storage import Storage
 from hypersum.node.transport import BUFFER_BYTES, IS_STUCK, Peers
 from hypersum.node.usage import Usage
+from hypersum.node.vouching import on_vouch
 from hypersum.plan import records
 from hypersum.plan.bands import Band, Worker
 from hypersum.plan.stored import Ref
@@ -189,6 +190,7 @@ class Node:
                 messages.DropOldBlobs: importer.on_drop_old_blobs,
                 repairs.ListSections: self.repairer.on_list_sections,
                 repairs.Survey: self.repairer.on_survey,
+                repairs.Vouch: partial(on_vouch, self.follower),
                 repairs.Remove: self.repairer.on_remove,
                 repairs.Repair: self.repairer.on_repair,
                 ListBlobs: settled.on_list_blobs,

@@ -23,6 +23,7 @@ from hypersum.control.state.spreading import SpreadingRoom
 from hypersum.control.state.term import Term
 from hypersum.errors import Unavailable
 from hypersum.node.relay import ask_each
+from hypersum.node.vouching import ask_holders
 from hypersum.plan.stored import CAPTURES
 from hypersum.protocol.repairs import Remove, Repair, Stock, Survey
 from hypersum.protocol.watermark import Watermark
@@ -68,7 +69,7 @@ class Auditor:
         self._term, self._state, self._journal, self._holdings = term, term.state, journal, holdings
         self._reader, self._redundancy, self._needs_room = reader, redundancy, needs_room
         self.settled = SettledDays(term, reader, redundancy)
-        self._ticket = ""
+        self._ticket, self._serials = "", dict[str, str]()  # Of the last survey.
 
     async def count_settled_days(self) -> None:
         term_id = self._term.commits.head.term_id
@@ -95,7 +96,9 @@ class Auditor:
         state, self._ticket = self._state, os.urandom(8).hex()
         wanted = None if sections is None else tuple(sections)
         call = Survey(self._term.commits.head.term_id, self._ticket, wanted, to_read or {})
-        return await ask_each(self._term.follower, dict.fromkeys(set(nodes) - state.down, call))
+        stocks = await ask_holders(self._term.follower, dict.fromkeys(set(nodes) - state.down, call))
+        self._serials = {node: stock.serial for node, stock in stocks.items()}
+        return stocks
 
     async def _remove(self, removals: Mapping[str, Sequence[str]]) -> None:
         """Whatever made these blobs needless must outlast a loss of the catalog first."""
@@ -108,7 +111,10 @@ class Auditor:
             return
         if not state.halted:
             term_id = self._term.commits.head.term_id
-            calls = {node: Remove(term_id, self._ticket, tuple(blobs)) for node, blobs in removals.items()}
+            calls = {
+                node: Remove(term_id, self._ticket, tuple(blobs), self._serials[node])
+                for node, blobs in removals.items()
+            }
             await ask_each(self._term.follower, calls)
 
     async def audit_sections(

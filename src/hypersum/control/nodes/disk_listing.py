@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Generic, TypeVar
 
 from hypersum.control.state.term import Term
-from hypersum.node.relay import ask_each
+from hypersum.node.vouching import ask_holders
 from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Inventory, ListFolders
@@ -28,13 +28,13 @@ class Listing(Generic[T]):
 
 
 async def list_folders(term: Term) -> Listing[set[str]]:
-    listed = await ask_each(term.follower, dict.fromkeys(term.state.members, ListFolders()))
+    listed = await ask_holders(term.follower, dict.fromkeys(term.state.members, ListFolders()))
     return Listing({name for names in listed.values() for name in names}, frozenset(listed))
 
 
 async def list_blobs(term: Term, folder: str) -> Listing[dict[str, Ref]]:
     """Return a folder's blobs, each with the nodes that have it."""
-    inventories = await ask_each(term.follower, dict.fromkeys(term.state.members, Inventory(folder)))
+    inventories = await ask_holders(term.follower, dict.fromkeys(term.state.members, Inventory(folder)))
     refs: dict[str, Ref] = {}
     for node, inventory in inventories.items():
         for blob, size in inventory.items():
