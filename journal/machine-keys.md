@@ -62,6 +62,20 @@ A round that opens a hundred new connections from a node is projected to cost th
 
 Workers store and add the data, so one that is taken can read and falsify it until it is shut out. It can also halt the cluster by claiming a lost commit, and `cluster revoke` waits for the restore.
 
-## Surveys are not signed
+## A relay's word about its team
 
-A node's list of its blobs reaches the coordinator through its team's relay, unsigned. The deletion of surplus copies and the expiry of captures rest on those lists, so a stolen relay could bring either about too soon. This was found by reading, and is not mended.
+Beyond 32 nodes, a node's list of its blobs reaches the coordinator through its team's relay. Surplus copies are deleted and captures expire on those lists.
+In the simulation, relays that called a rotten tile sound had the day's captures deleted, and so lost the day. Three other answers came the same way: whether compacted appends are in place, whether a file that is sent again is still whole, and a restore's lists of the journal.
+
+| Option | Outcome |
+| --- | --- |
+| Hear each holder first-hand before a deletion | Not built. A day's tiles lie on all nodes, and 2,000 handshakes of 1.5 ms (both ends) are ten times the cost below. Each kind of deletion would need a check of its own |
+| Ask through two relays, and compare | Not built. It doubles the surveys, and two honest lists differ while uploads go on |
+| **Each node signs its answer, with the question, its disk's label and a nonce** (`node/vouching.py`) | Chosen. It is one rule for all four. A node whose answer doesn't check counts as silent, and silence deletes nothing |
+
+Checking 2,000 answers of 2 kB took 0.16, 0.16 and 0.17 s of CPU in memory, and 0.58 s the first time, with the certificates. A node signs in 0.03 ms.
+That projects to 0.5% of the coordinator's core for each survey that is made every 30 s. A new file's upload asks none of these questions. A close asks only after a loss, or the holders of appends that its round replaces, at 0.08 ms each. Sites without relays or without enrolled keys pay nothing.
+
+Signatures alone were not enough. A survey needs none, so a relay could repeat an old one to bring its ticket back, and then the signed order to delete that had followed it. Now an order also names a serial number, which the node chooses and never uses twice.
+
+Reports of disks and clocks are still relayed unsigned. By forging them, a relay could have published captures go before their time, as any worker could by really filling the disks. They still go only once the holders have signed for sound copies of the matrix.
