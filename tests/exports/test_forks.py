@@ -3,12 +3,14 @@
 import subprocess
 import sys
 import threading
+from pathlib import Path
 
 import pytest
 
 from hypersum.analysis import addresses
 from hypersum.analysis.store import open_source
 from tests.analysis.stores import publish, write_captures
+from tests.client.commands import run
 from tests.exports.samples import DAY
 
 TRAFFIC = {(DAY, 1): {(f"10.0.0.{n}", "10.0.0.1"): 100 + n for n in range(1, 41)}}
@@ -310,7 +312,11 @@ def test_a_thread_that_starts_a_worker_does_not_wait_for_a_child_that_is_forked_
 STARTING_SCRIPT = f"""
 import sys, threading
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
+from contextlib import nullcontext
+from pathlib import Path
 import hypersum, suitesparse_graphblas
+from tests.faults.analysts import Analysts
 
 def initialize(real=suitesparse_graphblas.initialize, **options):
     starts.append(options)
@@ -318,16 +324,24 @@ def initialize(real=suitesparse_graphblas.initialize, **options):
     real(**options)
 
 starts, again, suitesparse_graphblas.initialize = [], threading.Event(), initialize
-day = hypersum.open(sys.argv[1]).day("{DAY}")
-with ThreadPoolExecutor(4) as threads:
-    assert list(threads.map(lambda _: (day @ day).nnz, range(4))) == [40] * 4 and len(starts) == 1
+day, export = hypersum.open(sys.argv[1]).day("{DAY}"), Path(sys.argv[2])
+analyst = SimpleNamespace(file=lambda *_: nullcontext(export), with_rest=lambda _, cells: len(list(cells)))
+ways_in = [
+    lambda: (day @ day).nnz,
+    lambda: day.to_graphblas().nvals,
+    lambda: day.sum(axis=1).to_graphblas().nvals,
+    lambda: hypersum.read(export).nnz,
+    lambda: Analysts.grb(analyst),  # The fault tests' readers are threads too.
+] * 2
+with ThreadPoolExecutor(len(ways_in)) as threads:
+    assert set(threads.map(lambda way: way(), ways_in)) == {{40}} and len(starts) == 1
 """
 
 
 def test_threads_start_graphblas_once(tmp_path):
-    subprocess.run(
-        [sys.executable, "-c", STARTING_SCRIPT, publish(tmp_path, TRAFFIC)], check=True, timeout=300
-    )
+    run("export", DAY, "--out", tmp_path / "day.grb", "--store", store := publish(tmp_path, TRAFFIC))
+    command = [sys.executable, "-c", STARTING_SCRIPT, store, tmp_path / "day.grb"]
+    subprocess.run(command, cwd=Path(__file__).parents[2], check=True, timeout=300)
 
 
 ENDING_SCRIPT = """

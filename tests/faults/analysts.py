@@ -21,6 +21,9 @@ from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
 
+import pyarrow.parquet
+
+from hypersum.analysis.records import extra
 from tests.console.browsing import console
 from tests.faults import captures, model
 from tests.faults.captures import SCANNER, SERVER, UNADDRESSED
@@ -206,8 +209,7 @@ class Analysts:
             )
 
     def grb(self):
-        import graphblas
-
+        graphblas = extra("graphblas")  # It starts at its first use, which two threads must not make at once.
         with self.file("export", "day.grb") as path:
             columns = graphblas.Matrix.ss.deserialize(path.read_bytes()).to_coo()
             return self.with_rest(path, zip(*(column.tolist() for column in columns), strict=True))
@@ -220,8 +222,6 @@ class Analysts:
         return model.parse_csv(rest + "".join(lines)), self.whole(self.written)
 
     def parquet(self):
-        import pyarrow.parquet
-
         got, want = defaultdict(lambda: "src,dst,packets\n"), {}
         with self.file("export", "day.parquet", "--each", "hour") as path:
             for row in pyarrow.parquet.read_table(path).to_pylist():
