@@ -2,22 +2,34 @@
 
 import itertools
 import signal
+import time
 from pathlib import Path
 
+import hypothesis
 import pytest
 
 from hypersum.capture import nfs
 from hypersum.deploy import local
+from hypersum.periods import DAY_S, parse_day
 from hypersum.protocol.config import Settings
 
 # A shell starts a background job with Ctrl-C ignored, which the commands under test would inherit.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+hypothesis.settings.load_profile("ci")  # The same examples in every run, however long each takes.
 
 
 @pytest.fixture(autouse=True)
 def no_nfs_server():
     """A process never forgets a sign of one, so a passing sign on this machine would fail all later tests."""
     nfs.SERVER = nfs.Server(root=Path(__file__).parent)
+
+
+@pytest.fixture
+def today():
+    """Today in UTC, for a test that must not meet midnight. In a day's last three minutes, it waits."""
+    if (left_s := -time.time() % DAY_S) < 180:
+        time.sleep(left_s + 1)
+    return parse_day("today")
 
 
 def _clusters(folder):

@@ -107,6 +107,7 @@ def test_a_day_whose_folder_is_built_anew_is_hunted(tmp_path, was_hunted):
     assert "192.0.2.1" in [found["address"] for found in printed]
 
 
+@pytest.mark.usefixtures("today")
 def test_the_command_follows_a_cluster_s_snapshots(start_cluster, tmp_path, hook):
     client_file = start_cluster(1).client_file
 

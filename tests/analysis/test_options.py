@@ -2,7 +2,6 @@
 
 import os
 import struct
-import time
 from pathlib import Path
 
 import pytest
@@ -14,7 +13,6 @@ from yacryptopan import CryptoPAn
 from hypersum.build import build
 from hypersum.cli.main import make_app
 from hypersum.errors import HypersumError, NotFound
-from hypersum.periods import parse_day
 from tests.analysis import oracle
 from tests.analysis.stores import ARP, publish
 from tests.analysis.test_commands import counted_again, read, run
@@ -134,10 +132,9 @@ def test_anonymize_maps_prefixes_as_the_export_maps_their_addresses(store, tmp_p
     assert CliRunner().invoke(make_app("anonymize"), words).stdout.split() == sorted(mapped, key=oracle.order)
 
 
-def test_a_day_that_has_not_ended_says_so(tmp_path):
-    day = parse_day("today") if time.time() % 86400 < 86000 else "2100-01-01"
-    store = publish(tmp_path, {(day, 0): {(A, B): 1}})
-    for line in "days", f"stats {day}", f"manifest {day}":
+def test_a_day_that_has_not_ended_says_so(tmp_path, today):
+    store = publish(tmp_path, {(today, 0): {(A, B): 1}})
+    for line in "days", f"stats {today}", f"manifest {today}":
         assert "before the day had ended" in run(store, line).stderr
     with pytest.raises(NotFound, match=r"has not ended.*--so-far"):
         run(publish(tmp_path / "other", {(DAY, 0): {(A, B): 1}}), "stats today")

@@ -11,6 +11,8 @@ import shlex
 import shutil
 import subprocess
 import sys
+from functools import cache
+from itertools import chain
 from pathlib import Path
 
 import pytest
@@ -25,7 +27,6 @@ from tests.client.commands import run
 
 ROOT = Path(__file__).parents[2]
 PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
-DAYS = {"2027-01-03", "2027-01-04", parse_day("yesterday")}
 BLOCK = re.compile(r"^```(\w*)\n((?s:.*?))^```|(?<=\n\n)((?: {4}.*\n)+)", re.MULTILINE)
 # A block runs only if each of its lines is one of these, and ends by itself without leaving this machine.
 RUNS = re.compile(r"(hypersum|export|head|echo|printf|mkdir|for|done)\b|curl .*https://\$NODE/")
@@ -71,10 +72,15 @@ def commands():
 
 @pytest.fixture(scope="module")
 def captures(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("captures")
-    for day in DAYS:
-        run("generate", folder / day, "--packets", "5e4", "--taps", 2, "--day", day, "--jobs", 1)
-    return folder
+    """`captures(day)` returns a day's files, which are made once."""
+
+    @cache
+    def made(day):
+        folder = tmp_path_factory.mktemp("captures") / day
+        run("generate", folder, "--packets", "5e4", "--taps", 2, "--day", day, "--jobs", 1)
+        return list(folder.glob("*/*"))
+
+    return made
 
 
 def test_the_command_reference_has_every_command_and_option(commands):
@@ -99,14 +105,16 @@ def test_every_command_shown_exists_with_its_options(commands):
 
 
 @pytest.mark.parametrize("page", [page for page in PAGES if script(page)], ids=lambda page: page.name)
+@pytest.mark.usefixtures("today")
 def test_a_pages_commands_succeed(page, captures, start_cluster, tmp_path):
     if "curl" in script(page) and not shutil.which("curl"):
         pytest.skip("curl is not installed")
     cluster = start_cluster(1)
     client = Cluster(cluster.client_file)
-    for path in captures.glob("*/*/*"):
+    days = "2027-01-03", "2027-01-04", parse_day("yesterday")
+    for path in chain(*map(captures, days)):
         client.upload(path.parent.name, path.name, path)
-    for day in DAYS:
+    for day in days:
         client.publish(day)
     (folder := tmp_path / "reader").mkdir()
     for name in ("client.toml", "ca.pem"):

@@ -7,7 +7,7 @@ import pytest
 from hypersum.build import build
 from hypersum.capture.writers import Past
 from hypersum.client.spool.appends import Chain
-from hypersum.periods import DAY_S, parse_day, start_s
+from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
 from tests.analysis.stores import pcap
 from tests.client.commands import wait_for as eventually
@@ -15,14 +15,6 @@ from tests.console.browsing import click, console, link, open_link, sign_in, tex
 from tests.console.test_following import MONDAY, TUESDAY, admin, cluster, running, send  # noqa: F401
 
 # ruff: noqa: F811
-
-
-@pytest.fixture
-def today():
-    """A day that won't end during the test."""
-    if (left_s := -time.time() % DAY_S) < 120:
-        time.sleep(left_s + 1)
-    return parse_day("today")
 
 
 def block(browser, *patterns):

@@ -6,7 +6,6 @@ import os
 import shutil
 import socket
 import subprocess
-import time
 
 import pytest
 
@@ -263,8 +262,8 @@ def test_a_small_late_day_hides_no_whole_one(old, new, tmp_path):
 
 
 @pytest.mark.slow
-def test_an_old_day_expires_only_into_an_archive_and_refuses_uploads_until_it_is_back(old, tmp_path):
-    day, today, client = "2026-01-06", time.strftime("%F", time.gmtime()), connect(old)
+def test_an_old_day_expires_only_into_an_archive_and_refuses_uploads_until_it_is_back(today, old, tmp_path):
+    day, client = "2026-01-06", connect(old)
     cells = send(old, day, 1)
     send(old, today, 1)
     assert "captures are still kept" in store(old).archive(day, to=tmp_path)[0].stays

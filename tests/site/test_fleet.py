@@ -19,6 +19,7 @@ from tests.ops.days import connect, end
 from tests.ops.test_access import ask
 
 
+@pytest.mark.usefixtures("today")
 def test_a_day_that_falls_due_without_a_tap_is_reported_and_its_first_close_is_kept(start_cluster):
     cluster, day = start_cluster(1, publish_after_s=0), parse_day("yesterday")
     client, began_s = connect(cluster), time.time()
