@@ -128,6 +128,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [debts](debts.md) | Each copy of a capture that a watcher sees is owed until as much is acknowledged |
 | [tap-rules](tap-rules.md) | A tap removes a file only on the cluster's fresh word, reads only what a writer has got past, and lets any doubtful file hold a sign-off |
 | [teams](teams.md) | Each worker gathers the leaves of one team, which halved the busiest worker's peers at 1,000 nodes |
+| [thresholds](thresholds.md) | The timeouts, shares and other inner thresholds of release 0.7.0, which the manual leaves out |
 | [tile-codec](tile-codec.md) | Each word of a key is stored as one tagged value, which makes IPv4 tiles 14 to 23% smaller than the best Parquet on skewed traffic |
 | [tile-copies](tile-copies.md) | A tile's other holders were sent only its new cells, which showed no gain in close time. [additions](additions.md) has replaced it |
 | [tile-index](tile-index.md) | A round looks its new cells up in a packed index and reads no tile, so a close at 50 million cells a core takes under a second |

@@ -3,7 +3,7 @@
 Rank 2, wrong answer. It is a side effect of the fix of [P129](P129.md), and the refusal is one of the fix of [P160](P160.md).
 
 - **Found by** an independent tester of the operator's tools.
-- **Promise:** If a day's captures are kept, the migration "counts them again. If the day was miscounted, it is published as a new version" ([Operations](../../docs/operations.md#upgrading-from-040-or-earlier)). A capture whose day has been deleted counts again ([Taps](../../docs/taps.md#sending-twice-is-safe)).
+- **Promise:** If a day's captures are kept, the migration "counts them again. If the day was miscounted, it is published as a new version" ([Operations](../../docs/upgrading.md#from-040-or-earlier)). A capture whose day has been deleted counts again ([Taps](../../docs/taps.md#sending-twice-is-safe)).
 - **How it showed:** A plain pcap with sound times crosses midnight, and has a packet in the new day's first second. 0.4.0 took it at 170 packets, then a copy of 140 that parts from it after 135, and then the file at 200. If the copy comes first, all that follows is right.
   - The upgrade published 220 packets of 205. The log says that the second day "can't be mended, since not all its captures are kept", though all are. A `rebuild` gave 205.
   - `drill` of the second day fails, since the file "would date packets in another day".
