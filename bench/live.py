@@ -13,7 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import pairwise
@@ -51,7 +51,7 @@ class Plan:
         self.steps_s = np.arange(len(args.rate) + 1) * args.seconds
         self.steps = np.cumsum([0, *args.rate]) * args.seconds // args.taps
         self.tick_packets = max(1, int(min(args.rate) / args.taps * TICK_S))
-        self.traffic = Traffic(args.day, 60 * 10**9)
+        self.traffic = Traffic(args.day, 60 * 10**9, max(40, args.taps))
         self.network = Network(self.traffic)
         shapes = [Late(int(self.steps[-1]), min(60, -(-self.seconds // 60)))] * args.taps
         self.stretches = [file.stretches[0] for file in late_files(self.traffic, shapes)]
@@ -169,12 +169,25 @@ def run_taps(args: argparse.Namespace) -> dict[str, Any]:
 
 
 def observe(args: argparse.Namespace) -> dict[str, Any]:
+    """Follow the day, and check all its tiles against the truth."""
+    with ProcessPoolExecutor(args.jobs, None, os.nice, (19,)) as pool:
+        truths = pool.map(Plan(args).truth, range(args.taps))
+        found = follow(args)
+        truth, *others = truths
+    for other in others:
+        truth.add(other)
+    with Cluster(args.store) as cluster:
+        cells = compare_sums(truth, sum_tiles(cluster, cluster.manifest(args.day, version=found["version"])))
+    return found | {"packets": sum(truth.packets), "cells_checked": cells}
+
+
+def follow(args: argparse.Namespace) -> dict[str, Any]:
+    """Read `--so-far` until the day is published, and return the packets' ages and the close's time."""
     plan, ages = Plan(args), list[tuple[float, float]]()
     end_s = args.at + plan.seconds
     seen, manifest = dict.fromkeys(map(plan.name, range(args.taps)), 0), None
     rounds, cutoff = list[float](), 0
-    with ProcessPoolExecutor(args.jobs, None, os.nice, (19,)) as pool, Cluster(args.store) as cluster:
-        truths = pool.map(plan.truth, range(args.taps))
+    with Cluster(args.store) as cluster:
         for name in seen:
             cluster.call(api.SetTap(name, listed=True))
         time.sleep(max(0, args.at - time.time()))
@@ -199,11 +212,7 @@ def observe(args: argparse.Namespace) -> dict[str, Any]:
                     written_s = plan.due_s(np.arange(-(-before // step) * step, seen[name], step))
                     ages += zip(written_s, now_s - written_s, strict=True)
         close_s = time.time() - end_s
-        print(f"closed in {close_s:.2f} s; checking the answer", file=sys.stderr)
-        truth, *others = truths
-        for other in others:
-            truth.add(other)
-        cells = compare_sums(truth, sum_tiles(cluster, manifest))
+        print(f"closed in {close_s:.2f} s", file=sys.stderr)
         receipts = cluster.receipts(args.day)
     # The close hurries the last packets, which would flatter the rest.
     steady = np.array([age for written_s, age in sorted(ages) if written_s < end_s - WARM_S])
@@ -215,10 +224,9 @@ def observe(args: argparse.Namespace) -> dict[str, Any]:
         "round_50_s": round(np.median(rounds), 2),
         "round_100_s": max(rounds[1:]),
         "close_s": round(close_s, 2),
-        "packets": sum(truth.packets),
+        "version": manifest.version,
         "cells_before": cells_before,
         "cells_after": manifest.periods[WHOLE_DAY].cells,
-        "cells_checked": cells,
         "uploads": len(receipts),
         "receipts": sum(receipt is not VOID for receipt in receipts),
     }
@@ -257,15 +265,9 @@ def run_local(args: argparse.Namespace) -> dict[str, Any]:
     return found | {"node_cores": round(sum(cores), 2), "busiest_node": round(max(cores), 2)}
 
 
-def main() -> None:
-    commands = {
-        "local": run_local,
-        "backlog": send_backlog,
-        "tap": run_taps,
-        "observe": observe,
-    }
-    parser = argparse.ArgumentParser(prog="python -m bench.live", description=__doc__)
-    parser.add_argument("command", choices=commands)
+def options(name: str, description: str | None, commands: Iterable[str]) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog=f"python -m {name}", description=description)
+    parser.add_argument("command", choices=list(commands))
     parser.add_argument("--taps", type=int, default=40)
     parser.add_argument(
         "--rate",
@@ -289,7 +291,12 @@ def main() -> None:
     parser.add_argument("--at", type=float, help="when the writing starts, in seconds since 1970")
     parser.add_argument("--of", type=int, default=1, help="how many machines run taps")
     parser.add_argument("--index", type=int, default=0, help="which of those this is")
-    args = parser.parse_args()
+    return parser
+
+
+def main() -> None:
+    commands = {"local": run_local, "backlog": send_backlog, "tap": run_taps, "observe": observe}
+    args = options("bench.live", __doc__, commands).parse_args()
     print(json.dumps(commands[args.command](args)))
 
 

@@ -1,0 +1,160 @@
+"""The large site: months of small days, a day of very many cells, and live taps that close it.
+
+Start a cluster, and give every command the same options, such as
+`--store client.toml --taps 300 --cells 20e9 --rate 11.6e6 --seconds 300`. Run them in this order.
+Those that take `--of` and `--index` are shared among so many machines.
+
+    history   (shared) sends and publishes the earlier days
+    backlog   (shared) fills the day with about one packet a cell
+    tap       (shared) and `follow` (once) run together, from the time `--at`, as in `bench.live`
+    share     (shared) prints the truth about some files, and the sums of some tiles
+    judge     reads all those lines from standard input, and prints the whole truth if the tiles agree with it
+    ask       times the real commands. With a truth on standard input, it checks the answers that this holds
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import time
+from datetime import date, timedelta
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from bench import live
+from hypersum.client.cluster import Cluster
+from hypersum.generate.check import Sums, compare_sums, sum_tiles
+from hypersum.generate.flows import Flows, Network
+from hypersum.generate.laws import expected_pairs
+from hypersum.generate.records import stream
+from hypersum.generate.traffic import File, Kind, Stretch, Traffic, plan_files, sparse_files, totals
+from hypersum.generate.truth import Truth, sampled_hosts, truth_of
+
+SMALL_DAY_PACKETS = 20_000
+NOISE = (slice(34, 36), slice(40, 42), slice(54, 62), slice(64, 68), slice(74, None))  # In a record of TCP.
+
+
+def earlier_days(args: argparse.Namespace) -> list[str]:
+    return [str(date.fromisoformat(args.day) - timedelta(ago)) for ago in range(args.days, 0, -1)]
+
+
+def history(args: argparse.Namespace) -> dict[str, float]:
+    started_s = time.time()
+    with Cluster(args.store) as cluster:
+        for day in earlier_days(args)[args.index :: args.of]:
+            traffic = Traffic(day, SMALL_DAY_PACKETS, taps=1)
+            for file in plan_files(traffic, 0, 1):
+                cluster.upload(file.tap, file.stem, b"".join(stream(Network(traffic), file)))
+            cluster.publish(day)
+    return {"from_s": started_s, "to_s": time.time()}
+
+
+class LargeNetwork(Network):
+    """Each of the backlog's hosts is 16 neighbours, so that fewer packets go to pairs that the day has."""
+
+    def draw(self, batch: Stretch) -> list[Flows]:
+        drawn = super().draw(batch)
+        if batch.sparse:
+            (flows,) = drawn
+            noise = self.random(batch, purpose=2).bit_generator.random_raw(flows.keys.shape)
+            return [flows._replace(keys=flows.keys ^ noise & (15 << 32 | 15))]
+        return drawn
+
+
+def backlog_files(plan: live.Plan) -> list[File]:
+    """Return this machine's files."""
+    args, packets = plan.args, plan.args.cells
+    for _ in range(8):
+        packets *= args.cells / (16**2 * expected_pairs(packets / 16**2))
+    factor = 1 + expected_pairs(packets) / live.DAY_CELLS  # Gives as many packets on the usual network.
+    return sparse_files(plan.traffic, factor, args.of)[args.index :: args.of]
+
+
+def without_noise(_: list[Flows], groups: list[np.ndarray]) -> None:
+    """Clear the fields that nothing counts, since test disks hold no 20 billion packets of the usual size."""
+    for records in groups:
+        for field in NOISE:
+            records.view(np.uint8).reshape(-1, records.itemsize)[:, field] = 0
+
+
+def backlog(args: argparse.Namespace) -> dict[str, float]:
+    plan, started_s, size = live.Plan(args), time.time(), 0
+    with Cluster(args.store) as cluster:
+        for file in (files := backlog_files(plan)):
+            data = b"".join(stream(LargeNetwork(plan.traffic), file, on_records=without_noise))
+            cluster.upload(file.tap, file.stem, data)
+            size += len(data)
+    return {"from_s": started_s, "to_s": time.time(), "packets": sum(f.packets for f in files), "bytes": size}
+
+
+def share(args: argparse.Namespace) -> tuple[Truth, list[Sums]]:
+    """Needs the `--of` that `backlog` had."""
+    plan = live.Plan(args)
+    followed = [file for tap in range(args.index, args.taps, args.of) for file in plan.files(tap)]
+    with Cluster(args.store) as cluster:
+        sums = sum_tiles(cluster, cluster.manifest(args.day), args.index, args.of)
+    return truth_of(LargeNetwork(plan.traffic), backlog_files(plan) + followed), sums
+
+
+def judge(args: argparse.Namespace) -> Truth:
+    shares = [msgspec.json.decode(line, type=tuple[Truth, list[Sums]]) for line in sys.stdin]
+    truth = Truth(live.Plan(args).traffic)
+    for part, _ in shares:
+        truth.add(part)
+    cells = compare_sums(truth, (each for _, sums in shares for each in sums))
+    print(f"{sum(truth.packets):,} packets in {cells:,} cells are right", file=sys.stderr)
+    return truth
+
+
+def ask(args: argparse.Namespace) -> None:
+    plan, day, days = live.Plan(args), args.day, earlier_days(args)
+    (source, *_), (destination, *_) = sampled_hosts(plan.traffic)
+    addressed = SMALL_DAY_PACKETS - totals(Traffic(day, SMALL_DAY_PACKETS))[Kind.ARP]
+    right = {f"stats {days[0]}..{days[-1]}": len(days) * addressed}
+    if text := sys.stdin.read():
+        truth = msgspec.json.decode(text, type=Truth)
+        right[f"stats {day}"] = sum(truth.packets) - sum(truth.unaddressed)
+        right[f"query {day} --src {source}"] = sum(truth.rows[source].values())
+        right[f"query {day} --dst {destination}"] = sum(truth.columns[destination].values())
+    for command in (
+        "status",
+        f"stats {day}",
+        f"query {day} --src {source}",
+        f"query {day} --dst {destination}",
+        f"top {day} -n 1000",
+        f"host {source} {day}",
+        f"stats {day} --src 32.0.0.0/3",
+        f"seen {days[-89:][0]}..{day} --either {source}",
+        f"top {days[-29:][0]}..{day}",
+        f"stats {days[0]}..{days[-1]}",
+    ):
+        words = [sys.executable, "-m", "hypersum", *command.split(), "--json", "--store", args.store]
+        started_s = time.time()
+        ended = subprocess.run(words, capture_output=True, text=True, check=False)
+        seconds, verdict = time.time() - started_s, ended.stderr.strip()[:200] if ended.returncode else ""
+        if command in right and not ended.returncode:
+            got = packets_in(json.loads(ended.stdout))
+            verdict = "right" if got == right[command] else f"WRONG: {got} packets, not {right[command]}"
+        print(f"{seconds:7.2f} s  {command}  {verdict}", file=sys.stderr)
+
+
+def packets_in(answer: Any) -> int:
+    if isinstance(answer, list):
+        return sum(cell["packets"] for cell in answer)
+    return int(answer["n_packets"])
+
+
+def main() -> None:
+    commands = {"tap": live.run_taps, "follow": live.follow}
+    commands |= {run.__name__: run for run in (history, backlog, share, judge, ask)}
+    parser = live.options("bench.large_site", __doc__, commands)
+    parser.add_argument("--days", type=int, default=913, help="how many earlier days there are")
+    args = parser.parse_args()
+    if found := commands[args.command](args):
+        print(msgspec.json.encode(found, enc_hook=float).decode())
+
+
+if __name__ == "__main__":
+    main()
