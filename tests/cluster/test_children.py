@@ -36,7 +36,7 @@ from hypersum.protocol import api, cutting
 from hypersum.protocol.uploads import AwaitReady
 from hypersum.store.blobs import Blobs
 from tests.client.commands import Traffic, wait_for
-from tests.cluster.plain import request
+from tests.cluster.plain import request, wait_until_ready
 from tests.ops.days import Day, connect, end
 
 CORES = 3
@@ -49,6 +49,7 @@ def start(cluster):
     node = replace(node, pid=spawn(with_cores(node.command, CORES), node.log))
     with connect(cluster) as client:
         wait_for(lambda: client.call(api.GetStatus(), patience_s=60).reports, "it is back")
+    wait_until_ready(cluster, CORES)
     return node
 
 

@@ -27,6 +27,7 @@ from hypersum.protocol import api, uploads
 from hypersum.server import door
 from tests.capture import forms, wire
 from tests.client.commands import Traffic, wait_for
+from tests.cluster.plain import wait_until_ready
 from tests.ops.days import connect
 
 MIB = 2**20
@@ -42,6 +43,7 @@ class Lone:
         self.pid = spawn(with_cores(node.command, cores), node.log)
         self.client = stack.enter_context(connect(cluster))
         wait_for(lambda: self.client.call(api.GetStatus(), patience_s=60).reports, "it is back")
+        wait_until_ready(cluster, cores)
         self.context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
         resource.prlimit(self.pid, resource.RLIMIT_DATA, ((self.mib("VmData") + 1024) * MIB,) * 2)
         self.began_mib = self.mib("VmHWM")
