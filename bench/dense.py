@@ -4,7 +4,7 @@
     python -m bench.dense DIR --shapes 6x1 --cells-a-core 1.7e7 --peers duckdb clickhouse
 
 A shape is nodes x cores, and is run with a tenth of the cells first. A close brings the same share of the
-day's cells as in the brief. Its clock runs from the last acknowledgement until a new client has the count of
+day's cells as a real one. Its clock runs from the last acknowledgement until a new client has the count of
 cells, and the top 1,000 by fan-out and by fan-in. CPU is that of all nodes in that time. Live taps send a
 file every second, whose age runs from then until a snapshot has it. Memory leaves mapped files out.
 A cell needs about 50 bytes of disk for each copy.

@@ -2,6 +2,7 @@
 
 There is one file for each key decision. It gives the problem, the options with their numbers, what failed, and why we chose as we did.
 Its figures and file names are those of the moment, and [docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
+The testers, reviewers and developers that it names were language models.
 
 | File | The decision, and what it gained |
 | --- | --- |
@@ -41,6 +42,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [etcd-gate](etcd-gate.md) | A supervisor doubts etcd's disk at every start, since plain etcd lost a write in 4 of 5 trials with an old disk. [control-majority](control-majority.md) has replaced its rule for starting |
 | [etcd-growth](etcd-growth.md) | etcd's files level off by themselves over a year's receipts, so they get no routine defragmenting |
 | [events-and-effects](events-and-effects.md) | The coordinator's shared state is a pure machine that checks each event's assumptions, which closed two races between awaits |
+| [known-issues](known-issues.md) | Every open fault of release 0.7.0, with the rare ones that the README leaves out |
 | [lack-of-room](lack-of-room.md) | A cluster lacks room when its uploads have stopped and no odd machine is the cause. Then the shortest run of oldest days goes that makes room. A file that isn't acknowledged gets room only once it is shown to be new |
 | [evidence](evidence.md) | A blob is deleted, a capture expired and a version committed only on evidence of the present state. A full cluster with a fault waits for an operator |
 | [export-formats](export-formats.md) | Cells that Matrix Market and GraphBLAS can't index go to a CSV file beside the matrix, so an export loses nothing |
@@ -66,6 +68,7 @@ Its figures and file names are those of the moment, and [docs/benchmarks.md](../
 | [host-and-hunt-speed](host-and-hunt-speed.md) | `host` sends one request to each node and spreads its load, which more than halved its time without changing where tiles lie |
 | [hunt-blind](hunt-blind.md) | The first blind test of the new `hunt` failed, on services that move. After three corrections, a second found 46 of 50 incidents, with 1.5 findings on a quiet day |
 | [hunt-history](hunt-history.md) | `hunt` judges each address against its own history, merges an incident's events, and learns from the earlier days what is common |
+| [hunt-rules](hunt-rules.md) | Every threshold of `hunt` in release 0.7.0 |
 | [hunt-speed](hunt-speed.md) | `hunt` reads a week in one native pass and keeps no profile, and a follower only glances at the newest hours |
 | [hunt](hunt.md) | `hunt` judges every row of every hour on the nodes, so it finds scans far too small for a top list |
 | [identity](identity.md) | A capture is identified by its packets, so a converted copy counts once and pieces can be counted apart. That costs 2 to 11 ns a packet |

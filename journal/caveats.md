@@ -1,6 +1,6 @@
 # The caveats of 0.5.0, and what became of them
 
-A review of 0.5.0 listed 30 places where the documents weakened the brief or admitted a wrong result (W1 to W30), and four groups of limits that had entered them after a failure (J46 to J49).
+A review of 0.5.0 listed 30 places where the documents weakened a promise or admitted a wrong result (W1 to W30), and four groups of limits that had entered them after a failure (J46 to J49).
 Each was compared with the documents, the code and the [bugs](bugs) of 0.6.0. A caveat goes only when a fix has outdated it. One that describes a bug stays, and that bug is a known issue too.
 
 ## Wrong answers

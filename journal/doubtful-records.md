@@ -36,3 +36,18 @@ Those generated taps have under 100 packets a second, so many of their records g
 
 After the last change to C, `python -m tests.capture.fuzz 240 SEED` ran with both sanitizers, for seeds 31 and 32: 6,567 rounds, and no finding. An earlier try of those seeds had stopped at a refusal that named no offset, which was fixed.
 Another 19,952 rounds ran without sanitizers.
+
+## The rule in release 0.7.0
+
+A record is doubted if no usual header follows it, or if it could hold other records. Its own lengths and checksums then decide. A checksum that was left for a network card to fill in, or that a snap length has cut off, counts neither way.
+
+| The record | Result |
+| --- | --- |
+| Runs into zeros or text that begin after its addresses | It counts. If a sound copy of the file is sent too, it still counts once. A file's first packet counts only if its bytes are proved |
+| Runs into zeros or text that reach its addresses, and go on beyond it | It counts only if a checksum is right |
+| Is the file's very end, and zeros, text or 0xff reach its addresses | It counts unless its headers contradict them. Otherwise the file is cut short |
+| Is followed by other bytes that begin no record | It counts only if its checksums are right, or it has a well-known protocol without addresses, such as ARP |
+| Is followed by a step of the clock | It counts, unless the bytes around it show that the reader is out of step |
+| Ends with the records of another capture | It is one packet if its TCP or UDP checksum is right. If that is unknown, the file is refused when the times fit a restarted writer, or when the packet is sliced and holds a file header. If that is wrong, a file header is enough |
+
+A file that is refused by the last row can be sound. `editcap -F pcapng` makes a copy of it that is counted.

@@ -21,3 +21,14 @@ The walk's CPU nanoseconds for a packet, median of 11 alternated runs on a busy 
 | After | 18.8 | 15.3 | 15.1 | 28.4 | 36.9 | 58.5 |
 
 Plain Ethernet and VLAN take a loop of their own, which didn't change.
+
+## The rule in release 0.7.0
+
+Two kinds of framing have to be guessed. MPLS doesn't name its payload, and under a Linux cooked header the rest of a VLAN tag may stand before the payload, also behind an outer tag.
+There a header counts only if it shows two of three signs, and otherwise the packet is unaddressed. Of two readings that both do, the one with more signs wins.
+An IPv6 header on MPLS needs all three if it could also be read as an Ethernet frame. Labels 0 and 2 name IP outright.
+
+| Header | Signs |
+| --- | --- |
+| IPv4 | Its length fits the frame's; its checksum is right; it has no options |
+| IPv6 | Its length fits the frame's; its next header, after any options, is an assigned one; both addresses are of kinds in use. A length that fits to the byte is two signs by itself. A right transport checksum, or a UDP length that agrees, stands in for a third |

@@ -162,3 +162,58 @@ A control node keeps a further quarter of a reserve free for its catalog, and on
 
 Readers' temporary results, called *scratch*, and files that are still being written take up room, but no capture is deleted for their sake. A node deletes its scratch when its disk has less room than a control node would keep free.
 So that large uploads don't crowd each other out, the files of 4 MiB or more that begin within 10 s must fit in the disks together. One such file may always begin.
+
+## Pieces
+
+A *piece* is a run of a file's bytes, cut at any byte. It is counted from its own bytes and the *carry* of the piece before it, which holds the
+decompressor's state, a record that the cut has split, the interfaces, the last time seen, the number of packets and their identity.
+A record counts in the piece that has the next one's header. The pieces' counts add up to those of one pass, and the limits below hold for the whole file.
+
+Four fifths of decompressing zstd or gzip needs no carry, so a node does that part while it waits for one. That takes hypersum's own decoders, which accept only what is plainly sound.
+libzstd and ISA-L judge everything else, so those alone decide which files are refused.
+
+## The calls of an upload
+
+| Request | Sent to | Does |
+| --- | --- | --- |
+| `POST /v1/open-upload` | Any node | Begins an upload or renews its lease, which lasts 30 s, or two minutes for a sender that can resume. Returns a ticket for the other calls, and the nodes for the next shards. A busy control node names other nodes to ask instead |
+| `POST /v1/await-ready` | Any node of the group | Replies when the node is ready for another shard. The sender takes the first that is |
+| `PUT /v1/shards/HEAD` | The shard's node | Stores and syncs one shard, of at most 64 MiB |
+| `POST /v1/count-piece` | The piece's node | Counts it, and passes the state at its end, the *carry*, to the next piece's node |
+| `POST /v1/protect` | A node of the stripe | Fetches the pieces as they arrive, and makes their parity or copies in the sender's place. A node with three stripes under way declines |
+| `POST /v1/end-upload` | Any node | Checks the parity, the placement and the carries, and returns the acknowledgement |
+| `PUT /v1/files/HEAD` | A node that kept the tap's last small file | Takes a whole small file or append, and does all of the above for it. `send` uses it below 256 KiB |
+| `POST /v1/send-bundle` | A node that the lease names | Takes up to 48 files of up to 64 KiB under one lease, and returns the acknowledgement of each that it could record |
+| `POST /v1/drop-upload` | Any node | Ends the lease of an upload that has failed |
+| `POST /v1/ask-for-room` | Any node | Describes a file that was refused for lack of room, so that some [is made](../docs/placement.md#room-for-one-file). Returns why it must wait, or an empty string once it fits. Its fields are in `api.py` |
+
+## A request's memory
+
+A whole file counts as 7 MiB and a shard as 5 MiB, or less if it has under 1 MiB. A call counts as twice its body. A token may hold up to three times what it leaves free.
+
+## Merging additions
+
+A round stores its new cells as one more addition. So versions of a day share all
+the layers that they have in common. Merging joins the newest layers into one:
+
+| Round | Merges when a tile would have more than | Or when its additions' bytes would pass |
+| --- | --- | --- |
+| In the background | 4 additions | A quarter of the base's |
+| The same, if it adds under 1/512 of its period | 7 additions | 0.4 times the base's |
+| One that somebody waits for | 16 additions | 32 times the base's |
+
+A background round merges at most about 12 bytes for each new byte that it stores. It starts with the tiles that are nearest to the limits in the table's last row, and merges nothing in the minute after a sign-off.
+Any round also writes a tile again if it would pass `tile_cells`, or if it gains more than one task can add, as under a late scanner.
+
+## Indexes
+
+| | |
+| --- | --- |
+| Size | About 16 bytes for each cell of an open day and of its last hour, on one node. They are mapped files, so leave the page cache that much |
+| Made | Between rounds, and not during a backlog or a close. Until then a round reads the tile. An old tile gets one only when it gains cells a second time within two hours |
+| Checked | Each group of 32 entries has a checksum, which is checked whenever the group is used. A damaged index counts as missing. `verify` uses none |
+| Removed | After two hours without use, 20 s after its tile is written again, or when the disk has less than one and a half [reserves](../docs/placement.md#when-disks-fill) free |
+
+## A piece's size
+
+The sender aims at pieces of a tenth of the file, but of at least 16 and at most 32 MiB. The last run of four is half as long.

@@ -34,7 +34,7 @@ A round needs only each new cell's old count, and its row's old packets and degr
 | **The index** | **8.0** | **559**, and 151 afterwards | **140**, and 71 afterwards |
 | The index, with none of it in the page cache | 8.0, on disk | 875, in 1.4 s | 370, in 0.9 s |
 
-That close is four times the brief's share. So without memory, a round costs about what reading did with its tiles in memory.
+That close is four times a full day's share. So without memory, a round costs about what reading did with its tiles in memory.
 
 **Roofline.** A probe moves about 300 bytes, which is 9 ns at one core's 32 GB/s, and a new stored cell needs three or four. With 10 ns of packing that makes about 40 ns.
 The loop takes 95 to 160 ns, and IPv6 cells about 500. It is not near the limit. Most of it seems to be the wait for memory.

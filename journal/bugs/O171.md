@@ -3,7 +3,7 @@
 Rank 2, loss. It is what the fix of [P129](P129.md) leaves, and no side effect.
 
 - **Found by** an independent tester of the operator's tools.
-- **Promise:** "Every published matrix counts each acknowledged packet exactly once" (the brief).
+- **Promise:** "Every published matrix counts each acknowledged packet exactly once" (promise P2).
 - **How it showed:** The 121st packet of a file has the second 23:59:59 and 1,000,000 microseconds. One of its two days had been deleted before, with another file. With 999,999 microseconds the first case is exact.
   - The first day had been deleted, 0.4.0 takes the file at 110 and 200 packets, and the second day's captures expire. The upgrade alone takes the two days from 200 packets to 199. Known issues names no such loss.
   - The second day had been deleted, and the lengths are 110, 121 and 150. The upgrade takes 150 packets to 151.

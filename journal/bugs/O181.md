@@ -3,7 +3,7 @@
 Status: fixed.
 
 - **Found by** an independent tester of the operator's tools.
-- **Promise:** "Every published matrix counts each acknowledged packet exactly once" (the brief). A capture that 0.5.0 acknowledged "keeps the packets and hours that it had then", and "sending it again adds none of them" ([Captures](../../docs/captures.md#the-counting-rule)).
+- **Promise:** "Every published matrix counts each acknowledged packet exactly once" (promise P2). A capture that 0.5.0 acknowledged "keeps the packets and hours that it had then", and "sending it again adds none of them" ([Captures](../../docs/captures.md#the-counting-rule)).
 - **How it showed:** The 121st of a plain pcap's 200 packets has the second 23:59:59 and 1,000,000 microseconds. Each upload was acknowledged, no capture had expired, and a rebuild of both days changed nothing.
   - 0.5.0 took 121 packets, and this release took all. The days had 201. That needs no deletion. With 999,999 microseconds they had 200.
   - 0.5.0 took all. After the upgrade the second day was deleted, and the file was sent again. The days had 201, and with 999,999 microseconds 200.

@@ -3,7 +3,7 @@
 Rank 2, loss and wrong answer. It is a case that the fix of [O181](O181.md) leaves and doesn't name, and no side effect.
 
 - **Found by** an independent tester of captures.
-- **Promise:** "Every published matrix counts each acknowledged packet exactly once" (the brief). After a deletion of some of its days, "a whole file of which 0.5.0 dated a packet in another day" is refused "if it is sent again at that length or a greater one" ([Captures](../../docs/captures.md#the-counting-rule)).
+- **Promise:** "Every published matrix counts each acknowledged packet exactly once" (promise P2). After a deletion of some of its days, "a whole file of which 0.5.0 dated a packet in another day" is refused "if it is sent again at that length or a greater one" ([Captures](../../docs/captures.md#the-counting-rule)).
 - **How it showed:** The 121st packet of a plain pcap has the second 23:59:59 and 1,000,000 microseconds. 0.5.0 took 200 packets, and this release took the file at 250. Each upload was a whole file and was acknowledged, and a rebuild of both days changed nothing.
   - The second day was deleted, and the 250 were sent again. The days had 251. With 999,999 microseconds they had 250.
   - The first day was deleted, and 300 were sent. The days had 299.

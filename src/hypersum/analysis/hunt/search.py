@@ -1,6 +1,6 @@
 """Hunts a day: surveys it against the earlier ones, makes incidents of the events, and ranks them.
 
-docs/hunting.md states each rule.
+journal/hunt-rules.md states each rule.
 """
 
 import re
