@@ -7,7 +7,9 @@ import pytest
 
 from hypersum.control.audit.auditor import Auditor
 from hypersum.control.rounds.measurer import Measurer
+from hypersum.errors import DiskFull
 from hypersum.protocol import api
+from hypersum.protocol.uploads import OpenUpload
 from tests.placement.site import STRIPED, capture, day_after, run
 from tests.placement.test_reading_first import rot_a_tile
 from tests.placement.test_room import expired, fill_evenly, fill_to, stocked
@@ -84,5 +86,19 @@ def test_disks_that_dwarf_the_reserve_keep_room_for_what_the_oldest_day_lacks(tm
         await asyncio.sleep(60)
         assert day_after(-2) in await expired(site), await site.health()
         await site.send(capture(day_after(0), 0))
+
+    run(scenario, tmp_path)
+
+
+def test_a_new_files_sender_hears_at_once_that_the_disks_are_full(tmp_path):
+    async def scenario(site):
+        machines = await stocked(site, "aaa", [-1], [20])
+        fill_to(0.95, machines)
+        await asyncio.sleep(3)
+        with pytest.raises(DiskFull, match="disks are full"):
+            async with asyncio.timeout(0.25):  # The least that a sender waits, in simulated seconds.
+                await site.on(
+                    machines[0], machines[0].host.node.ingest.open_or_refer(OpenUpload("tap", (1,)), b"")
+                )
 
     run(scenario, tmp_path)

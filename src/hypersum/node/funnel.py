@@ -15,7 +15,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from hypersum.errors import Busy, HypersumError, Unavailable
+from hypersum.errors import Busy, DiskFull, HypersumError, Unavailable
 from hypersum.node.follower import Follower
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
@@ -53,8 +53,8 @@ class Funnel:
         self._follower = follower
         self._queues: dict[str, _Queue] = defaultdict(_Queue)
 
-    async def ask(self, call: Call[T], patience_s: float) -> T:
-        """Return the coordinator's answer, waiting up to `patience_s` for a new one to take over."""
+    async def ask(self, call: Call[T], patience_s: float, *, awaits_room: bool = True) -> T:
+        """Return the coordinator's answer, waiting up to `patience_s` for a new coordinator, or for room."""
         follower, give_up_s = self._follower, monotonic() + patience_s
         forward = Forward(type(call).__name__, records.encode(call))
         while True:
@@ -62,7 +62,7 @@ class Funnel:
                 reply = await follower.peers.call(follower.me.address, forward)
                 return records.decode(unwrap(reply), call.reply())
             except Unavailable as error:
-                if isinstance(error, Busy) or monotonic() > give_up_s:
+                if isinstance(error, Busy if awaits_room else Busy | DiskFull) or monotonic() > give_up_s:
                     raise
             await asyncio.sleep(RETRY_S)
 

@@ -76,10 +76,12 @@ class Ingest:
         grant: bytes,
         patience_s: float = api.CALL_S - 1,
         began: int | None = None,
+        awaits_room: bool = True,
     ) -> uploads.Lease:
         known = self.seals.open(call.ticket, Ticket) if call.ticket else None
         upload = known.upload if known and known.tap == call.tap else ""
-        lease = await self.funnel.ask(Place(upload, replace(call, ticket=b"")), patience_s)
+        place = Place(upload, replace(call, ticket=b""))
+        lease = await self.funnel.ask(place, patience_s, awaits_room=awaits_room)
         return replace(lease, ticket=self.seals.seal(Ticket(lease.upload, call.tap, grant, began)))
 
     async def open_or_refer(self, call: uploads.OpenUpload, grant: bytes) -> uploads.Lease:
@@ -91,7 +93,8 @@ class Ingest:
             return uploads.Lease("", (), frozenset(), ask={member.id: member.address for member in others})
         self._opening += 1
         try:
-            return await self.open(call, grant)
+            # A new file's sender does its own waiting for room, so that it knows why if it gives up.
+            return await self.open(call, grant, awaits_room=bool(call.ticket))
         finally:
             self._opening -= 1
 
