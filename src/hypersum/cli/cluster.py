@@ -240,10 +240,15 @@ def drain(
         while left := [node for node in left if not cluster.call(api.Drain(node))]:
             names = ", ".join(left)
             if time.monotonic() > deadline:
-                raise HypersumError(f"node {names} is still draining; leave it on, and run this again")
+                raise HypersumError(
+                    f"node {names} is still draining: don't switch it off, and run this again"
+                )
             if time.monotonic() > report_at:
-                missing = sum(day.missing_copies for day in cluster.call(api.GetStatus()).usage)
-                note(f"Leave node {names} on. The last audit left {missing:,} copies to be made.")
+                status = cluster.call(api.GetStatus())
+                if running := [node for node in left if node not in status.roster.down]:
+                    note(f"Leave node {', '.join(running)} on.")
+                missing = sum(day.missing_copies for day in status.usage)
+                note(f"The last audit left {missing:,} copies to be made.")
                 if not missing:
                     note("A drain also waits for moves, and for the uploads that were open when it began.")
                 report_at = time.monotonic() + REPORT_S
