@@ -46,3 +46,18 @@ def test_a_matrix_that_has_rotted_unread_is_made_again_before_its_captures_go(tm
 
     keep_s = 40 if why == "age" else 10**6
     run(scenario, tmp_path, keep_captures_s=keep_s, keep_versions_s=5, scrub_bytes_per_s=1)
+
+
+def test_health_names_the_archive_for_a_lost_tile_whose_captures_have_gone(tmp_path):
+    async def scenario(site):
+        await stocked(site, "aaa", [-1], [20])
+        await site.ask(api.Delete(DAY, captures_only=True))
+        await rot_a_tile(site, 0)
+        await asyncio.sleep(60)
+        advice = (await site.health())["lost-data"]
+        assert f"`hypersum delete {DAY}` and then `hypersum archive {DAY} --from" in advice
+        await site.ask(api.Delete(DAY))
+        await asyncio.sleep(30)
+        assert "lost-data" not in await site.health()
+
+    run(scenario, tmp_path, scrub_bytes_per_s=1e9)

@@ -170,9 +170,15 @@ def _copies(status: api.ClusterStatus) -> Iterator[Reason]:
     if upkeep.unchecked and not status.halted:
         yield Reason(Severity.WARNING, "unchecked", f"a loss might not be known yet: {upkeep.unchecked}")
     for usage in damaged[-NAMES_SHOWN:]:
+        remedy = f"send them again, or run `hypersum salvage {usage.day}`"
+        if usage.needs_archive:
+            remedy = (
+                f"or if an archive has the day's last version, run `hypersum delete {usage.day}` "
+                f"and then `hypersum archive {usage.day} --from ARCHIVE`"
+            )
         message = (
             f"{usage.day} has too few copies to restore {_some(usage.lost, usage.lost_count)}: "
-            f"bring their nodes back, send them again, or run `hypersum salvage {usage.day}`"
+            f"bring their nodes back, {remedy}"
         )
         yield Reason(Severity.CRITICAL, "lost-data", message)
     if rest := [usage.day for usage in damaged[:-NAMES_SHOWN]]:

@@ -141,6 +141,11 @@ class Day(Struct, frozen=True, omit_defaults=True):
         return solid if covers and not self.keeps_all else None
 
     @property
+    def can_be_remade(self) -> bool:
+        """Whether all that its newest snapshot was made of is kept."""
+        return self.keeps_all or self.footing not in (None, self.newest)
+
+    @property
     def is_behind(self) -> bool:
         """Whether the newest snapshot lacks a receipt."""
         return self.included < self.receipts or bool(self.newest and self.newest.left_out)

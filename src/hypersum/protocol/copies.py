@@ -11,6 +11,7 @@ class DayUsage(Struct, frozen=True):
     lost: tuple[str, ...]  # Captures and tiles with too few copies left to restore.
     audited: bool  # False while an audit is owed, after a node left, restarted or found damage.
     lost_count: int = 0  # `lost` names only the first 20.
+    needs_archive: bool = False  # A part of its matrix is lost, and the captures that made it are gone.
 
 
 class Unexplained(Struct, frozen=True):

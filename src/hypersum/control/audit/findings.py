@@ -281,6 +281,7 @@ class Redundancy:
             missing_copies=totals.missing[name] + sum(gone.values()),
             lost=tuple(sorted(lost)[:NAMED_LOSSES]),
             lost_count=len(lost),
+            needs_archive=any(kept.kind == "matrix" for kept in gone) and not day.can_be_remade,
             audited=seen and self.is_current and name not in self._reader.unread,
         )
 

@@ -138,7 +138,7 @@ class Rounds:
 
     def on_damage(self, day: str) -> None:
         """The newest snapshot has lost a blob. Make it again, if all that it was made of is kept."""
-        if (known := self._index.day(day)).keeps_all or known.footing not in (None, known.newest):
+        if self._index.day(day).can_be_remade:
             self._failures[day].damaged = self._failures[day].afresh = True
 
     def salvage(self, day: str, lost: frozenset[str]) -> None:
