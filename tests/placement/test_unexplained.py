@@ -17,7 +17,7 @@ def test_spared_blobs_outlast_a_coordinator_and_go_when_they_are_discarded(tmp_p
         await site.fill([-1])
         term, owner = (await site.coordinator()).host.node.election.coordinator.term, new_owner(1)
         spared = {"owners": [owner]} if by == "owner" else {"below": term.commits.head.commit}
-        term.spared.add("a file of tap 7", **spared)
+        term.unexplained.add("a file of tap 7", **spared)
         machines[2].host.node.blobs.put(blob := f"captures/{owner}.piece-0", b"packets")
         await asyncio.sleep(5)
         site.stop(*machines)

@@ -34,7 +34,7 @@ async def take_in(world, read):
     """Give up what is stuck once a refusal has named it. Return whether anything was kept unexplained."""
     state, storage = SimpleNamespace(down=(), lineage=Lineage()), SimpleNamespace(part=read)
     term = SimpleNamespace(
-        commits=world.commits, now_s=lambda: 1, storage=storage, state=state, spared=Mock()
+        commits=world.commits, now_s=lambda: 1, storage=storage, state=state, unexplained=Mock()
     )
     orphans = Orphans(term, world.index, world.pieces)
     with patch.multiple("hypersum.control.restore.reoffer", STUCK_S=-1, RETRY_S=0):
@@ -46,7 +46,7 @@ async def take_in(world, read):
             except HypersumError:
                 orphans.give_up(1)
         await taking
-    return term.spared.add.called
+    return term.unexplained.add.called
 
 
 @pytest.mark.parametrize("sent_before_the_fork", [False, True])

@@ -43,4 +43,4 @@ def test_a_deletion_that_an_earlier_restore_chose_by_its_number_leaves_a_doubt(k
     offer = Orphans(term, index, None)._offer(f"{ORPHANS}{key}/digest{bounds}", records.encode(record))
     assert asyncio.run(offer) == ""
     assert [call.args[0].doubtful for call in index.put.mock_calls] == [True] * (not bounds)
-    assert term.spared.add.called == (not bounds)
+    assert term.unexplained.add.called == (not bounds)

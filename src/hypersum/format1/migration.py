@@ -101,7 +101,7 @@ class Migration:
                 raise Busy(self._state.halted)
             self._term.handle(events.DrainAsked(member.id))
             reason = f"the upgrade went on without node {member.id}, so the old format's files are kept"
-            self._term.spared.add(reason, below=self._term.commits.head.commit)
+            self._term.unexplained.add(reason, below=self._term.commits.head.commit)
             self._term.handle(events.Emptied(member.id))
         return True
 
@@ -223,7 +223,7 @@ class Migration:
         if let_go and not done.is_whole:
             raise DiskFull(f"the matrix of {name} needs its captures")
         if uploads := [segment.upload for segment in left_out if segment]:
-            self._term.spared.add(
+            self._term.unexplained.add(
                 f"this release can't read captures of {name} that have lost their receipts", uploads
             )
         # Its note of a clean audit lets captures go, so it holds only for a matrix that is still whole.
@@ -261,6 +261,6 @@ class Migration:
                 *[await disks.capture(one) for one in noted.receipts[name]],
             ]
             if uploads := [segment.upload for segment in kept if segment]:
-                self._term.spared.add(f"{name} has lost its receipts, but not these captures", uploads)
+                self._term.unexplained.add(f"{name} has lost its receipts, but not these captures", uploads)
             return old, None, []
         return found, olds, []

@@ -114,10 +114,10 @@ class OldDisks:
         if silent := self._silent(self._folders[folder]):
             raise absence(silent, f"alone may have {blob}")
         if any(name.startswith(blob) for name in left):
-            self._term.spared.add(f"the upgrade could not read what is left of {blob}", [owner_of(blob)])
+            self._term.unexplained.add(f"the upgrade could not read what is left of {blob}", [owner_of(blob)])
 
     def spare(self, reason: str, owners: Iterable[str]) -> None:
-        self._term.spared.add(reason, owners)
+        self._term.unexplained.add(reason, owners)
 
     async def read(self, ref: Ref) -> bytes:
         try:

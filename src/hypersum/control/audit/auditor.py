@@ -132,12 +132,12 @@ class Auditor:
         sizes = defaultdict[str, Counter[Days]](Counter)
         async for node in paced(stocks, self._rest_s, 10):
             audit.take_stock(node)
-        count, spared = len(audit.unclaimed), self._term.spared
-        unexplained = defaultdict[str, Counter[str]](Counter)
+        count, unexplained = len(audit.unclaimed), self._term.unexplained
+        unexplained_sizes = defaultdict[str, Counter[str]](Counter)
         for section in sections:
             async for kept in paced(holdings.kept([section], None), self._rest_s):
                 sizes[section][kept.days] += audit.add(kept)
-                spared.note_named(kept.stripe.blob)
+                unexplained.note_named(kept.stripe.blob)
                 if section in read and kept.kind == "matrix" and not audit.is_safe_as_read(kept):
                     read.remove(section)
         garbage, litter = defaultdict[str, list[str]](list), defaultdict[str, Counter[str]](Counter)
@@ -148,8 +148,8 @@ class Auditor:
             size = sum(stocks[node].sizes[blob] for node in nodes)
             if days := holdings.days_keeping(blob):
                 sizes[section_of(blob)][days] += size
-            elif record := spared.keeping(blob):
-                unexplained[section_of(blob)][record] += size
+            elif record := unexplained.keeping(blob):
+                unexplained_sizes[section_of(blob)][record] += size
             elif folder_of(blob) in unlisted or (
                 folder_of(blob) == JOURNAL and epoch_of(owner_of(blob)) < forkable
             ):
@@ -166,7 +166,7 @@ class Auditor:
         redundancy.note_read(read)
         for section in sections:
             redundancy.record_section(section, sizes[section])
-            spared.record_section(section, unexplained[section])
+            unexplained.record_section(section, unexplained_sizes[section])
         return count, litter
 
     async def find_strays(self, nodes: Collection[str]) -> None:

@@ -80,13 +80,13 @@ class Redundancy:
             reader,
         )
         self.troubles: dict[str, Trouble] = {}  # By group.
-        self.owed_sections: set[str] = set()
-        self.owed_groups: set[str] = set()
+        self.sections_to_audit: set[str] = set()
+        self.groups_to_audit: set[str] = set()
         self.suspect_groups: set[str] = (
             set()
         )  # Those of them that may have lost a copy, and not only moved one.
         self.holders = set(term.state.members)  # Without the new nodes that have had no blob to lose.
-        self.owed_nodes: set[str] = set()  # They may have come back with copies of other groups.
+        self.nodes_to_audit: set[str] = set()  # They may have come back with copies of other groups.
         # By group, its former nodes that have a part of something lost, each with a day that it belongs to.
         self.last_holders: dict[str, dict[str, str]] = {}
         self.thin_groups: set[str] = set()  # As in `Audit`.
@@ -103,7 +103,7 @@ class Redundancy:
         return _Totals(self.troubles.values(), self._sizes)
 
     def record_group(self, group: str, trouble: Trouble | None) -> None:
-        self.owed_groups.discard(group)
+        self.groups_to_audit.discard(group)
         self.suspect_groups.discard(group)
         if trouble:
             self.troubles[group] = trouble
@@ -123,11 +123,11 @@ class Redundancy:
                 known.weak |= trouble.weak
                 known.missing |= trouble.missing
             else:
-                self.owed_groups.add(group)
+                self.groups_to_audit.add(group)
                 if not known and (trouble.lost or trouble.missing):
                     self.suspect_groups.add(group)
         # What was lost may have been let go since, or sent again.
-        self.owed_groups.update(group for group, trouble in self.troubles.items() if trouble.lost)
+        self.groups_to_audit.update(group for group, trouble in self.troubles.items() if trouble.lost)
 
     def note_survived(self, found: Mapping[str, int], whole: Collection[str] = ()) -> None:
         """Take in how many machines each group's blobs outlast. Only a `whole` one's audit raises that."""
@@ -139,7 +139,7 @@ class Redundancy:
         return min([most_survived(self._state.layout, self._state.down), *self._survived.values()])
 
     def record_section(self, section: str, sizes: Mapping[Days, int]) -> None:
-        self.owed_sections.discard(section)
+        self.sections_to_audit.discard(section)
         self._reader.uncounted.discard(section)
         self._sizes[section] = sizes
         if not sizes:
@@ -149,7 +149,7 @@ class Redundancy:
     @property
     def is_current(self) -> bool:
         """Whether every node and slot that has changed has been looked at since."""
-        return not (self._term.disturbed or self.owed_groups or self.owed_nodes)
+        return not (self._term.disturbed or self.groups_to_audit or self.nodes_to_audit)
 
     @property
     def extra_bytes(self) -> Mapping[str, int]:
@@ -188,10 +188,10 @@ class Redundancy:
 
     def is_audited(self, day: Day) -> bool:
         """Whether the findings speak for the day as it is now."""
-        is_owed = day.day in self.owed_sections or day.day in self._reader.uncounted
+        is_owed = day.day in self.sections_to_audit or day.day in self._reader.uncounted
         if not self.is_current or not self._reader.has_read(day) or is_owed:
             return False
-        return not self.owed_sections or self.owed_sections.isdisjoint(
+        return not self.sections_to_audit or self.sections_to_audit.isdisjoint(
             self._holdings.capture_sections(day.day)
         )
 

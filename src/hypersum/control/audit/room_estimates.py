@@ -58,8 +58,10 @@ def fault(term: Term, redundancy: Redundancy) -> str:
     if redundancy.thin_groups and not is_cut_down(state):
         return "captures have extra copies, for lack of machines, zones or slots"
     # A group that has lost something is audited again and again, though nothing has changed.
-    changed = redundancy.owed_groups - {name for name, trouble in redundancy.troubles.items() if trouble.lost}
-    if not redundancy.has_seen_all or term.disturbed or changed or redundancy.owed_nodes:
+    changed = redundancy.groups_to_audit - {
+        name for name, trouble in redundancy.troubles.items() if trouble.lost
+    }
+    if not redundancy.has_seen_all or term.disturbed or changed or redundancy.nodes_to_audit:
         return "an audit is owed"
     if any(_will_shrink(state, trouble) for trouble in redundancy.troubles.values()):
         return "copies are being moved"

@@ -135,7 +135,7 @@ class SettledDays:
         if not (count := count or await self._ask(self._term.follower.me.address, call, COUNT_S)):
             return 0
         for group in count.troubled.keys() - redundancy.troubles.keys():
-            redundancy.owed_groups.add(group)
+            redundancy.groups_to_audit.add(group)
             redundancy.suspect_groups.update([group] * count.troubled[group])
         redundancy.thin_groups |= count.thin_groups
         redundancy.note_survived(count.survived)

@@ -15,7 +15,7 @@ from hypersum.control.restore.old_keys import OLD
 from hypersum.control.restore.reoffer import PUBLISHED, orphan_key
 from hypersum.control.state.incomplete_days import DOUBT, UNHEARD, Doubt
 from hypersum.control.state.tables import GROUPS, TAPS, TAPS_SET, TOKENS, under
-from hypersum.control.state.unexplained_blobs import spared_entries
+from hypersum.control.state.unexplained_blobs import unexplained_entries
 from hypersum.plan import records
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.receipt import Receipt, Segment
@@ -263,7 +263,7 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         # The first one's matrix too may be all that is left of a capture, if that has been lost.
         gave_way = version is versions[0] and version.has_added_up(base) and not base.has_deleted(version)
         if version is not base and (version.is_unique(base) or gave_way) and version.history.told:
-            merged |= spared_entries(f"a matrix of {day.day} that a restore has replaced", below=commit)
+            merged |= unexplained_entries(f"a matrix of {day.day} that a restore has replaced", below=commit)
     # After they parted, which came last can't be told. A day that waits for a tap is the safer.
     told = [version for version in versions if version.history.told or version is base]
     signed = {

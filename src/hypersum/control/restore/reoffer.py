@@ -103,7 +103,7 @@ class Orphans:
     def _doubt(self, name: str) -> None:
         # A list that can't be read doesn't say whose blobs it names.
         reason = f"captures of {name} that a restore couldn't take in"
-        self._term.spared.add(reason, below=self._state.lineage.forgotten)
+        self._term.unexplained.add(reason, below=self._state.lineage.forgotten)
         self._index.put(replace(self._index.day(name), doubtful=True))
 
     async def _offer(self, key: str, value: bytes) -> str:

@@ -24,7 +24,7 @@ from hypersum.control.state.incomplete_days import DOUBT, Doubt
 from hypersum.control.state.machine import HALTED, LINEAGE, WATERMARK, speaks_truly
 from hypersum.control.state.tables import MEMBERS, REVOKED, TAPS, TOKENS, under
 from hypersum.control.state.term import Term
-from hypersum.control.state.unexplained_blobs import SPARED, spared_entries
+from hypersum.control.state.unexplained_blobs import UNEXPLAINED, unexplained_entries
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node.joining import ASKS_A_SECOND
 from hypersum.plan import records
@@ -61,7 +61,7 @@ class Restored(Exception):
         commits.jump_past(self.commit)
         old = await commits.catalog.read("")
         # What only the old catalog has goes in before anything of it is replaced.
-        for key in sorted(self.entries, key=lambda key: not key.startswith((ORPHANS, SPARED, REVOKED))):
+        for key in sorted(self.entries, key=lambda key: not key.startswith((ORPHANS, UNEXPLAINED, REVOKED))):
             if old.get(key) != self.entries[key]:
                 commits.stage_encoded({key: self.entries[key]})
         stale = [
@@ -148,7 +148,7 @@ async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Fin
         found = [history for history in found if not any(history is rival for rival in rivals)]
         foreign = {term_id for rival in rivals for term_id in rival.past.ends}
         ahead = {node: echo for node, echo in ahead.items() if echo.term_id not in foreign}
-        entries |= spared_entries("the data of another founding of the cluster", below=commit)
+        entries |= unexplained_entries("the data of another founding of the cluster", below=commit)
     # A disk of format 1 has seen no journal, so neither a backup nor a catalog can vouch for what it holds.
     unjournalled = [echo.witness for echo in ahead.values() if not echo.journalled]
     is_old = any(not any(history.past.includes(one) for history in found) for one in unjournalled)
@@ -251,7 +251,9 @@ def _restored(term: Term, findings: _Findings, admin_token: str) -> Restored:
     if not findings.is_whole:
         entries[DOUBT] = records.encode(Doubt(term.now_s(), commit))
         unread = 0 if findings.gap else found[0].past.head.commit
-        entries |= spared_entries("data whose records a restore went on without", below=commit, unread=unread)
+        entries |= unexplained_entries(
+            "data whose records a restore went on without", below=commit, unread=unread
+        )
         remembered = remembered_tokens(found[0], findings.last, gap=findings.gap)
     entries |= restored_tokens(found, remembered, admin_token, term.now_s())
     entries |= interim_tokens(term.state.honoured)

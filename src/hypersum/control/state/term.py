@@ -12,7 +12,7 @@ from hypersum.control.state.leases import Leases
 from hypersum.control.state.loads import Saturation
 from hypersum.control.state.machine import SETTINGS, State
 from hypersum.control.state.tables import GROUPS, MEMBERS, TAPS, TOKENS
-from hypersum.control.state.unexplained_blobs import SPARED, Spared
+from hypersum.control.state.unexplained_blobs import UNEXPLAINED, UnexplainedBlobs
 from hypersum.node.storage import Storage
 from hypersum.protocol.witness import Witness
 from hypersum.store.blob_names import new_owner
@@ -20,7 +20,7 @@ from hypersum.store.commits import Commits
 
 log = logging.getLogger(__name__)
 
-PREFIXES = "state/", MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS, SPARED, ROOM
+PREFIXES = "state/", MEMBERS, GROUPS, TOKENS, TAPS, SETTINGS, UNEXPLAINED, ROOM
 
 
 class Term:
@@ -35,7 +35,7 @@ class Term:
         self.state.slowness.inherited = self.follower.slow
         self.leases = Leases(commits, entries)
         self.capacities = Capacities(self.state, commits, entries)
-        self.spared = Spared(commits, entries)
+        self.unexplained = UnexplainedBlobs(commits, entries)
         self.appended_s = float("-inf")  # When the last append was recorded.
         self.saturation = Saturation()
         self.makes_room = False  # For some file, though uploads go on.

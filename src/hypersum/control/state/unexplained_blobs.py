@@ -14,7 +14,7 @@ from hypersum.protocol.copies import Unexplained
 from hypersum.store.blob_names import JOURNAL, epoch_of, folder_of, owner_of
 from hypersum.store.commits import Commits
 
-SPARED = "spared/"
+UNEXPLAINED = "spared/"  # The prefix that stored catalogs have.
 OWNERS_A_RECORD = 20_000
 
 
@@ -25,7 +25,7 @@ class _Record(Struct, frozen=True):
     unread: int | None = None
 
 
-def spared_entries(
+def unexplained_entries(
     reason: str, owners: Iterable[str] = (), *, below: int = 0, unread: int | None = None
 ) -> dict[str, bytes]:
     """Return catalog entries that keep blobs. The same arguments give the same keys, so a repeat is harmless.
@@ -39,33 +39,33 @@ def spared_entries(
     found = [_Record(reason, run) for run in runs] + [_Record(reason, below=below, unread=unread)] * bool(
         below
     )
-    return {f"{SPARED}{records.digest(data).hex()}": data for data in map(records.encode, found)}
+    return {f"{UNEXPLAINED}{records.digest(data).hex()}": data for data in map(records.encode, found)}
 
 
-class Spared:
+class UnexplainedBlobs:
     def __init__(self, commits: Commits, entries: Mapping[str, bytes]) -> None:
         self._commits, self._records = commits, dict[str, _Record]()
         self._named: set[str] = set()  # Owners that are explained, since the catalog has named them.
         self._sizes: dict[str, Counter[str]] = {}  # By section and record.
-        self._take({key: value for key, value in entries.items() if key.startswith(SPARED)})
+        self._take({key: value for key, value in entries.items() if key.startswith(UNEXPLAINED)})
 
     def _take(self, entries: Mapping[str, bytes]) -> None:
-        self._records |= {k.removeprefix(SPARED): records.decode(v, _Record) for k, v in entries.items()}
+        self._records |= {k.removeprefix(UNEXPLAINED): records.decode(v, _Record) for k, v in entries.items()}
         self._by_owner = {owner: id_ for id_, record in self._records.items() for owner in record.owners}
         self._below, self._below_id = max(
             ((r.below, id_) for id_, r in self._records.items()), default=(0, "")
         )
 
     def add(self, reason: str, owners: Iterable[str] = (), *, below: int = 0) -> None:
-        """Call it before staging the change that leaves the blobs without a name. See `spared_entries`."""
-        for key, value in (entries := spared_entries(reason, owners, below=below)).items():
+        """Call it before staging the change that leaves blobs without a name. See `unexplained_entries`."""
+        for key, value in (entries := unexplained_entries(reason, owners, below=below)).items():
             self._commits.stage_encoded({key: value})
         self._take(entries)
 
     def discard(self, ids: Collection[str]) -> None:
         for id_ in self._records.keys() & ids:
             del self._records[id_]
-            self._commits.stage({}, [SPARED + id_])
+            self._commits.stage({}, [UNEXPLAINED + id_])
         self._take({})
 
     @property

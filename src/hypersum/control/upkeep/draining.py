@@ -40,7 +40,7 @@ class Draining:
         if state.members[node].state != "draining" or state.layout.groups_of(node):
             return False
         is_leaving = any(node in group.leaving for group in state.groups.values())
-        return redundancy.has_seen_all and not is_leaving and node not in redundancy.owed_nodes
+        return redundancy.has_seen_all and not is_leaving and node not in redundancy.nodes_to_audit
 
     def finish(self) -> None:
         """A dead node's drain may have returned while copies were missing, so nobody may ask again."""

@@ -181,7 +181,7 @@ class RoomMaker:
         """Return the oldest published days without their captures, up to the first that will make room."""
         if self._has_waited:
             await self._journal.secure()  # Without it, nothing would be deleted.
-        if not self._has_waited or self._redundancy.owed_sections or self.why_captures_stay():
+        if not self._has_waited or self._redundancy.sections_to_audit or self.why_captures_stay():
             return []
         if self.requests.largest() != self.requests.largest(self._roomy_s + CROWDED_S):
             return []  # Its sender has yet to show that it still waits.

@@ -101,7 +101,7 @@ class Janitor:
             unchecked = "no audit has ended for minutes, and the coordinator's log says why"
         return replace(
             found,
-            unexplained=self._term.spared.report(),
+            unexplained=self._term.unexplained.report(),
             unchecked=unchecked,
             kept_though_full=self._why_kept() if self.room.is_short or self._state.fullness.stopped else "",
             uploads_stopped=self._state.fullness.stopped,
@@ -121,8 +121,8 @@ class Janitor:
         return ""
 
     async def discard(self, call: api.Discard) -> None:
-        self.redundancy.owed_sections.update(self._term.spared.sections())
-        self._term.spared.discard(call.ids)
+        self.redundancy.sections_to_audit.update(self._term.unexplained.sections())
+        self._term.unexplained.discard(call.ids)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -197,11 +197,11 @@ class Janitor:
         if routine and self._has_seen_own:  # What no audit has seen named might pass for unexplained.
             self._prune()
         if routine and self.room.is_short and not room_estimates.is_cut_down(state):
-            redundancy.owed_groups |= redundancy.thin_groups  # Their extra copies may have expired.
+            redundancy.groups_to_audit |= redundancy.thin_groups  # Their extra copies may have expired.
         # A day must not count as read before its audit is owed, so the reader adds to that very set.
-        watermark, owed = state.watermark, redundancy.owed_sections
-        retry = bool(routine or urgent or redundancy.owed_nodes)
-        await self._reader.catch_up(owed, retry=retry, reads_all=self._term.spared.goes_by_names)
+        watermark, owed = state.watermark, redundancy.sections_to_audit
+        retry = bool(routine or urgent or redundancy.nodes_to_audit)
+        await self._reader.catch_up(owed, retry=retry, reads_all=self._term.unexplained.goes_by_names)
         owed |= self._holdings.put_journal(self._journal.refs())
         if routine or urgent:
             extra = await self._routine_sections() if routine else set()
@@ -237,18 +237,18 @@ class Janitor:
             # A node that only missed some heartbeats has no copies that it hadn't before.
             runs = {n: (r.boot, state.members[n].changed) for n in nodes if (r := state.reports.get(n))}
             changed = (node for node, run in runs.items() if self._runs.get(node) != run)
-            redundancy.owed_nodes.update(node for node in changed if state.reports[node].used_bytes)
+            redundancy.nodes_to_audit.update(node for node in changed if state.reports[node].used_bytes)
             self._runs |= {node: run for node, run in runs.items() if node not in state.down}
             owed = {
                 group.id
                 for group in state.groups.values()
                 if (small and nodes) or not nodes.isdisjoint((*group.nodes, *group.leaving))
             }
-            redundancy.owed_groups |= owed
+            redundancy.groups_to_audit |= owed
             redundancy.suspect_groups.update(owed if redundancy.could_lose(nodes) else ())
         else:
             groups |= {group.id for group in state.groups.values() if group.leaving}
-        redundancy.owed_groups |= groups
+        redundancy.groups_to_audit |= groups
         self._moved_at |= dict.fromkeys(groups, 2**63)
         await self._heartbeats.reach(self._heartbeats.beats + 2)
         self._moved_at |= dict.fromkeys(groups, self._term.commits.head.commit)
@@ -279,7 +279,7 @@ class Janitor:
             lists = await ask_each(self._term.follower, dict.fromkeys(state.members, call))
             self._rotation.extend({*self._holdings.sections(), *(s for some in lists.values() for s in some)})
             if not self.redundancy.has_begun:  # So that what is unexplained is reported at once.
-                self.redundancy.owed_sections.update(self._rotation)
+                self.redundancy.sections_to_audit.update(self._rotation)
         turn = [self._rotation.pop() for _ in range(min(self._batch_sections, len(self._rotation)))]
         epochs, self._epoch = (
             (*range(self._epoch, commit, SECTION_EPOCHS), commit),
@@ -319,11 +319,11 @@ class Janitor:
             self._batch_sections = max(1, min(BATCH_SECTIONS, 4 * self._batch_sections, fitting))
         self._has_seen_own |= redundancy.has_begun and not self._sections_due
         redundancy.has_seen_all |= self._has_seen_own and not self._reader.uncounted
-        if nodes := sorted(redundancy.owed_nodes)[:BATCH_NODES]:
+        if nodes := sorted(redundancy.nodes_to_audit)[:BATCH_NODES]:
             await self._auditor.find_strays(nodes)
-            redundancy.owed_nodes.difference_update(nodes)
-        batches = [*self._group_batches([*redundancy.owed_groups])]
-        batches += self._group_batches([group for group in due if group not in redundancy.owed_groups])
+            redundancy.nodes_to_audit.difference_update(nodes)
+        batches = [*self._group_batches([*redundancy.groups_to_audit])]
+        batches += self._group_batches([group for group in due if group not in redundancy.groups_to_audit])
         for batch in batches[:BATCHES_A_PASS]:
             await self._give_way()
             settled = {group for group in batch if self._is_settled(group, watermark)}
@@ -342,7 +342,7 @@ class Janitor:
             self._waiting[group] = _Waiting(due_s, self._heartbeats.beats, eager)
         lost = Counter((kept.kind, kept.days) for kept in (trouble.lost if trouble else ()))
         # With strays yet to be looked for, it may only be somewhere else.
-        for kind, days in lost if not self.redundancy.owed_nodes and not self._term.disturbed else ():
+        for kind, days in lost if not self.redundancy.nodes_to_audit and not self._term.disturbed else ():
             if kind == "journal":
                 self._journal.mend()
             elif kind == "matrix" and self._reader.has_read(self._index.day(days[0])):
@@ -372,10 +372,10 @@ class Janitor:
 
     def _leave_settled_days(self) -> None:
         """Leave to the workers those in which the audits have nothing more to do."""
-        redundancy, reader, spared = self.redundancy, self._reader, self._term.spared
-        busy = {*self._litter, *spared.sections(), *reader.unread_snapshots, *self._sections_due}
+        redundancy, reader, unexplained = self.redundancy, self._reader, self._term.unexplained
+        busy = {*self._litter, *unexplained.sections(), *reader.unread_snapshots, *self._sections_due}
         busy |= {*redundancy.damaged_days(), *redundancy.urgent, *redundancy.to_read}
-        for name in () if spared.goes_by_names else self._holdings.sections():
+        for name in () if unexplained.goes_by_names else self._holdings.sections():
             if name not in busy and (day := self._index.days.get(name)) and redundancy.is_audited(day):
                 reader.leave_to_workers(day)
 
