@@ -33,6 +33,8 @@ SMALL_TEAM = 8
 GATHERERS = (
     12  # Of a team, in a close. Each of its nodes reads from them all, and a call costs a millisecond.
 )
+# More than a close has, even of 300 taps. Reading so many takes seconds, however few their cells are.
+MANY_LEAVES = 4000
 LATE_SHARE = 1 / 64  # Of an hour. A close brings several times as much.
 
 
@@ -113,6 +115,11 @@ class Band(Struct, frozen=True, dict=True):
     def is_backlog(self) -> bool:
         """Whether it is of a background round in which every core gathers at least a full task."""
         return self.merge and self.gather_weight == self.shape.most_task_weight
+
+    @property
+    def is_long(self) -> bool:
+        """Whether it has so many cells or leaves that waiting for a busy node beats starting again."""
+        return self.gather_weight == self.shape.most_task_weight or len(self.origins) > MANY_LEAVES
 
     @property
     def is_light(self) -> bool:
@@ -247,6 +254,7 @@ class Plan:
         cores = sum(worker.cores for worker in workers)
         few_cores = sum(worker.cores for *_, seats in shares for worker in seats[-GATHERERS:])
         few_gather = len(starts) > 1 and weight(self._new) < few_cores * shape.most_task_weight // 2
+        few_gather &= len(self._leaves) <= MANY_LEAVES
         gathered = weight(self._new) // (few_cores if few_gather else cores)
         task_weight, gather_weight = (
             max(shape.least_task_weight, min(share, shape.most_task_weight))

@@ -68,7 +68,7 @@ class Schedule:
         self._floors = defaultdict[int | None, RisingFloors](RisingFloors)  # By period.
         self.tasks: dict[int, Task] = {}
         self._team = [worker.id for worker in team]
-        self._guests = {worker.id for worker in guests}
+        self._members, self._guests = frozenset(self._team), {worker.id for worker in guests}
         self._cores = {worker.id: worker.cores for worker in (*team, *guests)}
         self._free = {worker: float(TASKS_PER_CORE * cores) for worker, cores in self._cores.items()}
         self._queues: dict[str, deque[Task]] = {worker: deque() for worker in self._cores}
@@ -118,7 +118,7 @@ class Schedule:
             while self._free[worker] > 0 and (task := self._next(self._queues[worker])):
                 started.append(self._begin(task, worker, now_s))
         for far in (False, True) if any(self._queues.values()) else ():
-            for worker in sorted(usable, key=self._free.__getitem__, reverse=True):
+            for worker in self._thieves([w for w in usable if self._free[w] > 0], now_s, far=far):
                 while self._free[worker] > 0 and (task := self._steal(worker, now_s, far=far)):
                     started.append(self._begin(task, worker, now_s))
         for task in self._slow(now_s):
@@ -177,7 +177,7 @@ class Schedule:
         min((self._queues[worker] for worker in self._team), key=len).appendleft(task)
 
     def _may(self, worker: str, task: Task) -> bool:
-        return worker in self._team or (worker in self._guests and worker in task.near)
+        return worker in self._members or (worker in self._guests and worker in task.near)
 
     def _is_ready(self, task: Task) -> bool:
         return all(task_id in self.results for task_id, _ in task.computed)
@@ -195,19 +195,32 @@ class Schedule:
             return False
         return task.id not in self.results
 
+    def _takers(self, task: Task, owner: str, now_s: float, *, far: bool) -> Collection[str]:
+        """Return who may take a task from its owner's queue: those near it, or with `far` the whole team.
+
+        A pinned task leaves its owner only if kept waiting.
+        """
+        waited_s = now_s - self._progressed_s.get(owner, 0)
+        if task.pinned and owner not in self._down:
+            stuck = waited_s > self._limit_s(task) * (2 if far else 1)
+        else:
+            stuck = waited_s > SLOW_S
+        stuck |= len(self._queues[owner]) > LONG_QUEUE and not task.pinned
+        if far:
+            return self._members if stuck or owner not in task.near or task.period is None else ()
+        return task.near if stuck or not task.pinned or (owner,) != task.near[:1] else ()
+
+    def _thieves(self, idle: Sequence[str], now_s: float, *, far: bool) -> list[str]:
+        """Return those that may find a task to take, the idlest first. Hundreds would look in vain."""
+        queued = ((task, owner) for owner, queue in self._queues.items() if idle for task in queue)
+        takers = set[str]().union(*{self._takers(task, owner, now_s, far=far) for task, owner in queued})
+        return sorted(filter(takers.__contains__, idle), key=self._free.__getitem__, reverse=True)
+
     def _steal(self, worker: str, now_s: float, *, far: bool) -> Task | None:
-        """Take from the end of the longest queue. A pinned task leaves its owner only if kept waiting."""
+        """Take from the end of the longest queue."""
         for owner, queue in sorted(self._queues.items(), key=lambda pair: -len(pair[1])):
-            waited_s = now_s - self._progressed_s.get(owner, 0)
             for task in list(reversed(queue)):
-                if task.pinned and owner not in self._down:
-                    stuck = waited_s > self._limit_s(task) * (1 if worker in task.near else 2)
-                else:
-                    stuck = waited_s > SLOW_S
-                stuck |= len(queue) > LONG_QUEUE and not task.pinned
-                near = worker in task.near and (stuck or not task.pinned or owner != task.near[0])
-                movable = far and (stuck or owner not in task.near or task.period is None)
-                if (near or movable) and self._may(worker, task):
+                if worker in self._takers(task, owner, now_s, far=far):
                     queue.remove(task)
                     if self._take(task):
                         return task

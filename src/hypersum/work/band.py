@@ -4,6 +4,7 @@ import asyncio
 import os
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Sequence
+from functools import cache
 from itertools import starmap
 
 from msgspec.structs import replace
@@ -39,7 +40,8 @@ def with_stand_ins(
 ) -> Dispatch:
     """Return a `Dispatch` whose attempt, if it can't read a leaf, goes on with one that is made again."""
     known, clock = dict[Ref, Ref](), asyncio.get_running_loop().time
-    is_patient = band.merge or band.gather_weight == band.shape.most_task_weight
+    is_patient = band.merge or band.is_long
+    all_leaves = cache(lambda: dict.fromkeys(leaf.ref for leaf in band.leaves))
 
     async def attempt(worker: str, order: Order) -> Result:
         tried, until_s = set[Ref](), clock() + PATIENCE_S * is_patient
@@ -48,7 +50,7 @@ def with_stand_ins(
             inputs = tuple(replace(one, ref=used[one.ref]) for one in order.inputs) if used else order.inputs
             if not (lost := (result := await dispatch(worker, replace(order, inputs=inputs))).lost):
                 return result
-            every = dict.fromkeys(leaf.ref for leaf in band.leaves)
+            every = all_leaves()
             leaves = {used.get(one.ref, one.ref): one.ref for one in order.inputs if one.ref in every}
             if lost not in leaves or leaves[lost] in tried:
                 return replace(result, lost=leaves.get(lost, lost))

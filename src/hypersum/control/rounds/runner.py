@@ -426,6 +426,6 @@ class Runner:
             if worker.id not in state.down
         )
         # A lead that is alive gives slow tasks second attempts itself, so only its silence replaces it.
-        call = Lead(records.pack(band), is_short=band.gather_weight < band.shape.most_task_weight)
+        call = Lead(records.pack(band), is_short=not band.is_long)
         attempts = (partial(self._term.follower.peers.call, endpoint, call) for endpoint in leads)
         return records.unpack(await first_answer(attempts, patience_s=None), BandResult)
