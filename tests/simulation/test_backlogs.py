@@ -3,8 +3,7 @@
 import asyncio
 import os
 from collections import Counter
-from contextlib import suppress
-from itertools import cycle, islice
+from itertools import cycle
 from unittest.mock import PropertyMock, patch
 
 import pytest
@@ -71,29 +70,28 @@ def test_only_relays_call_the_coordinator_and_a_crowd_shares_its_calls():
 
 
 @pytest.mark.slow
-def test_more_senders_than_the_coordinator_can_answer_in_time_all_get_their_leases():
-    senders, each_s, placed = 2000, 0.006, []
+def test_more_senders_than_the_coordinator_can_answer_in_time_get_their_leases_once_and_in_order():
+    senders, each_s, placed = 1000, 0.012, []
 
     async def slowly(self, call):
         async with core:
             await asyncio.sleep(each_s)
-        placed.append(call)
+        placed.append(call.request.nonce)
         return await place(self, call)
 
-    async def keep_asking(host):
-        call = OpenUpload("tap", (4,), nonce=os.urandom(16))
-        while True:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(api.CALL_S):
-                    return await host.node.ingest.open(call, b"")
-
     async def scenario():
-        site = await Site().start()
+        site, asking = await Site().start(), []
+        assert not any(host.node.ingest.funnel.has_queue for host in site.workers)
         await site.crowd()
-        hosts = islice(cycle(site.workers), senders)
-        async with asyncio.timeout(3 * senders * each_s):
-            leases = await asyncio.gather(*(host.process.spawn(keep_asking(host)) for host in hosts))
-        assert len({lease.upload for lease in leases}) == senders and len(placed) < 2 * senders
+        placed.clear()
+        for number, host in zip(range(senders), cycle(site.workers)):
+            assert host.node.ingest.funnel.has_queue  # So its sender is kept waiting, and doesn't ask again.
+            call = OpenUpload("tap", (4,), nonce=number.to_bytes(2))
+            asking.append(host.process.spawn(host.node.ingest.open(call, b"")))
+            await asyncio.sleep(0.001)
+        async with asyncio.timeout(1.5 * senders * each_s):
+            assert len({lease.upload for lease in await asyncio.gather(*asking)}) == senders == len(placed)
+        assert all(abs(int.from_bytes(nonce) - turn) < senders / 10 for turn, nonce in enumerate(placed))
 
     core, place = asyncio.Lock(), Coordinator._place
     # Three relays may have as much under way as the 63 of 2,000 nodes.

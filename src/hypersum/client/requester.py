@@ -143,9 +143,16 @@ class Requester:
         slow = call.role == "admin" and not isinstance(call, api.Publish)
         stretch, route = self._transport.link.lease_stretch if via else 1, call.route()
         first_lease = isinstance(call, OpenUpload) and not via
-        reply = Race(
-            (what or route).rpartition("/")[2], self._asker(route, msgspec.json.encode(call)), self._suspects
-        ).run(
+        post = self._asker(route, msgspec.json.encode(call))
+
+        def ask(address: str, signal: Callable[[Sign], None]) -> bytes:
+            reply = post(address, signal)
+            if reply.lstrip().startswith(b'{"error":'):  # It had waited in a queue, behind its status.
+                raise from_status((failure := decode_reply(reply, Failure)).status, failure.error)
+            return reply
+
+        name = (what or route).rpartition("/")[2]
+        reply = Race(name, ask if isinstance(call, OpenUpload) else post, self._suspects).run(
             lambda _: [*via, *self._addresses],
             silence_s=SLOW_SILENCE_S if slow else CALL_SILENCE_S * stretch,
             # All senders may start together, and each should then cost the control nodes one handshake.

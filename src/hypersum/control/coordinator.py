@@ -6,7 +6,7 @@ committed, and none about data before that is on the nodes too.
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from functools import partial
 from time import monotonic
 from typing import Any, Protocol, TypeVar, cast
@@ -60,12 +60,10 @@ T = TypeVar("T")
 Handler = Callable[[Any], Awaitable[Any]]
 
 FILLING_S = 3600  # Since a day's last file.
-OFFERS_AT_ONCE = 200  # Two commits' worth. Each heartbeat waits for all that has been staged before it.
-CALLS_A_TURN = 16  # The loop accepts only one connection in each turn, so turns must be short.
+CALLS_AT_ONCE = 200  # Of a kind: two commits' worth. Each heartbeat waits for all that was staged before it.
+CALLS_A_TURN = 32  # The loop accepts only one connection in each turn, so turns must be short.
 
 ADVISORY = (ReserveFrom, Place, Release, FindStandIns, api.AskForRoom)  # Their answers promise nothing.
-# Requests for leases that may wait here. Behind more, each would be answered after its sender had given up.
-MOST_PLACES = 256
 BATCHED: dict[str, type[api.Call[Any]]] = {
     kind.__name__: kind for kind in (Place, Release, Admit, api.GetStamp, api.SignOff)
 }
@@ -141,8 +139,7 @@ class Coordinator:
         orphans = Orphans(term, index, pieces)
         self._restoring = Restoring(term, self.heartbeats, self._opening, orphans, admin_token)
         self._starting = {kind: asyncio.Semaphore(CALLS_A_TURN) for kind in BATCHED}
-        self._offers = asyncio.Semaphore(OFFERS_AT_ONCE)
-        self._places = 0  # Requests for leases that have been taken from the relays, and not yet answered.
+        self._begun = {kind: asyncio.Semaphore(CALLS_AT_ONCE) for kind in BATCHED}
         self.restored = self._restoring.restored
         self._handlers: dict[type[api.Call[Any]], Handler] = {
             Join: self._join,
@@ -228,21 +225,15 @@ class Coordinator:
                 await self.index.ledger(day.day)
 
     async def _answer_all(self, call: AskAll) -> list[bytes]:
-        """However many wait, only a few start in each turn of the loop, so commits and heartbeats go on."""
+        """Calls of a kind start in order, a few in each turn of the loop, so commits and heartbeats go on."""
 
         async def answer(body: bytes) -> object:
-            async with self._offers if call.kind == Admit.__name__ else nullcontext():
+            async with self._begun[call.kind]:
                 async with self._starting[call.kind]:
                     await asyncio.sleep(0)
                 return await self.answer(records.decode(body, BATCHED[call.kind]))
 
-        is_place = call.kind == Place.__name__
-        taken = call.bodies[: MOST_PLACES - self._places] if is_place else call.bodies
-        self._places += len(taken) * is_place
-        try:
-            return await asyncio.gather(*(outcome(partial(answer, body)) for body in taken))
-        finally:
-            self._places -= len(taken) * is_place
+        return await asyncio.gather(*(outcome(partial(answer, body)) for body in call.bodies))
 
     async def answer(self, call: api.Call[T]) -> T:
         if isinstance(call, AskAll):

@@ -2,7 +2,7 @@
 
 So the coordinator has one peer for each team, however many nodes take uploads. In a backlog it also has
 the relays pause between batches, which bounds its requests a second. Calls that it has no time for wait
-on the relays, where they cost it nothing. Every call may be repeated, so a relay can fail at any point.
+their turn. Every call may be repeated, so a relay can fail at any point.
 """
 
 import asyncio
@@ -29,6 +29,7 @@ BATCH_CALLS, BATCH_BYTES = 256, 2**20
 BATCHES_AT_ONCE = 3  # Of one kind. Each takes a connection.
 SLOW_RELAY_S = 0.5  # Then a node tries some other team's too, unless there is a backlog.
 RETRY_S = 0.1
+QUEUE_S = 15.0  # In a backlog, heartbeats may be nearly so far apart.
 
 
 @dataclass
@@ -66,6 +67,12 @@ class Funnel:
                     raise
             await asyncio.sleep(RETRY_S)
 
+    @property
+    def has_queue(self) -> bool:
+        """Whether the coordinator has lately told of a backlog, in which a slow answer is no fault."""
+        heartbeat = self._follower.heartbeat
+        return bool(heartbeat and heartbeat.pause_s) and self._follower.has_followed(QUEUE_S)
+
     def _heartbeat(self) -> Heartbeat:
         if self._follower.heartbeat is None:
             raise Unavailable("the cluster has no coordinator yet")
@@ -101,10 +108,6 @@ class Funnel:
                     replies = await self._follower.way.call(heartbeat.coordinator, call)
                 except HypersumError as error:
                     replies = [records.encode((error.status, str(error)))] * len(batch)
-                for (_, waiter), reply in zip(batch, replies, strict=False):
+                for (_, waiter), reply in zip(batch, replies, strict=True):
                     if not waiter.done():
                         waiter.set_result(reply)
-                if untaken := batch[len(replies) :]:
-                    # They go last. Were the oldest always first, each would be answered just too late.
-                    queue.waiting.extend(untaken)
-                    await asyncio.sleep(RETRY_S)

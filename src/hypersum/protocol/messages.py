@@ -149,7 +149,7 @@ class Forward(Call[bytes], frozen=True):
 
 
 class AskAll(Call[list[bytes]], frozen=True):
-    """Answer encoded calls of one kind, each with its own status. Any without a reply must be sent again."""
+    """Answer encoded calls of one kind, each with its own status."""
 
     kind: str
     bodies: tuple[bytes, ...]

@@ -315,9 +315,22 @@ class Routes:
     async def _reserve(self, request: web.Request) -> web.Response:
         return await self._ask(ReserveFrom((await self._decode(request, api.Reserve)).avoid))
 
-    async def _open_upload(self, request: web.Request) -> web.Response:
+    async def _open_upload(self, request: web.Request) -> web.StreamResponse:
+        """In a backlog the sender keeps its place. Were it to ask again, each answer would come too late."""
         self._check_tap(request, (call := await self._decode(request, uploads.OpenUpload)).tap)
-        return await _in_time(self._node.ingest.open_or_refer(call, _grant(request)))
+        opening = partial(self._node.ingest.open_or_refer, call, _grant(request))
+
+        async def in_turn() -> bytes:
+            try:
+                return msgspec.json.encode(await opening())
+            except HypersumError as error:
+                if not request.writer.output_size:
+                    raise
+                return door.failure_json(error)  # It is too late for a status.
+
+        if self._node.ingest.funnel.has_queue:
+            return await keep_alive(request, in_turn(), pad=b" ", content_type=JSON)
+        return await _in_time(opening())
 
     async def _drop_upload(self, request: web.Request) -> web.Response:
         self._check_ticket(request, (call := await self._decode(request, uploads.DropUpload)).ticket)

@@ -33,6 +33,7 @@ class Link:
     shard_bytes_per_s: float = 0  # Of the last shard.
     ended_at: str = ""  # The address of the node that last gave an acknowledgement.
     heard_s: float = 0  # When any node last sent anything.
+    begun_s: float = 0  # When a file last got its first lease.
     lease_stretch: float = 1  # Of the waits for those. If they are busy, asking others too makes all busier.
     max_bytes_per_s: float = inf  # An operator's limit on all that its uploads send.
     _paid_until_s: float = 0  # When that limit allows the next byte.

@@ -85,6 +85,7 @@ class Upload:
         self._failure: HypersumError = Unavailable(f"the upload has got no further for {self.timeout_s:g} s")
         self._advanced_s, self._settled, self._told = monotonic(), 0, 0
         self._reaching = threading.Lock()
+        self._has_begun = False  # It has had its first lease.
 
     def run(self, tap: str, name: str, body: Body | Source, parent: Parent | None) -> Ack:
         if not isinstance(body, Body):
@@ -292,13 +293,22 @@ class Upload:
         reply = exchange.run("POST", job.call.route(), len(request), [request])
         return msgspec.msgpack.decode(reply, type=job.call.reply())
 
+    def _await_turn(self, turn: threading.Lock) -> bool:
+        """Return whether it came in time. A new file gets further whenever one before it begins."""
+        while True:
+            has_come = turn.acquire(timeout=self._left_s())
+            if turn is self.transport.leasing and not self._has_begun:
+                self._advanced_s = max(self._advanced_s, self.transport.link.begun_s)
+            if has_come or not self._left_s():
+                return has_come
+
     def lease(self, call: OpenUpload) -> Lease:
         with ExitStack() as stack:
             # One file asks at a time, so that a sender needs few connections, and a control node only once.
             # Begun files have their own queue, since a new one may be waiting for the room that they hold.
             turn = self.transport.renewing if call.ticket else self.transport.leasing
             unanswered = self.transport.unanswered
-            if turn.acquire(timeout=self._left_s()):
+            if self._await_turn(turn):
                 stack.callback(turn.release)
             # So those who waited share its failure, or each would wait as long again.
             if self.transport.unanswered is not unanswered and not call.ticket:
@@ -316,6 +326,8 @@ class Upload:
                     raise
                 link.note_lease(lease, call.doubted, monotonic() - began_s)
                 if not lease.ask:
+                    if not (call.ticket or self._has_begun):
+                        self._has_begun, self._advanced_s, link.begun_s = True, monotonic(), monotonic()
                     return lease
                 if not self._left_s():
                     raise Unavailable("no node has had time to give it a lease: see `hypersum health`")
