@@ -78,6 +78,7 @@ class Follower:
         self.down: frozenset[str] = frozenset()
         self.quiet: frozenset[str] = frozenset()  # Worth asking only when no other node will do.
         self.slow: frozenset[str] = frozenset()  # They count as quiet too, but for this node itself.
+        self.asked_last: frozenset[str] = frozenset()  # All that are down, quiet or slow.
         self.full: frozenset[str] = frozenset()
         self.view: View | None = None
         self.heartbeat: Heartbeat | None = None
@@ -269,6 +270,7 @@ class Follower:
                 self.peers.give_up_hasty_calls(self.layout.members[node].address)
             self.slow = slow
             self.down, self.quiet = down - {self.me.id}, (quiet | self.slow) - down - {self.me.id}
+            self.asked_last = self.down | self.quiet | slow
             # A dead node's address may have gone to its replacement.
             quiet &= self.quiet
             up = {m.address for m in view.members if m.id not in self.down and m.id not in quiet}

@@ -50,9 +50,7 @@ async def on_measure(storage: Storage, pieces: Pieces, call: Measure) -> bytes:
         async with turn:  # One band to a turn of the loop, so that heartbeats are answered.
             await asyncio.sleep(0)
             await storage.give_way()
-        team = sorted(
-            (one.id for one in band.team[:TRIES]), key=(follower.down | follower.quiet).__contains__
-        )
+        team = sorted((one.id for one in band.team[:TRIES]), key=follower.asked_last.__contains__)
         ask = partial(follower.peers.call, call=Lead(records.pack(band)))
         leads = (partial(ask, member.endpoint) for member in map(follower.layout.members.get, team) if member)
         return records.unpack(await first_answer(leads, patience_s=None), BandResult)

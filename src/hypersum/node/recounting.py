@@ -73,8 +73,7 @@ class NodePieces:
         self._walks = asyncio.Semaphore(self._follower.me.cores)  # Those that make a carry again.
 
     def _is_absent(self, member: Member) -> bool:
-        follower = self._follower
-        return member.id in follower.down or member.id in follower.quiet or member.id in follower.slow
+        return member.id in self._follower.asked_last
 
     def _holders(self, source: PieceSource) -> tuple[Ref, list[Member]]:
         """Return the piece's first shard, and those of its nodes that are at hand."""

@@ -27,7 +27,7 @@ def working_teams(follower: Follower) -> list[dict[str, int]]:
 
 def find_roots(follower: Follower) -> api.Roots:
     """Each stretch of the ring has one, so a node that fails changes no other root."""
-    ring, absent, addresses = follower.layout.ring, follower.down | follower.quiet, []
+    ring, absent, addresses = follower.layout.ring, follower.asked_last, []
     for first in range(0, len(ring), step := max(len(ring) // ROOTS, 1)):
         sound = (member.address for member in ring[first : first + step] if member.id not in absent)
         addresses += [address for address in sound if address not in follower.peers.barred][-1:]

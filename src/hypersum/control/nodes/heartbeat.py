@@ -156,7 +156,7 @@ class Heartbeats:
             self._journal.written,
             state.bands,
             backlog * min(MAX_PAUSE_S, len(layout.members) / TEAM / BATCHES_A_SECOND),
-            backlog or state.rebuilding_much,
+            backlog or state.adding_much,
             state.rebuilding,
             trusted=trusted,
             stands_back=state.stands_back,
@@ -175,10 +175,13 @@ class Heartbeats:
         await asyncio.gather(
             *(beat_team(beat, team, whole=turn % turns == 0) for turn, team in enumerate(teams, self._begun))
         )
-        self._term.handle(events.BeatEnded(self._term.follower.control_count))
+        self._term.handle(events.BeatEnded(self._term.follower.control_count, self._is_busy(beat)))
         if state.halted != halted and not state.is_trusted:
             await self._term.commits.flush()  # A deposed coordinator sees nodes ahead too, and ends here.
             log.error(state.halted)
+
+    def _is_busy(self, beat: Heartbeat) -> bool:
+        return beat.strained or self._term.saturation.has_lasted(LONGER_THAN_A_CLOSE_S, monotonic())
 
     def _on_echoes(self, echoes: TeamEchoes) -> None:
         now_s = monotonic()
@@ -208,7 +211,7 @@ class Heartbeats:
     async def _beat_team(self, beat: Heartbeat, team: Sequence[str], *, direct: bool, whole: bool) -> None:
         """With `whole`, the reports that haven't changed are passed on too."""
         state, follower = self._state, self._term.follower
-        stretch = BACKLOG_STRETCH if beat.pause_s else 1
+        stretch = BACKLOG_STRETCH if beat.strained else 1
         endpoints = {node: state.members[node].endpoint for node in team}
         digests = () if whole else tuple([self._digests.get(node, 0) for node in team])
         call = HeartbeatTeam(beat, endpoints, tuple([self._sent_s.get(node, 0) for node in team]), digests)
@@ -253,7 +256,7 @@ class Heartbeats:
             is_new = not beat.pause_s and not all(node in state.down for node in silent)
             if is_new or not self._begun % SECOND_RELAY_EVERY:
                 echoes |= await through_any([random.choice(silent)], RELAY_S)
-        if self._term.saturation.has_lasted(LONGER_THAN_A_CLOSE_S, monotonic()):
+        if self._is_busy(beat):
             stretch = BACKLOG_STRETCH
         if not echoes:  # A relay that is only slow keeps its call open. One that is gone fails it in the end.
             self._term.handle(events.Unasked([node for node in team if node not in self._failed_relays]))

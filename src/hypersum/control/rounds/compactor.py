@@ -122,8 +122,8 @@ class Compactor:
     def _queues(self, due: list[_Job]) -> dict[str, list[_Job]]:
         """Give each run to a node that has much of it on its own disk, and time to spare."""
         state, queues = self._state, defaultdict[str, list[_Job]](list)
-        hindered = {*state.down, *state.quiet, *state.slow, *state.full}
-        able = ({m.id for m in state.layout.ring} & state.reports.keys()) - hindered
+        sound = {m.id for m in state.layout.ring if not state.is_asked_last(m.id)}
+        able = (sound & state.reports.keys()) - state.full
         for job in due if able else ():
             slots = Counter(slot for stripe in job.stripes for slot in stripe.holders)
             held = Counter[str]()

@@ -88,6 +88,7 @@ class Running:
     compactions: list[Compaction] = field(default_factory=list)
     gives_way: bool = False  # Its merges may take far longer than a publication would to add its cells again.
     is_step: bool = False  # It stops short of the day's receipts.
+    leaves: int = 0  # How many it adds, once that is known.
 
     @property
     def rebuilds(self) -> bool:
@@ -347,6 +348,7 @@ class Runner:
             )
             failure.missing -= {r.segment.key for r in new.receipts} if failure.missing else set()
             round_.note("counted")
+            running.leaves = len(new.leaves)
             stand_ins = StandIns(self._pieces, sums, new, round_)
             if len(fewer := await sums.fewer(new.leaves, round_.id)) < len(new.leaves):
                 new = Gathered(new.receipts, fewer, new.left_out)

@@ -17,6 +17,7 @@ from hypersum.control.rounds.standing_back import StandingBack
 from hypersum.control.state.term import Term
 from hypersum.errors import Busy, Corrupt, DiskFull, InvariantError, NotFound, Unavailable
 from hypersum.node.transport import as_error
+from hypersum.plan.bands import MANY_LEAVES
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import Receipt
 from hypersum.store.index import DayIndex
@@ -74,6 +75,10 @@ class Rounds:
     def closing(self) -> bool:
         hopeful = (one for name, one in self._running.items() if self.failure(name).tries < QUICK_TRIES)
         return any(one.is_early or ((one.awaited or one.is_step) and one.need.asked) for one in hopeful)
+
+    @property
+    def has_many_leaves(self) -> bool:
+        return any(one.leaves > MANY_LEAVES for one in self._running.values())
 
     def stands_back(self) -> bool:
         """Return whether work that can wait should do so now."""

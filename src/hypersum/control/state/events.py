@@ -47,6 +47,7 @@ class Late(Struct, frozen=True):
 
 class BeatEnded(Struct, frozen=True):
     control_count: int
+    is_busy: bool = False  # As in `Slowness`.
 
 
 class Joined(Struct, frozen=True):
@@ -120,7 +121,7 @@ class Resumed(Struct, frozen=True):
 class CloseAwaited(Struct, frozen=True):
     awaited: bool
     rebuilding: bool = False
-    rebuilding_much: bool = False  # A large day.
+    adding_much: bool = False  # A large day is being rebuilt, or a round has many leaves.
     stands_back: bool = False
 
 

@@ -95,7 +95,7 @@ class State:
         self.short_of_room = self.crowded = False  # As in that.
         self.closing = False  # Someone is waiting for a publication.
         self.stands_back = False  # Work that can wait does so: see `control/rounds/standing_back.py`.
-        self.rebuilding = self.rebuilding_much = False  # Any day, and a large one.
+        self.rebuilding = self.adding_much = False  # As in `CloseAwaited`.
         self.bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # As in `Heartbeat`.
         self._grown: Layout | None = None
         self._knows_all = self.halted != MIGRATING  # Or the first to join would get all the slots.
@@ -117,7 +117,7 @@ class State:
         return any(not self.reports[node].etcd_waiting for node in standbys)
 
     def is_asked_last(self, node: str) -> bool:
-        return node in self.quiet or node in self.slow
+        return node in self.down or node in self.quiet or node in self.slow
 
     @property
     def honoured(self) -> tuple[Grant, ...]:
@@ -202,7 +202,7 @@ class State:
             case events.BeatDue():
                 return self._grow(Random(event.seed))
             case events.BeatEnded():
-                return self._on_beat_end(event.control_count, steady_s)
+                return self._on_beat_end(event, steady_s)
             case events.Joined():
                 return self._on_join(event, steady_s)
             case events.Remembered():
@@ -238,7 +238,7 @@ class State:
                 return self._on_resume(event) if self.halted == event.reason else ()
             case events.CloseAwaited():
                 self.closing, self.rebuilding = event.awaited, event.rebuilding
-                self.rebuilding_much, self.stands_back = event.rebuilding_much, event.stands_back
+                self.adding_much, self.stands_back = event.adding_much, event.stands_back
             case events.BandsCut():  # Around midnight, two days take files.
                 other = [pair for pair in self.bands if pair[0] != event.day][-1:]
                 self.bands = *other, (event.day, event.starts)
@@ -288,7 +288,7 @@ class State:
                 yield from self._tables.put_group(group)
             self._grown = self.layout
 
-    def _on_beat_end(self, control_count: int, steady_s: float) -> Iterator[Effect]:
+    def _on_beat_end(self, beat: events.BeatEnded, steady_s: float) -> Iterator[Effect]:
         """Take the time and the room from most nodes in service, and the settings from most control nodes."""
         if self.ahead and self.is_trusted:
             commit, node = max((echo.ahead, node) for node, echo in self.ahead.items())
@@ -303,14 +303,14 @@ class State:
         self.short_of_room, self.crowded = self.fullness.short, self.fullness.crowded
         self.clock.settle([node for node, member in self.members.items() if member.state == "in"])
         self._liveness.on_beat_end(self.members.values(), steady_s)
-        yield from self.slowness.on_beat_end(self.down, steady_s)
+        yield from self.slowness.on_beat_end(self.down, steady_s, is_busy=beat.is_busy)
         yield from self._silences.save(self.settings.give_up_node_s)
         if self.halted:
             return
         # During a grow there are more of them than this node's own file names.
         listed = sum(member.control and not member.drained for member in self.members.values())
         wishes = self.wished_settings()
-        voters = max(control_count, listed, len(wishes), *(self.reports[n].etcd_members for n in wishes))
+        voters = max(beat.control_count, listed, len(wishes), *(self.reports[n].etcd_members for n in wishes))
         for settings, count in Counter(wishes.values()).items():
             if 2 * count > voters and (settings != self.settings or not self.settings_agreed):
                 self.settings, self.settings_agreed = settings, True

@@ -4,6 +4,7 @@ Part of `State`, with no I/O. A slow node is only asked last, so a wrong verdict
 """
 
 from collections.abc import Iterator, Mapping, Set
+from heapq import nlargest
 from logging import INFO, WARNING
 from math import ceil, inf
 from statistics import median
@@ -25,14 +26,17 @@ class Slowness:
         self.inherited: Set[str] = frozenset()  # Slow in the last term, so one report confirms it.
         self._times_s: dict[str, Mapping[Resource, float]] = {}
         self._judged_without: Set[str] | None = None  # The nodes then down. None if a time has changed since.
+        self._is_busy = False
         self._behind: dict[str, tuple[Resource, float]] = {}  # With since when. The furthest comes first.
 
     def on_report(self, node: str, times_s: Mapping[Resource, float]) -> None:
         if times_s != self._times_s.get(node):
             self._times_s[node], self._judged_without = times_s, None
 
-    def on_beat_end(self, down: Set[str], steady_s: float) -> Iterator[Effect]:
-        if down != self._judged_without:
+    def on_beat_end(self, down: Set[str], steady_s: float, *, is_busy: bool = False) -> Iterator[Effect]:
+        """The cluster `is_busy` while it has more work than its machines can do at once."""
+        if down != self._judged_without or is_busy != self._is_busy:
+            self._is_busy = is_busy
             self._judge(down, steady_s)
         slow, self.named = (self._behind_since(steady_s - for_s) for for_s in (CONFIRM_S, NAMED_S))
         for node in sorted(self.slow.keys() - slow.keys() - down):
@@ -47,13 +51,17 @@ class Slowness:
     def _judge(self, down: Set[str], steady_s: float) -> None:
         up = {node: times_s for node, times_s in self._times_s.items() if node not in down}
         behind: dict[str, tuple[float, Resource]] = {}
+        most = ceil(MOST_SHARE * len(up))
         # A slow CPU delays the other probes too, and a slow disk may delay the link's. So the last is named.
         resources: tuple[Resource, ...] = "link", "disk", "cpu"
         for resource in resources:
             if known_s := {node: times_s[resource] for node, times_s in up.items() if times_s.get(resource)}:
                 usual_s = self.usual_s[resource] = median(known_s.values())
+                if self._is_busy and resource == "cpu":
+                    # Whatever shares a core then spreads the times widely, and a node must stand out of that.
+                    usual_s = max(usual_s, nlargest(most + 1, known_s.values())[-1])
                 behind |= {n: (s / usual_s, resource) for n, s in known_s.items() if s > FACTOR * usual_s}
-        worst = sorted(behind, key=behind.__getitem__, reverse=True)[: ceil(MOST_SHARE * len(up))]
+        worst = sorted(behind, key=behind.__getitem__, reverse=True)[:most]
         since_s = {node: at_s for node, (_, at_s) in self._behind.items()}
         since_s |= dict.fromkeys(self.inherited, -inf)
         self.inherited -= up.keys()

@@ -161,7 +161,7 @@ class Janitor:
     async def _watch(self) -> None:
         while True:
             rebuilt = [day for day in self._index.open_days.values() if day.rebuild > day.last_version]
-            large = any(day.receipts >= LARGE_RECEIPTS for day in rebuilt)
+            large = self._rounds.has_many_leaves or any(day.receipts >= LARGE_RECEIPTS for day in rebuilt)
             closing, stands_back = self._rounds.closing, self._rounds.stands_back()
             self._term.handle(events.CloseAwaited(closing, bool(rebuilt), large, stands_back))
             self.room.watch()

@@ -1,8 +1,9 @@
 """Where an upload's stripes go: to the nodes that will have least to do when they arrive."""
 
 import random
-from collections import Counter, deque
-from collections.abc import Callable, Collection, Iterator
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Iterator, Set
+from functools import lru_cache
 from itertools import count
 from math import inf
 from statistics import median
@@ -25,6 +26,7 @@ from hypersum.protocol.uploads import COMPACTION, Lease, OpenUpload, Placement, 
 from hypersum.protocol.volumes import Reports, spare_shares
 
 STEP_S = 0.6  # About how long a tap takes to send four pieces.
+DISKS_A_STEP = 250  # The room of more is looked at less often, as their reports are.
 CHOICES = 8  # Groups to compare, unless all are busy. Looking at all would cost nodes times stripes.
 # Work, in units of receiving one shard.
 Load = Callable[[Member], float]
@@ -124,9 +126,9 @@ class Slots:
         if self._missed != missed:
             self._standings.clear()
             self._missed, self._absent_zones = missed, _absent_zones(layout, state.down | state.quiet)
-        if monotonic() - self._timed_s > STEP_S:
-            self._timed_s = monotonic()
             self._loads.forget_before(step)
+        if monotonic() - self._timed_s > STEP_S * max(1, len(layout.ring) / DISKS_A_STEP):
+            self._timed_s = monotonic()
             self._room = int(sum(spare_shares(reports := ring_reports(state)).values()))
             is_backlog = self._term.leases.backlog or self._term.saturation.has_lasted(BACKLOG_S, monotonic())
             self._weights = _weights_by_fullness(reports) if is_backlog else {}
@@ -252,8 +254,16 @@ def _weights_by_fullness(reports: Reports) -> dict[str, float]:
     return weights
 
 
-def _absent_zones(layout: Layout, missed: Collection[str]) -> frozenset[str]:
+def _absent_zones(layout: Layout, missed: Set[str]) -> frozenset[str]:
     """Return the zone whose nodes have all missed a heartbeat, seconds before they are called down."""
-    heard = {member.zone for member in layout.ring if member.id not in missed}
-    sizes = Counter(member.zone for member in layout.ring)
-    return frozenset(zone for zone in sizes.keys() - heard if sizes[zone] >= COPIES and len(heard) > 1)
+    zones = _nodes_by_zone(layout)
+    absent = [zone for zone, nodes in zones.items() if nodes <= missed]
+    return frozenset(zone for zone in absent if len(zones[zone]) >= COPIES and len(zones) - len(absent) > 1)
+
+
+@lru_cache(maxsize=1)
+def _nodes_by_zone(layout: Layout) -> dict[str, set[str]]:
+    zones = defaultdict[str, set[str]](set)
+    for member in layout.ring:
+        zones[member.zone].add(member.id)
+    return zones
