@@ -107,3 +107,11 @@ def test_the_real_probes_give_times_and_leave_nothing(tmp_path):
     assert own._cpu() > 0 and own._disk() >= LEAST_S and probes._link_bytes() >= 0
     assert own._own_cpu_s() - before_s >= probes.COMPUTE_S
     assert not list(tmp_path.glob("*/*")) and not blobs.claims.held_bytes
+
+
+def test_where_busy_nodes_share_cores_only_one_that_stands_out_of_the_crowd_is_slow():
+    sharers = [100] + [10] * 5 + [8] * 10 + [4] * 24 + [2] * 30 + [1] * 30
+    slowness = judged(100, lambda node: {"cpu": 0.002 * sharers[node]})
+    assert len(slowness.slow) == 6
+    list(slowness.on_beat_end(set(), 9, is_busy=True))
+    assert slowness.slow == {"n0": "cpu"}

@@ -49,3 +49,17 @@ def test_fast_machines_get_more_pieces_but_no_more_bytes(tmp_path):
     assert all(abs(shards[node] / mean(shards.values()) - 1) < UNEVEN for node in slowness)
     fast, slow = (sum(pieces[n] for n in slowness if slowness[n] == one) for one in (0.8, 1.25))
     assert fast > 1.2 * slow
+
+
+def test_leases_look_at_no_more_disks_a_second_in_a_larger_cluster(tmp_path):
+    async def scenario(site):
+        with patch.object(Slots, "__init__", autospec=True, side_effect=Slots.__init__) as made:
+            await site.found("abc" * 6)
+        with patch.object(stripe_placement, "spare_shares", wraps=stripe_placement.spare_shares) as looks:
+            for _ in range(steps := 60):
+                made.call_args.args[0]._place_runs(OpenUpload("tap", (4,)))
+                await asyncio.sleep(stripe_placement.STEP_S)
+        assert 0 < 18 * looks.call_count <= 3 * steps
+
+    with patch.object(stripe_placement, "DISKS_A_STEP", 3):
+        run(scenario, tmp_path)

@@ -213,3 +213,25 @@ def test_no_pass_begins_in_a_backlog_though_no_sender_queues_just_then():
         assert cluster.judge.day(DAY).newest.is_measured
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("is_long", [False, True])
+def test_a_round_of_many_leaves_excuses_a_silence_as_a_backlog_does(is_long):
+    async def scenario():
+        cluster = Cluster([file := file_of(23, start_s=0, packets=9)], "abcabc", Settings())
+        await cluster.start_all()
+        await asyncio.sleep(12)
+        await cluster.send(file)
+        await asyncio.sleep(5)
+        state = cluster.host(await cluster.coordinator()).node.election.coordinator.term.state
+        cluster.host(cluster.members[-1]).process.paused = True
+        await asyncio.sleep(6)
+        assert len(state.down) == (not is_long)
+        await asyncio.sleep(6)
+        assert len(state.down) == 1
+
+    with (
+        patch("hypersum.control.rounds.scheduler.MANY_LEAVES", 0 if is_long else 9),
+        patch("hypersum.control.rounds.runner.Runner._lead", lambda *_: asyncio.sleep(100)),
+    ):
+        simulate(scenario(), 0)
