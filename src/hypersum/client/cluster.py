@@ -6,34 +6,22 @@ from functools import partial
 from itertools import chain
 from pathlib import Path
 from time import monotonic
-from typing import BinaryIO
+from typing import TYPE_CHECKING, BinaryIO
 
 import msgspec
 
 from hypersum.client.net.download import Download
 from hypersum.client.net.hedged_call import Race, Sign
 from hypersum.client.reader import Reader
-from hypersum.client.requester import (
-    CALL_SILENCE_S,
-    PATIENCE_S,
-    SLOW_SILENCE_S,
-    decode_reply,
-    stored_capture,
-)
-from hypersum.client.upload.bodies import Body, FileSource, InMemory
-from hypersum.client.upload.bundles import send_bundle
-from hypersum.client.upload.driver import Upload
-from hypersum.errors import (
-    Busy,
-    HypersumError,
-    NotFound,
-    Stale,
-    Unavailable,
-)
+from hypersum.client.requester import CALL_SILENCE_S, PATIENCE_S, SLOW_SILENCE_S, decode_reply, stored_capture
+from hypersum.errors import Busy, HypersumError, NotFound, Stale, Unavailable
 from hypersum.periods import parse_day
 from hypersum.plan.receipt import VOID, Ack, Parent, Receipt
 from hypersum.plan.stored import Ref, Stored
 from hypersum.protocol import api
+
+if TYPE_CHECKING:  # The code of uploads is imported at the first one, so that no question waits for it.
+    from hypersum.client.upload.bodies import Body, FileSource
 
 UPLOAD_PATIENCE_S = 600.0  # For a cluster that answers, but is busy: five times a whole day's backlog.
 PUBLISH_PATIENCE_S = 600.0
@@ -117,7 +105,7 @@ class Cluster(Reader):
         self,
         tap: str,
         name: str,
-        body: Body | FileSource | Path | bytes | Callable[[], Iterable[bytes]],
+        body: "Body | FileSource | Path | bytes | Callable[[], Iterable[bytes]]",
         *,
         timeout_s: float = UPLOAD_PATIENCE_S,
         on_sent: Callable[[int], None] = lambda _: None,
@@ -130,6 +118,9 @@ class Cluster(Reader):
 
         One that shares packets with another is refused, unless it is said to be a `separate` observation.
         """
+        from hypersum.client.upload.bodies import Body, FileSource, InMemory
+        from hypersum.client.upload.driver import Upload
+
         options = timeout_s, on_sent, on_retry, separate, before_ending
         upload = Upload(self._transport, self.call, self._usual, self._patience_s, *options)
         if isinstance(body, Path):
@@ -147,6 +138,9 @@ class Cluster(Reader):
         self, tap: str, files: Sequence[tuple[str, bytes]], timeout_s: float = UPLOAD_PATIENCE_S
     ) -> list[Ack | None]:
         """Try once to send named files of up to `TINY_BYTES` together. `upload` those that get None."""
+        from hypersum.client.upload.bundles import send_bundle
+        from hypersum.client.upload.driver import Upload
+
         quiet = (lambda _: None,) * 2
         upload = Upload(self._transport, self.call, self._usual, self._patience_s, timeout_s, *quiet)
         return send_bundle(upload, tap, files)
