@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from functools import partial
 from itertools import groupby, islice
-from typing import Any, TypeVar
+from typing import Any
 
 from msgspec.structs import astuple, replace
 
@@ -31,7 +31,6 @@ from hypersum.matrix.tile import encode
 from hypersum.plan.stored import Ref
 from hypersum.store.source import Source
 
-R = TypeVar("R")
 Pages = Sequence[Sequence[Outline]]  # Of each layer. A layer's periods are added.
 Gathered = tuple[tuple[Ref, ...], ...]  # Each layer's tiles in a temporary file.
 

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple
 
@@ -64,7 +65,7 @@ def generate(
     from rich.console import Console
     from rich.progress import Progress
 
-    from hypersum.generate.folder import path_of, write_truth
+    from hypersum.generate.folder import on_all_cores, path_of, write_truth
     from hypersum.generate.records import Compression
 
     if compression not in list(Compression):
@@ -78,24 +79,21 @@ def generate(
     if cells and total > MAX_CSV_PACKETS:
         raise HypersumError(f"--cells takes {MAX_CSV_PACKETS:,} packets at most: use --part, or truth.json")
 
+    folder.mkdir(parents=True, exist_ok=True)
+    write = partial(plan.write_file, plan.options, folder, Compression(compression))
     console = Console(stderr=True)
     with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
         bar = progress.add_task("generating", total=total)
-        truth = plan.write_files(
-            plan.options,
-            files,
-            folder,
-            compression=Compression(compression),
-            jobs=jobs,
-            on_file=lambda file: progress.advance(bar, file.packets),
-        )
+        for file, files_truth in on_all_cores(write, files, jobs):
+            plan.truth.add(files_truth)
+            progress.advance(bar, file.packets)
     stem = "truth" if parts == 1 else f"truth-{index}-of-{parts}"
-    write_truth(truth, folder / f"{stem}.json")
+    write_truth(plan.truth, folder / f"{stem}.json")
     if cells:
         plan.write_cells(plan.options, files, folder / f"{stem}.csv")
     size = sum(path_of(folder, file, Compression(compression)).stat().st_size for file in files)
     written = f"{count_text(len(files), 'file')}, {size_text(size)}"
-    note(f"{folder}: {sum(truth.packets):,} packets of {day} in {written}")
+    note(f"{folder}: {sum(plan.truth.packets):,} packets of {day} in {written}")
 
 
 class _Plan(NamedTuple):
@@ -103,8 +101,9 @@ class _Plan(NamedTuple):
 
     options: object
     files: Callable[..., list[Any]]
-    write_files: Callable[..., Any]
+    write_file: Callable[..., Any]
     write_cells: Callable[..., None]
+    truth: Any  # Each file's is added to it.
 
 
 def _plan(
@@ -117,15 +116,15 @@ def _plan(
     incidents: str | None,
 ) -> _Plan:
     if profile == "backbone":
-        from hypersum.generate.folder import write_cells, write_files
+        from hypersum.generate.folder import write_cells, write_file
         from hypersum.generate.traffic import Traffic, parse_minutes, plan_files
+        from hypersum.generate.truth import Truth
 
         if incidents is not None:
             raise HypersumError("--incidents needs --profile lifelike")
         scans, floods = parse_minutes(scanner or "14"), parse_minutes(flood or "none")
-        return _Plan(
-            Traffic(day, scanner=scans, flood=floods, **common), plan_files, write_files, write_cells
-        )
+        traffic = Traffic(day, scanner=scans, flood=floods, **common)
+        return _Plan(traffic, plan_files, write_file, write_cells, Truth(traffic))
     if profile == "lifelike":
         from hypersum.generate.lifelike import day as lifelike
         from hypersum.generate.lifelike.incidents import parse_kinds
@@ -134,7 +133,9 @@ def _plan(
         if scanner is not None or flood is not None:
             raise HypersumError("a lifelike day takes --incidents, and not --scanner or --flood")
         site = Site(day, incidents=parse_kinds(incidents or "none"), **common)
-        return _Plan(site, lifelike.plan_files, lifelike.write_files, lifelike.write_cells)
+        return _Plan(
+            site, lifelike.plan_files, lifelike.write_file, lifelike.write_cells, lifelike.empty_truth(site)
+        )
     raise HypersumError(f"{profile!r} is not a profile: choose backbone or lifelike")
 
 

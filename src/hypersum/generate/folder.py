@@ -50,28 +50,18 @@ def on_all_cores(write: Callable[[F], T], files: Sequence[F], jobs: int | None) 
         yield from zip(files, pool.map(write, files), strict=True)
 
 
-def _write_file(traffic: Traffic, folder: Path, compression: Compression, file: File) -> Truth:
+def write_file(traffic: Traffic, folder: Path, compression: Compression, file: File) -> Truth:
     tally = Tally(traffic)
     write_whole(path_of(folder, file, compression), stream(Network(traffic), file, compression, tally.count))
     tally.truth.files = 1
     return tally.truth
 
 
-def write_files(
-    traffic: Traffic,
-    files: Sequence[File],
-    folder: Path,
-    *,
-    compression: Compression = Compression.ZSTD,
-    jobs: int | None = None,
-    on_file: Callable[[File], None] = lambda file: None,
-) -> Truth:
+def write_files(traffic: Traffic, files: Sequence[File], folder: Path, *, jobs: int | None = None) -> Truth:
     """Write the files, and return the truth about them."""
     truth = Truth(traffic)
-    folder.mkdir(parents=True, exist_ok=True)
-    for file, part in on_all_cores(partial(_write_file, traffic, folder, compression), files, jobs):
+    for _, part in on_all_cores(partial(write_file, traffic, folder, Compression.ZSTD), files, jobs):
         truth.add(part)
-        on_file(file)
     return truth
 
 

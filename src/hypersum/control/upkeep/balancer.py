@@ -5,7 +5,6 @@ since the journal may have nowhere to be written until a slot has moved.
 """
 
 import asyncio
-import logging
 from collections import Counter
 from collections.abc import Collection
 from dataclasses import replace
@@ -24,8 +23,6 @@ from hypersum.control.uploads.append_placement import LAPSE_S
 from hypersum.protocol.placement import Homes, Layout
 from hypersum.protocol.stripes import shard_size
 from hypersum.store.pacing import paced
-
-log = logging.getLogger(__name__)
 
 TICK_S, NODES_A_TICK = 0.25, 250
 EMPTY_BYTES = 2**16  # A cluster with less than this on each disk has only its journal.

@@ -1,8 +1,7 @@
 """A lifelike day's files, and the truth about them, which is counted from the flows and not the packets."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
-from functools import partial
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
@@ -10,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec import Struct, field
 
-from hypersum.generate.folder import on_all_cores, path_of, write_whole
+from hypersum.generate.folder import path_of, write_whole
 from hypersum.generate.lifelike.incidents import Incident, plant
 from hypersum.generate.lifelike.packets import records_of
 from hypersum.generate.lifelike.routine import Routine
@@ -86,7 +85,7 @@ def _hour_of(slot: int) -> int:
     return slot * SLOT_S // 3600
 
 
-def _write_file(site: Site, folder: Path, compression: Compression, file: File) -> Truth:
+def write_file(site: Site, folder: Path, compression: Compression, file: File) -> Truth:
     truth = Truth(site, files=1)
 
     def records() -> Iterator[memoryview]:
@@ -98,22 +97,8 @@ def _write_file(site: Site, folder: Path, compression: Compression, file: File) 
     return truth
 
 
-def write_files(
-    site: Site,
-    files: Sequence[File],
-    folder: Path,
-    *,
-    compression: Compression = Compression.ZSTD,
-    jobs: int | None = None,
-    on_file: Callable[[File], None] = lambda file: None,
-) -> Truth:
-    """Write the files, and return the truth about them."""
-    truth = Truth(site, incidents=[incident.truth for incident in plant(site)])
-    folder.mkdir(parents=True, exist_ok=True)
-    for file, part in on_all_cores(partial(_write_file, site, folder, compression), files, jobs):
-        truth.add(part)
-        on_file(file)
-    return truth
+def empty_truth(site: Site) -> Truth:
+    return Truth(site, incidents=[incident.truth for incident in plant(site)])
 
 
 def write_cells(site: Site, files: Sequence[File], path: Path) -> None:
