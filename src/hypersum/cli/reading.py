@@ -118,7 +118,7 @@ def verify(
         if as_json:
             print_json(report)
         elif report.ok:
-            recounted = f", {report.recounted:,} captures counted again" if deep else ""
+            recounted = f", {count_text(report.recounted, 'capture')} counted again" if deep else ""
             recounted += "" if report.bytes is None else f", as do {report.bytes:,} bytes and their services"
             print(
                 f"{day} version {report.version} is sound: {report.packets:,} packets in {report.tiles:,} "
