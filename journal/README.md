@@ -52,6 +52,7 @@ The testers, reviewers and developers that it names were language models.
 | [changed-tests](changed-tests.md) | An independent review of each change to an existing test, with its verdict |
 | [fault-runs](fault-runs.md) | Every run of those checks, with the ones that failed or were void |
 | [figures-of-0.5.0](figures-of-0.5.0.md) | The verdict on each target of 0.5.0, its comparison with 0.4.0, and the runs that the benchmarks leave out |
+| [figures-of-0.6.0](figures-of-0.6.0.md) | The benchmarks as 0.6.0 gave them: tiles, formats, live taps, drilling, skew, placement and 1,000 faults |
 | [cost-of-0.6.0](cost-of-0.6.0.md) | Two comparisons with 0.5.0, from before the last fixes |
 | [finding-copies](finding-copies.md) | Records named their first holders, and the roster named each leaver's successors, so repairs changed no record. [placement-groups](placement-groups.md) has replaced it |
 | [found-by-reading](found-by-reading.md) | Reading the rewritten data path found eleven faults that its tests had missed, five of them in migrating days that had already lost something |

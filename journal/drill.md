@@ -3,7 +3,7 @@
 The matrices have no ports, bytes, taps or order of packets. `packets` got them by pulling whole captures to the client, and had not finished one
 busy source of a 2.5-billion-packet day after 100 s. `drill`, `packets`, `stats --window` and `--tap` all need the same thing: to read the pieces again.
 
-The local figures are from a shared 32-core machine at a load of 20 to 75, on which the same run varies by a third. [Benchmarks](../docs/benchmarks.md#drilling-and-windows) has the current ones.
+The local figures are from a shared 32-core machine at a load of 20 to 75, on which the same run varies by a third. [The benchmarks of 0.6.0](figures-of-0.6.0.md#drilling-and-windows) have later ones.
 
 ## One mechanism
 

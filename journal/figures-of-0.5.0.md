@@ -1,6 +1,6 @@
 # The runs behind the figures of 0.5.0
 
-[docs/benchmarks.md](../docs/benchmarks.md) has each current figure once, with its method and hardware. This file has the rest of the runs that were made for 0.5.0, as they were written up then:
+[The benchmarks of 0.6.0](figures-of-0.6.0.md) have most figures of 0.5.0, with their methods. This file has the rest of the runs that were made for 0.5.0, as they were written up then:
 the verdict on each target, the comparison with 0.4.0, the runs that later ones replaced, and what failed.
 
 ## Targets
@@ -13,7 +13,7 @@ Times are in seconds, and are from [the runs on 120 nodes](figures-of-0.5.0.md#1
 | Close time, equal files, the worst of ten | 5.2 | 8.5 | Missed |
 | The same, largest file 1.6 GB of zstd | 12.7 | 18.2 | Missed |
 | The same, mixed files, largest 1.7 GB of gzip | 13.8 | 21.6 | Missed |
-| The same, largest 10 GB of gzip | 1.3 × floor + 1.5 | Not run on 120 nodes. On 27, its acknowledgement [took 85.3](../docs/benchmarks.md#reading-and-sending-captures), beside a floor of 64.9 | Not shown |
+| The same, largest 10 GB of gzip | 1.3 × floor + 1.5 | Not run on 120 nodes. On 27, its acknowledgement [took 85.3](figures-of-0.6.0.md#reading-and-sending-captures), beside a floor of 64.9 | Not shown |
 | The coordinator, a worker and 1% killed; paused | 10.2 | 11.1; 11.6 | Missed |
 | Three nodes ten times slower | 10.2 | 10.9 | Missed |
 | A zone cut off, once | 10.2 | 21.5, until the publication | Missed |
@@ -23,15 +23,15 @@ Times are in seconds, and are from [the runs on 120 nodes](figures-of-0.5.0.md#1
 | From the last acknowledgement to the answers | 1 | 2.4 | Missed |
 | The same with a scanner; a flood | 2 | 3.4; 4.5 | Missed |
 | The same with ten times the cells | 2 | [4.0](figures-of-0.5.0.md#after-the-last-acknowledgement), on 36 nodes | Missed |
-| With `send --watch`, from the files' closing | 3 | 2.1; [7.2](../docs/benchmarks.md#half-an-hour-on-eight-nodes) on eight nodes | Met on 120 |
-| The age of `--so-far` | 10 | [16.2](../docs/benchmarks.md#half-an-hour-on-eight-nodes), on eight nodes | Missed |
+| With `send --watch`, from the files' closing | 3 | 2.1; [7.2](figures-of-0.6.0.md#half-an-hour-on-eight-nodes) on eight nodes | Met on 120 |
+| The age of `--so-far` | 10 | [16.2](figures-of-0.6.0.md#half-an-hour-on-eight-nodes), on eight nodes | Missed |
 | A backlog from a tap for each node, in million packets a second for each | 0.8 | [0.59](figures-of-0.5.0.md#a-tap-for-each-node), on nine nodes | Missed |
 | A share offered at once, by a sender on each machine | 120 | 186 | Missed |
 | Nodes called down in that backlog | 0 | 1 | Missed |
 | A rebuild of a share | 25 | 52.5 | Missed |
 | Disk for captures with their leaves, over their size | 1.7 | 1.60 | Met |
 | A node's memory, MiB | 1,024 | 912 | Met |
-| A tiny file, in ms of the nodes' CPU | 10 | 50, with the rounds of a published day; [7.2 to 9.8](../docs/benchmarks.md#reading-and-sending-captures) on 18 nodes and a new day | Missed on a large day |
+| A tiny file, in ms of the nodes' CPU | 10 | 50, with the rounds of a published day; [7.2 to 9.8](figures-of-0.6.0.md#reading-and-sending-captures) on 18 nodes and a new day | Missed on a large day |
 | `build` on one core | As 0.4.0 | 0.5.0 was [level for zstd](earlier-figures.md#050-against-040-on-one-machine), and 0.6.0 is [up to a fifth slower](cost-of-0.6.0.md#against-050-on-one-machine) | Missed |
 
 ## The close on 120 nodes
