@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from hypersum.errors import Unavailable
 from hypersum.matrix.summary import RisingFloors
 from hypersum.plan.bands import Worker
+from hypersum.plan.cuts import READ_SHARE, tile_weight
 from hypersum.plan.stored import Ref
 from hypersum.plan.task import Result
 from hypersum.plan.tree import Task
@@ -22,6 +23,7 @@ from hypersum.plan.tree import Task
 TASKS_PER_CORE = 4  # Some compute while others wait, and those that start together share their inputs.
 # Of those places. A worker's pinned tasks are neighbours, and should all start together.
 PINNED_SHARE, KEPT_SHARE = 1 / 2, 1 / 256
+PLACE_WEIGHT = 2**22  # Additions that start together are all in memory at once, and so much takes about 50 MB.
 SLOW_S = 0.7  # No attempt is slow before this,
 SLOW_FACTOR = 3  # nor before this many times the median of its level,
 SLOW_S_EACH = 6e-7  # nor before this for each unit of its weight, unless its worker is down.
@@ -54,7 +56,10 @@ class Attempt:
 
 
 def _places(task: Task) -> float:
-    return KEPT_SHARE if task.kept else PINNED_SHARE if task.pinned else 1
+    if not task.kept:
+        return PINNED_SHARE if task.pinned else 1
+    added = task.stretch.weight - sum(tile_weight(tile) // READ_SHARE for tile in task.old)
+    return max(KEPT_SHARE, added / PLACE_WEIGHT)
 
 
 class Schedule:
