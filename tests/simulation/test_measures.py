@@ -152,6 +152,29 @@ def test_a_holder_that_falls_silent_costs_a_pass_only_its_own_pieces():
     simulate(scenario(), 0)
 
 
+def test_a_pass_takes_two_steps_after_a_success_and_one_after_a_failure():
+    async def scenario():
+        files = [file_of(number, start_s=60 * number, packets=20) for number in range(6)]
+        cluster, sizes, run = Cluster(files, "abca", Settings()), [], Pass.run
+
+        async def fail_the_third(self):
+            sizes.append(len(self.step.receipts))
+            if len(sizes) == 3:
+                raise Unavailable("no lead answers")
+            return await run(self)
+
+        await cluster.start_all()
+        with patch.object(Pass, "run", fail_the_third):
+            await asyncio.gather(*map(cluster.send, files))
+            await cluster.publish(api.Publish, DAY)
+            await asyncio.sleep(30)
+        assert cluster.judge.day(DAY).newest.is_measured
+        assert sizes == [1, 2, 3, 1, 2]  # The third takes in a rest that is too small for a pass.
+
+    with patch("hypersum.control.rounds.priority.STEP_RECEIPTS", 1):
+        simulate(scenario(), 0)
+
+
 def test_a_pass_that_has_begun_stands_still_for_a_close():
     async def scenario():
         cluster, stored, write = await published(), [], adding._write

@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import takewhile
 from time import monotonic
 
@@ -43,6 +44,7 @@ class _Owed:
     since_s: float = field(default_factory=lambda: monotonic())
     is_wanted: bool = False
     afresh: bool = False  # It no longer fits the receipts, as when other captures stand in for a lost one.
+    steps: int = 1  # In its next pass. Two follow a success: one worker holds the list of all their leaves.
     tries: int = 0
     retry_s: float = 0
     reason: str = ""
@@ -115,10 +117,10 @@ class Measurer:
         try:
             if await self._pass(name, owed):
                 del self._owed[name]
-            owed.tries, owed.afresh = 0, False
+            owed.tries, owed.afresh, owed.steps = 0, False, 2
         except Exception as error:
             owed.tries, owed.reason = owed.tries + 1, str(as_error(error))
-            owed.afresh = isinstance(error, InvariantError)
+            owed.afresh, owed.steps = isinstance(error, InvariantError), 1
             rest_s = max(RETRY_S, monotonic() - started_s) * owed.tries
             owed.retry_s = monotonic() + min(rest_s, MAX_RETRY_S)
             log.warning("the bytes and services of %s wait: %s", name, owed.reason)
@@ -143,8 +145,8 @@ class Measurer:
         if start.lacks or start.cutoff == day.included:
             return True
         shape, cores = shape_of(term.state.settings), sum(member.cores for member in term.state.layout.ring)
-        wanted = start.cutoff + step_of(receipts[start.cutoff :], cores, shape.tile_cells)
-        receipts = receipts[: step_end(receipts, start.cutoff, wanted)]
+        count = partial(step_of, receipts[start.cutoff :], cores, shape.tile_cells)
+        receipts = receipts[: step_end(receipts, start.cutoff, start.cutoff + count(owed.steps * count()))]
         with ExitStack() as owners:
             if start.cutoff < max(day.expired, day.unkept):
                 measured = replace(base, lacks="some of its captures were let go without them")
