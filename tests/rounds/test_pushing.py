@@ -80,6 +80,13 @@ def test_the_first_level_fetches_only_what_lies_on_its_own_node(cluster, monkeyp
     assert all(node == holder for node, holder in cluster.fetched)
 
 
+@pytest.mark.parametrize("is_backlog", [False, True])
+def test_nothing_is_pushed_in_a_backlog(cluster, is_backlog):
+    cluster.nodes["f"]._follower.heartbeat.strained = is_backlog
+    asyncio.run(cluster.push(cluster.leaf("f")))
+    assert any(node._held for node in cluster.nodes.values()) != is_backlog
+
+
 @pytest.mark.parametrize("fault", ["wider range", "other leaf", "damaged", "too old", "no room"])
 def test_anything_else_is_fetched(cluster, monkeypatch, fault):
     async def scenario():

@@ -48,8 +48,9 @@ class Carries:
     async def pass_on(self, target: Member, upload: str, index: int, carry: Awaitable[bytes]) -> bool:
         """Return whether the next node took it."""
         try:
-            # This connects while the carry is being made. A large one closes its connection after it.
-            await self._follower.peers.call(target.endpoint, HasBlobs(()))
+            # This connects while the carry is being made. In a backlog no file gains from that.
+            if not (self._follower.heartbeat and self._follower.heartbeat.pause_s):
+                await self._follower.peers.call(target.endpoint, HasBlobs(()))
             call = PassCarry(upload, index, await carry)
             with self._counting.first():
                 await self._follower.peers.call(target.endpoint, call)

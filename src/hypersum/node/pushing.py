@@ -45,8 +45,8 @@ class Pushing:
         self._held_bytes, self._greeted_s = 0, -inf
 
     def push(self, leaves: Sequence[LeafEntry]) -> None:
-        """Return at once. Each push ends by itself within PUSH_S."""
-        for leaf in leaves:
+        """Return at once. Each push ends within PUSH_S. A backlog's rounds would come too late for any."""
+        for leaf in () if (beat := self._follower.heartbeat) and beat.strained else leaves:
             if len(self._pushing) < MAX_PUSHING and (targets := self._targets(leaf)):
                 self._pushing.add(task := asyncio.create_task(self._push(leaf.ref, targets)))
                 task.add_done_callback(self._pushing.remove)
@@ -58,9 +58,8 @@ class Pushing:
         if position is None or not _is_pushed(leaf.ref):
             return []
         origin, absent = origin_of(position, len(ring)), {follower.me.id, *follower.down, *follower.quiet}
-        count = len(ring) if follower.heartbeat and follower.heartbeat.strained else GATHERERS
         shares = self._shares(day_of(leaf.epoch_hour))
-        seats = [(lo, hi, seat_of(origin, team, count)) for lo, hi, team in shares]
+        seats = [(lo, hi, seat_of(origin, team, GATHERERS)) for lo, hi, team in shares]
         return [seat for seat in seats if seat[2].id not in absent]
 
     def _shares(self, day: str) -> list[tuple[bytes, bytes, Sequence[Member]]]:
