@@ -23,7 +23,7 @@ from hypersum.plan.tree import Task
 TASKS_PER_CORE = 4  # Some compute while others wait, and those that start together share their inputs.
 # Of those places. A worker's pinned tasks are neighbours, and should all start together.
 PINNED_SHARE, KEPT_SHARE = 1 / 2, 1 / 256
-PLACE_WEIGHT = 2**22  # Additions that start together are all in memory at once, and so much takes about 50 MB.
+PLACE_WEIGHT = 2**22  # Additions that start together are all in memory, where so much takes about 50 MB.
 SLOW_S = 0.7  # No attempt is slow before this,
 SLOW_FACTOR = 3  # nor before this many times the median of its level,
 SLOW_S_EACH = 6e-7  # nor before this for each unit of its weight, unless its worker is down.
