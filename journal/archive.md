@@ -29,7 +29,22 @@ Single runs on three cores of a busy machine, which the client shared with three
 | A run that finds nothing new | 0.3 | 0.3 |
 
 That is 140 to 180 MB/s, which fills a link of 1 Gbit/s and projects to five or six minutes for a full day. It is a seventh of a 10 Gbit/s link, and more cores weren't tried.
-I guessed that faults on new buffers were the system time, but keeping freed memory gained little. The next things to try are a profile, reading each blob into one buffer, and several processes.
+
+### The roofline
+
+Each byte enters the client twice, from a node and in the read-back, and leaves it once. So if a client has one link of 10 Gbit/s to both the nodes and the bucket, it can copy at most 625 MB/s, and a full day takes 80 s (projected). With a link to each, the limit is 1,250 MB/s.
+The client's CPU is the limit well before that. These are CPU seconds a GB, on two cores of a busy virtual machine. The runs copied 215 MB in 159 blobs, and their start-up of 0.24 s is left out.
+
+| | Seconds a GB |
+| --- | --- |
+| What a copy to a folder in memory must do: decrypt (0.33), check twice (0.08), copy twice (0.18) and write the file (0.64) | 1.2 |
+| The client, to such a folder | 5.0, 5.1, 5.9 |
+| The client, to MinIO | 5.7, 6.0, 6.6 |
+| The nodes together, which a large site spreads over its machines | 4.0 to 6.3 |
+
+So 1 Gbit/s takes three quarters of a core, and 10 Gbit/s would take seven, where two would do. The client is one Python process, and wasn't tried on so many.
+About half of its time is the kernel's. Each blob is held whole in new buffers, once when it is fetched and again when it is read back. That made 62,000 to 73,000 page faults a run, and filling new pages cost 4 s a GB on that machine.
+Keeping freed memory cut the faults to 23,000 to 29,000, and the system time from 1.2 to 2.1 s to 0.7 to 1.5 s, which is far from enough. Reaching 10 Gbit/s would take streaming through reused buffers, and several processes. That wasn't built, since it would save a daily job about four minutes.
 
 ## What a test found
 
@@ -45,8 +60,14 @@ Killed runs, dead and paused nodes while copying, wrong addresses, a stale secon
 | After the loss of every disk, `cluster restore BACKUP` advised `--without 6`, which then gave no answer in 150 s: an unfounded catalog's term never takes a plan up | It is refused, and names the archive |
 | A day that was taken back lost its `unsigned` caveat at its next version, which went by the new cluster's list of taps. Sign-offs that came after the manifest, and allowed silences, were lost too | The day's record keeps its own taps and silences, and an entry has the later sign-offs. A tap that withdraws becomes one of the day's own, in any cluster |
 
+A last trial followed the manual from wheels: 40 enrolled machines on loopback, five of them control nodes, with tinyproxy and MinIO. Three days of a million packets were sent and archived through the proxy.
+One lost every copy of a tile and came back by `delete` and `archive --from`, and one expired into the bucket. Then every node was killed, and its disk and the site's folder deleted.
+Every addressed cell of each day equalled the generator's truth, from the bucket alone and in a new site, where a day's files counted no second time.
+It found one fault in the manual: without `FilterType ere`, tinyproxy reads the pattern as a basic one, and refuses every node.
+
 What remains:
 
+- `archive --from` takes a day with a lost tile for one that the cluster has already. It must be deleted first, as `health` says.
 - A version that is archived seconds after its publication lacks its bytes until the next run, and the message blames an earlier release or a replacement.
 - A killed run leaves hidden temporary files in a folder.
 - Taking back 82 MB in over 2,000 small blobs took 51 s, and longer with a node dead, on three cores of an overloaded machine. That wasn't profiled.

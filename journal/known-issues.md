@@ -4,7 +4,7 @@ The worst come first. Each link gives the cause, and what was tried.
 
 | Effect | When | Bugs |
 | --- | --- | --- |
-| Too much access | Until it is revoked, a stolen worker can read data, miscount and halt the cluster. One that is a relay could also forge its team's lists of blobs, and so have needed copies or captures deleted | [machine-keys](machine-keys.md) |
+| Too much access | Until it is revoked, a stolen worker can read data, miscount and halt the cluster. By filling disks, or by forging reports of disks or clocks as a relay, it can have published captures go early, though only once their matrix is safe | [machine-keys](machine-keys.md) |
 | Too much access | A node whose pause a hypervisor hides from every clock may take a revoked token for a minute. One machine can't show this | [D10](bugs/D10.md) |
 | A misleading finding | `hunt` joins a host's two scans of one side in a day. A flood of which one source has half, or whose victim answers with over ten times the packets, is listed as transfers | [hunt-history](hunt-history.md) |
 | A refusal | Two unlisted taps see little but the same broadcasts, or a file must be compared with one that is no longer kept. List the taps, or give `--separate` | [shared-packets](shared-packets.md) |
@@ -13,7 +13,7 @@ The worst come first. Each link gives the cause, and what was tried.
 | A wait | A restore drops a sign-off that followed a withdrawal, if 0.5.0 had served from both the lost catalog and the old one. An open file of under 100 packets is sent up to five minutes late | [O48](bugs/O48.md), [T72](bugs/T72.md) |
 | A wait | What `rsync --append` adds to a file that `--remove-sent` has just removed needs another run of rsync. A deleted day needs `send --done` if it had more of a file than the watcher had sent, even once all of it is back | [T81](bugs/T81.md), [T142](bugs/T142.md) |
 | A wait | A full cluster has lost a node, and the copies that its oldest published matrix lacks don't fit in the disks' reserve. It refuses uploads until it gets more room | [C162](bugs/C162.md) |
-| A wait | A disk has no room for five more shards, and one shard is missing. The day's rounds stop, and name the full node. Raise `disk_bytes` | [C204](bugs/C204.md) |
+| A wait | A shard is missing, and disks have no room for five more (at most 160 MiB), as with quotas of a few GB or less. It isn't made again, and whatever must read it stops and names the full node. Raise `disk_bytes` | [C204](bugs/C204.md) |
 | A wait | Disks are full, and the oldest day's bytes need more room than the disks' reserve. Its captures then stay, and uploads are refused until there is more room | [lack-of-room](lack-of-room.md) |
 | A needless halt | In a cluster that can serve without workers, such as one of three nodes, a lagging control node and one with an old disk can restart without the third, so that a restore is needed. After a power cut, a restore can ask for `--without` though every disk is sound. So it can if a history is lost within 5 s of its first new node | [J4](bugs/J4.md), [J26](bugs/J26.md), [O130](bugs/O130.md) |
 | A needless halt | After a power cut, a control node of a lost history can keep a sound majority waiting. Stop it until the others serve | [O202](bugs/O202.md) |

@@ -10,4 +10,6 @@ Status: the wrong report is fixed. The wait for room is open. Rank 3.
   A disk of a few gigabytes has that room in its reserve, so it needs very small disks or quotas.
 - **Fix:** A recount has three answers: the piece, that its bytes are gone, or the obstacle. `verify`, `publish` and `rebuild` now name the full node. See [unknown-answers](../unknown-answers.md).
   The day still waits for a larger `disk_bytes`. Decoding chunk by chunk would need no room, but would use bytes before their shard's checksum is known.
+  Holding the four shards in memory would cost every site 128 MiB for each decoding, and doing so only on a full disk would be a second way that hardly ever runs. Neither was built.
+- **What a user meets:** Nothing is lost, and published matrices are read as usual. `health` exits 1, and goes on saying that one copy is being made again, in "about 1 s". `verify --deep` fails, and `rebuild` waits, each with "node N is full".
 - **Test:** `test_a_lack_of_room_to_decode_a_shard_is_not_called_a_loss`, in `tests/placement/test_room_for_repairs.py`. `tests/finds/core/c204_no_room_to_decode_passes_for_a_loss.py` still shows the wait.
