@@ -43,6 +43,9 @@ SCENARIOS = {
         runs.sqlite,
         runs.migration,
         runs.enlarging,
+        runs.site,
+        runs.crowds,
+        runs.flapping,
     )
 }
 # The shell is the namespace's first process: it reaps orphans, and takes them all with it.

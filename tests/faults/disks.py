@@ -15,7 +15,8 @@ class Disks:
         self.machines, self.load = machines, load
         self.checked = 0
         zones = {machine.zone for machine in machines}
-        self._tolerated = [set(pair) for pair in itertools.combinations((m.id for m in machines), 2)]
+        pairs = itertools.combinations(dict.fromkeys(machine.host for machine in machines), 2)
+        self._tolerated = [{m.id for m in machines if m.host in pair} for pair in pairs]
         if len(zones) > 2:  # With one zone gone already, a second is more than is tolerated.
             self._tolerated += [{m.id for m in machines if m.zone == zone} for zone in zones]
 

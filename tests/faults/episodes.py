@@ -13,6 +13,7 @@ from tests.faults.faults import Faults
 from tests.faults.guards import Guards
 from tests.faults.history import Failed
 from tests.faults.load import wait_until_clear
+from tests.faults.machines import Machines
 
 STEPS = ("any", "upload", "commit", "merge", "publication", "deletion")
 # Each fault's weight. The second group needs an isolated cluster, and so root and some tools.
@@ -46,7 +47,7 @@ class Unrecovered(Exception):
 
 
 class Episodes:
-    CONTROLS, CATALOG, IMAGE = 3, "etcd", None  # The cluster that they need.
+    MACHINES, CONTROLS, CATALOG, IMAGE = Machines, 3, "etcd", None  # The cluster that they need.
 
     def __init__(self, machines, load, seed):
         self.machines, self.load, self.record = machines.all, load, load.record

@@ -66,6 +66,7 @@ class Machine:
     def __init__(self, index, entry, ports, folder, isolated):
         self.id, self.address, self.control = entry["id"], entry["address"], entry["control"]
         self.command, self.disk = entry["command"], Path(entry["dir"])
+        self.host = entry.get("host", self.id)  # Nodes that have the same one are lost together.
         self.zone = self.command[self.command.index("--zone") + 1]
         self.command[self.command.index("--cores") + 1] = str(CORES[index % len(CORES)])
         self.ports = [int(self.address.rsplit(":", 1)[1]), *ports]
@@ -185,6 +186,18 @@ class Machines:
         if isolated:
             run("ip", "link", "set", "lo", "up")
         options = [part for key, value in settings.items() for part in ("--set", f"{key}={value}")]
+        self.all = list(self.create(home, count, controls, catalog, options))
+        self._cuts = []
+        if isolated:
+            if image:
+                (folder / "images").mkdir()
+                run("mount", "-t", "tmpfs", "images", folder / "images")
+            for machine in self.all:
+                self._give_disk(machine, image)
+            self._write_firewall()
+
+    def create(self, home, count, controls, catalog, options):
+        """Make the cluster's files, and return its nodes, of which none runs."""
         try:
             run(
                 *HYPERSUM,
@@ -206,18 +219,10 @@ class Machines:
         config = tomllib.loads((home / "cluster.toml").read_text())
         members = config["control"] if catalog == "etcd" else ()
         ports = {c["id"]: (c["etcd_client_port"], c["etcd_peer_port"]) for c in members}
-        self.all = [
-            Machine(index, entry, ports.get(entry["id"], ()), folder, isolated)
+        return [
+            Machine(index, entry, ports.get(entry["id"], ()), self.folder, self.isolated)
             for index, entry in enumerate(json.loads((home / "cluster.json").read_text()))
         ]
-        self._cuts = []
-        if isolated:
-            if image:
-                (folder / "images").mkdir()
-                run("mount", "-t", "tmpfs", "images", folder / "images")
-            for machine in self.all:
-                self._give_disk(machine, image)
-            self._write_firewall()
 
     def _give_disk(self, machine, image):
         machine.save_disk()

@@ -27,6 +27,7 @@ def summary(histories):
             "host",
             "diff",
             "analysis",
+            "command",
             "salvage",
             "give-up",
             "lost-read",
@@ -67,7 +68,7 @@ def summary(histories):
             f"machines at once: {listed(Counter(str(len(event['nodes'])) + ':' for event in faults))}",
             ", ".join(
                 f"{key} {sum(key in e and e[key] for e in faults)}"
-                for key in ("control", "recovering", "long", "migrating")
+                for key in ("control", "recovering", "long", "migrating", "flapping")
             ),
         ]
     if dropped:

@@ -15,9 +15,10 @@ from tests.faults.episodes import Episodes, Unrecovered
 from tests.faults.history import History, Recorder
 from tests.faults.judge import judge
 from tests.faults.keeper import Keeper
+from tests.faults.lifetimes import Backlog, living
 from tests.faults.load import GaveUp, Load, Shape, wait_until_clear
 from tests.faults.lost_days import LostDays
-from tests.faults.machines import PATHS, Machines
+from tests.faults.machines import PATHS
 from tests.faults.peak import Peak
 from tests.faults.restores import Recoveries, Restores, Small
 from tests.faults.scenarios import (
@@ -30,6 +31,7 @@ from tests.faults.scenarios import (
     Striping,
     Tearing,
 )
+from tests.faults.sites import HOSTS, Flapping, Site
 
 # Small and short, so that a minute sees splits, deep trees, expiry, repair and scrubbing.
 SETTINGS = {
@@ -46,6 +48,10 @@ SETTINGS = {
 # Receipts are kept for good, so a flat disk may still grow by this much for each, over all copies.
 RECEIPT_BYTES = 6000
 WATCHED = Shape(readers=2, files_per_s=3, reads_per_s=2, spread=1500, large_files=False, watched=True)
+BESIDE_LIFETIMES = Shape(
+    readers=1, files_per_s=1, reads_per_s=1, day_s=20, spread=1500, large_files=False, live=False
+)
+LIFETIME_SETTINGS = {"keep_captures_s": 86400, "keep_days": 1}
 
 
 @contextmanager
@@ -101,7 +107,7 @@ def local(
     settings = SETTINGS | (settings or {})
     folder.mkdir(parents=True, exist_ok=True)
     violations, here = ["unjudged"], Path(__file__).parent
-    machines = Machines(folder, nodes, kind.CONTROLS, settings, isolated, kind.IMAGE, kind.CATALOG)
+    machines = kind.MACHINES(folder, nodes, kind.CONTROLS, settings, isolated, kind.IMAGE, kind.CATALOG)
     try:
         with recording(folder) as record:
             record.note("fault", fault="start")
@@ -368,3 +374,33 @@ def enlarging(folder, seed, count, isolated, **cluster):
 
     shape = replace(WATCHED, watched=False)
     return local(folder, seed, script, shape=shape, isolated=isolated, kind=Enlarging, nodes=6, **cluster)
+
+
+def site(folder, seed, count, isolated, **cluster):
+    """At least `count` faults on enrolled machines of several nodes, while days pass through proxies."""
+
+    def script(episodes):
+        with living(episodes.load, episodes.faults.far_file, Backlog()):
+            while episodes.count < count:
+                episodes.draw()
+
+    cluster |= {"kind": Site, "nodes": len(HOSTS), "settings": LIFETIME_SETTINGS}
+    return local(folder, seed, script, shape=BESIDE_LIFETIMES, isolated=isolated, **cluster)
+
+
+def crowds(folder, seed, count, isolated, **cluster):
+    """At least `count` faults on a cluster with relays, while 40 senders offer a day's files at once."""
+    backlog = Backlog(senders=40, files=24, packets=(30, *[6000] * 60, 400_000))
+
+    def script(episodes):
+        with living(episodes.load, episodes.load.wire.client_file, backlog):
+            while episodes.count < count:
+                episodes.draw()
+
+    cluster |= {"kind": Flapping, "nodes": 36, "settings": LIFETIME_SETTINGS | {"fan_in": 32}}
+    return local(folder, seed, script, shape=BESIDE_LIFETIMES, isolated=isolated, **cluster)
+
+
+def flapping(folder, seed, count, isolated, **cluster):
+    """At least `count` faults, most of them on a coordinator that has only just taken over."""
+    return mixed(folder, seed, count, isolated, kind=Flapping, shape=WATCHED, nodes=6, **cluster)

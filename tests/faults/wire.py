@@ -13,6 +13,7 @@ from contextlib import contextmanager
 from urllib.parse import quote
 
 from hypersum import HypersumError
+from hypersum.protocol.api import ADMIN_ROUTES
 from tests.faults.history import Failed
 
 HYPERSUM = (sys.executable, "-m", "hypersum")
@@ -38,6 +39,8 @@ class Wire:
         config = tomllib.loads(client_file.read_text())
         self.addresses = list(config["addresses"])
         self.token = config["token"]
+        # Enrolled workers take no admin calls. The client file lists the control nodes.
+        self._admins = config["addresses"] if client_file.with_name("machines").exists() else None
         self._tls = ssl.create_default_context(cadata=config["ca_certificate"])
         self._silent = {}  # When each address last failed to answer.
 
@@ -48,7 +51,7 @@ class Wire:
         return random.choice([a for a in addresses if self._silent.get(a, 0) < recent] or addresses)
 
     def request(self, method, path, body, *, address=None, size=None, token=None, timeout_s=ANSWER_S):
-        address = address or self.pick()
+        address = address or self.pick(self._admins if path in ADMIN_ROUTES else None)
         host, port = address.rsplit(":", 1)
         connection = http.client.HTTPSConnection(host, int(port), timeout=2, context=self._tls)
         headers = {"Authorization": f"Bearer {token or self.token}"}
@@ -73,8 +76,8 @@ class Wire:
         body = json.dumps(fields).encode()
         return json.loads(self.request("POST", f"/v1/{route}", body, address=address, token=token))
 
-    def command(self, *arguments):
-        line = [*HYPERSUM, *map(str, arguments), "--store", str(self.client_file)]
+    def command(self, *arguments, store=None):
+        line = [*HYPERSUM, *map(str, arguments), "--store", str(store or self.client_file)]
         try:
             done = subprocess.run(line, capture_output=True, text=True, timeout=COMMAND_S)
         except subprocess.TimeoutExpired as error:
