@@ -21,6 +21,9 @@ from tests.client.commands import Traffic, wait_for
 DAY, PACKETS, QUOTA_BYTES = "2020-01-01", 300, 10**9
 TIMES = ("hypersum_tap_heard_seconds", "hypersum_certificate_expiry_seconds")
 MINUTES = 40  # Longer than any rule waits.
+PASSING = [  # Each may be true for a moment on a busy machine, and a scrape would make it last for `MINUTES`.
+    f'kind="{kind}"' for kind in ("unchecked", "bad-link", "mute-node", "stalled-process", "hung-disk")
+]
 OTHER_ALERTS = (  # Each is raised by one made-up value among the true ones.
     ("slow_nodes", 1, "SlowNode"),
     ("halted", 1, "Halted"),
@@ -58,10 +61,9 @@ def scrape_when(client, nodes, is_so):
 
     def has_come():
         found[:] = [scrape(client, nodes)]
-        is_audited = not any(
-            v for (_, labels), v in found[0]["hypersum_health"].items() if "unchecked" in labels
-        )
-        return total(found[0], "coordinator") == 1 and is_so(found[0]) and is_audited
+        levels = (v for (_, labels), v in found[0]["hypersum_health"].items() if labels in PASSING)
+        is_calm = not any(levels) and not total(found[0], "slow_nodes")
+        return total(found[0], "coordinator") == 1 and is_so(found[0]) and is_calm
 
     wait_for(has_come, is_so.__name__)
     return found[0]
