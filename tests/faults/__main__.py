@@ -6,9 +6,11 @@ import subprocess
 import sys
 import warnings
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from math import inf
 from pathlib import Path
 
 from tests.faults import runs
+from tests.faults.episodes import Episodes
 from tests.faults.history import History
 from tests.faults.judge import judge
 from tests.faults.load import Shape
@@ -60,13 +62,19 @@ SHOWN = 12
 def parse():
     parser = argparse.ArgumentParser(prog="python -m tests.faults")
     modes = parser.add_subparsers(dest="mode", required=True)
-    local = modes.add_parser("local", help="break local clusters; needs root, nft, strace and libfaketime")
+    local = modes.add_parser(
+        "local",
+        help="break local clusters; needs root, nft, strace and libfaketime, and for `site` tinyproxy",
+    )
     local.add_argument("--clusters", type=int, default=1, help="each has the next seed, and its own folder")
     local.add_argument("--parallel", type=int, default=4)
     one = modes.add_parser("one")
     for mode in (local, one):
         mode.add_argument("--scenario", choices=SCENARIOS, default="mixed")
         mode.add_argument("--count", type=int, default=100, help="faults or rounds, for each cluster")
+        mode.add_argument(
+            "--seconds", type=float, default=inf, help="draw no more random faults after this long"
+        )
         mode.add_argument(
             "--plant", choices=PLANTS, help="a bug for the nodes, in `recoveries` or a later one"
         )
@@ -96,6 +104,7 @@ def parse():
 def isolated_run(options, seed):
     folder = options.out / f"{options.scenario}-{seed}"
     command = [sys.executable, "-m", "tests.faults", "one", "--out", folder, "--seed", seed]
+    command += ["--seconds", options.seconds]
     command += ["--plant", options.plant] if options.plant else []
     subprocess.run(
         [*ISOLATE, *map(str, [*command, "--scenario", options.scenario, "--count", options.count])]
@@ -132,6 +141,7 @@ def main():
     if options.mode == "one":
         if os.getppid() != 1:
             sys.exit("`one` changes mounts and the firewall, so only `local` may start it, in namespaces")
+        Episodes.last_draw_s = options.seconds
         planted = {"plant": options.plant} if options.plant else {}
         violations = SCENARIOS[options.scenario](
             options.out.resolve(), options.seed, options.count, isolated=True, **planted

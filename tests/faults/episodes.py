@@ -48,6 +48,7 @@ class Unrecovered(Exception):
 
 class Episodes:
     MACHINES, CONTROLS, CATALOG, IMAGE = Machines, 3, "etcd", None  # The cluster that they need.
+    last_draw_s = float("inf")
 
     def __init__(self, machines, load, seed):
         self.machines, self.load, self.record = machines.all, load, load.record
@@ -76,6 +77,10 @@ class Episodes:
         finally:
             self.load.stop()
         guards.check(self.load.publish_after_s)
+
+    def draw_many(self, count):
+        while self.count < count and self.record.now() < self.last_draw_s:
+            self.draw()
 
     def draw(self):
         shapes = {self.one: 2, self.two: 12, self.zone: 2, self.everything: 1, self.quorum: 1, self.long: 1}

@@ -54,7 +54,10 @@ class Program:
     def restart(self):
         self.close()
         with self.out.open("ab") as out, self.err.open("ab") as err:
-            self.process = subprocess.Popen(self._line, stdout=out, stderr=err, env=self._environment)
+            # Linux shares the cores among sessions, and each node has its own.
+            self.process = subprocess.Popen(
+                self._line, stdout=out, stderr=err, env=self._environment, start_new_session=True
+            )
 
     def close(self):
         if self.process:
@@ -149,7 +152,7 @@ class Lifetime:
         self.scan_file = self.write(f"{taps[0]}/scan.pcap", self.traffic.pcap(scan))
 
         def send(tap, kill_after_s):
-            with self.running(f"{tap}.out", "send", self.folder / tap, "--jobs", 8, "--json") as sender:
+            with self.running(f"{tap}.out", "send", self.folder / tap, "--jobs", backlog.files) as sender:
                 with suppress(subprocess.TimeoutExpired):
                     sender.process.wait(kill_after_s)
                 sender.close()

@@ -31,7 +31,7 @@ from tests.faults.scenarios import (
     Striping,
     Tearing,
 )
-from tests.faults.sites import HOSTS, Flapping, Site
+from tests.faults.sites import HOSTS, Crowded, Flapping, Site
 
 # Small and short, so that a minute sees splits, deep trees, expiry, repair and scrubbing.
 SETTINGS = {
@@ -170,8 +170,7 @@ def mixed(folder, seed, count, isolated, **cluster):
     """At least `count` tolerated faults."""
 
     def script(episodes):
-        while episodes.count < count:
-            episodes.draw()
+        episodes.draw_many(count)
 
     # One cluster in four keeps whole copies instead of stripes.
     settings = {"data_stripes": 1 if seed % 4 == 0 else 4}
@@ -293,8 +292,7 @@ def analysts(folder, seed, count, isolated):
     """At least `count` faults, while kept captures are read, and a day is hunted and exported."""
 
     def script(episodes, _):
-        while episodes.count < count:
-            episodes.draw()
+        episodes.draw_many(count)
 
     shape, settings = Shape(readers=1, files_per_s=2, reads_per_s=1), {"keep_captures_s": 86400}
     return local(folder, seed, with_analysts(script), shape=shape, isolated=isolated, settings=settings)
@@ -381,8 +379,7 @@ def site(folder, seed, count, isolated, **cluster):
 
     def script(episodes):
         with living(episodes.load, episodes.faults.far_file, Backlog()):
-            while episodes.count < count:
-                episodes.draw()
+            episodes.draw_many(count)
 
     cluster |= {"kind": Site, "nodes": len(HOSTS), "settings": LIFETIME_SETTINGS}
     return local(folder, seed, script, shape=BESIDE_LIFETIMES, isolated=isolated, **cluster)
@@ -394,10 +391,9 @@ def crowds(folder, seed, count, isolated, **cluster):
 
     def script(episodes):
         with living(episodes.load, episodes.load.wire.client_file, backlog):
-            while episodes.count < count:
-                episodes.draw()
+            episodes.draw_many(count)
 
-    cluster |= {"kind": Flapping, "nodes": 36, "settings": LIFETIME_SETTINGS | {"fan_in": 32}}
+    cluster |= {"kind": Crowded, "nodes": 36, "settings": LIFETIME_SETTINGS | {"fan_in": 32}}
     return local(folder, seed, script, shape=BESIDE_LIFETIMES, isolated=isolated, **cluster)
 
 

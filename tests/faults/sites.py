@@ -11,6 +11,7 @@ import time
 from contextlib import suppress
 from itertools import count
 
+from hypersum.control.state.leases import BACKLOG_LEASES, LEASES
 from tests.faults.episodes import Episodes
 from tests.faults.faults import Faults
 from tests.faults.history import Failed
@@ -126,6 +127,19 @@ class Flapping(Episodes):
             wait_until_clear(lambda victim=victim: leads(victim), 15)
             end()
             time.sleep(self.rng.uniform(0, 2))
+
+
+class Crowded(Flapping):
+    """Each episode begins in a backlog, unless none comes in time."""
+
+    def draw(self):
+        def is_quiet():
+            with suppress(Failed):
+                return sum(key.startswith(LEASES) for key in self.load.wire.call("backup")) < BACKLOG_LEASES
+            return True
+
+        self.record.note("backlog", came=not wait_until_clear(is_quiet, 60))
+        super().draw()
 
 
 class Site(Flapping):
