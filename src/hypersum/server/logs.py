@@ -5,6 +5,8 @@ from datetime import UTC, datetime
 
 import msgspec
 
+from hypersum.errors import Unavailable
+
 
 class _JsonLines(logging.Formatter):
     def format(self, record: logging.LogRecord) -> str:
@@ -19,6 +21,11 @@ class _JsonLines(logging.Formatter):
         return msgspec.json.encode(line).decode()
 
 
+def _is_news(record: logging.LogRecord) -> bool:
+    """asyncio reports a task that fails after its caller has gone. That is no bug if a peer was only away."""
+    return not (record.name == "asyncio" and record.exc_info and isinstance(record.exc_info[1], Unavailable))
+
+
 def configure() -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(_JsonLines())
@@ -26,5 +33,6 @@ def configure() -> None:
     handler.addFilter(lambda record: record.name != "aiohttp.server")
     # uvloop reports with a traceback that a peer hung up while it had more to say.
     handler.addFilter(lambda record: not record.getMessage().startswith("Fatal error on SSL protocol"))
+    handler.addFilter(_is_news)
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     logging.raiseExceptions = False  # A full disk mustn't turn each line into a traceback.
