@@ -60,6 +60,7 @@ def relay_through(alter, machines):
         handlers[Relay] = partial(lying, handlers[Relay])
 
 
+@pytest.mark.slow
 def test_captures_stay_though_relays_say_that_a_rotten_matrix_has_been_read(tmp_path):
     async def scenario(site):
         enroll_in_teams_of_three()
