@@ -4,6 +4,11 @@ BIN := .venv/bin
 SYNC := $(BIN)/uv sync --quiet --frozen --inexact --compile-bytecode --python $(BIN)/python
 # Many tests start a cluster, so a worker has two cores to itself where there are that many.
 JOBS ?= $(shell cores=$$(nproc); echo $$((cores <= 4 ? 2 : cores >= 24 ? 12 : cores / 2)))
+# A simulation follows from its seed only if sets of strings have the same order in every run.
+PYTHONHASHSEED ?= 0
+PYTEST := PYTHONHASHSEED=$(PYTHONHASHSEED) $(BIN)/pytest -n $(JOBS) --dist worksteal -ra $(TESTS)
+# pytest ends with 5 if it finds no test, and TESTS may name some of one kind only.
+OR_NONE := $(if $(TESTS),|| [ $$? = 5 ])
 
 .PHONY: install demo test test-slow lint test-tools
 
@@ -14,10 +19,12 @@ demo: install
 	$(BIN)/hypersum demo
 
 test: lint
-	$(BIN)/pytest -n $(JOBS) --dist worksteal -ra -m "not slow" $(TESTS)
+	$(PYTEST) -m "not long and not slow"
 
+# The tests that are marked slow start many nodes, so they run apart from all the others.
 test-slow: test-tools
-	$(BIN)/pytest -n $(JOBS) --dist worksteal -ra -m slow $(TESTS)
+	$(PYTEST) -m "long and not slow" $(OR_NONE)
+	$(PYTEST) -m slow $(OR_NONE)
 
 lint: test-tools
 	$(BIN)/ruff check

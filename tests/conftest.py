@@ -18,6 +18,24 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 hypothesis.settings.load_profile("ci")  # The same examples in every run, however long each takes.
 
 
+@pytest.hookimpl(tryfirst=True)  # Before `-m` chooses by the marks.
+def pytest_collection_modifyitems(items):
+    folder = Path(__file__).parent
+    lines = (folder / "long.txt").read_text().splitlines()
+    listed = {folder / line for line in lines if not line.startswith("#")}
+    for item in items:
+        if item.path in listed:
+            item.add_marker("long")
+
+
+@pytest.fixture(scope="session", autouse=True)
+def no_earlier_state(tmp_path_factory):
+    """Senders keep notes about paths, which an earlier run may have used too."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+        yield
+
+
 @pytest.fixture(autouse=True)
 def no_nfs_server():
     """A process never forgets a sign of one, so a passing sign on this machine would fail all later tests."""
