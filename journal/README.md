@@ -97,6 +97,7 @@ The testers, reviewers and developers that it names were language models.
 | [one-key-space](one-key-space.md) | Both orientations and all address families share one key space, so there is one kind of task and a small period is one file |
 | [outside-assumptions](outside-assumptions.md) | No process can read past ZFS's cache, aiohttp has no public hook for the door's two overrides, and two recorders' files are refused by name |
 | [pieces](pieces.md) | The sender cuts a file into pieces and runs the upload itself, so no one node limits a file's speed or costs all of it by failing |
+| [misses-close-and-upload](misses-close-and-upload.md) | Each target of the close and the upload that is still missed, with its best figure, its roofline, the attempts and the cause |
 | [machines](machines.md) | Copies are spread over machines, not only nodes. With two nodes on each of six machines, 12 of the 15 pairs of machines took data with them, and now none does |
 | [spreading-room](spreading-room.md) | Copies that only keep machines apart take spare room, and give it back. An upgrade at 69% cost two of five days their captures, and now none |
 | [placement-groups](placement-groups.md) | Records name slots of stored groups, and one loop moves data. No one clock, settings file or disk can now cause a deletion |

@@ -33,3 +33,18 @@ Nothing waits for a loan, so no chain of carries can deadlock on memory. Freed m
 On the six nodes, peaks went from 359 to 490 MiB to 344 to 427, and the nodes' CPU from 31.4 s to 31.6. Each is one run on a busy machine, where connections hardly count.
 
 On the 219 machines, the highest peak in the backlog then fell from 1,188 MiB to 931, in one run each. Its rate was 0.39 million packets a second for each node, against 0.41, and equal runs differ by about 5%.
+
+## A round's additions
+
+All of a worker's tasks that only add to tiles started together, so that a close needs one call and one blob. That call holds the fetched cells, their sum and the blob.
+So its memory followed the round, and a round that catches up may have 64 million packets for each core, or half as many again. On a day of mostly new cells, nothing else bounded it.
+Now such a task takes places by what it adds (`plan/schedule.py`), and a core starts about 17 million words of keys at once. A close has far fewer, and still goes in one call.
+
+One one-core node got 19 files of 5.3 million packets, drawn to make 80 million cells. Its memory, without mapped files, was read every 50 ms. Each figure is one run on a busy machine.
+
+| | Most MiB before | After | The round before, s | After |
+| --- | --- | --- | --- | --- |
+| With no background rounds, a publication adds the last eight files | 895 | 572 | 11.4 | 10.1 |
+| Background rounds keep up. Then come the indexes, and the bytes of twelve files | 630 | | | |
+
+The second run was stopped at 8 GB of files. Several nodes were not run at this share, for lack of room. **Nothing shows that this was the cause** of the peaks on 459 machines, or of the four that were lost there.

@@ -90,5 +90,23 @@ That was not enough. On 120 nodes that sent their own backlog, at `8477843`, a p
 In a full day's backlog on 459 machines, files came at 25 to 30 a second. Steps of about 1,400 files took up to 108 s, so the close after the backlog took 52 s.
 A round of 527 files took 55 s, and one of 1,951 took 115: much of the time goes to the slowest of many saturated nodes. Two things were changed together, and neither has been timed alone.
 
-- **Rounds double while their day stays behind,** up to four steps. An awaited round was meant to take four already, but its limit of 1,500 receipts had stayed that of one. A pass keeps its single steps, since one worker gets all of its receipts in one call.
+- **Rounds double while their day stays behind,** up to four steps. An awaited round was meant to take four already, but its limit of 1,500 receipts had stayed that of one. A pass grows [only to two](bytes-and-services.md#two-steps-at-once).
 - **A large or background round waits for a busy holder.** Stand-ins were made 444 times, mostly while a holder was quiet or slow, and each costs its equally busy neighbours a piece from parity. Such a round now tries for 20 s, or until the holder is down. Then it asks for all of that holder's leaves at once.
+
+## Calls that only a close needs
+
+Two kinds of call shorten a close, and were made in a backlog too. Now neither is, while the heartbeat says that there is a backlog. The gain in seconds has not been measured.
+
+- **Pushed slices** were 19 calls a second on each of the 459 nodes. They expired before their round came, or the nodes' own sums replaced their leaves.
+- **The empty call before a carry** opens its connection early. In a backlog no file gains from a quick chain. Outside one it stays even on an open link, since idle links are slow to wake.
+
+Senders that each have one or two files open under a tap's name of their own make no backlog by that rule, and still pay for both.
+
+## What was left alone
+
+| Lead | Why |
+| --- | --- |
+| An inherited lease that nobody ends holds its tap's sign-off for 10 s | A new coordinator can't tell it from one whose sender is still looking for it. A shorter wait could let a sign-off miss a file. How those leases came to be left was not traced |
+| A stand-in takes 20 s on saturated nodes | Not attempted |
+| A node's credit for a pass's waiting looks like [the coordinator's](standing-back.md) | It bounds the wait for appends and background rounds, for which the cluster never stands back. Without it a pass would either never run beside live taps, or never give way to them |
+| A recount has two ways round a stalled node | Help needs idle neighbours, and no pass gets it. Leaving the rest to the group needs the probes to see the stall. So neither covers the other |

@@ -78,6 +78,13 @@ A computation that has begun still runs to its end, which takes 0.1 to 0.3 s.
 The simulation doubled the coordinator's call, and both attempts wrote one manifest's name. Each now has its own.
 A test of rebuilds under failing coordinators then failed, and we blamed a pass beside the rebuild. None ran. The nodes went on counting for dead coordinators, and every small file was counted by the holder of its first copy. Both are mended.
 
+## Two steps at once
+
+A full day on 459 machines needed a step for each 1,400 files, and each took 80 to 140 s. Every step writes much of the day again, and waits for its slowest machine at each level.
+Now a pass that follows a success takes two steps. It doesn't take four, as a round may: one worker holds the list of all its leaves, and those take room on the disks until it ends.
+
+One one-core node had 30 files of nearly all new cells, with `tile_cells` at 250,000. Six passes took 30.4 s before, and three take 21.2 s now. Each is one run on a busy machine.
+
 ## The cost in `build`
 
 One walk already gave all three kinds. These are CPU seconds for 20 million packets of `backbone`, before the changes below:
