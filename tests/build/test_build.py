@@ -1,5 +1,6 @@
 """`build` with worker processes: the same answers, durable before they count, and nothing left running."""
 
+import asyncio
 import errno
 import fcntl
 import os
@@ -9,6 +10,7 @@ import sys
 import threading
 import time
 from collections import Counter
+from contextlib import closing
 from ipaddress import ip_address
 from pathlib import Path
 
@@ -119,6 +121,25 @@ def test_a_folder_without_captures_is_an_error(tmp_path):
     assert not (tmp_path / "store").exists()
 
 
+def test_a_worker_may_die_while_jobs_that_nobody_awaits_are_queued(tmp_path, monkeypatch):
+    monkeypatch.setattr(threading, "excepthook", (errors := []).append)
+
+    async def scenario(crew):
+        worker = await crew._run(os.getpid)
+        *unwanted, last = [asyncio.create_task(crew._run(signal.pause)) for _ in range(8)]
+        await asyncio.sleep(0)
+        for task in unwanted:
+            task.cancel()
+        await asyncio.wait(unwanted)
+        os.kill(worker, signal.SIGKILL)
+        while not (last.done() or errors):
+            await asyncio.sleep(0.01)
+        assert not errors and "a worker process was killed" in str(last.exception())
+
+    with closing(Crew(tmp_path, 1, 1)) as crew:
+        asyncio.run(scenario(crew))
+
+
 @pytest.mark.parametrize("victim", ["parent", "worker", "interrupt"])
 def test_a_killed_build_publishes_nothing_and_can_be_run_again(tmp_path, victim):
     files, cells = write_captures(tmp_path / "tap")
@@ -137,7 +158,7 @@ def test_a_killed_build_publishes_nothing_and_can_be_run_again(tmp_path, victim)
             time.sleep(0.02)
         _, errors = process.communicate(late.read_bytes())
     assert process.returncode
-    assert b"Traceback" not in errors
+    assert b"Traceback" not in errors, errors.decode()
     assert (b"a worker process was killed" in errors) == (victim == "worker")
     with (store / "lock").open() as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)  # Returns once every worker has ended.

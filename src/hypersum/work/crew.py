@@ -165,7 +165,10 @@ class Crew(_WorkerSite):
 
     async def _run(self, job: Callable[[], T]) -> T:
         try:
-            return await asyncio.wrap_future(self._pool.submit(job))
+            # No job is cancelled: Python 3.11's pool would fail on it if a worker died, and answer no other.
+            done = asyncio.wrap_future(self._pool.submit(job))
+            done.add_done_callback(lambda _: done.cancelled() or done.exception())  # Nobody may await it.
+            return await asyncio.shield(done)
         except BrokenExecutor:
             raise HypersumError(
                 f"{self.blobs.root}: a worker process was killed, perhaps for lack of memory: "
