@@ -73,6 +73,7 @@ The testers, reviewers and developers that it names were language models.
 | [hunt-speed](hunt-speed.md) | `hunt` reads a week in one native pass and keeps no profile, and a follower only glances at the newest hours |
 | [hunt](hunt.md) | `hunt` judges every row of every hour on the nodes, so it finds scans far too small for a top list |
 | [identity](identity.md) | A capture is identified by its packets, so a converted copy counts once and pieces can be counted apart. That costs 2 to 11 ns a packet |
+| [layout](layout.md) | Where the source's lines are, and why there are 72,000 and not 63,000 |
 | [lifelike-sites](lifelike-sites.md) | `generate` has a second profile, of offices that reply and keep habits, whose routine imitates each incident |
 | [like-with-like](like-with-like.md) | A `--from` or `--to` outside the selected days is refused, and the sides of a `diff` share no hour and are scaled to one length |
 | [request-threads](request-threads.md) | A client's requests run on reused threads, which ended a livelock of `send` on 240 nodes. A child that is forked during a call raises |
@@ -98,6 +99,7 @@ The testers, reviewers and developers that it names were language models.
 | [outside-assumptions](outside-assumptions.md) | No process can read past ZFS's cache, aiohttp has no public hook for the door's two overrides, and two recorders' files are refused by name |
 | [pieces](pieces.md) | The sender cuts a file into pieces and runs the upload itself, so no one node limits a file's speed or costs all of it by failing |
 | [misses-close-and-upload](misses-close-and-upload.md) | Each target of the close and the upload that is still missed, with its best figure, its roofline, the attempts and the cause |
+| [misses-questions-and-hunt](misses-questions-and-hunt.md) | Each target for questions, `hunt` and bytes, with its best figure, and what was tried or never measured |
 | [machines](machines.md) | Copies are spread over machines, not only nodes. With two nodes on each of six machines, 12 of the 15 pairs of machines took data with them, and now none does |
 | [spreading-room](spreading-room.md) | Copies that only keep machines apart take spare room, and give it back. An upgrade at 69% cost two of five days their captures, and now none |
 | [placement-groups](placement-groups.md) | Records name slots of stored groups, and one loop moves data. No one clock, settings file or disk can now cause a deletion |

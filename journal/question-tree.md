@@ -153,6 +153,6 @@ The 12 nodes had teams of 4, and scans and replies some hundreds of times smalle
 | A glance reported a flood of a host that had only been part of a carpet, hours before it became a suspect | A glance reports only what touches the hours that it read |
 | A glance forgot the growth of the hours that it didn't read, so a tap's backlog could hide a scan from all glances | Those hours keep their growth, and get a turn at a later snapshot |
 
-What remains: with a range of hours, the console's list of services shows a refusal in a command's words. `--new-since` fails despite `--skip-missing` if all its days are missing. A follower's findings on a cluster seldom have bytes, since it hunts a snapshot before they are counted.
+`--new-since` still fails despite `--skip-missing` if all its days are missing, since every link would pass for new, and now says why. What remains: a follower's findings on a cluster seldom have bytes, since it hunts a snapshot before they are counted.
 
 Of the changed tests, `test_what_recurs_is_summed_up_and_crowds_out_nothing` had stopped reaching its limit, since a hunt's first survey has a limit of its own. It now lowers both. Those in `kept/`, `test_scan`, `test_follow`, `test_against_oracle`, `test_against_duckdb` and `simulation/test_measures` read as strict as before.
