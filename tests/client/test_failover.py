@@ -16,6 +16,7 @@ TAPS, FILES = 3, 40
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+@pytest.mark.usefixtures("today")
 def test_send_publish_and_read_without_the_coordinator_and_a_worker(start_cluster, tmp_path, fault):
     cluster, day, expected = start_cluster(7), parse_day("today"), Counter()
     client, store = Cluster(cluster.client_file), cluster.client_file

@@ -139,6 +139,7 @@ def test_the_progress_bar_goes_to_a_terminal_and_json_to_the_pipe(client, day, t
     assert b" kB" in screen and b"[red]a.pcap" in screen
 
 
+@pytest.mark.usefixtures("today")
 def test_a_day_is_published_when_every_listed_tap_has_signed_off(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("HYPERSUM_STORE", str(store := start_cluster(1).client_file))
     client, day = Cluster(store), parse_day("today")

@@ -33,6 +33,7 @@ def running(words, **options):
 
 @pytest.mark.skipif(not shutil.which("tcpdump"), reason="tcpdump is not installed")
 @pytest.mark.parametrize("options", [[], ["-U", "-z", "gzip"]], ids=["buffered", "compressed"])
+@pytest.mark.usefixtures("today")
 def test_every_packet_counts_once_through_a_crash_and_an_outage(start_cluster, tmp_path, options):
     (folder := tmp_path / "east").mkdir()
     with ExitStack() as stack:
@@ -122,6 +123,7 @@ WRITERS = {
 
 
 @pytest.mark.parametrize("writer", WRITERS)
+@pytest.mark.usefixtures("today")
 def test_packets_are_counted_while_their_file_is_open(start_cluster, tmp_path, writer):
     (folder := tmp_path / "east").mkdir()
     words = [word.format(user=getpass.getuser(), folder=folder) for word in WRITERS[writer].split()]
