@@ -53,3 +53,22 @@ def test_idle_guests_do_not_each_look_through_the_queues():
     with patch.object(Schedule, "_takers", autospec=True, side_effect=Schedule._takers) as looks:
         assert len(schedule.start(0, ())) == TASKS_PER_CORE
     assert 0 < looks.call_count <= 2 * count
+
+
+def test_nobody_waits_for_stand_ins_once_the_holder_is_back():
+    async def scenario():
+        band, clock = first_band(100, hours=1), asyncio.get_running_loop().time
+        order, back_s = next(levels(band, {}))[0].order(band, {}), clock() + 3
+        lost = order.inputs[0].ref
+
+        def down():
+            return lost.holders if clock() < back_s else ()
+
+        async def perform(*_):
+            return Result(lost=lost, silent=True) if down() else Result()
+
+        async with asyncio.timeout(4):
+            dispatch = with_stand_ins(band, perform, lambda _: asyncio.sleep(200), down, down)
+            assert await dispatch("0", order) == Result()
+
+    simulate(scenario(), 0)

@@ -43,6 +43,18 @@ def with_stand_ins(
     is_patient = band.merge or band.is_long
     all_leaves = cache(lambda: dict.fromkeys(leaf.ref for leaf in band.leaves))
 
+    async def find_unless_back(leaves: tuple[Ref, ...], holder: str) -> list[Ref | None] | None:
+        """Return None once a holder that is down comes up. To count all its leaves again may take minutes."""
+        if holder not in down():
+            return await find(leaves)
+        finding = asyncio.ensure_future(find(leaves))
+        try:
+            while holder in down() and not finding.done():
+                await asyncio.wait([finding], timeout=5 * TICK_S)
+            return finding.result() if finding.done() else None
+        finally:
+            finding.cancel()
+
     async def attempt(worker: str, order: Order) -> Result:
         tried, until_s = set[Ref](), clock() + PATIENCE_S * is_patient
         while True:
@@ -60,7 +72,10 @@ def with_stand_ins(
             gone = {*lost.holders, *(down() if is_patient else absent())}
             leaves |= {now: ref for ref in every if (now := known.get(ref, ref)).holders == lost.holders}
             wanted = tuple(ref for ref in leaves if ref.holders[0] in gone)
-            found = dict(zip(wanted, await find(wanted), strict=True))
+            if (made := await find_unless_back(wanted, lost.holders[0])) is None:
+                until_s = clock() + PATIENCE_S * is_patient
+                continue
+            found = dict(zip(wanted, made, strict=True))
             known.update({leaves[ref]: again for ref, again in found.items() if again})
             tried.update(map(leaves.__getitem__, wanted))
             if not found[lost]:
