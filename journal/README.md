@@ -147,4 +147,5 @@ The testers, reviewers and developers that it names were language models.
 | [watching-tcpdump](watching-tcpdump.md) | A read lease from the kernel shows that a file is closed, so the watcher never removes one that is still being written |
 | [window-order](window-order.md) | Windows merge a tap's overlapping files by time, in slices, and their jobs are sized by bytes, which took an IPv6 block from 562 to 205 MiB |
 | [large-site](large-site.md) | 20 billion cells on 256 cores, with 300 live taps and 30 months of days |
+| [many-leaves](many-leaves.md) | A round of many small leaves is a long one, and senders keep their places in the queue for leases |
 | [thousand-machines](thousand-machines.md) | What separate machines showed of the close, the backlog, faults and questions |
