@@ -86,6 +86,7 @@ def test_a_workers_files_open_no_admin_call(site):
         messages.Relay(((control, peer_route(repairs.Remove), body),)),
         messages.Join(replace(own, control=True), False),
         messages.Join(replace(own, id=control), False),
+        messages.Join(replace(own, enrolled_s=0), False),  # It could then not be revoked.
         messages.Join(replace(own, address=site.address(WORKERS[1])), False),
     ):
         with pytest.raises(Unwelcome, match="worker"):
@@ -211,6 +212,18 @@ def test_a_revoked_machine_is_shut_out_until_it_has_a_new_key(site):
     run("cluster", "restore", *site.store)
     site.start(WORKERS[0])
     site.wait()
+
+
+@pytest.mark.slow
+def test_a_worker_with_the_authoritys_key_can_join_an_enrolled_control_node(tmp_path):
+    with contextlib.closing(Site(tmp_path, CONTROL)) as site:
+        (tmp_path / WORKERS[0]).mkdir()
+        shutil.copy(site.folder / "ca.key", tmp_path / WORKERS[0])
+        site.start(CONTROL)
+        site.start(WORKERS[0], enroll=False)
+        site.found()
+        members = site.client.call(api.GetRoster()).members
+        assert [member.machine for member in members if not member.enrolled_s] == [WORKERS[0]]
 
 
 @pytest.mark.slow

@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec import DecodeError, msgpack
 
+from hypersum.protocol.tls import ENROLLED_LIFETIME_S
 from hypersum.protocol.tls_issue import BACKDATE_S, parse_key
 from hypersum.protocol.tls_names import CONTROL_NAME, plain_host
 
@@ -22,6 +23,7 @@ class KeyHolder(NamedTuple):
     host: str
     is_control: bool
     issued_s: int
+    enrolled_s: int  # The same, or 0 for the short-lived certificate that a node with `ca.key` gives itself.
 
 
 @lru_cache(4096)
@@ -31,7 +33,8 @@ def holder_of(der: bytes) -> KeyHolder:
     extension = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
     issued_s = int(certificate.not_valid_before_utc.timestamp()) + BACKDATE_S
     names = [str(name.value) for name in extension.value]
-    return KeyHolder(plain_host(names[0]), CONTROL_NAME in names, issued_s)
+    is_enrolled = certificate.not_valid_after_utc.timestamp() >= issued_s + ENROLLED_LIFETIME_S
+    return KeyHolder(plain_host(names[0]), CONTROL_NAME in names, issued_s, issued_s if is_enrolled else 0)
 
 
 class Signatures:

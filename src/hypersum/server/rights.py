@@ -69,7 +69,7 @@ class Rights:
         elif isinstance(call, messages.Join):
             member, control = call.member, {control.id for control in node.config.control}
             claimed = plain_host(host_of(member.address)), member.control or member.id in control
-            if (*claimed, member.enrolled_s) != holder:
+            if (*claimed, member.enrolled_s) != (holder.host, holder.is_control, holder.enrolled_s):
                 raise Denied(f"this key is for a worker on {holder.host}, not for node {member.id}")
         elif node.identity.is_control:
             routes = [call.path] if isinstance(call, messages.PassOn) else [one[1] for one in call.calls]
