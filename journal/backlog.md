@@ -107,6 +107,7 @@ Senders that each have one or two files open under a tap's name of their own mak
 | Lead | Why |
 | --- | --- |
 | An inherited lease that nobody ends holds its tap's sign-off for 10 s | A new coordinator can't tell it from one whose sender is still looking for it. A shorter wait could let a sign-off miss a file. How those leases came to be left was not traced |
+| On nine local nodes, a round ends later than in 0.6.0 | From its last level to the lead's answer takes 0.05 to 0.15 s, against 0.01 to 0.04, on a busy machine. That is when the lead joins and stores its top lists, which now have 1,000 entries. It was not profiled |
 | A stand-in takes 20 s on saturated nodes | Not attempted |
 | A node's credit for a pass's waiting looks like [the coordinator's](standing-back.md) | It bounds the wait for appends and background rounds, for which the cluster never stands back. Without it a pass would either never run beside live taps, or never give way to them |
 | A recount has two ways round a stalled node | Help needs idle neighbours, and no pass gets it. Leaving the rest to the group needs the probes to see the stall. So neither covers the other |

@@ -85,6 +85,9 @@ Now a pass that follows a success takes two steps. It doesn't take four, as a ro
 
 One one-core node had 30 files of nearly all new cells, with `tile_cells` at 250,000. Six passes took 30.4 s before, and three take 21.2 s now. Each is one run on a busy machine.
 
+On 256 machines with a day of mostly new cells, the uploads ended long before the rounds did, and a pass began while the packets were 3,700 files behind.
+So an unpublished day's pass now waits while its rounds have over a step to add, unless a reader asks. The gain has not been measured.
+
 ## The cost in `build`
 
 One walk already gave all three kinds. These are CPU seconds for 20 million packets of `backbone`, before the changes below:

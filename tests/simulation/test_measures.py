@@ -11,6 +11,7 @@ from unittest.mock import PropertyMock, patch
 
 import pytest
 
+from hypersum.control.rounds.runner import Runner
 from hypersum.errors import Unavailable
 from hypersum.node.follower import Follower
 from hypersum.node.precedence import Precedence
@@ -172,6 +173,30 @@ def test_a_pass_takes_two_steps_after_a_success_and_one_after_a_failure():
         assert sizes == [1, 2, 3, 1, 2]  # The third takes in a rest that is too small for a pass.
 
     with patch("hypersum.control.rounds.priority.STEP_RECEIPTS", 1):
+        simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize(("step_tiles", "waits"), [(0, True), (8, False)])
+def test_a_pass_waits_while_rounds_have_over_a_step_to_add_unless_a_reader_asks(step_tiles, waits):
+    async def scenario():
+        first, later = file_of(1, start_s=0, packets=20), file_of(2, start_s=60, packets=20)
+        cluster = Cluster([first, later], "abca", Settings())
+
+        async def endless(*_):
+            await asyncio.Event().wait()
+
+        await cluster.start_all()
+        await cluster.send(first)
+        await asyncio.sleep(10)
+        with patch.object(Runner, "run", endless):
+            await cluster.send(later)
+            await asyncio.sleep(60)
+            assert cluster.judge.day(DAY).newest.is_measured != waits
+            await cluster.ask(api.FindManifest(DAY, None, True, (0, 1)))
+            await asyncio.sleep(5)
+            assert cluster.judge.day(DAY).newest.measured.cutoff == 1
+
+    with patch("hypersum.control.rounds.measurer.STEP_TILES", step_tiles):
         simulate(scenario(), 0)
 
 

@@ -13,7 +13,7 @@ from time import monotonic
 from msgspec.structs import replace
 
 from hypersum.capture.census import MEASURES
-from hypersum.control.rounds.priority import step_of
+from hypersum.control.rounds.priority import STEP_TILES, step_of
 from hypersum.control.rounds.scheduler import MAX_REST_S, QUICK_TRIES, TICK_S, Rounds
 from hypersum.control.state.machine import shape_of
 from hypersum.control.state.term import Term
@@ -110,7 +110,16 @@ class Measurer:
         is_backlog = self._term.leases.backlog or self._term.saturation.has_lasted(0, now_s)
         if self._rounds.closing or self._term.state.stands_back or is_backlog:
             return bool(owed.is_wanted or day.publication) and now_s >= owed.since_s + MAX_REST_S
-        return owed.is_wanted or now_s >= owed.since_s + (PUBLISHED_S if day.publication else GATHER_S)
+        if owed.is_wanted or day.publication:
+            return owed.is_wanted or now_s >= owed.since_s + PUBLISHED_S
+        return now_s >= owed.since_s + GATHER_S and not self._is_catching_up(day)
+
+    def _is_catching_up(self, day: Day) -> bool:
+        """Whether its rounds have over a step of packets left to add, and so need the cores."""
+        if not (day.newest and day.is_behind) or day.day in self._rounds.failing:
+            return False
+        cores = sum(member.cores for member in self._term.state.layout.ring)
+        return day.packets - day.newest.packets > STEP_TILES * self._term.state.settings.tile_cells * cores
 
     async def _attempt(self, name: str) -> None:
         owed, started_s = self._owed[name], monotonic()
