@@ -18,13 +18,14 @@ from hypersum.protocol import api
 from tests.capture.counting import pairs
 from tests.client.commands import json_lines, run
 from tests.releases.archives import unpack
-from tests.releases.stores import DAY, NEXT_DAY, make_blank_cluster
+from tests.releases.stores import DAY, NEXT_DAY, SETTINGS, make_blank_cluster
 
 # Listed, not searched for, so that an archive can't go missing unnoticed.
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"]
 FIRST = ["north/first.pcap", "south/second.pcapng.gz"]
 SECOND = [*FIRST, "north/third.erf"]
 UNPUBLISHED, GROWN = "south/fourth.pcap", "north/grown.pcap"
+since_0_7 = pytest.mark.parametrize("unpacked", RELEASES[RELEASES.index("0.7.0") :], indirect=True)
 
 
 @pytest.fixture(autouse=True, params=RELEASES)
@@ -59,6 +60,23 @@ def check(store, version, captures, day=DAY):
     (report,) = json_lines(run("verify", day, "--deep", "--version", version, "--json", "--store", store))
     assert (report["ok"], report["recounted"]) == (True, len(captures))
     return report
+
+
+def check_services(store, version, captures):
+    """The version has these captures' packets and bytes, for each service of each link."""
+    services, packets, n_bytes = json.loads(Path("services.json").read_text()), Counter(), Counter()
+    for *key, count, size in (row for name in captures for row in services[name]):
+        packets[*key] += count
+        n_bytes[*key] += size
+    question = "query", DAY, "--version", version, "--json", "--store", store
+    rows = json.loads(run(*question, "--by-service").out)
+    found = {(row["src"], row["dst"], row["service"]): (row["packets"], row["bytes"]) for row in rows}
+    assert found == {key: (packets[key], n_bytes[key]) for key in packets}
+    by_link = Counter()
+    for (src, dst, _), size in n_bytes.items():
+        by_link[src, dst] += size
+    rows = json.loads(run(*question, "--bytes").out)
+    assert {(row["src"], row["dst"]): row["bytes"] for row in rows} == by_link
 
 
 def test_a_released_build_folder_opens_and_grows():
@@ -117,3 +135,31 @@ def test_a_released_backup_and_disk_restore_a_lost_catalog(node):
         check(store, 2, SECOND)
         client.publish(NEXT_DAY)
     check(store, 1, [UNPUBLISHED], NEXT_DAY)
+
+
+@since_0_7
+@pytest.mark.parametrize("store", ["build", "offsite"])
+def test_released_bytes_and_services_are_read(store):
+    check_services(store, 1, FIRST)
+    check_services(store, 2, SECOND)
+
+
+@since_0_7
+def test_a_released_nodes_bytes_and_services_grow(node):
+    store = local.up(node).client_file
+    check_services(store, 2, SECOND)
+    run("send", "captures", "--store", store)
+    run("publish", DAY, "--store", store)
+    check_services(store, 3, [*SECOND, GROWN])
+
+
+@since_0_7
+def test_a_released_archive_is_taken_back_and_grows(tmp_path):
+    try:
+        store = local.up(tmp_path / "new", 1, "sqlite", SETTINGS).client_file
+        run("archive", DAY, "--from", "offsite", "--store", store)
+        run("send", "captures", "--store", store)
+        run("publish", DAY, "--store", store)
+        check_services(store, 3, [*SECOND, GROWN])
+    finally:
+        local.down(tmp_path / "new")

@@ -3,9 +3,11 @@
 In the archive:
     captures/       Synthetic. `north/grown.pcap` is `north/first.pcap` with more packets, and is in no store.
     cells.json      The packets that each capture adds, known from how it was made.
+    services.json   The same for the packets and bytes of each link's services. Since 0.7.0.
     build/          A `build` folder with two versions.
     cluster/        A node's disk and catalog, with the same two versions and a next day not yet published.
     catalog.backup  That cluster's backup, made at its first version, and `backup-ca.pem`, which it names.
+    offsite/        What `hypersum archive` made of that cluster's two versions. Since 0.7.0.
 """
 
 import asyncio
@@ -13,9 +15,10 @@ import contextlib
 import importlib.metadata
 import json
 import shutil
+import struct
 import tarfile
 import tempfile
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -36,14 +39,30 @@ VERSIONS = [["north/first.pcap", "south/second.pcapng.gz"], ["north/third.erf"]]
 UNPUBLISHED = "south/fourth.pcap"
 KEPT = ["captures", "cells.json", "build/blobs", "build/catalog.sqlite", "catalog.backup", "backup-ca.pem"]
 KEPT += ["cluster/catalog.sqlite", "cluster/nodes/0/blobs", "cluster/nodes/0/disk.json"]
+KEPT += ["services.json", "offsite"]
+
+
+def with_service(frame):
+    """Return the frame and its service. An IPv4 packet with room for a UDP header gets one."""
+    if frame[12:14] == b"\x08\x06":
+        return frame, "none"
+    if frame[12:14] != b"\x08\x00" or len(frame) < 42:
+        return frame, "253"
+    port = (53, 123)[frame[34] % 2]
+    udp = struct.pack(">4H", 40_000, port, len(frame) - 34, 0)
+    return frame[:23] + b"\x11" + frame[24:34] + udp + frame[42:], f"udp/{port}"
 
 
 def write_captures():
-    cells = {}
+    cells, services = {}, {}
 
     def add(name, encode, seed, size=600, counted=0, later_h=0):
         packets, keys = (column[:size] for column in forms.traffic(900, seed, hours=2 + seed % 2))
-        packets = [(second + 3600 * later_h, frame) for second, frame in packets]
+        lengths = defaultdict(list)
+        for (_, frame), (_, src, dst) in zip(packets[counted:], keys[counted:], strict=True):
+            lengths[src, dst, with_service(frame)[1]].append(len(frame))
+        services[name] = [[*key, len(each), sum(each)] for key, each in sorted(lengths.items())]
+        packets = [(second + 3600 * later_h, with_service(frame)[0]) for second, frame in packets]
         keys = [(hour + later_h, *pair) for hour, *pair in keys]
         write(Path("captures", name), encode(packets))
         cells[name] = [[*key, count] for key, count in sorted(Counter(keys[counted:]).items())]
@@ -54,6 +73,7 @@ def write_captures():
     add("north/third.erf", forms.erf, 2)
     add(UNPUBLISHED, forms.pcap, 3, later_h=24)
     Path("cells.json").write_text(json.dumps(cells))
+    Path("services.json").write_text(json.dumps(services))
 
 
 def write_cluster(directory):
@@ -64,6 +84,8 @@ def write_cluster(directory):
         for names in VERSIONS:
             run("send", *(f"captures/{name}" for name in names), "--jobs", 1, *store)
             run("publish", DAY, *store)
+            run("stats", DAY, "--bytes", *store)  # It waits for the version's bytes and services.
+            run("archive", DAY, "--to", "offsite", *store)
             if names == VERSIONS[0]:
                 run("cluster", "backup", "catalog.backup", *store)
                 shutil.copy(directory / "ca.pem", "backup-ca.pem")
