@@ -281,17 +281,35 @@ The test now looks at the disks after that answer. It demands 0 while any captur
 
 Four fault tests on real processes failed for another reason. Their probe cached snapshots by the coordinator's answer, which had gained a dictionary and couldn't be hashed. The key is now the snapshot's place and digest, and the probe lists the same blobs.
 
-## Scripts that bytes, services and machine keys changed
+## The scripts of earlier bugs and studies, on 0.7.0
 
-| Script | What happens now |
-| --- | --- |
-| C4 | The rebuild's packets fitted and its bytes didn't, so an upload was refused. [That is mended](lack-of-room.md#room-for-what-the-captures-wait-for), and the script is right again |
-| T19 | Its disk is too small for bytes and services. A copy with `--packets-only` is right |
-| C17 | It waits for one manifest, and a day has three. A copy that waits for three is right |
-| O8 | Its set-up failed once, since the nodes that it killed lost no capture. A second run was right |
-| C18 | Its set-up can't verify a certificate. A copy that uses the node's `for-etcd.pem` and `for-etcd-ca.pem` is right: the damage was found, and all captures outlasted 11 restarts |
+An independent tester ran the 188 scripts that showed the bugs of 0.5.0, and the 35 checks of the studies of 0.6.0. Each ran on `ac0ef5b6`, `52707c40` or `defde3dd`. None showed a loss or a wrong answer.
+176 scripts were right as they stand, and so were 29 checks. Six of those scripts needed a second run, with more cores. In the first, six scripts shared three cores: J1a, J1b, C16, C19 and H7 failed before their verdicts, and G14's appends came later than its 10 s.
+S6 is right, but gets to 103 of its 450 versions, since they are paced. The rest meet a documented change, and a copy of each is right:
 
-Each of the five has a test that demands as much, which its page in `bugs/` names. C18's damages a simulated catalog, and not etcd's file.
+| Script | What changed | The copy |
+| --- | --- | --- |
+| C18, and the study's slow leader of etcd | etcd has [certificates of its own](machine-keys.md) | Uses the node's `for-etcd.pem` and `for-etcd-ca.pem`, and demands the same |
+| T3, T10, T16, T31, T32 | A watcher keeps [each writer's latest file](writers-by-time.md) | Adds a later file, or demands that exactly the latest is left |
+| T19 | Its disk is too small for bytes and services | Gives `--packets-only` |
+| R5 | Files of the same time are [merged](window-order.md) | Works out its third case by a merge |
+| R15 | A rise on one link is a [`transfer`](hunt-history.md#checks-that-changed) | Demands that, with both hosts |
+| R16 | A child that was forked during a call [raises](request-threads.md) | Demands that error, and no hang |
+| S3 | Its 700 files [share their packets](shared-packets.md), so it passed with only one acknowledged | Sends them as separate observations |
+| The spoiled copy in a folder (T38) | It is still refused, and the refusal names `delete` | Runs that, and then demands all 3,000 packets |
+| Two machines lost | `health` says more than `ok` until machines are enrolled, so its set-up waited for ever | Allows that one line |
+| The floor of `hunt` | Its constant is gone | Demands four findings on the small day. `test_the_least_size_is_the_same_on_a_day_of_60_billion_packets` has the full day |
+
+Three more copies are **not as strict**, since what their scripts ask for was not built:
+
+| Script | What it asks for | The copy demands |
+| --- | --- | --- |
+| [O24](bugs/O24.md), which is open | That three nodes migrate with one off | That `health` names that node, and that every cell is right once it starts with an empty folder |
+| [J5](bugs/J5.md) | That `health` knows of damage which nobody has read | That it says that some copies are unread |
+| The report on netsniff-ng's own format | Its true addresses | [The refusal by name](outside-assumptions.md). The other 16 reports are right as they stand |
+
+The console's study has no script. `tests/console/` has its faults, in Chromium, but for the slow page after a node's death.
+On an earlier commit C4 had failed, since a rebuild's packets fitted and its bytes didn't. [That is mended](lack-of-room.md#room-for-what-the-captures-wait-for).
 
 ## Two tests of room
 
