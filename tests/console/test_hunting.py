@@ -42,7 +42,8 @@ def rows(browser, card):
 def download(browser, card, folder):
     browser.execute_cdp_cmd("Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(folder)})
     click(browser, f"{card} button", "CSV")
-    (path,) = eventually(lambda: list(folder.glob("*.csv")), "the download")
+    # The name is an empty file's for a moment, before the whole download takes its place.
+    (path,) = eventually(lambda: [one for one in folder.glob("*.csv") if one.stat().st_size], "the download")
     return list(csv.reader(io.StringIO(path.read_text("utf-8-sig"))))
 
 
