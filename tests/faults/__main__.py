@@ -48,6 +48,8 @@ SCENARIOS = {
         runs.site,
         runs.crowds,
         runs.flapping,
+        runs.storms,
+        runs.stormy_site,
     )
 }
 # The shell is the namespace's first process: it reaps orphans, and takes them all with it.

@@ -28,10 +28,11 @@ from tests.faults.scenarios import (
     Growth,
     Lopsided,
     SqliteBlackouts,
+    Storms,
     Striping,
     Tearing,
 )
-from tests.faults.sites import HOSTS, Crowded, Flapping, Site
+from tests.faults.sites import HOSTS, Crowded, Flapping, Site, StormySite
 
 # Small and short, so that a minute sees splits, deep trees, expiry, repair and scrubbing.
 SETTINGS = {
@@ -381,7 +382,7 @@ def site(folder, seed, count, isolated, **cluster):
         with living(episodes.load, episodes.faults.far_file, Backlog()):
             episodes.draw_many(count)
 
-    cluster |= {"kind": Site, "nodes": len(HOSTS), "settings": LIFETIME_SETTINGS}
+    cluster = {"kind": Site, "nodes": len(HOSTS), "settings": LIFETIME_SETTINGS} | cluster
     return local(folder, seed, script, shape=BESIDE_LIFETIMES, isolated=isolated, **cluster)
 
 
@@ -400,3 +401,13 @@ def crowds(folder, seed, count, isolated, **cluster):
 def flapping(folder, seed, count, isolated, **cluster):
     """At least `count` faults, most of them on a coordinator that has only just taken over."""
     return mixed(folder, seed, count, isolated, kind=Flapping, shape=WATCHED, nodes=6, **cluster)
+
+
+def storms(folder, seed, count, isolated, **cluster):
+    """At least `count` faults, of which few wait for the cluster to recover."""
+    return mixed(folder, seed, count, isolated, kind=Storms, shape=WATCHED, nodes=7, **cluster)
+
+
+def stormy_site(folder, seed, count, isolated, **cluster):
+    """The faults of `storms`, with the cluster and the clients of `site`."""
+    return site(folder, seed, count, isolated, kind=StormySite, **cluster)

@@ -118,6 +118,29 @@ class Flaky(Episodes):
         self.serve_through(self.rng.choice(self.KINDS), self.rng.choice((self.pair, self.a_zone))())()
 
 
+class Storms(Episodes):
+    """Two faults are always in force, and the cluster may recover only after many of them."""
+
+    LENGTH = 16
+    OF_DISKS = ("empty_disk", "old_disk", "flip_bits", "flip_bits_while_off", "full_disk", "failing_fsync")
+
+    def draw(self):
+        self.play(self.storm)
+
+    def storm(self):
+        unlucky, ends = self.pair(), {}  # The others must keep their disks.
+        for turn in range(self.LENGTH):
+            if len(ends) == 2:
+                ends.pop(next(iter(ends)))()
+            kind = self.kind()
+            among = unlucky if kind in self.OF_DISKS else self.machines
+            victim = self.rng.choice([machine for machine in among if machine not in ends])
+            ends[victim] = self.inject(kind, [victim], recovering=bool(turn))
+            time.sleep(self.rng.uniform(0.3, 3))
+        for end in ends.values():
+            end()
+
+
 class FiveControls(Episodes):
     """Five control nodes tolerate the loss of any two machines."""
 

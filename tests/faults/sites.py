@@ -17,6 +17,7 @@ from tests.faults.faults import Faults
 from tests.faults.history import Failed
 from tests.faults.load import wait_until_clear
 from tests.faults.machines import Machine, Machines, groups, ports, run
+from tests.faults.scenarios import Storms
 from tests.faults.wire import HYPERSUM
 
 HOSTS = (0, 1, 2, 3, 4, 5, 0, 3, 4, 4)  # Of each node. The first three are control nodes.
@@ -188,3 +189,7 @@ class Site(Flapping):
     def limp(self):
         """One node is slow for longer than every timeout, and service must not wait for it."""
         self.serve_through(self.rng.choice(self.SLOW), [self.rng.choice(self.pair())])()
+
+
+class StormySite(Storms, Site):
+    pass
