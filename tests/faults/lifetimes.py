@@ -121,16 +121,21 @@ class Lifetime:
             ThreadPoolExecutor() as pool,
         ):
             sending = [pool.submit(job) for job in jobs]
-            while not all(job.done() for job in sending):
-                with suppress(Failed):
-                    self.ask(self.rng.choice((self.services_so_far, self.python_so_far)))
-                time.sleep(1)
-            for job in sending:
+            asking = [pool.submit(self.keep_asking, (self.services_so_far, self.python_so_far), sending)]
+            if before:  # Bytes may take long to come, so these are what most faults meet.
+                asking.append(pool.submit(before.keep_asking, before.questions().all, sending))
+            for job in asking + sending:
                 job.result()
             self.insist(self.command, "publish", self.day, "--timeout", 60)
             self.ask_all(self.questions(before).all)
             self.insist(self.ask, self.questions().planted_scan, self.scanner, SCAN_HOUR)
             self.insist(self.ask, self.one_alert, follower)
+
+    def keep_asking(self, questions, jobs):
+        while not all(job.done() for job in jobs):
+            with suppress(Failed):
+                self.ask(self.rng.choice(questions))
+            time.sleep(1)
 
     def questions(self, before=None, store=None):
         command = partial(self.wire.command, store=store)
