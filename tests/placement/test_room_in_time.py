@@ -7,9 +7,13 @@ import pytest
 
 from hypersum.control.audit.auditor import Auditor
 from hypersum.control.rounds.measurer import Measurer
+from hypersum.control.upkeep.janitor import Janitor
 from hypersum.errors import DiskFull
+from hypersum.periods import start_s
 from hypersum.protocol import api
 from hypersum.protocol.uploads import OpenUpload
+from tests.faults.captures import FILE_HEADER, record
+from tests.placement.disks import at_risk, promised, until_safe
 from tests.placement.site import STRIPED, capture, day_after, run
 from tests.placement.test_reading_first import rot_a_tile
 from tests.placement.test_room import expired, fill_evenly, fill_to, stocked
@@ -88,6 +92,50 @@ def test_disks_that_dwarf_the_reserve_keep_room_for_what_the_oldest_day_lacks(tm
         await site.send(capture(day_after(0), 0))
 
     run(scenario, tmp_path)
+
+
+def with_many_cells(day, file, packets, cells):
+    hour = file % 4
+    second = start_s(day) + 3600 * hour + file
+    pairs = ((f"10.{hour}.0.{n % cells}", f"11.{n % cells}.0.1") for n in range(packets))
+    return FILE_HEADER + b"".join(record(second, n, p) for n, p in enumerate(pairs))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("zones", "files", "packets", "cells", "most_reserve"),
+    [("abcabc", 12, 3300, 10, 2**32), ("aaaa", 4, 3000, 250, 8000), ("abcabc", 4, 7000, 30, 8000)],
+)
+def test_captures_make_room_after_a_lost_node_though_their_matrices_are_large(
+    tmp_path, zones, files, packets, cells, most_reserve
+):
+    day, expire, risks = day_after(-1), Janitor._expire, []
+
+    async def scenario(site):
+        machines = await site.found(zones)
+        for file in range(files):
+            await site.send(with_many_cells(day, file, packets, cells))
+            site.sent[day] += packets
+        await site.publish(day)
+        await asyncio.sleep(40)
+        await fill_until_uploads_stop(site, machines[::-1])  # The control nodes are the first to be full.
+        matrices = [thing for thing in await promised(site) if thing[0][0].startswith(day)]
+        assert not await expired(site)
+
+        def noting_risks(*given):
+            risks.append(at_risk(matrices, site.running))
+            expire(*given)
+
+        with patch.object(Janitor, "_expire", noting_risks):
+            site.destroy(machines[-1])
+            await site.ask(api.Drain(machines[-1].id))
+            await asyncio.sleep(60)
+        assert matrices and risks == [[]], await site.health()
+        await site.send(capture(day_after(0), 0))
+        await until_safe(site)
+
+    with patch("hypersum.node.storage.MAX_RESERVE_BYTES", most_reserve):  # A small one is as on large disks.
+        run(scenario, tmp_path, seed=2, keep_snapshots_s=1, tile_cells=200)
 
 
 def test_a_new_files_sender_hears_at_once_that_the_disks_are_full(tmp_path):

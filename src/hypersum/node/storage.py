@@ -108,12 +108,22 @@ class Storage:
         free += claims.held_bytes * (not claimed) - claims.unwritten_bytes + claims.cached_bytes
         if self.follower.me.control:
             free -= int(CATALOG_RESERVE * reserve_bytes(total) / (1 + is_journal))
-        least = MATRIX_ROOM_SHARE * self.blobs.used_bytes * (RESERVE_LEFT[purpose] > RESERVE_LEFT["matrix"])
         if (quota := self.settings.disk_bytes) and not is_journal:
             # In this order, since a draft that is committed is added to one before it leaves the other.
             taken = claimed * claims.held_bytes + self.blobs.used_bytes
-            return Limits(free, quota - taken, max(least, reserve_bytes(min(total, quota))), total)
-        return Limits(free, None, max(least, reserve_bytes(total)), total)
+            return Limits(free, quota - taken, self._reserve(min(total, quota), purpose), total)
+        return Limits(free, None, self._reserve(total, purpose), total)
+
+    def _reserve(self, total: int, purpose: Purpose) -> float:
+        """It grows with the matrices, except for the work that lets captures go."""
+        least, held, beat = reserve_bytes(total), self.blobs.used_bytes, self.follower.heartbeat
+        if RESERVE_LEFT[purpose] <= RESERVE_LEFT["matrix"]:
+            return least
+        copies = beat.repair_share * held if beat else 0
+        for_matrix = min(copies + least * RESERVE_LEFT["matrix"], total * RESERVE_SHARE)
+        if purpose == "repair":  # The same loss calls for these, so they must leave all of that.
+            for_matrix /= RESERVE_LEFT[purpose]
+        return max(least, MATRIX_ROOM_SHARE * held, for_matrix)
 
     def room(self, *, claimed: bool = False) -> tuple[int, int]:
         """Return the free bytes, and how many of them uploads may take, which is negative if it is full.

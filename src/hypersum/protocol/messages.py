@@ -69,6 +69,7 @@ class Heartbeat(Signed[Echo], frozen=True):
     view_digest: bytes = b""  # These two are given if it is signed, and so extend that to the view.
     tokens_signature: bytes = b""
     stands_back: bool = False  # Work that can wait does so: see `control/rounds/standing_back.py`.
+    repair_share: float = 0.0  # Of what a node holds, to be kept free: see `room_estimates.repair_share`.
 
 
 class TeamEchoes(Struct, frozen=True):

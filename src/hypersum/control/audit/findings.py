@@ -269,10 +269,14 @@ class Redundancy:
             kept: copies for kept, copies in lost.items() if not kept.receipt or kept.stripe in loss.captures
         }
 
+    def stored_bytes(self, day: str) -> tuple[int, int]:
+        """Return those of its captures and of its matrices, with all their copies."""
+        return self._totals.capture_bytes[day], self._sizes.get(day, {}).get((day,), 0)
+
     def usage(self, day: Day) -> DayUsage:
         name, totals, gone = day.day, self._totals, self.lost(day.day)
         lost = {f"{k.origin} (receipt {k.receipt})" if k.receipt else k.stripe.blob for k in gone}
-        capture_bytes, matrix_bytes = totals.capture_bytes[name], self._sizes.get(name, {}).get((name,), 0)
+        capture_bytes, matrix_bytes = self.stored_bytes(name)
         seen = bool(capture_bytes or matrix_bytes or lost or not day.receipts)
         return DayUsage(
             day=name,

@@ -28,6 +28,8 @@ UNEVEN_SHARDS = (
 )
 UNEVEN_LEAVES = 2  # A leaf lies where its piece was counted.
 SAME_SIZE = 1.05  # A control node, for one, has a little less room than its like.
+# A zone's last node gains all that the lost one held of a day's matrices, which may be twice the average.
+REPAIR_GROWTH = 2
 
 
 def displaced(term: Term) -> str:
@@ -218,6 +220,17 @@ def freed(state: State, garbage: Mapping[str, float], size: int) -> dict[str, fl
     used = {node: max(0, report.used_bytes - garbage.get(node, 0)) for node, report in reports}
     total = max(1, sum(used.values()))
     return {node: garbage.get(node, 0) + size * own / total for node, own in used.items()}
+
+
+def repair_share(state: State, sizes: Collection[tuple[int, int]]) -> float:
+    """Return the share of what a node holds that it must keep free, so that captures can go after a loss.
+
+    `sizes` has the bytes of captures and of matrices, for each day with published captures. Those wait for
+    their matrices' repair. No more is kept free than they take, so their going always makes up for it.
+    """
+    needed = REPAIR_GROWTH * max((matrices for _, matrices in sizes), default=0)
+    held = sum(report.used_bytes for node, report in state.reports.items() if node not in state.down)
+    return min(needed, sum(captures for captures, _ in sizes)) / max(1, held)
 
 
 def least_stored(state: State, size: int) -> float:

@@ -160,6 +160,7 @@ class Heartbeats:
             state.rebuilding,
             trusted=trusted,
             stands_back=state.stands_back,
+            repair_share=self._term.repair_share,
             follows_s=self._sent_s[me.id],
         )
         beat = self._term.follower.signing.heartbeat(beat, view)

@@ -80,6 +80,11 @@ class RoomMaker:
         """What has just been let go may be room enough."""
         self._roomy_s = monotonic()
 
+    def size_reserves(self) -> None:
+        days = (day for day in self._index.unsettled_days.values() if day.expired < day.published)
+        sizes = [self._redundancy.stored_bytes(day.day) for day in days]
+        self._term.repair_share = room_estimates.repair_share(self._state, sizes)
+
     def note_routine_pass(self) -> None:
         state, file = self._state, self.requests.largest()
         lacks = room_estimates.is_short(state, self._garbage) or (

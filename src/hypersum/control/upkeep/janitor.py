@@ -214,6 +214,7 @@ class Janitor:
             with suppress(HypersumError):  # Its receipts tell which lost captures it needs.
                 await self._index.ledger(name)
         self._draining.finish()
+        self.room.size_reserves()
         self.room.is_letting_go &= bool(self._sections_due)
         self._let_go()
         for day in [] if self._sections_due else await self.room.days_to_expire():
