@@ -43,6 +43,7 @@ A day's captures go only after its bytes, services and all their copies are ther
 | A group with a tile that has rotted everywhere is audited again every second. Each time an audit was "owed", so the 10 s of full disks began afresh. It didn't show in the simulation until a survey took 0.3 s | Such an audit is no sign of a change |
 | A rebuild's packets fitted in the reserve, and its bytes didn't. Both versions stayed, and uploads stopped ([C4](bugs/C4.md)'s script). We had blamed the first version's bytes, which the logs show were there long before | `rebuild` is refused unless all three matrices would fit |
 
+The reserve also [grows with the largest day's matrices](bugs/C162.md), where those need more.
 The 5% is from a projection. A full day has about 2.7 TB of captures and 0.45 TB of matrices with all their copies, so its bytes are 1.4% of a week, and the repair after losing one node of four is 0.7%.
 It is a share of what the node holds, and not of its disk, so that `cluster up` still starts on a laptop that is 96% full.
 

@@ -79,3 +79,13 @@ That projects to 0.5% of the coordinator's core for each survey that is made eve
 Signatures alone were not enough. A survey needs none, so a relay could repeat an old one to bring its ticket back, and then the signed order to delete that had followed it. Now an order also names a serial number, which the node chooses and never uses twice.
 
 Reports of disks and clocks are still relayed unsigned. By forging them, a relay could have published captures go before their time, as any worker could by really filling the disks. They still go only once the holders have signed for sound copies of the matrix.
+
+## What a test found
+
+A site of 38 real nodes on 37 loopback addresses, in three zones, was set up with `cluster init` and `cluster enroll`. It went through seven states: control nodes still on `ca.key`, nine workers still on it, all enrolled, a killed coordinator,
+re-enrolled machines (one with two nodes on different keys), three revoked workers, and those back with their disks.
+In each, a day was sent and published, a surplus copy was put on a restarted node, and another copy was removed. The captures expired in 7 to 11 s, both copies were put right in 3 to 5 s, and every day's cells were right. No reply failed its check.
+
+One older fault stopped the main job. An enrolled control node refused the join of a worker that still had `ca.key`, and that worker then ended. Halfway through enrolling, a restart of such a worker was enough, and so were a few seconds without a coordinator.
+The check compared the join's time of enrolment, which is 0, with the certificate's time of issue. Now a certificate's lifetime shows whether it came from an enrolment, so an enrolled worker still can't pass for one that can't be revoked.
+The test of enrolling in turn met this only when its control node was slow to restart, and then hung.
