@@ -9,8 +9,8 @@ The [glossary](../docs/architecture.md#glossary) has the words.
 | --- | --- | --- |
 | Every 0.5 s | The coordinator sends heartbeats, and commits to show that it is alive. Beyond 4,000 nodes the heartbeats are rarer | `control/nodes/heartbeat.py`, `store/commits.py` |
 | One missed heartbeat | A node is *quiet*. Others ask it last, and stop waiting for its reads | `control/nodes/heartbeat.py` |
-| Two missed heartbeats, and 2.5 s | A node is *down*, and gets no new work. A late answer prevents that, and a relay or coordinator that stands still waits longer. It takes 7.5 s in a backlog, and 12 s if it or three others have lately answered late, or most fall silent together | `control/state/liveness.py`, `control/nodes/heartbeat.py` |
-| 2 s without a commit | Another control node takes over as coordinator. It waits 5 s during a backlog, or a rebuild of 2,000 receipts or more | `control/election.py` |
+| Two missed heartbeats, and 2.5 s | A node is *down*, and gets no new work. A late answer prevents that, and a relay or coordinator that stands still waits longer. It takes 7.5 s in a busy cluster, and 12 s if it or three others have lately answered late, or most fall silent together | `control/state/liveness.py`, `control/nodes/heartbeat.py` |
+| 2 s without a commit | Another control node takes over as coordinator. It waits 5 s during a backlog, a round of many leaves, or a rebuild of 2,000 receipts or more | `control/election.py` |
 | 10 s in which most nodes can't work with the coordinator, and 1 s more for every 20 nodes | A control node that they can work with takes over | `control/nodes/coordinator_reach.py` |
 | 10 s in which no other node answers a node's pings | That node is down, and cuts its slow replies | `node/reach.py` |
 | 4 s without a coordinator | A node answers an unknown token with 503, since it may be new | `node/follower.py` |
@@ -31,7 +31,7 @@ The [glossary](../docs/architecture.md#glossary) has the words.
 | At least 0.7 s | A slow task gets a second attempt | `plan/schedule.py` |
 | 8 s of silence from every holder of a tile | The round adds the day up again from its leaves | `plan/schedule.py` |
 | 1.5 s of silence from a leaf's holder that is quiet | Its leaves are counted again, though a large or background round first tries for 20 s, or until it is down. If that fails, a round that has run for 3 s waits the same 8 s for it | `work/band.py`, `plan/schedule.py` |
-| 30 s with no answer from any node | A command gives up | `client/cluster.py` |
+| 30 s with no answer from any node | A command gives up | `client/requester.py` |
 | 600 s | An upload that gets no further gives up, and so does `publish`. `--timeout` changes both | `client/cluster.py` |
 
 ## Uploads and appends
@@ -185,7 +185,7 @@ libzstd and ISA-L judge everything else, so those alone decide which files are r
 | `PUT /v1/files/HEAD` | A node that kept the tap's last small file | Takes a whole small file or append, and does all of the above for it. `send` uses it below 256 KiB |
 | `POST /v1/send-bundle` | A node that the lease names | Takes up to 48 files of up to 64 KiB under one lease, and returns the acknowledgement of each that it could record |
 | `POST /v1/drop-upload` | Any node | Ends the lease of an upload that has failed |
-| `POST /v1/ask-for-room` | Any node | Describes a file that was refused for lack of room, so that some [is made](../docs/placement.md#room-for-one-file). Returns why it must wait, or an empty string once it fits. Its fields are in `api.py` |
+| `POST /v1/ask-for-room` | Any node | Describes a file that was refused for lack of room, so that some [is made](../docs/placement.md#room-for-one-file). Returns why it must wait, or an empty string once it fits. Its fields are in `protocol/api/` |
 
 ## A request's memory
 
