@@ -54,6 +54,7 @@ from hypersum.store.blob_names import epoch_of
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
+from hypersum.store.pacing import Stints
 from hypersum.work.pieces import Pieces
 
 T = TypeVar("T")
@@ -140,6 +141,7 @@ class Coordinator:
         self._restoring = Restoring(term, self.heartbeats, self._opening, orphans, admin_token)
         self._starting = {kind: asyncio.Semaphore(CALLS_A_TURN) for kind in BATCHED}
         self._begun = {kind: asyncio.Semaphore(CALLS_AT_ONCE) for kind in BATCHED}
+        self._judging = Stints()
         self.restored = self._restoring.restored
         self._handlers: dict[type[api.Call[Any]], Handler] = {
             Join: self._join,
@@ -328,7 +330,9 @@ class Coordinator:
 
         self._admin.heard(segment.tap)
         try:
-            verdict = await self.index.offer(call.offer, check, self.term.now_s(), self.state.listed_taps)
+            verdict = await self.index.offer(
+                call.offer, check, self.term.now_s(), self.state.listed_taps, self._judging
+            )
         except _Restarted as found:
             return Admitted(Verdict(), self.term.witness, *found.args)
         except Refused:

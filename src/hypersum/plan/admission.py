@@ -17,6 +17,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
 from hypersum.plan.scattered import Lookup, Sighting, Tracing, are_one_file
+from hypersum.plan.screening import are_plainly_distinct
 from hypersum.plan.sharing import Search, searches
 from hypersum.plan.stored import Piece
 
@@ -199,31 +200,54 @@ def _other_observers(tap: str, listed_taps: Collection[str]) -> set[str]:
     return set(listed_taps) - {tap} if tap in listed_taps else set()
 
 
+def _doubtful(offer: Offer, new: Receipt, ledger: Ledger, listed_taps: Collection[str]) -> list[int]:
+    """Return the indexes of the receipts of a new one's time, less those that plainly have other packets."""
+    indexes = ledger.at_same_time(new.segment, _other_observers(new.tap, listed_taps))
+    # More is known of these, and of those in `ledger.repeats`, than their samples show.
+    known = {fact.other for fact in offer.segment.comparisons}
+    known.update(one.sought for one in offer.sightings if one.found)
+
+    def is_known(one: Receipt) -> bool:
+        return bool(known or ledger.repeats) and ((key := one.segment.key) in known or key in ledger.repeats)
+
+    if is_known(new):
+        return indexes
+    others = [ledger.receipts[index] for index in indexes]
+    screened = zip(indexes, others, are_plainly_distinct(new, others), strict=True)
+    return [index for index, other, is_plain in screened if not is_plain or is_known(other)]
+
+
 def _lookups(
-    tracing: Tracing, new: Receipt, day: Day, ledger: Ledger, listed_taps: Collection[str]
+    tracing: Tracing,
+    new: Receipt,
+    doubtful: list[int],
+    day: Day,
+    ledger: Ledger,
+    listed_taps: Collection[str],
 ) -> Iterator[Lookup]:
     """Yield the readings of kept captures that a tracing needs. Raises Refused as that does."""
 
-    def beside_of(one: Receipt) -> list[Receipt]:
-        indexes = ledger.at_same_time(one.segment, _other_observers(one.tap, listed_taps))
+    def other_files(one: Receipt, indexes: list[int]) -> list[Receipt]:
         return [
             other for at in indexes if not are_one_file(one.segment, (other := ledger.receipts[at]).segment)
         ]
 
-    for lookup in tracing.lookups(beside, beside_of) if (beside := beside_of(new)) else ():
+    def beside_of(one: Receipt) -> list[Receipt]:
+        return other_files(one, ledger.at_same_time(one.segment, _other_observers(one.tap, listed_taps)))
+
+    for lookup in tracing.lookups(beside, beside_of) if (beside := other_files(new, doubtful)) else ():
         index = ledger.index_of(lookup.holder.key)
         if index is None or _as_kept(day, ledger, index).is_readable:
             yield lookup
 
 
 def _searches(
-    offer: Offer, name: str, new: Receipt, around: Around, listed_taps: Collection[str]
+    offer: Offer, name: str, new: Receipt, doubtful: list[int], around: Around, listed_taps: Collection[str]
 ) -> Iterator[Search]:
     """Yield what must be read before a day adds a receipt. Raises Refused if it would count packets again."""
     own, shared = new.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
     observers = _other_observers(own.tap, listed_taps)
-    here = *around[name], around[name][1].at_same_time(own, observers)
-    for day, ledger, indexes in here, *_others(own, name, around):
+    for day, ledger, indexes in (*around[name], doubtful), *_others(own, name, around):
         for index in indexes:
             other = ledger.receipts[index]
             if (key := other.segment.key) not in offer.distinct and other.tap not in observers:
@@ -301,9 +325,10 @@ def judge(
     to_search, lookups = list[Search](), list[Lookup]()
     if not (unseen or recounts or offer.separate or offer.restored):
         for name, receipt in receipts.items():
-            to_search += _searches(offer, name, receipt, around, listed_taps)
+            doubtful = _doubtful(offer, receipt, ledgers[name], listed_taps)
+            to_search += _searches(offer, name, receipt, doubtful, around, listed_taps)
             tracing = Tracing(receipt, ledgers[name].repeats, offer.sightings)
-            lookups += _lookups(tracing, receipt, *around[name], listed_taps)
+            lookups += _lookups(tracing, receipt, doubtful, *around[name], listed_taps)
             receipts[name] = replace(receipt, repeats=tracing.repeats)
     if unseen or equals or recounts or to_search or lookups:
         verdict = Verdict(None, _best_kept(unseen), tuple(equals.values()), tuple(sorted(recounts)))

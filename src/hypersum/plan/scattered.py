@@ -96,7 +96,7 @@ class Tracing:
     ) -> Iterator[Lookup]:
         """Yield the readings that are still needed. Raises Refused if some capture has nothing of its own.
 
-        `beside` are the receipts that cover the new one's time, and `beside_of` gives those of another.
+        `beside_of` gives the receipts that cover one's time. `beside` are the new one's, after screening.
         """
         new = self._new
         for other in beside:
@@ -108,7 +108,7 @@ class Tracing:
             if key not in self._found and key not in self._recorded:
                 yield from self._unasked(key, _tracers(one, 1), holders, NEAR)
                 continue
-            tracers = _tracers(one)
+            tracers, holders = _tracers(one), beside_of(new) if one is new else holders
             before = [mark for mark in tracers if mark.number not in self._recorded.get(key, ())]
             left = [mark for mark in before if mark.number not in self._found.get(key, ())]
             if before and not left and self._speak_for(tracers, one, holders):

@@ -26,7 +26,7 @@ from hypersum.plan.receipt import VOID, Receipt
 from hypersum.store import layout
 from hypersum.store.catalog import MAX_COMMIT_BYTES
 from hypersum.store.commits import Commits
-from hypersum.store.pacing import paced
+from hypersum.store.pacing import Stints, paced
 
 PartReader = Callable[[Part], Awaitable[bytes]]
 
@@ -193,13 +193,15 @@ class DayIndex:
         check: Callable[[], None] = lambda: None,
         now_s: float = 0,
         listed_taps: Collection[str] = (),
+        judging: Stints | None = None,
     ) -> Verdict:
         """Record a segment if its days take it. `check` may refuse it at the moment of decision.
 
         Its days fall due by `now_s`, if that is given, and not by the clocks of the nodes that took it.
+        Offers that share one `judging` leave time for other tasks, even if hundreds are ready at once.
         """
         parts = {name: own async for name, own in paced(offer.segment.by_day(), stride=DAYS_A_TURN)}
-        names = list(parts)
+        names, judging = list(parts), judging or Stints()
 
         def wanted() -> dict[str, None]:
             neighbours = (other for name in names for other in self.day(name).neighbours)
@@ -208,13 +210,16 @@ class DayIndex:
             )  # A tap may name any.
             return dict.fromkeys((*names, *known))
 
-        while missing := [name for name in wanted() if name not in self._ledgers]:
+        may_judge = judging.may_work
+        while (missing := [name for name in wanted() if name not in self._ledgers]) or not may_judge.is_set():
             await asyncio.gather(*map(self.ledger, missing))
+            await may_judge.wait()
         check()
         require_parent(offer, self._ledgers)
         days = {name: (self.day(name), self._ledgers[name], own) for name, own in parts.items()}
         around = {name: (self.day(name), self._ledgers[name]) for name in wanted()}
-        decision = judge(offer, days, self.commits.head.commit + 1, listed_taps, around)
+        with judging.working():
+            decision = judge(offer, days, self.commits.head.commit + 1, listed_taps, around)
         puts = dict[str, object]()
         written = [self._split(self.day(name))[0] for name in decision.receipts]
         changed = decision.receipts, decision.relocations, written
