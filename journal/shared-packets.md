@@ -171,3 +171,25 @@ Forty sets of files went to three real nodes, whole and followed: threads, flood
 It also found the followed file that turns into a copy, which is described above and mended.
 
 The simulation showed two more faults, which are mended. **Two sound files that were alike until midnight were refused,** since the comparison of two beginnings reports none under 100 packets. And a deposed coordinator refused an append whose parent only its successor had, so that the watcher began the file again. Every refusal now waits for a commit.
+
+## Three hundred taps
+
+On 256 nodes, 300 followed taps began beside 200 hour-long files of unlisted taps. The coordinator spent 45% of its time in `judge`, lost its term three times in 30 s, and took under one append a second.
+
+`python -m bench.admission` gives the cost of one append. These are single runs on a busy machine, so only the large differences mean anything:
+
+| Taps | Before, ms | Screened, ms | Offers | Searches | Lookups |
+| --- | --- | --- | --- | --- | --- |
+| 300 listed, also beside files of listed taps | 0.16 | 0.10 | 1 | 0 | 0 |
+| 300 unlisted | 7.9 | 2.0 | 1 | 0 | 0 |
+| 300 unlisted, of sizes 40 to 1 | 10.6 | 5.4 | 1.4 | 2.1 | 0.9 |
+| 300 listed, beside the 200 files | 12.6 | 11.5 | 2 | 243 | 50 |
+| 300 unlisted, beside them | 31 | 19 | 2 | 243 | 50 |
+| 40 listed, of 16 threads | 0.59 | 0.24 | 1 | 0 | 0 |
+| 40 unlisted, of 16 threads | 20 | 5.3 | 1.01 | 0.01 | 0 |
+
+`plan/screening.py` sets aside, in a few array operations, the receipts of which the rule would ask nothing. It changes no decision, and so no reading.
+Judging also rests for as long as it has worked, once that is 20 ms. Starting 16 calls in a turn was no bound: all that waited for a new coordinator's ledger were judged in one turn.
+
+**The readings beside long files of unlisted taps remain.** Each of those may be a narrow filter of the append's tap, and its 64 marks miss a given 3 s 19 times in 20. Trusting an append's parent, or not reading, would count such a filter twice.
+The lowest mark of each second, read once for each long file and kept by the coordinator, should settle about nine in ten (computed, not built). Listing all the taps avoids them.
