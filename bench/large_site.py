@@ -6,6 +6,7 @@ Those that take `--of` and `--index` are shared among so many machines.
 
     history   (shared) sends and publishes the earlier days
     backlog   (shared) fills the day with about one packet a cell
+    list_taps lists all the taps, and signs the backlog's off
     tap       (shared) and `follow` (once) run together, from the time `--at`, as in `bench.live`
     share     (shared) prints the truth about some files, and the sums of some tiles
     judge     reads all those lines from standard input, and prints the whole truth if the tiles agree with it
@@ -29,8 +30,9 @@ from hypersum.generate.check import Sums, compare_sums, sum_tiles
 from hypersum.generate.flows import Flows, Network
 from hypersum.generate.laws import expected_pairs
 from hypersum.generate.records import stream
-from hypersum.generate.traffic import File, Kind, Stretch, Traffic, plan_files, sparse_files, totals
+from hypersum.generate.traffic import File, Kind, Stretch, Traffic, plan_files, sparse_files, tap_name, totals
 from hypersum.generate.truth import Truth, sampled_hosts, truth_of
+from hypersum.protocol import api
 
 SMALL_DAY_PACKETS = 20_000
 NOISE = (slice(34, 36), slice(40, 42), slice(54, 62), slice(64, 68), slice(74, None))  # In a record of TCP.
@@ -87,6 +89,15 @@ def backlog(args: argparse.Namespace) -> dict[str, float]:
             cluster.upload(file.tap, file.stem, data)
             size += len(data)
     return {"from_s": started_s, "to_s": time.time(), "packets": sum(f.packets for f in files), "bytes": size}
+
+
+def list_taps(args: argparse.Namespace) -> None:
+    """The files of unlisted taps would be read for each append that covers the same time."""
+    live.list_taps(args)
+    with Cluster(args.store) as cluster:
+        for name in map(tap_name, range(live.Plan(args).traffic.taps)):
+            cluster.call(api.SetTap(name, listed=True))
+            cluster.sign_off(api.SignOff(name, args.day), live.GIVE_UP_S)
 
 
 def share(args: argparse.Namespace) -> tuple[Truth, list[Sums]]:
@@ -148,7 +159,7 @@ def packets_in(answer: Any) -> int:
 
 def main() -> None:
     commands = {"tap": live.run_taps, "follow": live.follow}
-    commands |= {run.__name__: run for run in (history, backlog, share, judge, ask)}
+    commands |= {run.__name__: run for run in (history, backlog, list_taps, share, judge, ask)}
     parser = live.options("bench.large_site", __doc__, commands)
     parser.add_argument("--days", type=int, default=913, help="how many earlier days there are")
     args = parser.parse_args()

@@ -168,10 +168,18 @@ def run_taps(args: argparse.Namespace) -> dict[str, Any]:
     return {"watcher_cpu": round(max(shares), 4), "watcher_mib": peak, "writer_late_s": round(late_s, 2)}
 
 
+def list_taps(args: argparse.Namespace) -> None:
+    """Have the day wait for the live taps."""
+    with Cluster(args.store) as cluster:
+        for name in map(Plan(args).name, range(args.taps)):
+            cluster.call(api.SetTap(name, listed=True))
+
+
 def observe(args: argparse.Namespace) -> dict[str, Any]:
     """Follow the day, and check all its tiles against the truth."""
     with ProcessPoolExecutor(args.jobs, None, os.nice, (19,)) as pool:
         truths = pool.map(Plan(args).truth, range(args.taps))
+        list_taps(args)
         found = follow(args)
         truth, *others = truths
     for other in others:
@@ -188,8 +196,6 @@ def follow(args: argparse.Namespace) -> dict[str, Any]:
     seen, manifest = dict.fromkeys(map(plan.name, range(args.taps)), 0), None
     rounds, cutoff = list[float](), 0
     with Cluster(args.store) as cluster:
-        for name in seen:
-            cluster.call(api.SetTap(name, listed=True))
         time.sleep(max(0, args.at - time.time()))
         cells_before = cluster.manifest(args.day, so_far=True).periods[WHOLE_DAY].cells if args.cells else 0
         while not (manifest and manifest.version):

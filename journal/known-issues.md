@@ -18,6 +18,7 @@ The worst come first. Each link gives the cause, and what was tried.
 | A needless halt | In a cluster that can serve without workers, such as one of three nodes, a lagging control node and one with an old disk can restart without the third, so that a restore is needed. After a power cut, a restore can ask for `--without` though every disk is sound. So it can if a history is lost within 5 s of its first new node | [J4](bugs/J4.md), [J26](bugs/J26.md), [O130](bugs/O130.md) |
 | A needless halt | After a power cut, a control node of a lost history can keep a sound majority waiting. Stop it until the others serve | [O202](bugs/O202.md) |
 | A crash | A simulation once crashed in a library. That could not be repeated, so it has no test | [J25](bugs/J25.md) |
-| Overload | When 2,000 nodes on 459 cores offered a day's files at once, a tenth of the senders gave up, sound nodes were called down, and the day was not published within 160 s. Files that were not acknowledged must be sent again | [J17](bugs/J17.md), [J19](bugs/J19.md), [J32](bugs/J32.md) |
-| Slowness | A close straight after a day's backlog takes 22 s. Small late files cause far larger writes. `--so-far` has been timed on a dense live day for only minutes | [thousand-machines](thousand-machines.md), [J28](bugs/J28.md), [J31](bugs/J31.md) |
+| Overload | When 2,000 nodes that shared cores were offered a day's files at once, sound nodes were called down, and the rounds fell minutes behind. No such run has reached its close | [J17](bugs/J17.md), [J19](bugs/J19.md), [J32](bugs/J32.md) |
+| Overload | Hundreds of unlisted taps have sent long files, and live taps then send appends for the same time. List the taps | [large-site](large-site.md) |
+| Slowness | A close straight after a day's backlog takes 22 s. Small late files cause far larger writes. With 300 live taps and one-core control nodes, `--so-far` was over a minute old, and the close took 42 s | [large-site](large-site.md), [thousand-machines](thousand-machines.md), [J28](bugs/J28.md), [J31](bugs/J31.md) |
 | Slowness | `hunt` took 29 s on a full day without earlier days. A node that turns slow just as a close begins can add 10 to 20 s to it | [hunt-speed](hunt-speed.md), [slow-nodes](slow-nodes.md) |

@@ -15,8 +15,8 @@ A roofline is worked out from measured costs, so it is a projection.
 | The close after a backlog in 8.4 s | 9.1 s on 219; 22 on 459, where 0.6.0 took 11.6 on 445 others | Not worked out | [Rounds that double, and wait for a busy holder](backlog.md#rounds-that-fell-behind): 52 s to 22 | It waits for the backlog's last round, which waits for its slowest saturated node |
 | A late file's CPU at most doubles as the day grows tenfold | [2.5 times](tile-index.md#real-nodes) on a real node; [3.3](tile-index.md#no-top-lists-in-an-index) without a node's fixed costs | [40 ns a new stored cell](tile-index.md#one-worker), whatever the day holds | The index, floors, and no top lists in an index. Larger tiles gained nothing | 2,000 packets touch about 145 tiles, and each costs 0.65 ms, of which its index's new file is the largest part |
 | Forty late files write at most ten times their 4 MB ([J28](bugs/J28.md)) | [20 and 24 MB](tile-index.md#what-late-files-write) on four nodes, for smaller files, after a first set wrote 196. 2.4 to 2.8 GB on 459 and 219, with all other work of those seconds | A block of 4 KiB for each copy and index of each owner, which on 1,000 is over the target | [Additions](additions.md). No index for a cold tile's first gain | The roofline. The gigabytes were not split by cause |
-| `--so-far` at most 10 s old for an hour, at 80 million cells and 135,000 packets a second for each core ([J31](bugs/J31.md)) | [7.7 s at worst](tile-index.md#live-taps-on-a-dense-day), for 348 s on one node | The watcher's own 3 s, and one round | The index, and light rounds | An hour has not been run |
-| 1,024 MiB a core | At most 931 on 219; 1,195 and 1,412 on 459 | [About 750](backlog-memory.md#what-bounds-each-part) for the bounded parts of uploads and connections | [Loans, fewer idle connections, and a bound on a round's additions](backlog-memory.md). The last came after those runs | The nodes that peaked were not traced. Nothing bounds the replies that a node holds for all its readers |
+| `--so-far` at most 10 s old for an hour, at 80 million cells and 135,000 packets a second for each core ([J31](bugs/J31.md)) | [7.7 s at worst](tile-index.md#live-taps-on-a-dense-day), for 348 s on one node. [Up to 78 s, and a close of 42](large-site.md), with 300 taps on 256 machines | The watcher's own 3 s, and one round | The index, and light rounds | An hour has not been run. 300 taps' appends fill a coordinator of one core |
+| 1,024 MiB a core | At most 931 on 219; 1,195 and 1,412 on 459. At [the large site](large-site.md), 985 in the backlog and 1,105 under live taps | [About 750](backlog-memory.md#what-bounds-each-part) for the bounded parts of uploads and connections | [Loans, fewer idle connections, and a bound on a round's additions](backlog-memory.md). Only the large site had the last | The nodes that peaked were not traced. Nothing bounds the replies that a node holds for all its readers |
 | A rebuild in 35 s | 58 s on 219. Not run on a full day | [26 s](rebuild.md#who-waits-for-whom) of an average core | [Batches, and pieces that go back to their holders](rebuild.md#on-219-machines), which came after that run. [Help from neighbours and even pieces](rebuild.md) lost | The median node counted for 14 s, and the slowest for 32. The tree does not run beside the counting |
 
 ## The upload

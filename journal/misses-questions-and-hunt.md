@@ -20,11 +20,11 @@ The attempts are in [question-tree](question-tree.md). There are two rooflines:
 | `host` in 0.5 s | 1.9; 0.75 | Missed | Six sweeps became four. It now gives bytes too, and their two sweeps wait for a second manifest. Sending that with the first was not attempted, nor was a trace on separate machines |
 | `top -n 1000` in 1 s | 1.02; 0.57 | Just missed on a full day | Each band stores a long list. 0.6.0 took 25 s |
 | The scanner's `host` in 1 s | 2.1; 1.1 | Missed | Its row is read three times, where it was five. It also has `host`'s second manifest. 0.6.0 took 6 s |
-| `stats` of a /3 in 3 s | 0.88, for 20 million cells on 48 local nodes | **Not measured** on a full day | `bench.day` didn't ask it |
+| `stats` of a /3 in 3 s | 0.88, for 20 million cells on 48 local nodes; 31 at [the large site](large-site.md), with 40 times a full day's cells for each core | **Not measured** on a full day | `bench.day` didn't ask it |
 | `stats` of 5,000 addresses in 3 s, even with the scanner | 5.4; 1.5. With the scanner, 0.90 on that small day | Missed on a full day, where the scanner was **not measured** | The tree took it from 41 s. Why twice the share takes over three times as long was not looked into |
 | `seen` of them in 3 s | 5.2; 3.6 | Missed | It took 24 s. A later run on 219 took 4.4, with 400,000 slices, so small tiles are now read through a list's gaps. That gain was not measured by itself. It still reads the day and then its hours |
 | `export` of them in 3 s | 1.7; 1.3 | Met | It took 43 s |
-| `top` and `stats` over 30 days in 10 s | 1.0 and 2.1 CPU-seconds for one core's shares | **Projected** at 5 and 9 s | The projection assumes the network's cost. No cluster has held 30 full days |
+| `top` and `stats` over 30 days in 10 s | 1.0 and 2.1 CPU-seconds for one core's shares | **Projected** at 5 and 9 s | The projection assumes the network's cost. No cluster has held 30 full days. At the large site, `top` of its day and 29 small ones was stopped after 37 s |
 | `seen` over 90 days in 10 s | 0.2 CPU-seconds for one core's shares | **Projected** at 3 to 8 s | The same |
 | With 30 analysts, the 99th percentile within twice those times | The slowest of 30 took 13.1 s, and the median 4.4, with 48 nodes and all clients on one busy machine | **Not measured** on separate machines | That machine's cores were the limit. A crowded root has other nodes lead, and that gain is only calculated |
 | A close at most a fifth longer beside 30 analysts | 7.4 s against a median of 6.9; 5.3 against 4.7 | Met for one repeated question. **Not measured** for different ones | Nodes remember an answer, which flatters this. A steady reader waits from a close's first signs |

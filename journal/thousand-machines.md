@@ -88,6 +88,16 @@ The close after it had not ended 160 s later, when the run was stopped. 0.6.0 to
   The doubled steps, the limit of 256 idle connections and the changing set of slow nodes are new since 0.6.0, and each is a suspect.
 - In the first try, the three closes of its small day took 16, 38 and 19 s.
 
+## 2,000 nodes on half as many cores
+
+After the mends for long rounds and for the queue of leases, `986f5b15` ran the same files on the [large site's](large-site.md) machines, with eight or nine workers and their senders on each of 230 cores. So the two runs can't be compared closely.
+**It was cut off 305 s into the backlog, when the machines' time ran out.** No close ran, and no answer was checked.
+
+- The nodes were all up in 25 s, and the coordinator kept its term.
+- It took 7,055 files in the first 90 s, which is 80 a second. It had 98% after 180 s, and 99.6% at the end. The senders' logs were lost, so we don't know why the last were slow, or whether any gave up.
+- Rounds of 297 and 1,500 files took 58 and 98 s. The next had run for 130 s, and had made leaves again about 1,000 times. So only 1,802 files were added up, and **a close would have taken minutes**.
+- Sound nodes were called down 95 times, 72 of them in the first minute.
+
 ## Not run
 
 1,000 machines; a real partition of a zone, which was paused instead; a power cut; a rebuild and a repair at full size; 30 analysts with different questions; and `hunt` with earlier days.

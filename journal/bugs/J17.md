@@ -26,4 +26,4 @@ Status: open in part. Overload has been tried only on one machine, with up to 64
 - **Cost:** Past 64 kept connections, a shard costs a handshake.
 - **What is left:** The senders shared the nodes' cores, so they slowed down with them. This code has not run on 1,000 machines.
 - **Test:** The benchmark fails if the coordinator changes or a file is missing. It is too large for CI, which has `test_only_some_connections_are_kept_with_the_buffers_of_a_shard` in `tests/cluster/test_limits.py`.
-- **In 0.7.0:** 459 nodes took a full day twice, and kept their coordinator. 2,000 nodes on the same cores did not take all their files. See [the runs on separate machines](../thousand-machines.md).
+- **In 0.7.0:** 459 nodes took a full day twice, and kept their coordinator. 2,000 nodes on the same cores did not take all their files. On half as many cores, a later commit took 99.6% in the 305 s that it ran. See [the runs on separate machines](../thousand-machines.md).

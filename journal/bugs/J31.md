@@ -7,3 +7,4 @@ Status: open. Rank 3, promise.
 - **Cause:** Not traced. [The runs' record](../live-on-eight-nodes.md) says where the time goes.
 - **Fix:** None. It needs work on speed, on separate machines. The manual's sentences are corrected, which is no fix.
 - **Test:** None. It took half an hour on eight nodes and 40 taps with machines of their own.
+- **In 0.7.0:** One dense node kept packets under 10 s old for six minutes. With 300 taps on 256 machines they were up to 78 s old after four. See [the large site](../large-site.md).
