@@ -604,3 +604,51 @@ Each ran once at b57db4b, on ten cores. Only the fix of [R260](bugs/R260.md) cam
 
 The 188 scripts of the first list of bugs ran too, with `cluster found` and the options that restores now ask for. 187 are right, and [O24](bugs/O24.md) shows.
 Eight of them first failed in their set-up, because etcd hadn't been installed yet, and were run again. In a rehearsal with 12 scripts on five cores, six others failed and then passed with less load. That wasn't traced, and one of them is noted in [S5](bugs/S5.md).
+
+## The recorded check of 0.7.0
+
+A tester who had written none of the product listed the promises, and looked for those that no run judged while nodes failed. [promises.md](../tests/faults/promises.md) has the whole list.
+The older load has no ports, and its days are never archived, so `site`, `stormy_site` and `crowds` got clients and a truth of their own. With one file left out of a store, all 14 of their questions showed a difference.
+
+| Promise | How it was checked | Result |
+| --- | --- | --- |
+| The brief's five, and the counting rule | The judge, on every run's record | No loss and no wrong answer |
+| Bytes and services, also while a day fills and after its captures have gone | Compared with the packets that were written | Exact. Under constant faults and sign-offs a reader waited up to 90 s, and in `crowds` once over 180 s |
+| Lists, groups, roll-ups of one end, `--new-since`, ranges | The same, through the command | Exact |
+| `hunt`, and one alert for an incident | A planted scan, and a follower that lives through the faults | Right. Other findings and webhooks weren't tried |
+| The archive and `keep_days` | A killed copy, expiry, a refused upload, taking back, a re-send and a late file | Exact. S3 wasn't tried |
+| Proxies, enrolled keys, several nodes a machine | Ten enrolled nodes on six machines, behind two proxies of which one dies or stands still | No loss and no wrong answer. No machine was revoked |
+| Slow disks, links and processors | Delayed syncs, 2 to 30 Mbit/s, a tenth of the CPU | The same. How soon work goes round them wasn't judged |
+| Followed files that are copied | Killed watchers, a second watcher on a growing copy, and copies beside the file. Without faults, 40 trials of `copied.py`, with parts, filters and merges | Each packet counted once. No tap was faster than some ten thousand packets a second |
+| A backlog from many senders | 40 senders with 960 files, on 36 nodes | Exact in the two days that were read back. **Barely checked:** only three faults met a backlog, and it isn't known that 150 uploads were ever open |
+| Redundancy returns within 180 s | The cluster's account, and then its disks | **Missed once** |
+| No node logs a traceback | The logs | **Broken twice,** and mended |
+
+Each run had a new seed, on a machine that other work often saturated. The code changed between runs, from 7c1ca101 on. They have 619 faults in all, so **the aim of 1,000 was missed.**
+
+| Run | Faults | Worst recovery | Outcome |
+| --- | --- | --- | --- |
+| `mixed`, seeds 4100 and 4101 | 43, not counted | 175 s | Void: killed to free their cores, so their days weren't read back |
+| `site`, 4201 | 4 | 49 s | Passed. A first start had ended before any fault, since the harness gave admin calls to enrolled workers |
+| `site`, 4202 | 38 | 25 s | **Failed:** tracebacks |
+| `crowds`, 4301, with no wait for a backlog | 10 | 57 s | Passed |
+| `flapping`, 4401 | 12 | 169 s | **Failed:** the same tracebacks |
+| `tearing`, 4402; `mixed`, 4102 | 8; 20 | 55 s; 33 s | Passed |
+| `recoveries`, `lopsided`, `small`, `analysts`, `five` and `flaky`, 4501 to 4507 | 38 | 27 s | Passed |
+| `storms`, 4601 and 4611 to 4617 | 400 | 37 s | Passed |
+| `stormy_site`, 4602 | 80 | 22 s | Passed |
+| `crowds`, 4703 | 7 | Over 180 s | **Failed,** and given up |
+| `site`, 4704 | 2 | 6 s | Passed |
+
+- **The tracebacks.** An upload was cancelled while there was no coordinator, and the task that gives back its lease failed with nobody waiting. Seven places shield a task in that way, so the log now leaves out any unread failure that only says that a peer was away. Nothing was lost.
+- **The missed recovery** followed a zone's return with old disks. The first audit came after about 140 s, and at the limit one day was still unaudited. The 36 nodes had six cores, which seven other clusters shared just then.
+  Overload is the likely cause, but that wasn't shown, and nothing was changed. The record has no wrong answer, though five days were never read back.
+- **Recoveries took about twice as long as on 0.6.0,** mostly while waiting for an audit. Audits stand back after a sign-off, and this load signs off all the time. That wasn't told apart from the machine's load.
+- **`crowds` doesn't find its backlogs.** It counts leases in the catalog, which are saved only later, so in seed 4703 each episode began after its 60 s of waiting.
+
+### Two tests' second reading
+
+| Test | Verdict |
+| --- | --- |
+| The wait for a day's bytes in `test_monitoring.py` | As strict as before, since it waits for a state and drops no assertion. But a node that was slow for a moment could have raised one more alert, so a scrape now also waits for such moments to pass |
+| More senders than the coordinator can answer, in `test_backlogs.py` | Strict: it times out without `MOST_PLACES`. It runs on virtual time, but varies with the hash seed. In five runs it took 15 to 16 s of its 36, and 2,867 to 3,014 calls of its 4,000 |
