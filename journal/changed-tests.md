@@ -340,3 +340,24 @@ No limit, seed or assertion was eased. A second reader found these four as stric
 A second reader checked two later changes. `test_uploads_get_the_room_of_added_copies…` asks for its 14 files again, on disks of the size that it used to compute.
 `test_a_days_record_stays_small…` slept 5 s for a pass in its set-up, and now waits for that pass for up to 15 s. It asserts the same about the record, and nothing about the pass's speed.
 The two tests of searches that changed when a followed file's every append was compared again were read too. One tested the skip that was deleted, and the other asserts the same of another packet.
+
+## The last changes of 0.7.0
+
+A reader who wrote none of them checked every change to an existing test from 7c1ca101 to d49e5a2b. Only the old and new tests of leases were run for this. No test was changed back.
+
+| Change | Verdict |
+| --- | --- |
+| Two tests of `ops/test_etcd_membership.py` cut the power only once the new member's progress is recorded | **Weaker.** One had failed, and the fault was moved past the moment that the product gets wrong. That wait is now a [known issue](known-issues.md), without a test. The old tests met it only by chance. What they demand about addresses is unchanged |
+| `cluster/test_children.py` and `test_limits.py` wait for `/ready` after a restart | As strict. The manual allows 503 until then, the wait has a limit, and the assertions stand |
+| The `today` fixture waits out a day's last three minutes | As strict. These tests assume one date, and none was about midnight |
+| `make` fixes the hash seed, and hypothesis always has its `ci` profile | As strict in one run, but **weaker** over many, which no longer try new orders or examples. Hypothesis already chose that profile in CI. `PYTHONHASHSEED=random` still explores orders |
+| The test of leases in `simulation/test_backlogs.py` | Stricter about order, repeats and time. It fails if the coordinator takes its newest waiting call first, and if it places one call twice. **Weaker** in its load: 1,000 senders for 2,000, and none gives up and asks again. The old test fails on this code: senders that drop their call after `CALL_S` don't all have leases within its 36 simulated seconds. A node now keeps hypersum's own senders waiting, which `upload/test_lease_turns.py` shows with stand-ins. The rest is a known issue |
+| [C162](bugs/C162.md)'s expected failure now asserts the wait | **Weaker**, since it no longer asks for room on that input. But no expiry could have made any, and the wait is a known issue. It now also demands that no capture goes, and that larger disks end the wait. The fix's own test has days that were sized to fit the new reserve |
+| `faults/test_monitoring.py` takes a scrape only when no node is slow or mute, and no link, process or disk is in trouble | Slightly **weaker**: a false report that comes and goes would pass. One that lasts still fails, and the alerts are compared exactly. The old test was wrong to stretch a moment to 40 minutes |
+| `faults/analysts.py` starts GraphBLAS through the product's lock | As strict. The race was the test's own. `exports/test_forks.py` now races five ways in, not one |
+| `console/test_hunting.py` waits for a download's content | As strict. An empty one still fails |
+| `make test` leaves the files of `tests/long.txt` to `make test-slow` | As strict together, and `.ci/run` needs both to pass. Stricter in that `tests/build` is now collected |
+| The other changes in `faults/` and elsewhere | They add cases or follow moved names, and ease no limit, workload or seed. `test_bad_requests.py` tries the same calls |
+
+The copies of [the earlier scripts](#the-scripts-of-earlier-bugs-and-studies-on-070) differ from their originals as listed there. Besides O24, J5 and netsniff-ng, four ask for less, each after a documented change.
+R16 takes an error for the answer, the spoiled copy needs a `delete`, and T19 no longer builds with the defaults. The floor of `hunt` leaves the full day to another test.
