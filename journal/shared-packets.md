@@ -193,3 +193,6 @@ Judging also rests for as long as it has worked, once that is 20 ms. Starting 16
 
 **The readings beside long files of unlisted taps remain.** Each of those may be a narrow filter of the append's tap, and its 64 marks miss a given 3 s 19 times in 20. Trusting an append's parent, or not reading, would count such a filter twice.
 The lowest mark of each second, read once for each long file and kept by the coordinator, should settle about nine in ten (computed, not built). Listing all the taps avoids them.
+
+Screening was tried on three real nodes, beside 3, 12 and 14 taps and files of 0 to 64 packets, with pcapng, grown files and files across midnight. All 27 merges, parts and filters were refused, and the other files were acknowledged with exactly their 278,880 packets.
+The result was the same before screening, and when 0.6.0 had stored the first files. A sender of 300 taps' files was killed and run again, and the day was published with 300 files; a deletion meanwhile was refused because some were unpublished, so one that succeeds while offers wait is untried.
