@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from hypersum.capture.census import ONLY_PACKETS, WINDOW_PACKETS, HourCount, Kind, PieceCensus
 from hypersum.periods import day_of
 from hypersum.plan.stored import PackedPieces, Piece, Stored, join_hours, pack, unpack
+from hypersum.plan.strays import stray_hours
 
 
 class Comparison(Struct, frozen=True, array_like=True, gc=False):
@@ -111,6 +112,11 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         """Equal segments have the same key, and a day has one receipt for them."""
         return f"{self.id}+{self.first}" if self.parent else self.id
 
+    @property
+    def file(self) -> bytes:
+        """What tells its file from others, which may begin with the same filler. See `files_of`."""
+        return self.start or self.head or self.identity
+
     def begins_like(self, other: "Segment") -> bool:
         """Whether they may share a beginning, as far as their first packet and their `start` show."""
         return self.head == other.head and (not self.start or other.start in (self.start, b""))
@@ -124,6 +130,12 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     def days(self) -> tuple[str, ...]:
         """Those of its hours. A day's own copy has only that day's."""
         return tuple(day_of(24 * day) for day in sorted({h.epoch_hour // 24 for h in self.census.hours}))
+
+    @property
+    def main_hours(self) -> tuple[HourCount, ...]:
+        """Its hours without the stray ones. For a day's own copy, ask its receipt."""
+        strays = stray_hours(self.census.hours, before=self.first)
+        return tuple(hour for hour in self.census.hours if hour.epoch_hour not in strays)
 
     @property
     def cut_short(self) -> bool:
@@ -169,6 +181,12 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
             packed=pack([piece.within(day) for piece in self.pieces], self.census.sample),
             trimmed=tuple(piece.within(day) for piece in self.trimmed),
         )
+
+
+def files_of(segments: Sequence[Segment]) -> list[bytes]:
+    """Return the file of each. One that is too short for a `start` is part of the first that has its head."""
+    starts = {one.head: one.start for one in reversed(segments) if one.start}
+    return [one.start or starts.get(one.head, one.file) for one in segments]
 
 
 class Recount(Struct, frozen=True, gc=False):
@@ -217,6 +235,26 @@ class Receipt(Struct, frozen=True, gc=False):
     def packets(self) -> int:
         return sum(hour.packets for hour in self.hours)
 
+    @property
+    def strays(self) -> frozenset[int]:
+        """The epoch hours in which its file has only stray times, and `ELSEWHERE` if its other days have."""
+        own = self.segment
+        elsewhere = own.end - own.first - sum(hour.packets for hour in own.census.hours)
+        return stray_hours(
+            own.census.hours, before=own.first, elsewhere=elsewhere, other_days=self.other_days
+        )
+
+    @property
+    def main_hours(self) -> tuple[HourCount, ...]:
+        """The hours that it adds, without the stray ones."""
+        strays = self.strays
+        return tuple(hour for hour in self.hours if hour.epoch_hour not in strays) if strays else self.hours
+
+    @property
+    def is_stray(self) -> bool:
+        """Whether its file has only stray times in this day."""
+        return self.strays.issuperset(hour.epoch_hour for hour in self.segment.census.hours)
+
     def adding(self, first: int, pieces: Sequence[Piece]) -> "Receipt":
         """Return it as adding these pieces, which hold the day's packets from `first` on."""
         hours = join_hours(hour for piece in pieces for hour in piece.census.hours)
@@ -254,6 +292,9 @@ class Ack(Struct, frozen=True):
     lives: dict[str, int] = {}  # For each of `days` that has ever been deleted, the life that holds the file.
     uncredited: tuple[str, ...] = ()  # Those of `days` that hold it only as another file, or another tap's.
     last_s: int = 0  # The second of its latest packet.
+    span_s: tuple[int, int] | None = None  # The seconds of its first and last packet, without stray times.
+    stray_days: tuple[str, ...] = ()  # Those of `days` in which it has only stray times.
+    start: str = ""  # The identity of its first 100 packets. It tells apart files that have one `head`.
 
     @classmethod
     def of(
@@ -263,6 +304,8 @@ class Ack(Struct, frozen=True):
         overlaps: Iterable[str] = (),
         lives: Iterable[tuple[str, int]] = (),
     ) -> "Ack":
+        main = segment.main_hours
+        main_days = {day_of(hour.epoch_hour) for hour in main}
         return cls(
             file=segment.name,
             receipt=segment.id,
@@ -279,6 +322,9 @@ class Ack(Struct, frozen=True):
             head=segment.head.hex(),
             lives=dict(lives),
             last_s=max((hour.last_s for hour in segment.census.hours), default=0),
+            span_s=(main[0].first_s, main[-1].last_s) if main else None,
+            stray_days=tuple(day for day in segment.days if day not in main_days),
+            start=segment.start.hex(),
         )
 
 

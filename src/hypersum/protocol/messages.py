@@ -19,7 +19,7 @@ from hypersum.protocol.uploads import Lease, OpenUpload
 from hypersum.protocol.view import Tokens
 from hypersum.protocol.witness import Witness
 
-PROTOCOL = 4
+PROTOCOL = 5
 
 
 class Echo(Struct, frozen=True):

@@ -1,0 +1,45 @@
+"""Which of a file's packets have a stray time. They are counted, but are no part of the file's time.
+
+    A file's hours with packets form runs of consecutive hours. A run is stray if the largest has ten times
+    as many packets. So is one in 1970-01-01, where no clock was set, if the file has any other.
+
+So a wrong time in the hour next to a file's own still stretches it. See journal/stray-times.md.
+"""
+
+from collections.abc import Collection, Sequence
+from itertools import chain, groupby
+
+from hypersum.capture.census import HourCount
+from hypersum.periods import DAY_S, start_s
+
+SMALLER = 10
+ELSEWHERE = -1  # Stands for all of a file's hours in other days.
+
+
+def stray_hours(
+    hours: Sequence[HourCount], *, before: int = 0, elsewhere: int = 0, other_days: Collection[str] = ()
+) -> frozenset[int]:
+    """Return the epoch hours of a file's stray runs. An append has so many packets `before` it.
+
+    A receipt has only one day's hours. The packets `elsewhere`, in `other_days`, are taken for one run.
+    """
+    if len(hours) + bool(other_days) < 2:
+        return frozenset()
+    packets = {hour.epoch_hour: hour.packets for hour in hours}
+    groups = groupby(enumerate(packets), lambda pair: pair[1] - pair[0])
+    runs = [[hour for _, hour in group] for _, group in groups]
+    if days := {start_s(day) // DAY_S for day in other_days}:
+        crossing = [run for run in runs if days & {(run[0] - 1) // 24, (run[-1] + 1) // 24}]
+        runs = [*(run for run in runs if run not in crossing), [ELSEWHERE, *chain(*crossing)]]
+        packets[ELSEWHERE] = elsewhere
+
+    def weight(run: list[int]) -> tuple[bool, int]:
+        is_unset = days == {0} if run == [ELSEWHERE] else ELSEWHERE not in run and run[-1] < 24
+        return not is_unset, sum(packets[hour] for hour in run)
+
+    has_clock, most = max(map(weight, runs))
+
+    def is_stray(own: tuple[bool, int]) -> bool:
+        return own[0] != has_clock or (own[1] < most and SMALLER * own[1] <= most + before)
+
+    return frozenset(hour for run in runs if is_stray(weight(run)) for hour in run)
