@@ -89,9 +89,11 @@ OF_RECEIPTS = {
     *("draft", "credits", "shares", "shelved"),
 }
 OTHERS = {
-    **dict.fromkeys(("first_received_s", "last_received_s", "requested_s"), 1.0),
+    **dict.fromkeys(("first_received_s", "last_received_s", "requested_s", "doubted_s"), 1.0),
     **dict.fromkeys(("last_version", "deleted", "recounted_for", "rebuilt", "step", "halvings"), 2),
-    **dict.fromkeys(("expired_at", "wrong_version", "taken_version"), 2),
+    **dict.fromkeys(("expired_at", "wrong_version", "taken_version", "taken_cutoff"), 2),
+    "erased": 1,
+    "resumed": ("west",),
     **dict.fromkeys(("called_off", "off_site", "taken_from"), "text"),
     "day": DAY,
     "doubtful": True,

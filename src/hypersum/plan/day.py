@@ -98,6 +98,11 @@ class Day(Struct, frozen=True, omit_defaults=True):
     # Taps whose sign-off it needs even if they aren't listed: they withdrew one, or its archive names them.
     own_taps: tuple[str, ...] = ()
     silences: dict[str, int] = {}  # From its archive: the seconds for which each of those may fall silent.
+    # Set while `deleted` is the tombstone of an expiry, which takes no files: that of the last real deletion.
+    erased: int | None = None
+    resumed: tuple[str, ...] = ()  # Those of `withdrawals` that have added packets since.
+    doubted_s: float = 0  # When it was last deleted while `doubtful`. No earlier copy of it is any better.
+    taken_cutoff: int = 0  # The receipts that came back with `taken_from`.
 
     @property
     def newest(self) -> Snapshot | None:
@@ -177,10 +182,24 @@ class Day(Struct, frozen=True, omit_defaults=True):
         """A tombstone is two above the last commit before its deletion."""
         return self.deleted > commit + 1
 
+    @property
+    def last_deletion(self) -> int:
+        """The tombstone of the last deletion that took its files for good, by which taps know its life."""
+        return self.deleted if self.erased is None else self.erased
+
+    def was_erased_after(self, commit: int) -> bool:
+        """As `was_deleted_after`, but an expiry doesn't count."""
+        return self.last_deletion > commit + 1
+
+    @property
+    def withdrawn_taps(self) -> tuple[str, ...]:
+        """Those whose last word is a withdrawal."""
+        return tuple(tap for tap in self.withdrawals if tap not in self.signed_off)
+
     def lacks_files(self, tap: str, resent: int, packets: int | None) -> bool:
         """Whether its deletions may have taken more of a tap's files, or longer ones, than it sent again."""
-        if not self.deleted or self.lost is None:
-            return bool(self.deleted)
+        if not self.last_deletion or self.lost is None:
+            return bool(self.last_deletion)
         files, length = self.lost.get(tap, (0, 0))
         return resent < files or (packets is not None and packets < length)
 
@@ -216,6 +235,24 @@ class Day(Struct, frozen=True, omit_defaults=True):
             last_received_s=now_s,
         )
 
+    def resumed_by(self, tap: str) -> "Day":
+        """Note that a tap has added packets, after which its watcher may end a withdrawal."""
+        is_news = tap in self.withdrawals and tap not in self.resumed
+        return replace(self, resumed=tuple(sorted((*self.resumed, tap)))) if is_news else self
+
+    def after_deletion(self, tombstone: int, now_s: float) -> "Day":
+        """A withdrawal or a doubt is remembered, since an archive may bring back the very files."""
+        withdrawn = self.withdrawn_taps
+        return Day(
+            self.day,
+            last_version=self.last_version,
+            deleted=tombstone,
+            neighbours=self.neighbours,
+            withdrawals=withdrawn,
+            withdrawal_ids=tuple(pair for pair in self.withdrawal_ids if pair[0] in withdrawn),
+            doubted_s=now_s if self.doubtful else self.doubted_s,
+        )
+
     def request(self, now_s: float, *, unasked: bool = False) -> "Day":
         """Ask for a publication of every receipt so far."""
         if self.off_site:
@@ -249,7 +286,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
         dropped = [pair for pair in self.withdrawal_ids if pair[0] == tap][: 1 - KEPT_WITHDRAWALS]
         ids = *(pair for pair in self.withdrawal_ids if pair not in dropped), (tap, id_)
         taps = tuple(sorted({*self.withdrawals, tap}))
-        return replace(self.without_sign_off(tap), withdrawals=taps, withdrawal_ids=ids)
+        resumed = tuple(other for other in self.resumed if other != tap)
+        return replace(self.without_sign_off(tap), withdrawals=taps, withdrawal_ids=ids, resumed=resumed)
 
     def without_sign_off(self, tap: str) -> "Day":
         """A close that nobody asked for is called off, and falls due again only by `is_due`."""

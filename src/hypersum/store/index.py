@@ -22,7 +22,7 @@ from hypersum.plan.compaction import Compaction, compaction
 from hypersum.plan.day import Day, Share, Snapshot
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part, ReceiptList
-from hypersum.plan.receipt import VOID, Receipt
+from hypersum.plan.receipt import VOID, Receipt, Segment
 from hypersum.store import layout
 from hypersum.store.catalog import MAX_COMMIT_BYTES
 from hypersum.store.commits import Commits
@@ -227,7 +227,9 @@ class DayIndex:
             raise Refused(f"it is too large to record in {len(names)} days: split it, as with `editcap -i`")
         for name, receipt in decision.receipts.items():
             self._ledgers[name].append(receipt)
-            self.remember(day := self.day(name).received(receipt.packets, now_s or offer.segment.received_s))
+            day = self.day(name).received(receipt.packets, now_s or offer.segment.received_s)
+            # What a restore offers again may have come before a withdrawal.
+            self.remember(day.resumed_by(receipt.tap) if receipt.packets and not offer.restored else day)
             puts[layout.receipt_key(name, day.receipts)] = receipt
             self.edits[name] += 1
         for name, (index, copy) in decision.relocations.items():
@@ -284,18 +286,26 @@ class DayIndex:
             self.edits[name] += 1
         self.put(day, [layout.resent_key(name, one.indexes[-1] + 1) for one in compactions])
 
-    def delete(self, name: str) -> None:
+    def delete(self, name: str, now_s: float = 0) -> None:
         """Leave the tombstone, the last version's number and, if its ledger is loaded, what went with it."""
         before, lost = self.day(name), None
         receipts = (
             [ledger.receipts[at] for at in ledger.real_from(0)] if (ledger := self.loaded(name)) else []
         )
-        if ledger and (before.lost is not None or not before.deleted):
+        if ledger and (before.lost is not None or not before.last_deletion):
             lost = lost_with(before.lost or {}, receipts)
-        epoch = max(self.commits.head.commit + 1, before.deleted) + 1  # Above that of each of its receipts.
         others = (other for receipt in receipts for other in receipt.other_days)
         neighbours = tuple(sorted({*before.neighbours, *others}))
-        day = Day(name, last_version=before.last_version, deleted=epoch, lost=lost, neighbours=neighbours)
+        day = before.after_deletion(self._tombstone(before), now_s)
+        self._empty(replace(day, lost=lost, neighbours=neighbours))
+
+    def _tombstone(self, day: Day) -> int:
+        """Return an epoch above that of each of its receipts."""
+        return max(self.commits.head.commit + 1, day.deleted) + 1
+
+    def _empty(self, day: Day) -> None:
+        """Replace a day's record by one that has no receipts."""
+        name = day.day
         self.remember(day)
         self.edits[name] += 1
         self.evict(name)
@@ -304,11 +314,23 @@ class DayIndex:
         self._stage([day], {}, prefixes)
 
 
+def file_key(segment: Segment) -> bytes:
+    """Return what a file is known by as it grows. One packet won't do: files may begin with equal fillers."""
+    return segment.head if segment.old else segment.start or segment.identity
+
+
 def lost_with(before: dict[str, tuple[int, int]], receipts: Sequence[Receipt]) -> dict[str, tuple[int, int]]:
-    """A file is known by its first packet, and is as long as its longest receipt."""
+    """A file is as long as its longest receipt. One too short for a `start` is part of any that it begins."""
     segments = sorted((one.segment for one in receipts if one is not VOID), key=lambda segment: segment.end)
+    by_key = {(segment.tap, segment.key): segment for segment in segments}
+    for segment in segments:
+        for fact in segment.comparisons:
+            if other := by_key.get((segment.tap, fact.other)):
+                short = min(segment, other, key=lambda one: one.end)
+                if not short.start and short.end <= fact.shared and segment.end != other.end:
+                    by_key.pop((short.tap, short.key), None)
     lost = dict(before)
-    for (tap, _), length in {(segment.tap, segment.head): segment.end for segment in segments}.items():
+    for (tap, _), length in {(one.tap, file_key(one)): one.end for one in by_key.values()}.items():
         files, packets = lost.get(tap, (0, 0))
         lost[tap] = files + 1, packets + length
     return dict(sorted(lost.items()))

@@ -35,6 +35,9 @@ class Losses:
     def __init__(self, state: State, index: DayIndex, rounds: Rounds, redundancy: Redundancy) -> None:
         self._state, self._index, self._rounds, self._redundancy = state, index, rounds, redundancy
 
+    def _now_s(self) -> float:
+        return self._state.clock.now_s(monotonic())
+
     def _day(self, name: str) -> Day:
         if (day := self._index.day(name)).off_site:
             raise NotFound(day.off_site_text)
@@ -79,7 +82,7 @@ class Losses:
 
     async def delete(self, call: api.Delete) -> api.Deletion:
         if (day := self._index.day(call.day)).off_site and call.give_up:  # Its archive is lost.
-            self._index.put(day if call.dry_run else replace(day, off_site=""))
+            self._index.put(day if call.dry_run else day.after_deletion(day.deleted, self._now_s()))
             return api.Deletion(0, 0, 0)
         day = self._day(call.day)
         if call.give_up and call.captures_only:
@@ -111,7 +114,7 @@ class Losses:
             if call.captures_only:
                 self._index.put(replace(day, expired=day.receipts))
             else:
-                self._index.delete(day.day)
+                self._index.delete(day.day, self._now_s())
                 log.info("deleted %s, with %d acknowledged captures", day.day, day.receipts)
             self._redundancy.hurry(day.day)
         matrix_bytes = 0 if call.captures_only else usage.matrix_bytes

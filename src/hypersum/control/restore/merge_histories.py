@@ -272,6 +272,12 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         for tap in signer.day.signed_off
         if signer.may_vouch(tap, base) and not any(version.has_withdrawn(tap, signer) for version in told)
     }
+    resumed = {
+        tap
+        for sender in alive
+        for tap in sender.day.resumed
+        if not any(version.has_withdrawn(tap, sender) for version in told if version is not sender)
+    }
     heard = [version for version in told if not base.has_deleted(version)]
     anew = [version for version in versions if version.has_started_anew(base)]
     for tap in set(day.signed_off) - signed:
@@ -300,6 +306,8 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         signed_off=tuple(sorted(signed)),
         withdrawals=tuple(sorted({tap for version in alive + told for tap in version.day.withdrawals})),
         withdrawal_ids=tuple(dict.fromkeys(pair for v in alive + told for pair in v.day.withdrawal_ids)),
+        resumed=tuple(sorted(resumed)),
+        doubted_s=max(version.day.doubted_s for version in versions),
         own_taps=tuple(sorted({*day.own_taps, *(tap for version in alive for tap in version.day.own_taps)})),
         doubtful=any(version.day.doubtful for version in alive + anew),
         silences={tap: s for version in (*alive, base) for tap, s in version.day.silences.items()},

@@ -68,7 +68,9 @@ class SignOff(_TapsDay[None], frozen=True):
     """Say that a tap has sent all of a day. Unavailable while one of its uploads is under way."""
 
     role = "tap"
-    ended: bool = False  # It rests on the tap's clock, so it is refused unless the coordinator's agrees.
+    # It rests on the tap's clock, and not on an operator's word. So it is refused unless the coordinator's
+    # clock agrees, or if the tap has added no packets since a withdrawal.
+    ended: bool = False
     since: int | None = None  # It is refused if the day has been deleted since this commit.
     resent: int | None = None  # It is refused if the day's deletions took more of the tap's files than this.
     resent_packets: int | None = None  # Or if their lengths sum to more than this.
