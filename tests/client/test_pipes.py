@@ -3,17 +3,19 @@
 import fcntl
 import json
 import os
+import resource
 import signal
 import subprocess
 import termios
 from contextlib import contextmanager
+from functools import partial
 
 import pytest
 
 from hypersum.client.cluster import Cluster
 from hypersum.client.send import pipes
 from hypersum.protocol import api
-from tests.client.commands import COMMAND, Traffic, wait_for
+from tests.client.commands import COMMAND, Traffic, cells_of, run, wait_for
 
 
 @contextmanager
@@ -86,3 +88,23 @@ def test_an_open_pipe_is_said_once_to_be_unsafe_and_a_busy_writer_is_cut_off(mon
             feed.write(bytes(10))
             reader.stopped_by = signal.SIGTERM if count >= 5 else 0
     assert count == 7 and sum("is safe yet" in note and "--watch" in note for note in notes) == 1
+
+
+@pytest.mark.parametrize("is_up", [True, False])
+def test_a_pipe_that_outgrows_its_room_is_counted_or_kept_as_far_as_it_was_read(
+    fakes, cluster, past_day, tmp_path, monkeypatch, is_up
+):
+    (folder := tmp_path / "temporary").mkdir()
+    monkeypatch.setenv("TMPDIR", str(folder))
+    traffic = Traffic(past_day, 40_000)
+    room = len(traffic.pcap(20_000))
+    store = [cluster.client_file] if is_up else [fakes.client_file(fakes.dead_address()), "--timeout", 2]
+    words = "send", "-", "--tap", "east", *["--done", past_day] * is_up, "--store", *store
+    limit = partial(resource.setrlimit, resource.RLIMIT_FSIZE, (room, room))
+    done = run(*words, code=1, stdin=traffic.pcap(), preexec_fn=limit)
+    assert [kept.read_bytes() for kept in folder.iterdir()] == [traffic.pcap(20_000)] * (not is_up)
+    if is_up:
+        with Cluster(cluster.client_file) as link:
+            status = link.publish(past_day)
+        assert 20_000 <= status.packets < 40_000 and not status.signed_off and str(folder) in done.err
+        assert cells_of(cluster.client_file, past_day) == traffic.cells(status.packets)

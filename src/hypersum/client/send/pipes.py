@@ -1,4 +1,4 @@
-"""Reads the pipes that `send` is given, so that neither a signal nor a failed upload discards their input.
+"""Reads the pipes that `send` is given, so that no signal, failed upload or full disk discards their input.
 
 A pipe is one upload, which is acknowledged only at its end. What has been read from it is nowhere else.
 """
@@ -6,33 +6,50 @@ A pipe is one upload, which is acknowledged only at its end. What has been read 
 import os
 import select
 import tempfile
+import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from typing import BinaryIO
+from io import FileIO
+from pathlib import Path
+from typing import BinaryIO, Self
 
-from hypersum.client.upload.bodies import CHUNK_BYTES, Body, Source, shard_chunks
+from hypersum.client.upload.bodies import CHUNK_BYTES, Body
+from hypersum.errors import DiskFull
 
 WARN_S = 10.0
 # The writer usually gets the same signal, writes out its buffer and ends. One that goes on is cut off.
 GRACE_S = 3.0
 LAST_BYTES = 2**26  # After that time, what is ready is still read, up to this much.
 POLL_MS = 100
+PREFIX = "hypersum-unsent-"
 
 
 class Pipes:
     def __init__(self) -> None:
         self.has_begun = False  # One has been opened, so there may be something to lose.
         self.stopped_by = 0  # The number of the signal that asked for the end. Its handler sets this.
+        self.cut_off: list[DiskFull] = []  # For each that was not read to its end, for lack of room.
 
-    def body(self, pipe: BinaryIO, on_note: Callable[[str], None]) -> Body:
+    def body(self, path: Path, pipe: BinaryIO, on_note: Callable[[str], None]) -> Body:
         """Return what to upload for a pipe. If that fails, the bytes that were read are left in a file."""
 
         def say(text: str) -> None:
             with suppress(OSError):  # The signal may have ended the reader of these notes too.
-                on_note(text)
+                on_note(f"{path}: {text}")
 
-        return Body(lambda: self.chunks(pipe, say), on_failure=lambda read: _keep(read, say))
+        def while_there_is_room() -> Iterator[bytes]:
+            for chunk in self.chunks(pipe, say):
+                yield chunk
+                if spool.failure:
+                    cause = f"{spool.path.parent} took no more ({spool.failure.strerror})"
+                    remedy = "give $TMPDIR more room, or use `send --watch`"
+                    text = f"{path}: only its first {spool.size:,} bytes were read, since {cause}: {remedy}"
+                    self.cut_off.append(DiskFull(text))
+                    return
+
+        spool = _Spool(say)
+        return Body(while_there_is_room, spool=lambda: spool)
 
     def chunks(self, pipe: BinaryIO, say: Callable[[str], None]) -> Iterator[bytes]:
         """Yield an unbuffered stream's bytes until it ends, or until soon after `stopped_by` is set."""
@@ -50,7 +67,10 @@ class Pipes:
             now_s = time.monotonic()
             if self.stopped_by and end_s is None:
                 end_s, warn_s = now_s + GRACE_S, None
-                say("stopping once what has been read is acknowledged. A second signal discards it")
+                say(
+                    "stopping once what has been read is acknowledged. "
+                    f"A second signal leaves it in {tempfile.gettempdir()}/{PREFIX}*"
+                )
             if end_s is not None and now_s >= end_s:
                 late_bytes += len(chunk or b"")
                 if not chunk or late_bytes >= LAST_BYTES:
@@ -63,16 +83,43 @@ class Pipes:
                 )
 
 
-def _keep(read: Source, say: Callable[[str], None]) -> None:
-    """Save what was read in the folder for temporary files, and say where."""
-    if not (size := read.size):
-        return
-    try:
-        descriptor, name = tempfile.mkstemp(prefix="hypersum-unsent-")
-        say(f"the {size:,} bytes that were read are not acknowledged, and are kept in {name}")
-        with os.fdopen(descriptor, "wb") as file:
-            file.writelines(shard_chunks(read, 0, [size], 0))
-            file.flush()
-            os.fsync(descriptor)
-    except OSError as error:
-        say(f"not all that was read could be kept: {error.strerror}")
+class _Spool:
+    """What has been read, in a file that only an acknowledgement removes. So it outlasts a kill too."""
+
+    def __init__(self, say: Callable[[str], None]) -> None:
+        self._say, self._lock, self.size = say, threading.Lock(), 0
+        self._unwritten = b""  # The end of the last chunk, if the file didn't take that.
+        self.failure: OSError | None = None
+
+    def __enter__(self) -> Self:
+        descriptor, name = tempfile.mkstemp(prefix=PREFIX)
+        self._file, self.path = FileIO(descriptor, "r+"), Path(name)
+        return self
+
+    def __exit__(self, failed: object, *_: object) -> None:
+        with self._lock, self._file as file:
+            if not (failed and (kept := file.tell())):
+                self.path.unlink(missing_ok=True)
+                return
+            which = f"the first {kept:,} are" if self._unwritten else "are"
+            read = f"the {self.size:,} bytes that were read"
+            self._say(f"{read} are not acknowledged, and {which} kept in {self.path}")
+            try:
+                os.fsync(file.fileno())
+            except OSError as error:
+                self._say(f"{self.path} may be incomplete: {error.strerror}")
+
+    def extend(self, chunks: Iterable[bytes]) -> None:
+        with self._lock:
+            self.size += len(data := b"".join(chunks))
+            self._unwritten += data
+            try:
+                while self._unwritten:
+                    self._unwritten = self._unwritten[self._file.write(self._unwritten) :]
+            except OSError as error:
+                self.failure = error
+
+    def read_into(self, offset: int, buffer: memoryview) -> None:
+        with self._lock:
+            read = os.preadv(self._file.fileno(), [buffer], offset)
+            buffer[read:] = self._unwritten[offset + read - self._file.tell() :][: len(buffer) - read]

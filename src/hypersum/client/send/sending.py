@@ -238,7 +238,7 @@ class Sender:
                     if not _names_a_descriptor(path):
                         stamp, was_open = Stamp.of(source.status), source.state.is_open
                 else:
-                    body = self.pipes.body(file, lambda text: self.on_note(f"{path}: {text}"))
+                    body = self.pipes.body(path, file, self.on_note)
                 ack = self.upload_body(path, tap, body, stamp, on_sent=on_sent)
             return Outcome(path, tap, stamp, msgspec.structs.replace(ack, file=names.text_of(path)), was_open)
         except Unfit as error:
@@ -286,7 +286,9 @@ def send(
     sender = replace(sender, before_ending=partial(wait, [stamp])) if stamp else sender
     batch = _Batch(sender, remove_sent, {path.parent for path in named if path.is_file()})
     batch.send(captures)
-    if stamp and sender.pipes.stopped_by:
+    for error in sender.pipes.cut_off:
+        batch.fail(error)
+    if stamp and (sender.pipes.stopped_by or sender.pipes.cut_off):
         sender.on_note("nothing is signed off, since the input was stopped before its end")
     elif stamp:
         batch.sign_off(paths, sorted(set(done)), stamp.result())
@@ -307,7 +309,7 @@ class _Batch:
         for outcome in self._sender.upload(captures):
             self._outcomes[outcome.path] = outcome
             if isinstance(outcome.result, HypersumError):
-                self._fail(outcome.result)
+                self.fail(outcome.result)
                 if self._remove_sent and isinstance(outcome.result, Refused):
                     self._sender.set_aside_if_holed(outcome)
                 continue
@@ -327,9 +329,9 @@ class _Batch:
             if was_open or not tapfiles.remove_sent(path, stamp, on_holed=tell):
                 self._sender.on_note(f"{path}: not removed: it is open, or has changed since it was sent")
         except HypersumError as error:
-            self._fail(error)
+            self.fail(error)
 
-    def _fail(self, error: HypersumError) -> None:
+    def fail(self, error: HypersumError) -> None:
         self._sender.on_file(error)
         self.result.failures.append(error)
 
@@ -359,7 +361,7 @@ class _Batch:
                 if tap in failed_taps:
                     self._sender.on_note(f"{refusal} not all of its files were acknowledged")
                 elif item := next((item for item in found if item.holds(tap, day, now_s)), None):
-                    self._fail(HypersumError(f"{refusal} {item.path} {item.reason}; then send again"))
+                    self.fail(HypersumError(f"{refusal} {item.path} {item.reason}; then send again"))
                 elif self._sender.tap or tap in taps:
                     self._sender.sign_off(api.SignOff(tap, day, since=stamp.commit, stamp=stamp))
         known = taps | waiting_taps
@@ -369,7 +371,7 @@ class _Batch:
                     f"{folder} has no captures, so this signs nothing off for it: give --tap {tap} for that"
                 )
                 # An earlier run may have removed its files, and left its sign-off to this one.
-                self._fail(HypersumError(text)) if self._remove_sent else self._sender.on_note(text)
+                self.fail(HypersumError(text)) if self._remove_sent else self._sender.on_note(text)
 
     def _look_again(self, paths: Sequence[Path]) -> tuple[list[Unfinished], list[Unfinished]]:
         """Return the closed files that are new or changed, and what else is unfinished."""

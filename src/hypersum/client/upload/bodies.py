@@ -4,6 +4,7 @@ import os
 import tempfile
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from itertools import accumulate
 from typing import BinaryIO, Protocol, Self
@@ -21,6 +22,10 @@ class Source(Protocol):
 
     def read_into(self, offset: int, buffer: memoryview) -> None:
         """Fill the whole buffer. Any thread may call this."""
+
+
+class Growing(Source, Protocol):
+    def extend(self, chunks: Iterable[bytes]) -> None: ...
 
 
 class FileSource:
@@ -90,7 +95,7 @@ class Body:
 
     chunks: Callable[[], Iterable[bytes]]
     size: int | None = None
-    on_failure: Callable[[Source], None] = lambda _: None  # It is given those that came, before they go.
+    spool: Callable[[], AbstractContextManager[Growing]] = Spool  # Keeps them while the upload lasts.
 
 
 def shard_chunks(

@@ -15,7 +15,7 @@ import msgspec
 from hypersum.client.net.hedged_call import pause_s
 from hypersum.client.net.threads import request_threads
 from hypersum.client.net.transport import Transport, Unreachable, Untrusted
-from hypersum.client.upload.bodies import CHUNK_BYTES, Body, FileSource, Source, Spool, shard_chunks
+from hypersum.client.upload.bodies import CHUNK_BYTES, Body, FileSource, Growing, Source, shard_chunks
 from hypersum.client.upload.exchange import Exchange
 from hypersum.client.upload.machine import MAX_SETBACKS, Ask, Job, Put, Reach, Spreading
 from hypersum.client.upload.resuming import Bookmark
@@ -85,19 +85,16 @@ class Upload:
         self._failure: HypersumError = Unavailable(f"the upload has got no further for {self.timeout_s:g} s")
         self._advanced_s, self._settled, self._told = monotonic(), 0, 0
         self._reaching = threading.Lock()
+        self._spool: Growing | None = None
         self._has_begun = False  # It has had its first lease.
 
     def run(self, tap: str, name: str, body: Body | Source, parent: Parent | None) -> Ack:
         if not isinstance(body, Body):
             self._source: Source = body
             return self._send(tap, name, body, parent)
-        with Spool() as spool:
-            self._source, self._chunks = spool, iter(body.chunks())
-            try:
-                return self._send(tap, name, body, parent)
-            except Exception:
-                body.on_failure(spool)
-                raise
+        with body.spool() as self._spool:
+            self._source, self._chunks = self._spool, iter(body.chunks())
+            return self._send(tap, name, body, parent)
 
     def _send(self, tap: str, name: str, body: Body | Source, parent: Parent | None) -> Ack:
         small = body.size is not None and body.size < WHOLE_BYTES
@@ -184,10 +181,10 @@ class Upload:
         if isinstance(self._source, FileSource):
             return self._source.reach(end)
         with self._reaching:  # The job of an earlier try may still be waiting for a chunk.
-            while isinstance(self._source, Spool) and self._source.size < end:
+            while self._spool and self._spool.size < end:
                 if (chunk := next(self._chunks, None)) is None:
                     break
-                self._source.extend([chunk])
+                self._spool.extend([chunk])
         return self._source.size
 
     def _drop(self, bookmark: Bookmark | None) -> None:
