@@ -28,7 +28,7 @@ from hypersum.client.spool.appends import NO_RECORDS, Append, Chain
 from hypersum.client.spool.day_end import MovingOn
 from hypersum.client.spool.files import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.spool.notes import Mark, SentLog
-from hypersum.client.spool.unsent_files import Owed, Sight
+from hypersum.client.spool.unsent_files import Owed
 from hypersum.client.upload.driver import Unfit
 from hypersum.errors import ChainEnded, Corrupt, Denied, HypersumError, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
@@ -53,6 +53,7 @@ class _Track:
     closed: bool = False
     is_nameless: bool = False  # It is still being written, but is no longer in the folder.
     has_waited: bool = False
+    is_stale: bool = False  # Its last reading is from before an outage.
     read_s: float = 0  # All that the file held at the first such time of a day is acknowledged.
     sent_s: float = 0
     pause_s: float = 0
@@ -111,8 +112,8 @@ class Following:
         late_s = start_s(day) + DAY_S + LATE_S
 
         def is_past(track: _Track) -> bool:
-            chain = track.chain
-            if track.closed or chain.is_blocked or (chain.cut_short and chain.latest_s < late_s):
+            chain, read = track.chain, track.chain.reading
+            if track.closed or not read or (read.cut_short and chain.latest_s < late_s):
                 return False  # Late packets may be in its writer's buffer.
             return day < day_at(chain.latest_s) <= day_at(self._clock()) and track.read_s >= late_s
 
@@ -139,7 +140,7 @@ class Following:
         self._tracks.remove(track)
         track.chain.close()
 
-    def step(self, unsent: Mapping[Path, Unsent]) -> Iterator[tuple[Path, Mark]]:
+    def step(self, unsent: Mapping[Path, Unsent]) -> Iterator[tuple[Path, Stamp, Mark]]:
         """Yield each file at the moment when the cluster has confirmed that it holds all its packets."""
         self.is_busy = False
         closed_files = {path: file.stamp for path, file in unsent.items() if file.closed}
@@ -149,7 +150,11 @@ class Following:
         for track in list(self._tracks):
             if not track.closed and not self._is_still_open(track, unsent):
                 track.closed, track.due_s = True, 0
-            if track.closed and not track.chain.mark:
+            # One that has a new name in the folder is followed afresh under that.
+            is_renamed = track.is_nameless and any(
+                f.stamp.inode == track.chain.inode for f in unsent.values()
+            )
+            if is_renamed or (track.closed and not track.chain.mark):
                 self._drop(track)
         self._send([track for track in self._tracks if self._clock() >= track.due_s])
         self._awaited.clear()
@@ -160,20 +165,19 @@ class Following:
         yield from self._check()
 
     def _is_still_open(self, track: _Track, unsent: Mapping[Path, Unsent]) -> bool:
-        """One that has a new name in the folder is followed afresh under that."""
-        inode = track.chain.inode
-        if not track.is_nameless and (file := unsent.get(track.path)) and file.stamp.inode == inode:
-            return not file.closed
-        is_open = False
+        inode, file, is_open = track.chain.inode, unsent.get(track.path), False
         with suppress(OSError):  # Its disk has failed, and reading it will say so.
+            if not track.is_nameless and file and file.stamp.inode == inode:
+                return not file.closed or bool(track.chain.has_writer())  # It may have been opened again.
             is_open = bool(track.chain.has_writer())
-            self._owed.note_gone(_sight_of(track), self._clock())  # No scan may have seen its packets.
-        if not is_open or any(file.stamp.inode == inode for file in unsent.values()):
-            return False
-        if not track.is_nameless:
+            self._owed.note_gone(track.chain.look(), self._clock())  # No scan may have seen its packets.
+        if is_open and not track.is_nameless:
             track.is_nameless = True
-            self._sender.on_note(f"{track.path}: it has left the folder, but is followed until it is closed")
-        return True
+            if all(file.stamp.inode != inode for file in unsent.values()):
+                self._sender.on_note(
+                    f"{track.path}: it has left the folder, but is followed until it is closed"
+                )
+        return is_open
 
     def _meet_open(self, path: Path, file: Unsent) -> None:
         # Over a network, the end of a file that another machine writes can read as zeros for a while.
@@ -189,16 +193,17 @@ class Following:
         begun = (t.chain.mark.parent.start for t in self._tracks if t.chain.mark and t.closed)
         if mark and mark.parent.start in begun:
             self._awaited.add(path)
-        elif mark and mark.whole:
+        elif mark and mark.content:
             self._checks[path] = _Check(stamp, mark, _digests(path))
         else:
             self._declined[path] = stamp
-            if mark and not mark.whole:
+            if mark:
                 self._follow(path, mark, 0, Past.REUSED)
                 self.is_busy = True
 
     def _follow(self, path: Path, mark: Mark | None, due_s: float, past: Past) -> None:
-        self._tracks.append(track := _Track(path, self._sender.tap_of(path), Chain(path, past), due_s))
+        tap = self._sender.tap_of(path)
+        self._tracks.append(track := _Track(path, tap, Chain(path, past, tap), due_s))
         if mark:
             try:
                 track.chain.resume(mark)
@@ -226,17 +231,16 @@ class Following:
     def _append(self, track: _Track) -> HypersumError | OSError | None:
         chain, cores = track.chain, len(os.sched_getaffinity(0)) / len(self._tracks)
         try:
-            again = bool(track.unanswered)
+            track.is_stale = bool(track.unanswered)
             append = track.unanswered or chain.cut(closed=track.closed, cores=cores)
-            if append and (again or self._is_worth_sending(track, append)):
+            if append and (track.is_stale or self._is_worth_sending(track, append)):
                 track.unanswered, version = append, append.records.position.identity
-                chain.cut_ahead(append, closed=track.closed, cores=cores)
+                chain.cut_ahead(append, cores=cores)
                 ack = self._sender.upload_body(
                     track.path, track.tap, append.body, version, parent=append.parent
                 )
                 chain.advance(append, ack)
                 track.unanswered, track.new_days = None, ack.days
-                chain.is_behind |= again
         except (HypersumError, OSError) as error:
             return error
         return None
@@ -253,27 +257,30 @@ class Following:
         return True
 
     def _on_progress(self, track: _Track, read_s: float) -> None:
-        chain = track.chain
-        if chain.is_blocked and not track.has_waited:
+        chain, read = track.chain, track.chain.reading
+        track.closed = bool(read and read.closed)
+        if not read and not track.has_waited:
             track.has_waited = True
             self._sender.on_note(
                 f"{track.path}: it waits to grow or be closed, since it may be written in place"
             )
-        mark = chain.finished() if track.closed and not chain.is_behind else chain.mark
-        if ack := chain.mark.ack if chain.mark else chain.ack:  # An append vouches for its earlier days too.
+        mark = chain.finished() or chain.mark
+        # An append vouches for its earlier days too.
+        if read and (ack := chain.mark.ack if chain.mark else chain.ack):
+            written_s = read.sight.stamp.modified_ns / 1e9
             self._log.note_days(track.tap, track.path, ack, anew=track.new_days)
-            self._moving.note_end(track.tap, ack.head, chain.latest_s, chain.written_s, self._clock())
+            self._moving.note_end(track.tap, ack.head, chain.latest_s, written_s, self._clock())
         track.new_days = ()
         if mark:
             self._log.put_mark(track.tap, mark)
-        if chain.is_behind or track.closed:
+        if track.is_stale or track.closed or (read and read.is_behind):
             self.is_busy = True
         else:
             track.read_s = read_s
             track.due_s = min(_next_turn_s(track.tap, read_s), read_s + DAY_S - (read_s - LATE_S) % DAY_S)
-        if mark and mark.whole:
-            if chain.has_writer() is False:
-                self._owed.settle(_sight_of(track, chain.size))
+        if read and mark and mark.content:
+            if not read.is_guessed:
+                self._owed.settle(read.sight)
             self._drop(track)
             self._declined.pop(track.path, None)
             self._sender.on_file(replace(mark.ack, file=names.text_of(track.path)))
@@ -299,7 +306,7 @@ class Following:
         if track.closed and (mark := track.chain.mark):
             self._log.drop_mark(track.tap, mark.parent.start)
 
-    def _check(self) -> Iterator[tuple[Path, Mark]]:
+    def _check(self) -> Iterator[tuple[Path, Stamp, Mark]]:
         for path, check in list(self._checks.items()):
             try:
                 check.digest = check.digest or next(check.digests)
@@ -308,10 +315,10 @@ class Following:
             self.is_busy = True
             if not check.digest:
                 break
-            is_held = check.digest == check.mark.whole and self.is_held(path, check.mark.parent)
+            is_held = check.digest == check.mark.content and self.is_held(path, check.mark.parent)
             del self._checks[path]
             if is_held:
-                yield path, check.mark
+                yield path, check.stamp, check.mark
             else:
                 self._declined[path] = check.stamp
 
@@ -328,11 +335,6 @@ class Following:
             self._log.drop_mark(tap, parent.start)
             return False
         return ack.receipt == parent.identity.hex()
-
-
-def _sight_of(track: _Track, size: int | None = None) -> Sight:
-    stamp = Stamp.of((handle := track.chain.handle).stat())
-    return Sight.of(track.tap, track.path, stamp._replace(size=size or stamp.size), handle)
 
 
 def _has_begun(track: _Track, day: str) -> bool:

@@ -260,9 +260,10 @@ class Watcher:
             for path, file in self._files.items()
             if file.state == "new"
         }
-        for path, mark in self._following.step(unsent):
-            self._files[path].mark = mark
-            self._acknowledge(path, self._files[path], mark.ack, self._clock())
+        for path, stamp, mark in self._following.step(unsent):
+            if (file := self._files.get(path)) and file.stamp == stamp:
+                file.mark = mark
+                self._acknowledge(path, file, mark.ack, self._clock())
 
     def _acknowledge(self, path: Path, file: WatchedFile, ack: Ack, at_s: float) -> None:
         file.state, file.ack, file.confirmed_s = "acknowledged", ack, at_s

@@ -1,6 +1,7 @@
 """One file that is sent while it grows: its beginning as a capture, and then its new records as appends.
 
 An append is a run of the file's own bytes, compressed by itself. So joined again, they are the file.
+All that is believed of the file comes from the reading that was sent, since it may change during an upload.
 """
 
 import os
@@ -23,8 +24,9 @@ from hypersum.capture.census import SHARED_START
 from hypersum.capture.compression import codec_of
 from hypersum.capture.writers import HEAD_BYTES, Overwritten, Past, Progress, has_any_writer
 from hypersum.client.net.threads import meanwhile
-from hypersum.client.spool.files import IDLE_S
+from hypersum.client.spool.files import IDLE_S, Stamp
 from hypersum.client.spool.notes import Mark
+from hypersum.client.spool.unsent_files import Sight
 from hypersum.errors import Corrupt, InvariantError, Refused
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.work.pieces import first_carry
@@ -49,6 +51,22 @@ class Append:
     edges: tuple[bytes, bytes]
 
 
+@dataclass(frozen=True)
+class Reading:
+    """What one `cut` found. It holds from the acknowledgement of that cut's append."""
+
+    sight: Sight
+    size: int  # As far as its writer had got.
+    edges: tuple[bytes, bytes]  # Before that.
+    identity: bytes  # Of the packets that were read.
+    closed: bool
+    is_guessed: bool  # Linux wouldn't say whether it was.
+    is_behind: bool  # Some of it is left for the next cut.
+    cut_short: bool
+    left_over: int
+    content: bytes  # The digest of all of it, if it was closed and read to its end.
+
+
 class _Cut:
     """An append in the making."""
 
@@ -56,6 +74,7 @@ class _Cut:
         self, parent: Parent | None, digest: xxh3_128, size: int, cores: float, closed: bool
     ) -> None:
         self.parent, self.closed, self.digest = parent, closed, digest.copy()
+        self.fed_digest = digest.copy()  # Of a closed file, also with what follows its whole records.
         self.records = WholeRecords(first_carry(parent), closed=closed)
         self.start = self.fed = self.records.offset
         self._most_bytes = APPEND_BYTES * min(1, max(LEAST_SHARE, cores))
@@ -73,6 +92,8 @@ class _Cut:
         while not self.is_full and (chunk := next(chunks, b"")):
             self.records.feed(chunk)
             self.fed += len(chunk)
+            if self.closed:
+                self.fed_digest.update(chunk)
             self._pack()
 
     def _pack(self) -> None:
@@ -90,25 +111,21 @@ class _Cut:
 class Chain:
     """It reads the file that it opened, even once a compressor has removed that."""
 
-    def __init__(self, path: Path, past: Past = Past.UNKNOWN) -> None:
-        self._file = FileIO(path)
+    def __init__(self, path: Path, past: Past = Past.UNKNOWN, tap: str = "") -> None:
+        self._file, self._path, self._tap = FileIO(path), path, tap
         self._progress = Progress(self._file.fileno(), past)
         self.inode = os.fstat(self._file.fileno()).st_ino
-        self._ahead: tuple[_Cut, Future[None]] | None = None
+        self._ahead: tuple[_Cut, Reading, Future[None]] | None = None
         self.restart()
 
     def close(self) -> None:
         self._take_ahead()
         self._file.close()
 
-    @property
-    def written_s(self) -> float:
-        return os.fstat(self._file.fileno()).st_mtime
-
-    @property
-    def handle(self) -> Path:
-        """A path to the file, whatever has become of its name."""
-        return Path(f"/proc/self/fd/{self._file.fileno()}")
+    def look(self) -> Sight:
+        """Return the file as it is now, whatever has become of its name."""
+        handle = Path(f"/proc/self/fd/{self._file.fileno()}")
+        return Sight.of(self._tap, self._path, Stamp.of(handle.stat()), handle)
 
     def has_writer(self) -> bool | None:
         return has_any_writer(self._file.fileno())
@@ -117,12 +134,10 @@ class Chain:
         self._take_ahead()
         self.mark: Mark | None = None  # A file of under SHARED_START packets has none, and is sent whole.
         self.ack: Ack | None = None  # From this process, and not from its notes.
-        self.is_behind = False  # The last `cut` left some of the file for the next.
+        self.reading: Reading | None = None  # None if `cut` couldn't tell how far the writer had got.
         self.days: tuple[str, ...] = ()  # Of the acknowledged packets.
         self.latest_s = 0  # The last one's time.
-        self._digest, self._edges, self._left_over = xxh3_128(), (b"", b""), 0
-        self.size, self._seen, self.cut_short = 0, self._edges, False  # As the last `cut` found the file.
-        self.is_blocked = False  # The last `cut` couldn't tell how far the writer had got.
+        self._digest, self._edges = xxh3_128(), (b"", b"")
 
     def resume(self, mark: Mark) -> None:
         """Go on from a mark, if the file has the very bytes that it stands for.
@@ -147,7 +162,7 @@ class Chain:
             or set(mark.ack.days) != dict(days).keys()
         ):
             raise Corrupt("the watcher's notes of it are damaged")
-        self.mark, self._digest, self._edges = replace(mark, whole=b""), digest, edges
+        self.mark, self._digest, self._edges = replace(mark, content=b""), digest, edges
         self.days, self.latest_s = mark.ack.days, mark.parent.latest_s
 
     def _chunks(self, offset: int, end: int) -> Iterator[bytes]:
@@ -166,26 +181,23 @@ class Chain:
         `cores` is this file's share of the tap's.
         """
         parent, start = (self.mark.parent, self.mark.offset) if self.mark else (None, 0)
-        head, size = self._edges_at(HEAD_BYTES)[0], os.fstat(self._file.fileno()).st_size
-        if codec_of(head):
+        if codec_of(head := self._edges_at(HEAD_BYTES)[0]):
             raise Refused("it is compressed")
-        self.is_behind = self.is_blocked = False
+        cut, self.reading = self._take_ahead(), None
+        size = (sight := self.look()).stamp.size
         writing = self.has_writer()  # Another writer may have opened it since it was closed.
         if not (closed := closed and not writing) and writing is not False:
             if (final := self._progress.final_size(IDLE_S)) is None:
-                self.is_blocked = True
                 return None
             size = max(start, min(size, final))
         if not head.startswith((seen := self._edges_at(size))[0][: len(head)]):
             raise Overwritten
-        cut = self._take_ahead()
         if not cut or (cut.start, cut.closed) != (start, closed) or cut.fed > size:
             cut = _Cut(parent, self._digest, size, cores, closed)
         records = cut.records
         try:
             cut.fill(self._chunks(cut.fed, size))
-            self.is_behind = cut.is_full
-            if not self.is_behind:
+            if not (is_behind := cut.is_full):
                 with suppress(*() if closed else (Refused,)):  # A half-written record may look damaged.
                     records.feed(b"")
             body = cut.finish()
@@ -194,28 +206,39 @@ class Chain:
             # tcpdump reuses a name by truncating, and one capture's end mustn't follow another's beginning.
             if (self._edges_at(start), self._edges_at(size)) != (self._edges, seen):
                 raise Overwritten
-        self.size, self.cut_short, self._left_over = size, records.cut_short, records.left_over
-        self._seen = seen
+        self.reading = Reading(
+            sight,
+            size,
+            seen,
+            records.position.identity,
+            closed=closed,
+            is_guessed=writing is None,
+            is_behind=is_behind,
+            cut_short=records.cut_short,
+            left_over=records.left_over,
+            content=cut.fed_digest.digest() if closed and not is_behind else b"",
+        )
         if records.position.packets == (parent.packets if parent else 0):
             return None
         if self.ack and self.ack.receipt == records.position.identity.hex():
             return None
         return Append(body, parent, records, cut.digest, edges)
 
-    def cut_ahead(self, append: Append, *, closed: bool, cores: float) -> None:
+    def cut_ahead(self, append: Append, *, cores: float) -> None:
         """While an append is sent, begin the next on another thread, from the bytes that its `cut` left."""
-        if self._ahead or not self.is_behind or cores < AHEAD_CORES:
+        if self._ahead or not (read := self.reading) or not read.is_behind or cores < AHEAD_CORES:
             return
-        cut = _Cut(_parent_after(append.records, append.parent, ()), append.digest, self.size, cores, closed)
-        self._ahead = cut, meanwhile(partial(cut.fill, self._chunks(cut.fed, self.size)))
+        parent = _parent_after(append.records, append.parent, ())
+        cut = _Cut(parent, append.digest, read.size, cores, read.closed)
+        self._ahead = cut, read, meanwhile(partial(cut.fill, self._chunks(cut.fed, read.size)))
 
     def _take_ahead(self) -> _Cut | None:
         """Wait for what `cut_ahead` has begun, and return it unless the file has changed meanwhile."""
         if self._ahead:
-            (cut, filling), self._ahead = self._ahead, None
+            (cut, read, filling), self._ahead = self._ahead, None
             with suppress(Refused, OSError):  # The next `cut` starts again, and meets that itself.
                 filling.result()
-                return cut if self._edges_at(self.size) == self._seen else None
+                return cut if self._edges_at(read.size) == read.edges else None
         return None
 
     def advance(self, append: Append, ack: Ack) -> None:
@@ -233,14 +256,12 @@ class Chain:
             self._digest, self._edges = append.digest, append.edges
 
     def finished(self) -> Mark | None:
-        """Return the mark of a closed file in which `cut` has found nothing more."""
-        if not self.mark:
+        """Return the file's last mark, if it was closed and read to its end, and that is acknowledged."""
+        mark, read = self.mark, self.reading
+        if not (mark and read and read.content and read.identity == mark.parent.identity):
             return None
-        digest = self._digest.copy()
-        for chunk in self._chunks(self.mark.offset, self.size):
-            digest.update(chunk)
-        ack = replace(self.mark.ack, cut_short=self.cut_short, left_over=self._left_over)
-        return replace(self.mark, ack=ack, whole=digest.digest())
+        ack = replace(mark.ack, cut_short=read.cut_short, left_over=read.left_over)
+        return replace(mark, ack=ack, content=read.content)
 
 
 def _parent_after(

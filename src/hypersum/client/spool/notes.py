@@ -43,7 +43,9 @@ class Mark(msgspec.Struct, frozen=True):
     offset: int
     digest: bytes  # Of the bytes before `offset`.
     ack: Ack  # As if those had been sent in one.
-    whole: bytes = b""  # The digest of the closed file, if it has no more packets.
+    # The digest of all of the closed file, as it was read for its last append. Up to release 0.7.0 this was
+    # `whole`, which could cover unsent packets and so is ignored.
+    content: bytes = b""
 
 
 class _Held(NamedTuple):

@@ -29,7 +29,7 @@ class SentByHand:
         """Call this before an acknowledged file is removed."""
         with suppress(OSError), FileIO(os.open(self._path, os.O_WRONLY | os.O_APPEND), "w") as file:
             sight = Sight.of(tap, path, stamp)
-            length = length_of(path) if sight.codec else stamp.size
+            length = length_of(sight) if sight.codec else stamp.size
             if length and Stamp.of(path.stat()) == stamp:
                 if os.fstat(file.fileno()).st_size > MOST_BYTES:
                     file.truncate(0)

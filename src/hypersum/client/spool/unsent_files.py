@@ -146,7 +146,7 @@ class Owed:
             return copy
         if twins := [other.length for other in known if other.is_dated_as(copy)]:
             return replace(copy, length=max(twins))
-        return replace(copy, length=length_of(sight.path)) if may_read else copy
+        return replace(copy, length=length_of(sight)) if may_read else copy
 
     def _is_sent(self, key: CaptureKey, copy: Copy) -> bool:
         return any(sent.covers(copy) for sent in self._sent.get(key, {}).values())
@@ -164,7 +164,7 @@ class Owed:
 
     def settle(self, sight: Sight, *, cut_short: bool = False) -> None:
         """It is closed and acknowledged."""
-        if cut_short and sight.codec and not length_of(sight.path):
+        if cut_short and sight.codec and not length_of(sight):
             debts = self._debts.get(sight.key, {})  # What a compressor left unfinished stands for no other.
             if _is_in_place(sight):
                 self._debts.put(sight.key, {one: d for one, d in debts.items() if one != sight.stamp.inode})
@@ -277,10 +277,10 @@ def _is_in_place(sight: Sight) -> bool:
     return False
 
 
-def length_of(path: Path) -> int:
-    """Return the length of a compressed file's content, or 0 unless it can be decoded to its end."""
-    length = 0
-    with suppress(HypersumError, OSError), path.open("rb") as file:
-        decoded = sum(map(len, content := Content(file)))
-        length = 0 if content.cut_short else decoded
-    return length
+def length_of(sight: Sight) -> int:
+    """Return the length of a compressed file's content, or 0 if it has changed or can't all be decoded."""
+    with suppress(HypersumError, OSError), sight.path.open("rb") as file:
+        length = sum(map(len, content := Content(file)))
+        if not content.cut_short and Stamp.of(os.fstat(file.fileno())) == sight.stamp:
+            return length
+    return 0

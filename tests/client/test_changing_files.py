@@ -1,0 +1,160 @@
+"""All that a watcher believes of a file comes from the reading that it sent, however the file changes."""
+
+# ruff: noqa: F811 (the fixtures are imported)
+
+import gzip
+import os
+import random
+from contextlib import ExitStack
+
+import pytest
+
+from hypersum.client.spool import appends
+from hypersum.client.spool.files import IDLE_S
+from hypersum.errors import Unavailable
+from hypersum.periods import start_s
+from tests.client.test_live import Capture, tap  # noqa: F401
+from tests.client.test_lost_files import capture_at, signs_monday_off, spool  # noqa: F401
+from tests.client.test_watch import MONDAY
+
+
+@pytest.fixture
+def _small_appends(monkeypatch):
+    monkeypatch.setattr(appends, "READ_BYTES", 1000)
+    monkeypatch.setattr(appends, "APPEND_CONTENT_BYTES", 15_000)
+
+
+def during_next_upload(link, change):
+    """Make a change once the cluster has the bytes, and before the watcher hears of that."""
+
+    def upload(*arguments, **options):
+        del link.upload
+        ack = link.upload(*arguments, **options)
+        change()
+        return ack
+
+    link.upload = upload
+
+
+@pytest.mark.usefixtures("as_if_rotated", "_small_appends")
+def test_a_file_that_is_opened_between_its_last_appends_is_not_taken_for_finished(tap):
+    capture = Capture(tap.noon_s, 1200)
+    tap.follow(capture, [200])
+    tap.grow(capture.data())
+    tap.close()
+    tap.restart()
+    with ExitStack() as stack:
+        during_next_upload(tap.link, lambda: stack.enter_context((tap.folder / "a.pcap").open("r+b")))
+        tap.wait()
+        assert tap.lines == [] and not tap.watcher._following.is_busy
+    tap.wait(steps=20)
+    assert (tap.names(), tap.cells()) == ([], capture.cells())
+
+
+@pytest.mark.usefixtures("as_if_rotated")
+def test_packets_that_fill_reserved_room_during_the_last_append_are_sent(tap):
+    def fill():
+        with (tap.folder / "a.pcap").open("r+b") as file:
+            file.write(capture.data())
+
+    tap.follow(capture := Capture(tap.noon_s), [200])
+    tap.grow(capture.data(400))
+    tap.file.truncate(len(capture.data()))
+    tap.close()
+    during_next_upload(tap.link, fill)
+    tap.wait(10, steps=10)
+    assert (tap.names(), tap.cells()) == ([], capture.cells())
+
+
+def test_a_file_whose_name_is_used_again_during_its_last_append_holds_nothing(spool):
+    capture = Capture(start_s(MONDAY) + 300, seed=1)
+    with spool.open("east/b.pcap", capture.data(200)) as file:
+        spool.wait()
+        file.write(capture.data()[file.tell() :])
+    during_next_upload(spool, lambda: spool.add("east/b.pcap", capture_at(MONDAY, 600)))
+    spool.wait()
+    assert signs_monday_off(spool), spool.notes
+
+
+def test_a_longer_copy_that_takes_a_compressed_files_name_during_its_upload_is_still_owed(spool):
+    capture = Capture(start_s(MONDAY) + 300, seed=1)
+
+    def replace_it():
+        spool.add("east/b.pcap.gz", gzip.compress(capture.data()))
+        spool.up = False
+
+    spool.add("east/early.pcap", capture.data(150))
+    spool.wait()
+    spool.add("east/b.pcap.gz", gzip.compress(capture.data(300))[:-8])
+    during_next_upload(spool, replace_it)
+    spool.wait()
+    (spool.folder / "east/b.pcap.gz").unlink()
+    spool.up = True
+    assert not signs_monday_off(spool) and "b.pcap.gz was removed" in spool.notes[-1]
+
+
+class FickleWriter:
+    """Writes one capture, and closes, opens, renames and lengthens its file at any time."""
+
+    def __init__(self, path, capture, draw):
+        self.path, self.capture, self.draw, self.count = path, capture, draw, 200
+        self.file = path.open("wb", buffering=0)
+        self.file.write(capture.data(self.count))
+
+    def act(self):
+        if self.path.exists():
+            self.draw.choice([self.write, self.write, self.close, self.close, self.open, self.reserve])()
+
+    def write(self):
+        was_closed, start = self.file.closed, len(self.capture.data(self.count))
+        self.open()
+        self.count = min(len(self.capture.packets), self.count + self.draw.choice([1, 50, 500]))
+        self.file.seek(start)
+        self.file.write(self.capture.data(self.count)[start:])
+        if was_closed:
+            self.close()
+
+    def open(self):
+        if self.file.closed:
+            self.file = self.path.open("r+b", buffering=0)
+
+    def close(self):
+        self.file.close()
+
+    def reserve(self):
+        os.truncate(self.path, len(self.capture.data()))
+
+    def rename(self):
+        if self.path.exists():
+            self.path = self.path.rename(self.path.with_stem(f"{self.path.stem}a"))
+
+
+@pytest.mark.parametrize("seed", range(16))
+@pytest.mark.usefixtures("as_if_rotated", "_small_appends")
+def test_whenever_a_followed_file_changes_each_removed_packet_was_counted(tap, monkeypatch, seed):
+    draw = random.Random(seed)
+    writer = FickleWriter(tap.folder / "a.pcap", Capture(tap.noon_s, 3000, seed), draw)
+
+    def with_changes(step):
+        def changed(*arguments, **options):
+            if draw.random() < 0.3:
+                writer.act()
+            result = step(*arguments, **options)
+            if draw.random() < 0.3:
+                writer.act()
+            return result
+
+        return changed
+
+    tap.wait()
+    with monkeypatch.context() as patch:
+        for owner, name in (appends.Chain, "cut"), (appends._Cut, "finish"), (appends.Chain, "advance"):
+            patch.setattr(owner, name, with_changes(getattr(owner, name)))
+        for _ in range(12):
+            draw.choice([writer.act] * 4 + [writer.rename, tap.restart])()
+            tap.link.after = Unavailable("no reply") if draw.random() < 0.1 else None
+            tap.wait(draw.choice([0.1, 0.1, 4]), steps=2)
+    writer.close()
+    tap.link.after = None
+    tap.wait(IDLE_S, steps=40)
+    assert (tap.names(), tap.cells()) == ([], writer.capture.cells(writer.count))
