@@ -166,7 +166,7 @@ def test_a_snapshot_without_a_publication_has_nothing_to_differ_from(tmp_path, m
     def manifest(self, day, real=Folder.manifest, *, so_far=False, version=None):
         if not so_far:
             raise NotFound("read it with --so-far")
-        return real(self, day, so_far=True)
+        return replace(real(self, day, so_far=True), version=0)
 
     store = publish(tmp_path, SMALL)
     monkeypatch.setattr(Folder, "manifest", manifest)

@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.analysis import addresses
 from hypersum.analysis.kept.conditions import Conditions
@@ -38,10 +39,13 @@ def test_labels_are_printed_whole_in_an_ascii_locale(tmp_path, options):
 def test_a_snapshot_is_compared_with_its_day_s_publication(tmp_path, monkeypatch):
     store = publish(tmp_path, SMALL)
     publish(tmp_path, {(DAY, 3): {("10.0.0.9", "10.0.0.2"): 5}})
-    real = Folder.manifest  # The second version stands for the snapshot.
-    monkeypatch.setattr(
-        Folder, "manifest", lambda self, day, so_far, **_: real(self, day, version=2 if so_far else 1)
-    )
+
+    def manifest(
+        self, day, real=Folder.manifest, *, so_far, **_
+    ):  # The second version stands for the snapshot.
+        return replace(real(self, day, version=2), version=0) if so_far else real(self, day, version=1)
+
+    monkeypatch.setattr(Folder, "manifest", manifest)
     assert [link["change"] for link in read(store, f"diff {DAY} --so-far --against {DAY}")] == [5]
     hours = f"diff {DAY} --so-far --hour 2 --against {DAY} --against-hour 3"
     assert [link["change"] for link in read(store, hours)] == [4, -5]

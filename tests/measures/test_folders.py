@@ -54,6 +54,17 @@ def test_every_link_and_service_has_its_packets_and_bytes(store, tmp_path):
     assert ask(store, "verify", DAY)["bytes"] == sum(packet.wire for packet, _ in PACKETS)
 
 
+@pytest.mark.parametrize("least", [2, 9, 20])
+def test_min_packets_judges_a_link_and_not_its_services(store, least):
+    links = sums(PACKETS, lambda packet, _: packet.pair)
+    expected = {key: value for key, value in by_service(PACKETS).items() if links[key[:2]][0] >= least}
+    assert any(packets < least for packets, _ in expected.values())
+    rows = ask(store, "query", DAY, "--by-service", "--min-packets", least)
+    assert keyed(rows, "src", "dst", "service") == expected
+    done = run("export", DAY, "--by-service", "--min-packets", least, "--store", store)
+    assert keyed(list(csv.DictReader(done.out.splitlines())), "src", "dst", "service") == expected
+
+
 def test_each_hour_has_its_bytes(store):
     done = run("export", DAY, "--bytes", "--each", "hour", "--min-packets", 5, "--store", store)
     hourly = sums(PACKETS, lambda p, _: (*p.pair, f"{DAY}T{p.time_us // 3_600_000_000 % 24:02}"))

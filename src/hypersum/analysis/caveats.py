@@ -1,6 +1,6 @@
 """What a reader must know before trusting a day. Every command, export, array and page gets it from here."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
 from typing import Literal
 
@@ -20,6 +20,7 @@ from hypersum.store.source import Source
 
 Kind = Literal[
     "so_far",
+    "unfinished",
     "early",
     "left_out",
     "doubtful",
@@ -29,6 +30,7 @@ Kind = Literal[
     "other_life",
     "older_rule",
     "missing",
+    "scaled",
 ]
 
 NAMES_SHOWN = 10
@@ -55,28 +57,33 @@ class Caveat(Struct, frozen=True, omit_defaults=True):
         return self.kind != "older_rule"
 
 
-def caveats(source: Source, selection: Selection, manifests: Mapping[str, Manifest]) -> list[Caveat]:
-    """Return those that concern the selected hours and taps, by day."""
+def caveats(
+    source: Source, selection: Selection, manifests: Mapping[str, Manifest], serves: Collection[str] = ()
+) -> list[Caveat]:
+    """Return those that concern the selected hours and taps, by day.
+
+    If it `serves` as the other side of some days, the reader expects only those to be unfinished.
+    """
 
     def of_day(manifest: Manifest) -> list[Caveat]:
-        return list(_of_day(source, selection, manifest))
+        return list(_of_day(source, selection, manifest, is_own=not serves or manifest.day in serves))
 
     reads = any(manifest.gaps is None and manifest.of_cluster for manifest in manifests.values())
     found = each(of_day, list(manifests.values())) if reads else map(of_day, manifests.values())
     return [caveat for own in found for caveat in own]
 
 
-def _of_day(source: Source, selection: Selection, manifest: Manifest) -> Iterator[Caveat]:
+def _of_day(source: Source, selection: Selection, manifest: Manifest, *, is_own: bool) -> Iterator[Caveat]:
     day = manifest.day
-    if selection.so_far:
-        taken = datetime.fromtimestamp(manifest.created_s, UTC)
-        files = f"{manifest.files:,} file{'s' * (manifest.files != 1)}"
-        yield Caveat(day, "so_far", f"{day} so far: a snapshot of {files}, taken {taken:%F %T} UTC")
+    doubt = f"{day} may be incomplete: "
+    if selection.so_far and is_own:
+        yield Caveat(day, "so_far", f"{day} so far: {_snapshot_text(manifest)}")
+    elif selection.so_far and not manifest.version:
+        yield Caveat(day, "unfinished", f"{doubt}it is not published, and this is {_snapshot_text(manifest)}")
     elif text := published_early(manifest):
         yield Caveat(day, "early", text)
     if lost := len(manifest.left_out):
         yield Caveat(day, "left_out", f"{day} is incomplete: it leaves out {lost:,} lost files")
-    doubt = f"{day} may be incomplete: "
     if manifest.doubtful:
         yield Caveat(day, "doubtful", f"{doubt}records of its captures may have been lost with some disks")
     for address, packets in manifest.other_lives.items():
@@ -102,6 +109,11 @@ def _of_day(source: Source, selection: Selection, manifest: Manifest) -> Iterato
         yield Caveat(day, "older_rule", text)
 
 
+def _snapshot_text(manifest: Manifest) -> str:
+    taken = datetime.fromtimestamp(manifest.created_s, UTC)
+    return f"a snapshot of {manifest.files:,} file{'s' * (manifest.files != 1)}, taken {taken:%F %T} UTC"
+
+
 def published_early(manifest: Manifest) -> str | None:
     """Say so, if a day was published before its end."""
     if manifest.created_s >= start_s(manifest.day) + DAY_S:
@@ -109,7 +121,7 @@ def published_early(manifest: Manifest) -> str | None:
     taken = datetime.fromtimestamp(manifest.created_s, UTC)
     return (
         f"{manifest.day} is incomplete: it was published at {taken:%F %R} UTC, before the day had ended. "
-        "--so-far reads what has arrived since"
+        "Later files make newer versions"
     )
 
 

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from hypersum.analysis.reductions import Take
 from hypersum.analysis.rows import find
@@ -71,23 +72,39 @@ def _by_service(view: View) -> Iterator[Sized]:
     for rows in sized(view, with_bytes=True, by_service=False, cells_of=plain):
         yield rows._replace(services=np.full(len(rows.cells), only or 0, np.uint64))
     for section in addressed_sections(False) if only is None else ():
-        for rows in _unpaired(read(view.reading(by_service=True, min_packets=1), section.with_service)):
-            if (rows := rows.part(rows.cells.counts >= view.selection.min_packets)).cells:
+        chunks = read(view.reading(by_service=True, min_packets=1), section.with_service)
+        for cells in _whole_links(chunks):
+            if (rows := _of_links_with(view.selection.min_packets, _unpaired(cells))).cells:
                 yield rows
 
 
-def _unpaired(chunks: Iterable[Cells]) -> Iterator[Sized]:
-    """Make one row of each cell of packets and the cell of bytes after it, which may be in the next chunk."""
-
-    def rows(cells: Cells) -> Sized:
-        starts = np.flatnonzero(cells.keys[:, -1] & np.uint64(1) == 0)
-        packets, links = cells.counts[starts], np.ascontiguousarray(links_of(cells)[starts])
-        sizes = np.add.reduceat(cells.counts, starts) - packets
-        return Sized(Cells(cells.section.without_service, links, packets), sizes, cells.keys[starts, -1] >> 1)
-
+def _whole_links(chunks: Iterable[Cells]) -> Iterator[Cells]:
+    """Cut the chunks anew, so that none parts the services of a link."""
     waiting = list[Cells]()
     for chunk in chunks:
         cells = concatenate([*waiting, chunk])
-        waiting = [] if cells.keys[-1, -1] & 1 else [cells[-1:]]
-        yield from map(rows, filter(len, [cells[: len(cells) - len(waiting)]]))
-    yield from map(rows, waiting)
+        last = int(_starts(links_of(cells))[-1])
+        waiting = [cells[last:]]
+        yield from filter(len, [cells[:last]])
+    yield from waiting
+
+
+def _starts(links: Words) -> NDArray[np.intp]:
+    return np.flatnonzero(np.append(True, (links[1:] != links[:-1]).any(axis=1)))
+
+
+def _unpaired(cells: Cells) -> Sized:
+    """Make one row of each cell of packets and the cell of bytes after it."""
+    starts = np.flatnonzero(cells.keys[:, -1] & np.uint64(1) == 0)
+    packets, links = cells.counts[starts], np.ascontiguousarray(links_of(cells)[starts])
+    sizes = np.add.reduceat(cells.counts, starts) - packets
+    return Sized(Cells(cells.section.without_service, links, packets), sizes, cells.keys[starts, -1] >> 1)
+
+
+def _of_links_with(min_packets: int, rows: Sized) -> Sized:
+    """Keep all the rows of each link whose services have so many packets together."""
+    if min_packets <= 1:
+        return rows
+    starts = _starts(rows.cells.keys)
+    passes = np.add.reduceat(rows.cells.counts, starts) >= min_packets
+    return rows.part(np.repeat(passes, np.diff(starts, append=len(rows.cells))))

@@ -1,11 +1,12 @@
 """A selection of cells, pinned to one version of each of its days.
 
 A view and everything derived from it read the manifests that were current when it was opened, so
-a later publication never shows through. Views are immutable and thread-safe.
+a later publication never shows through. A question looks each day up once: its other sides come from
+`View.beside`. Views are immutable and thread-safe.
 """
 
 import dataclasses
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from operator import attrgetter
@@ -36,6 +37,7 @@ from hypersum.store.source import Source
 
 R = TypeVar("R")
 Each = Literal["hour", "day"]
+Found = Mapping[str, Manifest | NotFound]  # Days as the store gave them: the packets of all taps.
 
 FETCHED_CELLS = 10_000_000  # About 40 MB, as they come.
 
@@ -54,14 +56,22 @@ class View:
     _pages: dict[Part, Outline] = field(default_factory=dict, repr=False, compare=False)
     earlier: "View | None" = None  # The hours of `new_since`, with all taps' packets.
     skipped: tuple[Caveat, ...] = ()  # One for each day that `skip_missing` has passed over.
+    found: Found = field(default_factory=dict, repr=False, compare=False)  # All that was looked up for it.
+    serves: tuple[str, ...] = ()  # The days that the reader selected, if this is only their other side.
 
     @classmethod
-    def open(cls, source: Source, selection: Selection) -> "View":
-        """Raises NotFound if a day is missing, and not skipped, since the rest would pass for the whole."""
+    def open(cls, source: Source, selection: Selection, known: Found | None = None) -> "View":
+        """Raises NotFound if a day is missing, and not skipped, since the rest would pass for the whole.
+
+        The days that are `known` are not looked up again.
+        """
+        store, known = getattr(source, "all_taps", source), known or {}
 
         def find(day: str) -> Manifest | NotFound:
+            if day in known:
+                return known[day]
             try:
-                return source.manifest(day, version=selection.version, so_far=selection.so_far)
+                return store.manifest(day, version=selection.version, so_far=selection.so_far)
             except NotFound as error:
                 if day == parse_day("today") and not selection.so_far and selection.version is None:
                     return NotFound(f"{day} has not ended, so it is not published: read it with --so-far")
@@ -82,12 +92,18 @@ class View:
             )
             raise NotFound(f"the range lacks {days_text(list(errors))}: {first}{rest}")
         skipped = tuple(Caveat(day, "missing", f"{day} is left out: {why}") for day, why in errors.items())
-        view = cls(source, replace(selection, days=tuple(manifests)), manifests, skipped=skipped)._after(
-            before
-        )
+        if hasattr(source, "narrowed"):
+            manifests = {day: source.narrowed(manifest) for day, manifest in manifests.items()}
+        chosen = replace(selection, days=tuple(manifests))
+        view = cls(source, chosen, manifests, skipped=skipped, found={**known, **found})._after(before)
         if selection.kind is not Kind.PACKETS:
-            return view.measured(may_move=True).reading()
-        return view.of_taps(selection.taps) if selection.taps and not hasattr(source, "all_taps") else view
+            return view._measured(movable=manifests.keys() - known.keys()).reading()
+        return view.of_taps(selection.taps) if selection.taps and source is store else view
+
+    def beside(self, selection: Selection) -> "View":
+        """Open another side of the same question. It has this view's taps, or else those of all."""
+        source = self.source if selection.taps else getattr(self.source, "all_taps", self.source)
+        return View.open(source, selection, self.found)._with(serves=self.serves or self.selection.days)
 
     @property
     def asked(self) -> Selection:
@@ -102,11 +118,19 @@ class View:
         return view._after(before)
 
     def _after(self, before: Selection | None) -> "View":
-        source = getattr(self.source, "all_taps", self.source)
+        if before is None:
+            return self
         try:
-            return dataclasses.replace(self, earlier=View.open(source, before) if before else None)
+            earlier = self.beside(before)
         except NotFound as error:  # Not even `skip_missing` skips them all, or every link would pass for new.
             raise NotFound(f"which links are new can't be told without the earlier days: {error}") from None
+        return dataclasses.replace(self, earlier=earlier, found=earlier.found)
+
+    def whole(self, day: str) -> Manifest:
+        """Return one of its days as the store gave it, with the packets of all taps."""
+        if isinstance(found := self.found.get(day) or self.manifests[day], NotFound):
+            raise found
+        return found
 
     def require_all_links(self, what: str) -> None:
         if self.earlier:
@@ -115,42 +139,58 @@ class View:
     @property
     def known_taps(self) -> set[str]:
         """Those that sent any of these days, or were expected to."""
-        return {tap for m in self.manifests.values() for tap in (*m.taps, *m.unsigned_taps, *m.signed_off)}
+        days = map(self.whole, self.manifests)
+        return {tap for day in days for tap in (*day.taps, *day.unsigned_taps, *day.signed_off)}
+
+    def require_taps(self, taps: Collection[str], *, expected: Iterable[str] = ()) -> None:
+        """Refuse a tap that is neither known to these days nor `expected`, since it may be mistyped."""
+        known = self.known_taps.union(expected)
+        if not taps or not known.issuperset(taps):
+            name, days = min(set(taps) - known, default=""), days_text(self.selection.days)
+            raise NotFound(f"{days} has no tap {name!r}: the taps are {', '.join(sorted(known)) or 'none'}")
 
     def of_taps(self, taps: Iterable[str], *, expected: Iterable[str] = ()) -> "View":
-        """Keep the packets of these taps. Reading them raises NotFound once their captures have expired.
-
-        So does a tap that is neither known to these days nor `expected`, since it may be mistyped.
-        """
+        """Keep the packets of these taps. Reading them raises NotFound once their captures have expired."""
         from hypersum.analysis.kept.tap import OfTaps  # It brings all that reads captures.
 
-        known = self.known_taps.union(expected)
-        if not (chosen := tuple(sorted(set(taps)))) or not known.issuperset(chosen):
-            name, days = min(set(chosen) - known, default=""), days_text(self.selection.days)
-            raise NotFound(f"{days} has no tap {name!r}: the taps are {', '.join(sorted(known)) or 'none'}")
+        self.require_taps(chosen := tuple(sorted(set(taps))), expected=expected)
+        if dropped := set(chosen).difference(self.selection.taps or chosen):
+            raise NotFound(f"this selection has no tap {min(dropped)!r}: select it from the whole day")
         source = OfTaps(self.source, chosen)
         manifests = {day: source.narrowed(manifest) for day, manifest in self.manifests.items()}
-        return View(source, replace(self.selection, taps=chosen), manifests, {}, self.earlier, self.skipped)
+        return self.with_sums(chosen, source, manifests)
+
+    def with_sums(self, taps: tuple[str, ...], source: Source, manifests: dict[str, Manifest]) -> "View":
+        """Like `of_taps`, with the source and the manifests that it gave for the same snapshots."""
+        selection = replace(self.selection, taps=taps)
+        return self._with(source=source, selection=selection, manifests=manifests, _pages={})
 
     def measured(self, *, may_move: bool = False) -> "View":
         """Wait for its bytes and services. One that nobody has read yet `may_move` to later snapshots."""
-        wait = partial(wait_for, self.source, may_move=may_move and self.selection.version is None)
-        found = each(wait, [manifest for manifest in self.manifests.values() if not manifest.is_measured])
-        return dataclasses.replace(self, manifests=self.manifests | {m.day: m for m in found})
+        return self._measured(movable=self.manifests.keys() if may_move else ())
+
+    def _measured(self, *, movable: Collection[str]) -> "View":
+        def wait(day: str) -> Manifest:
+            may_move = day in movable and self.selection.version is None
+            return wait_for(self.source, self.manifests[day], may_move=may_move)
+
+        replace(self.selection, of_bytes=True)  # It refuses what no wait would bring.
+        if not (days := [day for day, manifest in self.manifests.items() if not manifest.is_measured]):
+            return self
+        found = dict(zip(days, each(wait, days), strict=True))
+        view = self._with(manifests=self.manifests | found, found={**self.found, **found})
+        return view._after(self.earlier.asked if self.earlier else None)
+
+    def _with(self, **changes: Any) -> "View":
+        """Return a plain view, since what a subclass holds is true only of its own cells."""
+        return View(**{own.name: getattr(self, own.name) for own in dataclasses.fields(View)} | changes)
 
     def reading(self, **changes: Any) -> "View":
         """Like `where`, for the fields that turn to the matrix of bytes or of services. It waits for that."""
         selection = replace(self.selection, **changes)
         swap = partial(as_kind, self.source, kind=selection.kind)
         manifests = each(swap, list(self.measured().manifests.values()))
-        return View(
-            self.source,
-            selection,
-            {manifest.day: manifest for manifest in manifests},
-            self._pages,
-            self.earlier,
-            self.skipped,
-        )
+        return self._with(selection=selection, manifests={manifest.day: manifest for manifest in manifests})
 
     def require_packets(self) -> None:
         if self.selection.kind is not Kind.PACKETS:
@@ -178,7 +218,7 @@ class View:
         selection = replace(self.selection, **changes)
         manifests = {day: self.manifests[day] for day in selection.days}
         skipped = () if "days" in changes else self.skipped
-        return View(self.source, selection, manifests, self._pages, self.earlier, skipped)
+        return self._with(selection=selection, manifests=manifests, skipped=skipped)
 
     def split(self, each: Each) -> dict[tuple[str, int | None], "View"]:
         """Return a view of each day, or of each of its selected hours."""
@@ -191,8 +231,8 @@ class View:
 
     def notes(self) -> list[Caveat]:
         """Return all that a reader should know before trusting the selected hours and taps."""
-        earlier = [note for note in self.earlier.notes() if note.kind != "so_far"] if self.earlier else []
-        own = [*self.skipped, *caveats(self.source, self.selection, self.manifests)]
+        earlier = self.earlier.notes() if self.earlier else []
+        own = [*self.skipped, *caveats(self.source, self.selection, self.manifests, self.serves)]
         return [note for note in earlier if note not in own] + sorted(own, key=attrgetter("day"))
 
     def caveats(self) -> list[str]:
@@ -202,6 +242,19 @@ class View:
     def shortfalls(self) -> list[str]:
         """Say why the matrices may hold less than the whole of their days."""
         return [caveat.text for caveat in self.notes() if caveat.is_shortfall]
+
+    def warnings(self) -> list[str]:
+        """The shortfalls, less what a reader of `so_far` expects: a snapshot, and sign-offs yet to come."""
+        notes = self.notes()
+        filling = {
+            note.day for note in notes if note.kind == "so_far" and is_unfinished(self.whole(note.day))
+        }
+        return [
+            note.text
+            for note in notes
+            if note.is_shortfall and note.kind != "so_far"
+            if note.kind != "unsigned" or note.day not in filling
+        ]
 
     def is_unfinished(self, day: str) -> bool:
         """Whether the day's later hours may simply not have arrived."""
@@ -271,6 +324,11 @@ def _earlier_selection(chosen: Selection) -> Selection | None:
         return None
     before = Selection((), so_far=chosen.so_far, skip_missing=chosen.skip_missing)
     return before.during(parse_since(chosen.new_since, chosen.start))
+
+
+def days_read(chosen: Selection) -> set[str]:
+    """Return the days that a view of it looks up."""
+    return {day for side in (chosen, _earlier_selection(chosen)) if side for day in side.days}
 
 
 def totals_of(views: Sequence[View]) -> list[Totals]:

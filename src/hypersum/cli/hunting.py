@@ -29,6 +29,7 @@ from hypersum.cli.selection import (
     LabelFiles,
     Length,
     WithBytes,
+    announce,
     announced,
     open_labels,
     print_lack_of_bytes,
@@ -107,6 +108,7 @@ def diff(
     as_json: Json = False,
 ) -> None:
     """List the links whose packets differ between two days, in order of source."""
+    from hypersum.analysis.caveats import Caveat
     from hypersum.analysis.query import listing
     from hypersum.analysis.query.diff import changes, largest_changes, open_against, scaling_note
 
@@ -115,7 +117,7 @@ def diff(
     days, hours = (",".join(words) if words else None for words in (against, against_hour))
     other = open_against(view, days, hours, against_version, announced)
     if text := scaling_note(view, other):
-        note(text)
+        announce(Caveat(other.selection.days[0], "scaled", text))
     columns, names = ("packets", "against", "change"), open_labels(labels)
     if n is None:
         batches = listing.compared(changes(view, other, new=new, gone=gone))

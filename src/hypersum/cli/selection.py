@@ -14,6 +14,7 @@ import typer
 from hypersum.cli.common import Store, connect, note, print_json, print_table, told_caveats
 
 if TYPE_CHECKING:
+    from hypersum.analysis.caveats import Caveat
     from hypersum.analysis.labels import Labels
     from hypersum.analysis.selection import Selection
     from hypersum.analysis.view import View
@@ -143,10 +144,14 @@ def announced(view: "View") -> "View":
     The command's JSON will also say why it may be incomplete.
     """
     for caveat in view.notes():
-        if caveat not in told_caveats:
-            note(caveat.text)
-            told_caveats.append(caveat)
+        announce(caveat)
     return view
+
+
+def announce(caveat: "Caveat") -> None:
+    if caveat not in told_caveats:
+        note(caveat.text)
+        told_caveats.append(caveat)
 
 
 def selects(

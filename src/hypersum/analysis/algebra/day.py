@@ -137,7 +137,7 @@ class Day(Assoc):
         return self._view
 
     def _announced(self) -> Self:
-        for caveat in () if self._view.selection.so_far else self._view.shortfalls():
+        for caveat in self._view.warnings():
             warnings.warn(caveat, stacklevel=3)
         return self
 

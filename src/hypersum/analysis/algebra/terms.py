@@ -149,7 +149,8 @@ class Stored(Term):
             or any(view.earlier or view.skipped for view in (mine, theirs))
         ):
             return None
-        both = View(mine.source, structs.replace(chosen[0], days=tuple(manifests)), manifests)
+        found = {day: view.whole(day) for view in (mine, theirs) for day in view.manifests}
+        both = View(mine.source, structs.replace(chosen[0], days=tuple(manifests)), manifests, found=found)
         return replace(self, view=both, added=True)
 
     def row_sums(self) -> Iterator[Cells]:

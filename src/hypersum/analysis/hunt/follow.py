@@ -195,7 +195,7 @@ class Follower:
         manifest, wanted = view.manifests[day], set(self._selection.taps)
         for tap in sorted(wanted - manifest.taps.keys()):
             self._note_once(f"{day} has nothing from the tap {tap!r} so far")
-        for caveat in () if view.is_unfinished(day) else view.where(so_far=False).shortfalls():
+        for caveat in view.warnings():
             self._note_once(caveat)
         stamp = day, manifest.version, manifest.created_s
         hunted = self._db.execute("SELECT * FROM hunted WHERE day = ?", [day]).fetchone()

@@ -99,7 +99,9 @@ def hunt(
     narrowed = _options_of(view.selection.filter, on_note) if narrowed is None else narrowed
     view = view.where(hours=tuple(HOURS), cut=(), rollup=Rollup(), min_packets=1)
     published = [info.day for info in view.source.days()] if baseline_days else []
+    published = sorted(set(published) - {caveat.day for caveat in view.skipped})
     found: dict[str, Ranked] = {}
+    opened = view  # Each baseline is opened beside the last, so that all have the same versions.
     for day in sorted(view.selection.days):
         hours, notes = set(chosen.hours_of(day)), (on_note, cache(on_lack), cache(on_baseline))
         search = _Search(
@@ -112,7 +114,7 @@ def hunt(
         if isinstance(view.source, OfTaps) and (gone := [d for d in earlier if not view.source.is_kept(d)]):
             on_note(f"{day}: {', '.join(gone)} can't be a baseline for a tap, since captures have expired")
             earlier = [old for old in earlier if old not in gone]
-        opened = View.open(view.source, Selection(tuple(earlier), filter=view.selection.filter))
+        opened = opened.beside(Selection(tuple(earlier), filter=chosen.filter, taps=chosen.taps))
         for caveat in opened.caveats():
             on_note(caveat)
         own = view.where(days=(day,))  # A command fails if it names a tap that its day lacks.
@@ -207,8 +209,8 @@ class _Search:
     ) -> Iterator[Ranked]:
         ((day, manifest),) = view.manifests.items()
         # Only the other taps show how far the day has come, and what a tap should have seen.
-        whole = view.source.whole if isinstance(view.source, OfTaps) else lambda manifest: manifest
-        newest, arrived = _progress(whole(manifest)) if view.is_unfinished(day) else (len(HOURS), len(HOURS))
+        whole = view.whole(day)
+        newest, arrived = _progress(whole) if view.is_unfinished(day) else (len(HOURS), len(HOURS))
         usual_hour, full_hours = ordinary_hours(manifest, past.manifests.values(), before=newest)
         growth = _growth(manifest, past.manifests, usual_hour, full_hours)
         comparable = [old for old in growth if growth[old] <= FULL_SHARE]
@@ -219,9 +221,9 @@ class _Search:
         options = ["--so-far"] if view.selection.so_far else []
         if view.selection.version is not None:
             options = ["--version", str(view.selection.version)]
-        for_taps = [whole(past.manifests[old]) for old in _for_taps(day, comparable)]
-        latest = whole(past.manifests[max(past.manifests)]) if past.manifests else None
-        quiet = list(quiet_taps(whole(manifest), for_taps, latest, options, arrived))
+        for_taps = [past.whole(old) for old in _for_taps(day, comparable)]
+        latest = past.whole(max(past.manifests)) if past.manifests else None
+        quiet = list(quiet_taps(whole, for_taps, latest, options, arrived))
         quiet = [found for found in quiet if not view.selection.taps or found.address in view.selection.taps]
         yield from ((RECURRING if found.recurring else NEW, found) for found in quiet)
         if not full_hours:

@@ -3,6 +3,7 @@
 If the sides differ in length, the second is scaled to the first, so that a steady link shows no change.
 """
 
+import math
 from collections.abc import Callable, Iterator
 
 import numpy as np
@@ -12,14 +13,15 @@ from msgspec.structs import replace
 from hypersum.analysis.query.top import best, check_length
 from hypersum.analysis.reductions import Changes, Compare
 from hypersum.analysis.selection import Selection
-from hypersum.analysis.times import days_text, hours_text, parse_hours, parse_time
+from hypersum.analysis.times import days_text, hours_text, parse_hours, parse_time, time_text
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError, NotFound
 from hypersum.matrix.cells import Cells, Words
 from hypersum.matrix.keys import Section, addressed_sections
-from hypersum.periods import DAY_S, start_s
+from hypersum.periods import HOURS, start_s
 
 _CHUNK_CELLS = 1 << 16
+_HOUR_S = 3600
 
 
 class Change(Struct, frozen=True):
@@ -38,31 +40,47 @@ def open_against(
     The sides may share hours only as two versions of the same ones, since no link of those could be new.
     """
     own = view.selection
-    theirs = own if hours is None else replace(own, hours=parse_hours(hours))
+    theirs = replace(own, version=None, hours=own.hours if hours is None else parse_hours(hours))
     if days is not None:
-        theirs = replace(theirs, version=None).during(parse_time(days, before=view.asked.start))
+        taken = parse_time(days, before=view.asked.start)
+        if not any(set(theirs.hours).intersection(each) for each in taken.values()):
+            raise HypersumError(
+                f"{time_text(taken)} has no hour {hours_text(theirs.hours)}: --against-hour 0-23 takes all"
+            )
+        theirs = theirs.during(taken)
     elif hours is not None:
         theirs = replace(theirs, cut=())  # They are hours of the same days, however the view's were written.
     is_same = has_same_hours(own, theirs)
     if not (is_same and (own.so_far or own.version is not None or version is not None)):
         require_apart(own, theirs)
-    is_open = days is None or (set(theirs.days) <= view.manifests.keys() and own.version is None)
-    if is_open and version is None and not is_same:
-        return announce(view.where(days=theirs.days, hours=theirs.hours, cut=theirs.cut))
-    chosen = replace(theirs, so_far=False, version=version)
+    if version is not None or (is_same and not own.so_far):
+        against = View.open(view.source, replace(theirs, so_far=False, version=version))
+    else:
+        against = _publications(view) if is_same else view.beside(theirs)
+    if own.taps:  # Or all of that tap's links would pass for new.
+        against.require_taps(own.taps)
+    return announce(against)
+
+
+def _publications(view: View) -> View:
+    """Return the publications behind a view's snapshots. Only a salvage makes a snapshot that has one."""
+    days = days_text(view.selection.days)
+    published = {day: view.whole(day) for day, manifest in view.manifests.items() if manifest.version}
+    if len(published) == len(view.manifests):
+        raise HypersumError(
+            f"the newest snapshot of {days} is its publication, since late files make new versions: "
+            "--against-version N shows what has arrived since version N"
+        )
     try:
-        return announce(View.open(view.source, chosen))
+        return View.open(view.source, replace(view.selection, so_far=False, skip_missing=False), published)
     except NotFound as error:
-        if is_same and version is None and set(own.days) - {info.day for info in view.source.days()}:
-            raise NotFound(
-                f"{days_text(own.days)} has no publication to compare its snapshot with: "
-                "give another day, or --against-hour"
-            ) from error
-        raise
+        raise NotFound(
+            f"{days} has no publication to compare its snapshot with: give another day, or --against-hour"
+        ) from error
 
 
 def has_same_hours(own: Selection, theirs: Selection) -> bool:
-    return (theirs.days, theirs.hours, theirs.cut) == (own.days, own.hours, own.cut)
+    return own.days == theirs.days and all(own.hours_of(day) == theirs.hours_of(day) for day in own.days)
 
 
 def require_apart(own: Selection, theirs: Selection) -> None:
@@ -76,29 +94,40 @@ def require_apart(own: Selection, theirs: Selection) -> None:
 
 
 def scaling_note(view: View, against: View) -> str | None:
-    wanted, had = (f"{minutes / 60:,.1f}".removesuffix(".0") for minutes in _lengths(view, against))
+    wanted, had = _lengths(view, against)
     if wanted == had:
         return None
-    days = against.selection.range_text
-    return f"`against` is scaled from the {had} hours of {days} to the {wanted} selected"
+    days, hours = against.selection.range_text, against.selection.hours
+    days += f" (hours {hours_text(hours)} of each day)" * (len(hours) < len(HOURS))
+    if wanted % _HOUR_S or had % _HOUR_S:
+        ours, theirs = _length_text(wanted), _length_text(had)
+    else:
+        ours, theirs = f"{wanted // _HOUR_S:,}", f"{had // _HOUR_S:,} hour{'s' * (had > _HOUR_S)}"
+    return f"`against` is scaled from the {theirs} of {days} to the {ours} selected"
+
+
+def _length_text(seconds: int) -> str:
+    parts = {"h": seconds // _HOUR_S, "min": seconds // 60 % 60, "s": seconds % 60}
+    return " ".join(f"{count:,} {unit}" for unit, count in parts.items() if count)
 
 
 def _lengths(view: View, against: View) -> tuple[int, int]:
-    """Return the minutes of each side. Sides that select as many hours are compared as they are."""
-    ours, theirs = (
-        sum(len(side.selection.hours_of(day)) for day in side.manifests) for side in (view, against)
+    """Return the seconds of each side. Two versions of the same hours are compared as they are."""
+    return (
+        (1, 1) if has_same_hours(view.selection, against.selection) else (_seconds(view), _seconds(against))
     )
-    return (1, 1) if ours == theirs else (_minutes(view), _minutes(against))
 
 
-def _minutes(view: View) -> int:
-    """Return the selected minutes, without those that were still to come when a day's snapshot was made."""
-    minutes = 0
-    for day in view.selection.days:
-        passed = int(view.manifests[day].created_s - start_s(day)) // 60
-        passed = passed if passed > 0 else DAY_S // 60  # Captures from the future have no clock to go by.
-        minutes += sum(min(60, max(0, passed - 60 * hour)) for hour in view.selection.hours_of(day))
-    return max(minutes, 1)
+def _seconds(view: View) -> int:
+    """Return the selected seconds, without those that were still to come when a day's snapshot was made."""
+    seconds = 0
+    for day, manifest in view.manifests.items():
+        hours, age_s = view.selection.hours_of(day), math.ceil(manifest.created_s - start_s(day))
+        passed_s = sum(min(_HOUR_S, max(0, age_s - _HOUR_S * hour)) for hour in hours)
+        # Captures from the future have no clock to go by.
+        is_ahead = not passed_s and (age_s <= 0 or any(hour in manifest.periods for hour in hours))
+        seconds += _HOUR_S * len(hours) if is_ahead else passed_s
+    return max(seconds, 1)
 
 
 def changes(
