@@ -15,6 +15,7 @@ from hypersum.etcd.gate import (
     cold_start,
     is_outvoted,
     majority,
+    taking_part,
 )
 
 EMPTY = Progress()
@@ -146,6 +147,20 @@ def test_a_crash_between_two_members_starts_does_not_part_them():
     assert set(starters(waiting(first, at(8), None), ABSENT_S)) == {0, 1}
     # Once it has served, its partner must have noted the start, so that folder is an image.
     assert not starters(waiting(replace(first, branches=("a@10",)), at(8), None), 1e9)
+
+
+def test_the_first_to_start_takes_the_names_that_its_partners_have_recorded():
+    unnamed, named = replace(at(9), partial_starts=1), branched(8, "a@5")
+    start = starters(waiting(unnamed, named, None), ABSENT_S)[0]
+    first = replace(unnamed, partial_starts=2, partners=start.partners, branches=start.branches)
+    assert set(starters(running(waiting(first, named, None), 0), ABSENT_S)) == {1}
+
+
+def test_only_a_partner_counts_a_partial_start_that_another_member_has_begun():
+    first = replace(at(9), partial_starts=1, partners=(0, 1))
+    assert taking_part(1, at(8), [first]) == replace(at(8), partial_starts=1, partners=(0, 1))
+    assert taking_part(2, at(12), [first]) == at(12)
+    assert starters(waiting(first, at(8), at(3)))[1].partial_starts == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="O202: a rival with as many starts is believed")

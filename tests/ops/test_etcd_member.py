@@ -9,9 +9,10 @@ import socket
 import ssl
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, Unavailable
-from hypersum.etcd.folder import PROGRESS_FILE, read_progress
+from hypersum.etcd.folder import PROGRESS_FILE, read_progress, recorded, write_progress
 from hypersum.etcd.gate import ABSENT_S
 from hypersum.etcd.member import REPORT_EVERY_S
 from hypersum.store.etcd import FIRST_PAGE_KEYS, EtcdCatalog
@@ -185,6 +186,41 @@ def test_one_member_dies_with_its_node_and_admits_no_stranger(tmp_path):
         await writer.check(rig)
 
     under_writes(tmp_path, scenario, members=1)
+
+
+@pytest.mark.slow
+def test_a_member_that_kept_running_has_recorded_a_partial_start_before_it_begins(tmp_path):
+    async def scenario(rig, writer):
+        rig.kill(0, 2)
+        (at_start := tmp_path / "at-start").mkdir()
+        rig.wrap_etcd(f"cp {rig.disk(1) / PROGRESS_FILE} {at_start}")
+        rig.start(2)
+        await writer.check(rig)
+        assert recorded(at_start).partial_starts == 1
+
+    under_writes(tmp_path, scenario)
+
+
+@pytest.mark.slow
+def test_a_majority_restarts_though_only_some_had_recorded_the_last_starts_name(tmp_path):
+    async def scenario(rig, writer):
+        rig.kill(0, 1, 2)
+        rig.start(1, 2)
+        await until(lambda: rig.progress(1).branches and rig.progress(2).branches)
+        rig.kill(1, 2)
+        write_progress(rig.disk(1), unnamed := replace(rig.progress(1), branches=()))
+        rig.start(1, 2)
+        await until(lambda: rig.log(1).count("it gives the absent") > 1)
+        rig.signal(1, signal.SIGSTOP)
+        rig.kill(2)  # Its wait begins again, unseen by the other, which therefore starts first.
+        (count := tmp_path / "count-2").unlink()
+        rig.start(2)
+        await until(count.exists)
+        rig.signal(1, signal.SIGCONT)
+        await until(lambda: rig.progress(1).partial_starts > unnamed.partial_starts)
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
 
 
 @pytest.mark.parametrize("members", [3, 5])

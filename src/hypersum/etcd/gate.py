@@ -11,7 +11,7 @@ a majority that could answer nobody without workers waits for those too.
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import compress, zip_longest
 from typing import Literal
 
@@ -65,8 +65,10 @@ class Reminder(Struct, frozen=True):
 class Start(Struct, frozen=True):
     founding: str = ""  # The token of a new etcd cluster, if there is none to continue.
     invites: tuple[str, ...] = ()
-    partial_starts: int = 0  # Their new number, if this is one.
-    partners: tuple[int, ...] = ()  # As in `Progress`.
+    # As in `Progress`, for the history that starts. A folder's record may be a moment behind the others'.
+    partial_starts: int = 0
+    partners: tuple[int, ...] = ()
+    branches: tuple[str, ...] = ()
 
 
 class Wait(Struct, frozen=True):
@@ -130,9 +132,30 @@ def cold_start(me: int, adverts: Sequence[Advert | None], waited_s: float) -> St
         return advert.state == "running", i in sound, not advert.failed, advert.progress.revision, -i
 
     if sum(rank(i) > rank(me) for i in holders) < needed or (me in sound and waited_s > STUCK_S):
+        line = [advert.progress for advert in holders.values()]
+        names = max((one.branches for one in line), key=len)
+        if everyone:
+            last = taking_part(me, mine.progress, line)
+            return Start(partial_starts=last.partial_starts, partners=last.partners, branches=names)
         before = max(advert.progress.partial_starts for advert in founded.values())
-        return Start() if everyone else Start(partial_starts=before + 1, partners=tuple(sorted(sound)))
+        return Start(partial_starts=before + 1, partners=tuple(sorted(sound)), branches=names)
     return Wait("the control nodes that are further on start first")
+
+
+def taking_part(me: int, own: Progress, others: Iterable[Progress]) -> Progress:
+    """Count the latest partial start that another member has begun with this one as a partner."""
+    last = max([own, *(one for one in others if me in one.partners)], key=lambda one: one.partial_starts)
+    return replace(own, partial_starts=last.partial_starts, partners=last.partners)
+
+
+def awaits_partners(own: Progress, adverts: Sequence[Advert | None]) -> bool:
+    """Whether a partner whose etcd runs already would vote in a partial start that it hasn't recorded."""
+    return any(
+        i in own.partners
+        and advert.state == "running"
+        and advert.progress.partial_starts < own.partial_starts
+        for i, advert in present_in(adverts).items()
+    )
 
 
 def present_in(adverts: Sequence[Advert | None]) -> dict[int, Advert]:

@@ -179,6 +179,8 @@ class EtcdMember:
         )
         self._adverts, self._voters, self._peer_urls, self._needs_workers = [], 0, (), None
         self._branches = progress.branches
+        if start.partial_starts > len(start.branches):
+            await self._await_partners()
         log.info("starting etcd, %s", "behind a leader" if peer_urls else "cold")
         async with etcd_process.running(command, lock) as process, asyncio.TaskGroup() as group:
             ended = asyncio.Event()
@@ -198,13 +200,19 @@ class EtcdMember:
         elif isinstance(way, Behind) and (not way.continues(progress) or self._failures % 2):
             etcd_folder.suspect(self._folder)
             progress = Progress(way.founding)
-        if isinstance(way, Behind):
-            progress = replace(progress, branches=way.branches)
+        progress = replace(progress, branches=max(progress.branches, way.branches, key=len))
         if way.partial_starts > progress.partial_starts:
             partners = way.partners if isinstance(way, Start) else ()
             progress = replace(progress, partial_starts=way.partial_starts, partners=partners)
         etcd_folder.write_progress(self._folder, progress)
         return progress
+
+    async def _await_partners(self) -> None:
+        """Let the running partners record our partial start. One that can't write holds it up only so long."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(gate.ABSENT_S):
+                while gate.awaits_partners(self._advert.progress, await self._members.adverts(self._advert)):
+                    await asyncio.sleep(GATE_POLL_S)
 
     async def _pass_gate(self, progress: Progress) -> Start | Behind:
         members, self._at_gate, self._has_workers = self._members, progress, False
@@ -259,38 +267,14 @@ class EtcdMember:
 
     async def _keep_recording(self, ended: asyncio.Event, version: tuple[int, ...]) -> None:
         """Note how far each member has come. Only what is on disk is advertised, or it would seem old."""
-        seen = dict(enumerate(self._advert.progress.seen))
         while not ended.is_set():
             await asyncio.sleep(RECORD_S)
-            if not (status := await self._members.status(self._members.own_address)):
-                continue
-            saved = self._advert.progress
-            if status.header.revision > saved.revision:
-                try:  # With a revision past a partial start that it doesn't count, it would seem a rival.
-                    self._branches = await upkeep.applied_branches(self._members, self._branches)
-                except Unavailable:
-                    continue
-            counts = (each.partial_starts for each in (saved, *_running(self._adverts, saved.founding)))
-            known = {
-                i: a.progress
-                for i, a in enumerate(self._adverts)
-                if a and a.progress.founding == saved.founding
-            }
-            seen |= {i: max(seen.get(i, 0), theirs.revision) for i, theirs in known.items()}
-            partial_starts = max(len(self._branches), *counts)
-            progress = Progress(
-                saved.founding,
-                max(saved.revision, status.header.revision),
-                tuple(seen.get(i, 0) for i in range(self._named)),
-                partial_starts,
-                version,
-                self._voters or saved.voters,
-                saved.needs_workers if self._needs_workers is None else self._needs_workers,
-                self._peer_urls or saved.peer_urls,
-                self._listed_at if self._peer_urls else saved.listed_at,
-                self._branches,
-                saved.partners if partial_starts == saved.partial_starts else (),
-            )
+            progress = saved = self._advert.progress
+            if status := await self._members.status(self._members.own_address):
+                with contextlib.suppress(Unavailable):
+                    progress = await self._progress_at(status.header.revision, version)
+            # An etcd that has just started answers nothing until it has a majority, but it votes.
+            progress = gate.taking_part(self._me, progress, _running(self._adverts, saved.founding))
             if progress != saved:
                 try:
                     await asyncio.to_thread(etcd_folder.write_progress, self._folder, progress)
@@ -299,6 +283,29 @@ class EtcdMember:
                     await asyncio.sleep(AGAIN_S)
                 else:
                     self._advert = replace(self._advert, progress=progress)
+
+    async def _progress_at(self, revision: int, version: tuple[int, ...]) -> Progress:
+        saved = self._advert.progress
+        if revision > saved.revision:  # Past a partial start that it doesn't count, it would seem a rival.
+            self._branches = await upkeep.applied_branches(self._members, self._branches)
+        seen = dict(enumerate(saved.seen))
+        for i, advert in enumerate(self._adverts):
+            if advert and advert.progress.founding == saved.founding:
+                seen[i] = max(seen.get(i, 0), advert.progress.revision)
+        partial_starts = max(len(self._branches), saved.partial_starts)
+        return Progress(
+            saved.founding,
+            max(saved.revision, revision),
+            tuple(seen.get(i, 0) for i in range(self._named)),
+            partial_starts,
+            version,
+            self._voters or saved.voters,
+            saved.needs_workers if self._needs_workers is None else self._needs_workers,
+            self._peer_urls or saved.peer_urls,
+            self._listed_at if self._peer_urls else saved.listed_at,
+            self._branches,
+            saved.partners if partial_starts == saved.partial_starts else (),
+        )
 
     def _blocks_an_earlier_member(self) -> bool:
         """In a new folder, etcd waits with no limit for each listening peer's version, and tells none yet.
