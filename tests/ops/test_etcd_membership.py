@@ -1,6 +1,7 @@
 """Who etcd's members are, when machines die, return or are retired around a grow or a replacement."""
 
 import asyncio
+import re
 import shutil
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, patch
@@ -8,6 +9,7 @@ from unittest.mock import AsyncMock, patch
 import pytest
 
 from hypersum.etcd import upkeep
+from hypersum.etcd.folder import PROGRESS_FILE
 from hypersum.etcd.process import peer_url
 from hypersum.store.etcd import BARRIER, EtcdReply, Header
 from tests.ops.etcd_rig import needs_etcd, new_control, under_writes, until
@@ -214,6 +216,27 @@ def test_a_replaced_machine_that_returns_takes_nothing_from_its_replacement(tmp_
             returned.start(2)
             await until(lambda: "has taken its place" in (log := returned.log(2)) or "starting etcd" in log)
             assert [peer_url(new)] in [member["peerURLs"] for member in await listed(rig)]
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J313: its record says that it never served")
+def test_a_majority_restarts_though_its_new_member_had_yet_to_record_that_it_served(tmp_path):
+    async def scenario(rig, writer):
+        await until(lambda: any(rig.progress(0).seen[2:]))
+        rig.kill(2)
+        rig.spoil(2, "empty")
+        rig.wrap_etcd(f"cp {rig.disk(2) / PROGRESS_FILE} {tmp_path} 2>/dev/null")
+        rig.start(2)
+        await writer.check(rig)
+        rig.kill(0, 1, 2)
+        (tmp_path / PROGRESS_FILE).replace(rig.disk(2) / PROGRESS_FILE)
+        before = len(rig.log(0))
+        rig.start(0, 2)
+        await until(lambda: re.search("starting etcd|neither old nor empty", rig.log(0)[before:]))
+        assert "starting etcd" in rig.log(0)[before:]
         await writer.check(rig)
 
     under_writes(tmp_path, scenario)

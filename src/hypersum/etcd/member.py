@@ -208,7 +208,7 @@ class EtcdMember:
         return progress
 
     async def _await_partners(self) -> None:
-        """Let the running partners record our partial start. One that can't write holds it up only so long."""
+        """Let the running partners record our partial start. One that can't write only delays it."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(gate.ABSENT_S):
                 while gate.awaits_partners(self._advert.progress, await self._members.adverts(self._advert)):
