@@ -15,6 +15,7 @@ from hypersum.deploy.setup import ALERTS
 from hypersum.node.transport import peer_headers
 from hypersum.periods import parse_day
 from hypersum.protocol import api
+from hypersum.protocol.tokens import limited_form
 from hypersum.server.node import Node
 from hypersum.server.routes import Routes
 from tests.client.commands import Traffic, run
@@ -77,12 +78,21 @@ def test_each_route_admits_exactly_its_roles(cluster, routes):
         (create(cluster, "tap"), TAP),
         (create(cluster, "read"), READ),
         (cluster.config.admin_token, set(routes) - peer),
+        (limited_form(cluster.config.admin_token), TAP | READ),
         (cluster.config.secret, peer | {"POST /v1/get-status"}),
     ]:
         assert {
             route for route in routes if ask(cluster, cluster.nodes[0], route, token)[0] != 403
         } == allowed
     assert ask(cluster, cluster.nodes[0], "GET /", None)[0] == 403
+
+
+def test_every_admin_route_is_logged(cluster, routes):
+    node = cluster.nodes[2]
+    for route in {route for route in routes if " /v1/" in route} - TAP - READ:
+        ask(cluster, node, route, cluster.config.admin_token)
+        logged = [line for line in node.log.read_text().splitlines() if "admin call" in line]
+        assert any(f'"{route.split()[1]}"' in line for line in logged), route
 
 
 def test_a_bound_token_sends_as_its_own_tap_only(cluster):

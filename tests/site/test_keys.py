@@ -12,6 +12,8 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from hypersum.archive.reading import Archive
+from hypersum.archive.taking_back import take_days_back
 from hypersum.client import health
 from hypersum.client.cluster import Cluster
 from hypersum.control.state.machine import LINEAGE
@@ -161,6 +163,27 @@ def test_what_a_worker_sees_of_an_admins_token_opens_no_admin_call(site, monkeyp
     assert seen == limited_form(site.client.config.token) != site.client.config.token
     with pytest.raises(Denied, match="limited form"):
         Cluster(site.store[1], token=seen).call(MAKE_ADMIN)
+
+
+def test_a_day_comes_back_from_an_archive_through_control_nodes_alone(site, tmp_path, monkeypatch):
+    whole, request = set(), http.client.HTTPConnection.request
+
+    def noting(link, method, path, body=None, headers=None, **options):
+        if site.client.config.token in (headers or {}).get("Authorization", ""):
+            whole.add((link.host, path.split("/")[2]))
+        request(link, method, path, body, headers or {}, **options)
+
+    day, files = "2026-11-03", tmp_path / "captures"
+    run("generate", files, "--packets", "2000", "--day", day)
+    run("send", files, "--tap", "archived", *site.store)
+    run("publish", day, *site.store)
+    before = cells_of(site.store[1], day)
+    run("archive", day, "--to", tmp_path / "archive", *site.store)
+    run("delete", day, *site.store)
+    monkeypatch.setattr(http.client.HTTPConnection, "request", noting)
+    list(take_days_back(site.client, day, Archive(str(tmp_path / "archive"))))
+    assert (CONTROL, "whole-blobs") in whole and {host for host, _ in whole} == {CONTROL}
+    assert cells_of(site.store[1], day) == before
 
 
 def test_a_certificate_has_its_further_names(site):

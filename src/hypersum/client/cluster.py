@@ -47,19 +47,18 @@ class Cluster(Reader):
 
     def whole_blob(self, ref: Ref, checked: Callable[[bytes], bytes]) -> bytes:
         """Return a day's blob and its checksum, from the first holder whose copy passes `checked`."""
-        fetch = self._asker(f"/v1/whole-blobs/{ref.blob}", None)
+        fetch = self._asker(f"{api.WHOLE_BLOBS}{ref.blob}", None)
         return self._read(ref, lambda *attempt: checked(fetch(*attempt)), SLOW_SILENCE_S)
 
     def put_blob(self, blob: str, data: bytes, place: int) -> Ref:
         """Have a node store a blob in all its copies. Equal numbers for `place` choose the same node."""
-
-        def nodes(again: bool) -> list[str]:
-            layout, down, _ = self._get_map(again)
-            up = [member.address for member in layout.ring if member.id not in down] or self._addresses
-            return up[place % len(up) :] + up[: place % len(up)]
-
-        race = Race(blob, self._asker(f"/v1/whole-blobs/{blob}", data), self._suspects)
-        reply = race.run(nodes, silence_s=PATIENCE_S, handshake_s=SLOW_SILENCE_S, patience_s=4 * PATIENCE_S)
+        race = Race(blob, self._asker(f"{api.WHOLE_BLOBS}{blob}?place={place}", data), self._suspects)
+        reply = race.run(
+            lambda _: self._addresses,  # As for every admin call, since it carries the whole token.
+            silence_s=PATIENCE_S,
+            handshake_s=SLOW_SILENCE_S,
+            patience_s=4 * PATIENCE_S,
+        )
         return decode_reply(reply, Ref)
 
     def metrics(self, address: str) -> bytes:

@@ -26,7 +26,7 @@ from hypersum.plan.manifest import Part
 from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.config import Settings
-from hypersum.protocol.messages import Read, ReadAll
+from hypersum.protocol.messages import Read, ReadAll, SaveBlob
 from hypersum.protocol.placement import GROUP_SLOTS, Layout
 from hypersum.store.blob_names import JOURNAL, folder_of, purpose_of
 from hypersum.store.blobs import Blobs, Draft
@@ -366,6 +366,20 @@ class Storage:
         if unable:
             raise DiskFull(f"{message}, since disks are full or failing: see `hypersum health`")
         raise Unavailable(message)
+
+    async def on_save_blob(self, call: SaveBlob) -> Ref:
+        self.require_room(len(call.data))
+        return await self.save(call.blob, call.data, durable=True)
+
+    async def save_through(self, place: int, call: SaveBlob) -> Ref:
+        """Have the node that this number chooses save a blob, so that copies don't gather around this one."""
+        follower = self.follower
+        up = deque(member for member in follower.layout.ring if member.id not in follower.down)
+        up.rotate(-place)
+        for member in sorted(up, key=lambda member: member.id in follower.full)[:GROUP_TRIES]:
+            with suppress(Unavailable):
+                return await follower.peers.call(member.endpoint, call)
+        return await self.on_save_blob(call)
 
     async def copy_among(self, layout: Layout, blob: str, data: bytes) -> bool:
         """Make as many copies on these nodes as a cluster of only them would. Return whether that worked."""

@@ -303,6 +303,13 @@ class PushSlice(Call[None], frozen=True):
     data: bytes
 
 
+class SaveBlob(Call[Ref], frozen=True):
+    """Store a blob from an archive in all its copies, as if this node had made it."""
+
+    blob: str
+    data: bytes
+
+
 class ReadPushed(Call[bytes | None], frozen=True):
     ref: Ref
     lo: bytes

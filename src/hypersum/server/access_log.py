@@ -24,10 +24,10 @@ def note_job(request: web.Request, body: bytes) -> None:
         request[_JOB] = True
 
 
-def record(request: web.Request, status: int) -> None:
+def record(request: web.Request, role: api.Role, status: int) -> None:
     """Log a request that has ended, if it is of those kinds. Status 0 means that its caller went away."""
     path = request.path
-    is_admin = path in api.ADMIN_ROUTES
+    is_admin = role == "admin"
     is_download = path == "/v1/captures" or path.startswith(f"/v1/blobs/{CAPTURES}/")
     if (is_admin or is_download or _JOB in request) and TOKEN_NAME in request:
         fields: dict[str, object] = {"token": request[TOKEN_NAME], "from": request.remote}

@@ -46,6 +46,7 @@ LOCAL = (
     messages.Read,
     messages.ReadAll,
     messages.HasBlobs,
+    messages.SaveBlob,
     messages.PassCarry,
     messages.ReadPiece,
     uploads.AwaitReady,

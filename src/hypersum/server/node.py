@@ -163,6 +163,7 @@ class Node:
                 messages.AddOwn: partial(on_add_own, self.follower),
                 messages.PushSlice: self.pushing.on_push_slice,
                 messages.ReadPushed: self.pushing.on_read_pushed,
+                messages.SaveBlob: self.storage.on_save_blob,
                 messages.Read: self.storage.on_read,
                 messages.ReadAll: self.storage.on_read_all,
                 messages.PassCarry: self.ingest.shards.carries.on_pass_carry,

@@ -34,7 +34,7 @@ from hypersum.plan import records
 from hypersum.plan.stored import CAPTURES, Ref, Stored, quoted_bytes
 from hypersum.protocol import api, uploads
 from hypersum.protocol.jobs import TOKEN_DIGITS
-from hypersum.protocol.messages import PROTOCOL, PassCarry, Read, ReserveFrom
+from hypersum.protocol.messages import PROTOCOL, PassCarry, Read, ReserveFrom, SaveBlob
 from hypersum.protocol.tokens import LIMITED, token_digest
 from hypersum.server import access_log, budget, door, metrics
 from hypersum.server.bodies import read_body
@@ -157,7 +157,7 @@ class Routes:
                     response.force_close()
                 return response
             finally:
-                access_log.record(request, 0 if response is None else response.status)
+                access_log.record(request, role, 0 if response is None else response.status)
 
         return guarded
 
@@ -183,7 +183,7 @@ class Routes:
             raise Unavailable("the catalog is halted, or waits for its nodes: see `hypersum health`")
         if token.role not in (role, "admin") and request.path not in _FOR_ANY_ROLE:
             raise Denied(f"the token {token.name!r} has the role {token.role}, and this needs {role}")
-        if request.path in api.ADMIN_ROUTES:
+        if role == "admin":
             if secret.startswith(LIMITED):
                 raise Denied(
                     f"this is the limited form of the token {token.name!r}, which opens no admin call"
@@ -274,12 +274,13 @@ class Routes:
     async def _take_blob_back(self, request: web.Request) -> web.Response:
         """Store a blob from an archive, which comes with its checksum, in all its copies."""
         parse_day(request.match_info["day"])
-        body, storage = await self._body(request), self._node.storage
+        place = msgspec.convert(request.query.get("place"), int, strict=False)
+        body = await self._body(request)
         payload, end = body[:-TRAILER_BYTES], body[-TRAILER_BYTES:]
         if f".{api.TAKEN_BACK}" not in _blob(request) or end != trailer(records.digest(payload)):
             raise HypersumError("the blob is misnamed, or fails its checksum")
-        storage.require_room(len(payload))
-        return unpooled_if_large(request, _json(await storage.save(_blob(request), payload, durable=True)))
+        ref = await self._node.storage.save_through(place, SaveBlob(_blob(request), payload))
+        return unpooled_if_large(request, _json(ref))
 
     def _check_tap(self, request: web.Request, tap: str) -> None:
         if (token := request[_TOKEN]).tap not in (None, tap):

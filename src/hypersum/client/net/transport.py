@@ -17,7 +17,7 @@ from hypersum.client.net.link import Link
 from hypersum.client.net.proxies import Proxies
 from hypersum.errors import Denied, HypersumError, Unavailable, from_status
 from hypersum.forks import await_this_thread, per_process
-from hypersum.protocol.api import ADMIN_ROUTES
+from hypersum.protocol.api import needs_whole_token
 from hypersum.protocol.config import ClientConfig, host_of
 from hypersum.protocol.tokens import limited_form
 
@@ -141,8 +141,9 @@ class Transport:
         on_connect()
         try:
             with network_errors(address):
-                headers = self._admin_headers if path in ADMIN_ROUTES else self.headers
-                connection.request("GET" if body is None else "POST", path, body, headers)
+                method = "GET" if body is None else "POST"
+                headers = self._admin_headers if needs_whole_token(method, path) else self.headers
+                connection.request(method, path, body, headers)
                 response = connection.getresponse()
                 check(response)
                 yield from read_body(response)

@@ -25,3 +25,9 @@ CALLS = frozenset(
     kind for kind in list(globals().values()) if isinstance(kind, type) and issubclass(kind, Call)
 )
 ADMIN_ROUTES = frozenset(kind.route() for kind in CALLS if kind.role == "admin")
+WHOLE_BLOBS = "/v1/whole-blobs/"
+
+
+def needs_whole_token(method: str, path: str) -> bool:
+    """Whether a client must send an admin's token itself. A node goes by each route's own role."""
+    return method == "POST" and (path in ADMIN_ROUTES or path.startswith(WHOLE_BLOBS))
