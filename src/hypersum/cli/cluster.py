@@ -28,7 +28,6 @@ if TYPE_CHECKING:
 
 POLL_S = 0.5
 NOTICE_S = 4.0
-REPORT_S = 30.0
 RESTORE_PATIENCE_S = 600.0
 
 
@@ -151,9 +150,19 @@ def revoke(host: Annotated[str, typer.Argument(help="As it was enrolled.")], sto
     """Shut a worker's machine out, as when it is stolen. It needs a new key to come back."""
     from hypersum.protocol import api
 
-    nodes = " ".join(connect(store).call(api.RevokeMachine(host, int(time.time()))))
+    with connect(store) as cluster:
+        nodes = cluster.call(api.RevokeMachine(host, int(time.time())))
+        members = cluster.call(api.GetStatus(all_days=False)).roster.members
     time.sleep(1)  # Keys are dated in whole seconds, and one that is made next must count as a later one.
-    note(f"{host} is shut out. `hypersum cluster drain {nodes}` has its copies made again at once.")
+    if ids := " ".join(nodes):
+        note(f"{host} is shut out. `hypersum cluster drain {ids}` has its copies made again at once.")
+    else:
+        note(f"No node has the address {host} now, so check that this is the name that was enrolled.")
+        note("A worker's key of that name is refused, unless a clock ahead of this one has dated it.")
+        note("If it was a control machine, that is not enough: replace the authority (docs/operations.md).")
+    if (dated_s := max((m.enrolled_s for m in members if m.id in nodes), default=0)) > time.time():
+        when = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(dated_s))
+        note(f"A fast clock dated its key {when}. A new key is taken only if it is dated later.")
     note("Replace the tokens that it may have seen.")
 
 
@@ -229,35 +238,10 @@ def drain(
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait.")] = 86400,
 ) -> None:
     """Move nodes' copies to other nodes, and return when they can be switched off."""
-    from hypersum.protocol import api
+    from hypersum.client import draining
 
-    deadline, report_at = time.monotonic() + timeout, time.monotonic() + REPORT_S
     with connect(store) as cluster:
-        if len(left := list(dict.fromkeys(nodes))) > 1:  # So that none is drained if they are too many.
-            status = cluster.call(api.GetStatus(all_days=False))
-            if sum(m.state == "in" and m.id not in left for m in status.roster.members) < status.copies:
-                raise HypersumError(f"without these nodes too few are left for {status.copies} copies")
-        while left := [node for node in left if not cluster.call(api.Drain(node))]:
-            names = ", ".join(left)
-            if time.monotonic() > deadline:
-                raise HypersumError(
-                    f"node {names} is still draining: don't switch it off, and run this again"
-                )
-            if time.monotonic() > report_at:
-                status = cluster.call(api.GetStatus())
-                if running := [node for node in left if node not in status.roster.down]:
-                    note(f"Leave node {', '.join(running)} on.")
-                missing = sum(day.missing_copies for day in status.usage)
-                note(f"The last audit left {missing:,} copies to be made.")
-                if not missing:
-                    note("A drain also waits for moves, and for the uploads that were open when it began.")
-                report_at = time.monotonic() + REPORT_S
-            time.sleep(POLL_S)
-        control = {member.id for member in cluster.call(api.GetRoster()).members if member.control}
-    for node in nodes:
-        if node in control:
-            note(f"{node} is a control node: until it is back or replaced, the catalog can spare one fewer.")
-        note(f"Node {node} can be switched off.")
+        draining.drain(cluster, nodes, timeout, note)
 
 
 def backup(

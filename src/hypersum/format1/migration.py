@@ -96,9 +96,9 @@ class Migration:
         """Go on without a node that is gone for good. Should it return, nothing that it brings is deleted."""
         if not (member := self._state.members.get(call.node)):
             raise NotFound(f"there is no node {call.node!r}: see `hypersum status`")
+        if member.id not in self._state.down:
+            raise Busy(self._state.halted)
         if not member.drained:
-            if member.id not in self._state.down:
-                raise Busy(self._state.halted)
             self._term.handle(events.DrainAsked(member.id))
             reason = f"the upgrade went on without node {member.id}, so the old format's files are kept"
             self._term.unexplained.add(reason, below=self._term.commits.head.commit)

@@ -160,7 +160,8 @@ class State:
             for node, member in self.members.items()
             if not member.drained or (node in self.reports and node not in self.down)
         }
-        return api.Roster(tuple(members.values()), frozenset(self.down & members.keys()))
+        down, quiet = (frozenset(some & members.keys()) for some in (self.down, self.quiet - self.down))
+        return api.Roster(tuple(members.values()), down, quiet)
 
     def forerunners(self, member: api.Member) -> list[api.Member]:
         """Return the other members that last had this one's address or disk, and aren't drained."""

@@ -40,7 +40,8 @@ class Draining:
         if state.members[node].state != "draining" or state.layout.groups_of(node):
             return False
         is_leaving = any(node in group.leaving for group in state.groups.values())
-        return redundancy.has_seen_all and not is_leaving and node not in redundancy.nodes_to_audit
+        is_unsearched = node in redundancy.nodes_to_audit or node in self._term.disturbed_nodes
+        return redundancy.has_seen_all and not is_leaving and not is_unsearched
 
     def finish(self) -> None:
         """A dead node's drain may have returned while copies were missing, so nobody may ask again."""
@@ -53,7 +54,8 @@ class Draining:
         if not (member := state.members.get(node)):
             raise NotFound(f"there is no node {node!r}: see `hypersum status`")
         self._require_spare_vote(node)
-        if member.drained:
+        # One that was replaced, or given up by a migration, may be back with copies that nobody else has.
+        if member.drained and node in state.down:
             return True
         if member.state != "draining":
             self._term.handle(events.DrainAsked(node))

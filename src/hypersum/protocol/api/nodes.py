@@ -124,7 +124,7 @@ class GetRoots(Call[Roots], frozen=True):
 
 
 class Drain(Change[bool], frozen=True):
-    """Move a node's copies to others. Returns whether it can be switched off yet."""
+    """Move a node's copies to others. Returns whether all have moved that can: see `client/draining.py`."""
 
     in_halt = "migration"
     node: Name
