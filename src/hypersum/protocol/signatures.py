@@ -13,8 +13,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec import DecodeError, msgpack
 
 from hypersum.protocol.tls import ENROLLED_LIFETIME_S
-from hypersum.protocol.tls_issue import BACKDATE_S, parse_key
-from hypersum.protocol.tls_names import CONTROL_NAME, plain_host
+from hypersum.protocol.tls_issue import parse_key
+from hypersum.protocol.tls_names import BACKDATE_S, CONTROL_NAME, plain_host
 
 _ECDSA = ec.ECDSA(hashes.SHA256())
 

@@ -13,7 +13,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-BACKDATE_S = 7 * 86400  # A reader's clock may be this far behind the issuer's.
+from hypersum.protocol.tls_names import BACKDATE_S
+
 AUTHORITY_LIFETIME_S = 30 * 365 * 86400
 
 Key = ec.EllipticCurvePrivateKey

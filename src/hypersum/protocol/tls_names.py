@@ -1,10 +1,11 @@
-"""The names in certificates."""
+"""The names in certificates, and the allowance in their dates."""
 
 import ipaddress
 import re
 
 from hypersum.errors import HypersumError
 
+BACKDATE_S = 7 * 86400  # A reader's clock may be this far behind the issuer's.
 CONTROL_NAME = "control.hypersum.invalid"  # Only a control machine's certificate has it.
 
 
