@@ -1,7 +1,7 @@
 """Ask the nodes whether they have some blobs now. What an audit or a round saw may be old."""
 
 import asyncio
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 
@@ -25,12 +25,16 @@ class Unreadable(Unavailable):
 
 
 async def require_copies(follower: Follower, day: str, refs: Iterable[Ref], copies: int = 1) -> None:
-    """Ask as few nodes as may do, and return as soon as enough of each blob have been seen."""
+    """Ask as few nodes as may do, and return as soon as enough of each blob have been seen.
+
+    Several copies are enough only if they would also outlast the loss of a zone.
+    """
     layout, wanted = follower.layout, dict[str, Ref]()
     for ref in refs:
         if (known := wanted.get(ref.blob)) is None or known.offset + known.size < ref.offset + ref.size:
             wanted[ref.blob] = ref
-    seen, asked, running = Counter[str](), set(follower.down), set[asyncio.Future[None]]()
+    seen = defaultdict[str, list[Member]](list)
+    asked, running = set(follower.down), set[asyncio.Future[None]]()
 
     nodes = {
         holders: {member.id for member in layout.candidates(ref, ())}
@@ -42,9 +46,10 @@ async def require_copies(follower: Follower, day: str, refs: Iterable[Ref], copi
         with suppress(HypersumError):
             sizes = await follower.peers.call(member.endpoint, Inventory(day, names))
             for blob in wanted.keys() & sizes.keys():
-                seen[blob] += sizes[blob] >= wanted[blob].offset + wanted[blob].size + TRAILER_BYTES
-                if seen[blob] >= copies:
-                    del wanted[blob]
+                if sizes[blob] >= wanted[blob].offset + wanted[blob].size + TRAILER_BYTES:
+                    seen[blob].append(member)
+                    if copies == 1 or (len(seen[blob]) >= copies and layout.is_safe(seen[blob])):
+                        del wanted[blob]
 
     def first_holders(ref: Ref) -> list[Member]:
         return layout.candidates(ref, follower.down | follower.quiet)[:copies]
@@ -64,7 +69,7 @@ async def require_copies(follower: Follower, day: str, refs: Iterable[Ref], copi
             task.cancel()
     if wanted:
         more = f" and {len(wanted) - 1} more" if len(wanted) > 1 else ""
-        amount = "no copy" if copies == 1 else f"fewer than {copies} copies"
+        amount = "no copy" if copies == 1 else f"fewer than {copies} copies" + " in two zones" * layout.zoned
         raise Unreadable(
             f"the matrix of {day} has {amount} of {min(wanted)}{more} on the nodes that answer: "
             "see `hypersum health`"

@@ -27,7 +27,7 @@ class BandResult(Struct, frozen=True):
     attempts: int = 0
     lost: Ref | None = None  # Instead of all that: a leaf, an old tile or a page that didn't answer.
     stored: dict[int, BandPage] = {}  # Once they are stored, `pages` has short summaries and no tiles.
-    copies: frozenset[int] = frozenset()  # How many the new tiles got.
+    holders: frozenset[tuple[str, ...]] = frozenset()  # Those of each new tile.
     slowest: dict[str, float] = {}  # As in `FirstClose`.
 
 

@@ -155,6 +155,17 @@ class Layout:
         zones = [member.zone for member in members]
         return max(map(zones.count, set(zones))) <= self.zone_limit(len(members), striped=striped)
 
+    def were_safe(self, blobs: Iterable[Sequence[str]], before: "Layout") -> bool:
+        """Whether blobs that were written to these holders since `before` got copies that are safe.
+
+        A slot that has moved meanwhile may have its copy on either node.
+        """
+        return all(
+            self.is_safe([member for one in holders if (member := layout.member(one) or self.member(one))])
+            for holders in blobs
+            for layout in {self, before}
+        )
+
     def are_apart(self, members: Collection[Member]) -> bool:
         """Whether these are on different machines, or the cluster has only one."""
         return len(self.machines) < 2 or len({member.machine for member in members}) == len(members)

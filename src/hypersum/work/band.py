@@ -121,8 +121,8 @@ async def store(site: Site, band: Band, result: BandResult) -> BandResult:
     )
     short = {period: Page(shortened(page.summary, SHORT_TOP), ()) for period, page in result.pages.items()}
     layers = (ref for page in result.pages.values() for tile in page.tiles for ref in tile.refs)
-    copies = frozenset(len(ref.holders) for ref in layers if owner_of(ref.blob) == band.round_id)
-    return replace(result, pages=short, stored=stored, copies=copies)
+    holders = frozenset(ref.holders for ref in layers if owner_of(ref.blob) == band.round_id)
+    return replace(result, pages=short, stored=stored, holders=holders)
 
 
 async def drive(band: Band, dispatch: Dispatch, down: Nodes) -> BandResult:

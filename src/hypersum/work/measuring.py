@@ -71,7 +71,7 @@ class Step(Struct, frozen=True):
 
 class Outcome(Struct, frozen=True):
     measured: Measured
-    copies: frozenset[int] = frozenset()  # How many its new blobs got.
+    holders: frozenset[tuple[str, ...]] = frozenset()  # Those of each new blob.
     missing: Sequence[Receipt] = ()  # If there are any, their captures are gone, and nothing was added.
 
 
@@ -89,7 +89,7 @@ class Pass:
 
     async def run(self, has_leaf: Callable[[Ref], bool] = lambda _: False) -> Outcome:
         """Return the matrices with the step's receipts added. They have yet to pass `check`."""
-        site, step, roots, copies = self.site, self.step, [], set[int]()
+        site, step, roots, holders = self.site, self.step, [], set[tuple[str, ...]]()
         old = [await read_manifest(site, root) for root in step.base.roots]
         await self._list_jobs(old[0].reach if old else {}, has_leaf)
         cutoff = step.base.cutoff + len(step.receipts)
@@ -105,9 +105,9 @@ class Pass:
             )
             roots.append(pointer.manifest)
             pages = (page.tiles for band in round_.bands for page in band.stored.values())
-            copies.update(len(part.ref.holders) for part in (pointer.manifest, *pages))
-            copies.update(*(band.copies for band in round_.bands))
-        return Outcome(Measured(cutoff, tuple(roots)), frozenset(copies))
+            holders.update(part.ref.holders for part in (pointer.manifest, *pages))
+            holders.update(*(band.holders for band in round_.bands))
+        return Outcome(Measured(cutoff, tuple(roots)), frozenset(holders))
 
     async def _list_jobs(self, reach: dict[int, int], has_leaf: Callable[[Ref], bool]) -> None:
         async for receipt in paced(self.step.receipts, stride=RECEIPTS_A_TURN):

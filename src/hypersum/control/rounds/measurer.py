@@ -24,6 +24,7 @@ from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.manifest import Measured
 from hypersum.plan.receipt import Receipt
 from hypersum.protocol.messages import Measure
+from hypersum.protocol.placement import Layout
 from hypersum.store.index import DayIndex
 from hypersum.store.waiting import unless
 from hypersum.work.gathering import CapturesMissing
@@ -164,8 +165,9 @@ class Measurer:
                 reach = await term.storage.compute(lambda: reach_of(receipts))
                 merge = not day.publication or len(receipts) < day.included  # Only later passes gain by that.
                 step = Step(name, ids, shape, start, receipts[start.cutoff :], reach, merge)
+                layout = term.state.layout
                 outcome = step.foregone() or await self._hand_over(step, owed.tries)
-                measured = await self._accepted(name, base, outcome, receipts)
+                measured = await self._accepted(name, base, outcome, receipts, layout)
             if term.state.halted:
                 raise Unavailable(term.state.halted)
             self._index.put(self._index.day(name).with_measured(day, measured))
@@ -183,7 +185,7 @@ class Measurer:
         return records.decode(reply, Outcome)
 
     async def _accepted(
-        self, name: str, base: Measured, outcome: Outcome, receipts: Sequence[Receipt]
+        self, name: str, base: Measured, outcome: Outcome, receipts: Sequence[Receipt], layout: Layout
     ) -> Measured:
         """Return what is to replace `base`, or raise if the pass must be tried again."""
         if outcome.missing:
@@ -192,9 +194,10 @@ class Measurer:
             raise CapturesMissing(outcome.missing)
         await check(self._term.storage, name, outcome.measured, receipts)
         # Once captures have gone, its new blobs may replace all that is left of their bytes.
-        copies = self._term.state.layout.copies
-        if min(outcome.copies, default=copies) < copies and not self._index.day(name).keeps_all:
-            raise Unavailable(f"too few nodes are up for {copies} copies: see `hypersum health`")
+        if not (
+            self._index.day(name).keeps_all or self._term.state.layout.were_safe(outcome.holders, layout)
+        ):
+            raise self._term.state.lack_of_copies()
         return outcome.measured
 
 

@@ -186,7 +186,7 @@ class Runner:
         if failure.damaged and not (failure.afresh or running.day.is_behind or running.day.awaited):
             with self._or_afresh(name, afresh=False):
                 return await self.require_copies(running.day)
-        afresh = failure.afresh or running.rebuilds
+        afresh, layout = failure.afresh or running.rebuilds, state.layout
         with self._showing(running) as showing:
             round_, new, contents = await self._add(running, new_id)
             shown_s = await showing
@@ -225,8 +225,8 @@ class Runner:
         both: list[Awaitable[Any]] = [writing, show()]
         (pointer, written), _ = await all_of(both)
         refs = (part.ref for part in (pointer.manifest, *written.parts()))
-        copies = {len(ref.holders) for ref in refs if owner_of(ref.blob) == round_.id}
-        weak = min(copies.union(*(band.copies for band in round_.bands))) < state.layout.copies
+        holders = {ref.holders for ref in refs if owner_of(ref.blob) == round_.id}
+        weak = not state.layout.were_safe(holders.union(*(band.holders for band in round_.bands)), layout)
         # It takes over the blobs of what it has added to.
         if not weak and (running.draft or (not afresh and day.newest and day.newest.weak)):
             try:
@@ -252,7 +252,7 @@ class Runner:
         # It would be the only place of something. Receipts that are archived already have an older snapshot.
         is_alone = not (index.day(name).keeps_all or index.day(name).footing) or running.compactions
         if pointer.weak and (is_alone or index.archives(name, pointer, round_.listed)):
-            raise Unavailable(f"too few nodes are up for {state.layout.copies} copies: see `hypersum health`")
+            raise state.lack_of_copies()
         self.compactor.take(name, running.compactions)
         if not state.clock.agreed:  # One slow clock would cut short the time of the snapshot before.
             pointer = replace(pointer, committed_s=inf)

@@ -180,7 +180,13 @@ class State:
     def require_all_copies(self, refs: Iterable[Ref]) -> None:
         """With few nodes up, a blob gets fewer copies. That won't do for one that can't be made again."""
         if any(len(ref.holders) < self.layout.copies for ref in refs):
-            raise Unavailable(f"too few nodes are up for {self.layout.copies} copies: see `hypersum health`")
+            raise self.lack_of_copies()
+
+    def lack_of_copies(self) -> Unavailable:
+        zones = " in two zones" * self.layout.zoned
+        return Unavailable(
+            f"too few nodes are up for {self.layout.copies} copies{zones}: see `hypersum health`"
+        )
 
     def apply(self, event: Event, steady_s: float) -> list[Effect]:
         return list(self._effects(event, steady_s))
