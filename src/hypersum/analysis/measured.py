@@ -22,7 +22,7 @@ def lack_of(manifest: Manifest) -> str:
     day, measured = manifest.day, manifest.measured
     if manifest.is_measured:
         return ""
-    if _may_come(manifest):
+    if may_come(manifest):
         return f"the bytes and services of {day} are still being counted"
     if measured and manifest.left_out:
         return f"{day} has no bytes or services while a salvage leaves captures out"
@@ -30,7 +30,7 @@ def lack_of(manifest: Manifest) -> str:
     return f"{day} has no bytes or services, since {cause}: `hypersum rebuild` adds them from kept captures"
 
 
-def _may_come(manifest: Manifest) -> bool:
+def may_come(manifest: Manifest) -> bool:
     return bool(manifest.measured and not manifest.measured.lacks and not manifest.left_out)
 
 
@@ -38,7 +38,7 @@ def wait_for(source: Source, manifest: Manifest, *, may_move: bool) -> Manifest:
     """Return the snapshot once it has them. If it `may_move`, the first later one that has them will do."""
     found, until_s = manifest, time.monotonic() + PATIENCE_S
     while not found.is_measured:
-        if not _may_come(found):
+        if not may_come(found):
             raise NotFound(lack_of(found))
         if time.monotonic() > until_s:
             raise Unavailable(f"{lack_of(found)}: ask again later, or see `hypersum health`")

@@ -16,10 +16,10 @@ PARAMETERS = {
     "heat": _SELECTION | {"rows", "columns"},
     "top": _SELECTION | {"by", "n", "group", "group_src", "group_dst"},
     "stats": _SELECTION | {"group", "group_src", "group_dst"},
-    "findings": _SELECTION | {"all"},
-    "host": _SELECTION | {"address", "n", "each"},
+    "findings": _SELECTION | {"all", "all_hours"},
+    "host": _SELECTION | {"address", "n", "each", "all_hours"},
     "seen": _SELECTION | {"links", "n"},
-    "bytes": _SELECTION | {"service", "by", "n"},
+    "bytes": _SELECTION | {"service", "by", "n", "all_hours"},
     "drill": _SELECTION | {"fields", "proto", "port", "from", "to", "sort", "n"},
     "changes": _SELECTION | {"only", "n", *(f"against_{name}" for name in _PINNED)},
 }

@@ -16,9 +16,10 @@ from hypersum.analysis.kept.drill import drill, parse_fields
 from hypersum.analysis.kept.groups import Sort
 from hypersum.analysis.labels import LABEL_FIELDS, Labels
 from hypersum.analysis.lists.reader import entries
+from hypersum.analysis.measured import may_come
 from hypersum.analysis.query import host, stats, top
 from hypersum.analysis.query.contacts import contacts
-from hypersum.analysis.query.diff import has_same_hours, largest_changes, require_apart
+from hypersum.analysis.query.diff import has_same_hours, largest_changes, require_apart, scaling_note
 from hypersum.analysis.query.groups import Grouped, Groups
 from hypersum.analysis.query.seen import End, seen
 from hypersum.analysis.query.series import series
@@ -137,7 +138,11 @@ def one_host(view: View, query: Query) -> object:
     found = host.host(view, str(prefix_of(query.get("address", ""))), _length(query), _each(query))
     by = view.selection.filter
     selected = {"src": narrowed(by.src, found.address), "dst": narrowed(by.dst, found.address)}
-    return asdict(found) | {"selected": selected}
+    awaited = not view.selection.taps and any(
+        may_come(m) for m in view.manifests.values() if not m.is_measured
+    )
+    lack = {"lack_of_bytes": view.lack_of_bytes, "awaits_bytes": awaited} if view.lack_of_bytes else {}
+    return asdict(found) | {"selected": selected} | lack
 
 
 def drilled(view: View, query: Query) -> object:
@@ -159,9 +164,9 @@ def drilled(view: View, query: Query) -> object:
 def changes(view: View, against: View, query: Query) -> object:
     if not has_same_hours(view.selection, against.selection):  # Those are two versions.
         require_apart(view.selection, against.selection)
-    only = one_of(query, "only", ("new", "gone"))
+    only, scaled = one_of(query, "only", ("new", "gone")), scaling_note(view, against)
     largest, matched = largest_changes(view, against, _length(query), new=only == "new", gone=only == "gone")
-    return {"entries": largest, "matched": matched}
+    return {"entries": largest, "matched": matched} | ({"scaled": scaled} if scaled else {})
 
 
 def labelled(answer: object, labels: Labels) -> object:

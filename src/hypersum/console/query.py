@@ -11,13 +11,16 @@ from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.lists.reader import AmbiguousList
 from hypersum.analysis.notation import ONLY_IPV6, meanings, parse_range, range_text
 from hypersum.analysis.selection import Filter, Selection
-from hypersum.analysis.times import parse_hours, parse_since, parse_time
+from hypersum.analysis.times import MAX_DAYS, parse_hours, parse_since, parse_time
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.periods import HOURS
 
 T = TypeVar("T")
 Query = Mapping[str, str]
 Prefix = IPv4Network | IPv6Network
+
+SO_FAR = "so-far"
+_NUMBER = re.compile("[0-9]{1,18}").fullmatch
 
 
 class FieldError(HypersumError):
@@ -43,32 +46,47 @@ def read(query: Query, field: str, parse: Callable[[str], T]) -> T | None:
         raise FieldError(field, in_a_pages_words(error)) from None
 
 
-def in_a_pages_words(error: Exception) -> str:
+def in_a_pages_words(error: Exception | str) -> str:
     """Return a command's message without its options, which a page has fields for."""
     message = re.sub(r"\A--[a-z-]+ (?=['\"])", "", str(error))
+    message = message.replace("--so-far", f"version={SO_FAR}").replace("--skip-missing", "skip_missing=true")
+    message = message.replace("select DAYT22..DAYT01", "type DAYT22..DAYT01 in the field beside the day")
     return re.sub(r"(?<!\S)--(from|to|hour|proto|port|by)\b", lambda option: option[1].capitalize(), message)
 
 
 def selection_of(query: Query, side: str = "") -> Selection:
     """`side` starts the names of the day and the version, for a page that shows two."""
     version = query.get(f"{side}version", "")
-    if version not in ("", "so-far") and not (version.isdecimal() and len(version) < 19):
-        raise HypersumError(f"{version[:40]!r} is not a version: use a number, or so-far")
-    ends, so_far = ("src", "dst", "either", "exclude", "not_src", "not_dst"), version == "so-far"
+    ends, so_far = ("src", "dst", "either", "exclude", "not_src", "not_dst"), version == SO_FAR
     sets = [read(query, end, lambda text: Addresses.parse([text])) for end in ends]
     before = selection_of(query).start if side else None  # As in `diff --against 7d`.
     days = parse_time(query.get(f"{side}day", ""), so_far=so_far, before=before)
     read(query, "hour", lambda text: Selection((), parse_hours(text)).during(days))
     read(query, "new_since", lambda text: parse_since(text, (max(days), HOURS[-1])))
+    named = versions_of(version).get(min(days)) or None
     return Selection(
         days=(),
         hours=read(query, "hour", parse_hours) or tuple(HOURS),
         filter=Filter(*sets[:4]).outside(*sets[4:]),
         so_far=so_far,
-        version=int(version) if version.isdecimal() else None,
+        version=int(version) if _NUMBER(version) else named if len(days) == 1 else None,
         new_since=read(query, "new_since", str),
         skip_missing=is_set(query, "skip_missing"),
     ).during(days)
+
+
+def versions_of(text: str) -> dict[str, int]:
+    """Read the versions of several days, as in `DAY..DAY:1,DAY:2`. 0 is a missing day. The last counts."""
+    versions, count = dict[str, int](), 0
+    for part in () if text in ("", SO_FAR) or _NUMBER(text) else text.split(","):
+        days, _, number = part.partition(":")
+        if not _NUMBER(number) or count > 2 * MAX_DAYS:
+            raise HypersumError(
+                f"{part[:40]!r} is not a version: use a number, so-far, or DAY:N for each day"
+            )
+        versions |= (own := dict.fromkeys(parse_time(days), int(number)))
+        count += len(own)
+    return versions
 
 
 def is_set(query: Query, field: str) -> bool:

@@ -7,21 +7,16 @@ import asyncio
 import logging
 import signal
 import ssl
-import threading
 import time
-from collections import OrderedDict
-from collections.abc import Callable, Hashable
-from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import replace
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
-from typing import Generic, TypeVar
 
 import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
-from msgspec import structs
 
 from hypersum.analysis.hunt.site import Site
 from hypersum.analysis.labels import Labels
@@ -33,13 +28,13 @@ from hypersum.console.calls import require_known
 from hypersum.console.days import Day, days
 from hypersum.console.filling import FollowedCluster, filling
 from hypersum.console.panels import PANELS, changes, findings, labelled, quantities, ranking
-from hypersum.console.query import FieldError, Query, read, selection_of, taps_of
-from hypersum.errors import Denied, HypersumError, NotFound
+from hypersum.console.pins import Pins, all_hours, identity, view_id
+from hypersum.console.query import FieldError, Query, in_a_pages_words, is_set, read, taps_of
+from hypersum.console.recent import Recent
+from hypersum.errors import Denied, HypersumError
 from hypersum.periods import parse_day
 from hypersum.plan.manifest import Manifest
 from hypersum.store.source import Source
-
-T = TypeVar("T")
 
 STATIC = Path(__file__).with_name("static")
 KEPT_ANSWERS = 512
@@ -47,9 +42,7 @@ KEPT_ANSWER_BYTES = 2**19  # So at most 256 MiB in all.
 MAX_QUERY_BYTES = 2**20  # About 60,000 pasted addresses. A browser's link holds twice that.
 MAX_HEADER_BYTES = 2**16  # So that a wrong paste in place of a token is refused as any wrong token is.
 KEPT_TAP_SUMS = 4  # Each is scratch on the nodes, which all of a page's panels read.
-KEPT_SNAPSHOTS = 16
 KEPT_LOOKS = 16
-HOURLY_DAYS = 3  # A longer range is charted by the day.
 LOOK_AGE_S = 1
 THREADS = 32
 HEADERS = {
@@ -58,32 +51,6 @@ HEADERS = {
     "Referrer-Policy": "no-referrer",
     "Cache-Control": "no-store",
 }
-
-
-class Recent(Generic[T]):
-    """The latest results. Callers who want one that is under way wait for it, and a failure isn't kept."""
-
-    def __init__(self, size: int, keeps: Callable[[T], bool] = lambda _: True) -> None:
-        self._size, self._keeps = size, keeps
-        self._results: OrderedDict[Hashable, Future[T]] = OrderedDict()
-        self._lock = threading.Lock()
-
-    def get(self, key: Hashable, make: Callable[[], T]) -> T:
-        mine: Future[T] = Future()
-        with self._lock:
-            result = self._results.setdefault(key, mine)
-            self._results.move_to_end(key)
-            if len(self._results) > self._size:
-                self._results.popitem(last=False)
-        if result is mine:
-            try:
-                mine.set_result(make())
-            except Exception as error:
-                mine.set_exception(error)
-            if mine.exception() or not self._keeps(mine.result()):
-                with self._lock:
-                    self._results.pop(key, None)
-        return result.result()
 
 
 class Console:
@@ -99,8 +66,8 @@ class Console:
         self._days: Recent[list[Day]] = Recent(KEPT_LOOKS)
         self._fillings: Recent[bytes] = Recent(KEPT_LOOKS)
         self._answers: Recent[bytes] = Recent(KEPT_ANSWERS, lambda answer: len(answer) <= KEPT_ANSWER_BYTES)
-        self._snapshots: Recent[View] = Recent(KEPT_SNAPSHOTS)
-        self._of_taps: Recent[View] = Recent(KEPT_TAP_SUMS)
+        self._pins = Pins()
+        self._of_taps: Recent[tuple[Source, dict[str, Manifest]]] = Recent(KEPT_TAP_SUMS)
 
     def answer(self, token: str, name: str, query: Query) -> bytes:
         source, published = self.access.admit(token)
@@ -116,25 +83,12 @@ class Console:
         if name == "filling":
             day = parse_day(query.get("day", ""))
             return self._fillings.get((day, *moment), lambda: self._filling(day))
-        wholes = [
-            self._open(source, query, side) for side in (["", "against_"] if name == "changes" else [""])
-        ]
-        views = [self._narrowed(whole, query) for whole in wholes]
-        # A snapshot and its caveats are those of all taps, as a page's findings are.
-        manifests, chosen = [*wholes[0].manifests.values()], wholes[0].selection
-        if name == "pin":
-            is_range = len(chosen.days) > 1 or chosen.cut or wholes[0].skipped
-            shown = {
-                "day": selection_of(query).range_text if wholes[0].skipped else chosen.range_text,
-                "version": None if is_range else manifests[0].version,
-                "each": ("hour" if len(manifests) <= HOURLY_DAYS else "day") if is_range else None,
-                "files": sum(manifest.files for manifest in manifests),
-                "skipped": [caveat.day for caveat in wholes[0].skipped],
-                "groups": [path.name for path in self._labels.paths],
-            }
-            return msgspec.json.encode(
-                shown | {"snapshot": _view_id(wholes[0]), "caveats": wholes[0].caveats()}
-            )
+        wholes = [whole := self._pins.open(source, query)]
+        wholes += [self._pins.open_against(whole, query)] if name == "changes" else []
+        views = [self._narrowed(each, query) for each in wholes]
+        if name == "pin":  # A snapshot and its caveats are those of all taps, as a page's findings are.
+            groups = [path.name for path in self._labels.paths]
+            return msgspec.json.encode(self._pins.pin(whole) | {"groups": groups})
 
         def work_out() -> bytes:
             found = (
@@ -146,16 +100,9 @@ class Console:
 
         baseline = []
         if name == "findings":  # They depend on earlier days too, and repeat those days' caveats.
-            earlier = [old for old in look_at_days() if old.day < manifests[-1].day]
+            earlier = [old for old in look_at_days() if old.day < max(whole.manifests)]
             baseline = [(old.day, old.version, old.life, old.marks) for old in earlier]
-        key = (
-            name,
-            [_view_id(one) for own in wholes for one in (own, own.earlier) if one],
-            sorted(query.items()),
-            chosen.range_text,
-            wholes[0].lack_of_bytes,
-            baseline,
-        )
+        key = name, list(map(identity, wholes)), sorted(query.items()), baseline
         return self._answers.get(sha256(repr(key).encode()).digest(), work_out)
 
     def _groups_of(self, name: str) -> Groups:
@@ -172,27 +119,17 @@ class Console:
         except Denied as error:  # The reader's own token is good, so this must not sign them out.
             raise HypersumError(f"{OWN_REFUSED}: {error}") from None
 
-    def _open(self, source: Source, query: Query, side: str) -> View:
-        newest = View.open(source, selection_of(query, side))
-        day, newest_id = newest.selection.range_text, _view_id(newest)
-        # A snapshot has no number to ask the store for, so a page's panels find theirs here.
-        wanted = query.get(f"{side}snapshot", newest_id)
-
-        def first_seen() -> View:
-            if wanted != newest_id:
-                raise NotFound(f"{day}: this page's snapshot has been replaced: reload the page")
-            return newest
-
-        pinned = self._snapshots.get((day, wanted), first_seen)  # It may have gained its bytes since.
-        return newest if wanted == newest_id else replace(newest, manifests=pinned.manifests)
-
     def _narrowed(self, view: View, query: Query) -> View:
+        def sums(taps: tuple[str, ...]) -> tuple[Source, dict[str, Manifest]]:
+            return (summed := view.of_taps(taps)).source, summed.manifests
+
         def of_taps(text: str) -> View:
             taps = taps_of(text, view.known_taps)
-            summed = self._of_taps.get((id(view.source), _view_id(view), taps), lambda: view.of_taps(taps))
-            return replace(summed, selection=structs.replace(view.selection, taps=taps), earlier=view.earlier)
+            kept = self._of_taps.get((id(view.source), view_id(view), taps), partial(sums, taps))
+            return view.with_sums(taps, *kept)
 
-        return read(query, "tap", of_taps) or view
+        narrowed = read(query, "tap", of_taps) or view
+        return all_hours(narrowed) if is_set(query, "all_hours") else narrowed
 
 
 def make_app(console: Console) -> web.Application:
@@ -208,7 +145,7 @@ def make_app(console: Console) -> web.Application:
             field: dict[str, object] = {}
             if isinstance(error, FieldError):
                 field = {"field": error.field} | ({"offers": [*error.offers.items()]} if error.offers else {})
-            return web.json_response({"error": str(error), **field}, status=error.status)
+            return web.json_response({"error": in_a_pages_words(error), **field}, status=error.status)
         return web.Response(body=body, content_type="application/json")
 
     async def add_headers(_: web.Request, response: web.StreamResponse) -> None:

@@ -1,18 +1,24 @@
 // Two days side by side, under the same filters, and the links that differ between them.
 
 import { hourBars } from "./charts.js";
-import { card, empty, exact, h, later, table } from "./dom.js";
+import { card, caveats, empty, exact, h, later, table } from "./dom.js";
 import { dayOptions } from "./frame.js";
 import { headline, hourOptions } from "./hunt.js";
 import { go, href } from "./link.js";
-import { list } from "./lists.js";
+import { FIRST_ROWS, list } from "./lists.js";
 
 export function compareView(state, pin, other, days) {
   if (!other) return empty("There is no other day to compare with yet.");
-  const both = (name, more) => Promise.all([pin, other].map(({ panel }) => panel(name, more)));
+  const both = (name) => Promise.all([pin, other].map(({ panel }) => panel(name)));
   const against = Object.fromEntries(Object.entries(other.query).map(([name, value]) => [`against_${name}`, value]));
-  const changes = (name, title, only, columns, from = state) => card(name, title,
-    list(from, `${name}-${only === "gone" ? state.day : other.day}`, { src: "src", dst: "dst", ...columns }, (n) => pin.panel("changes", { ...against, only, n })));
+  const changes = (name, title, only, columns, from = state) => {
+    const load = (n) => pin.panel("changes", { ...against, only, n });
+    const first = load(FIRST_ROWS);
+    return card(name, title, later(first.then(({ scaled }) => [
+      ...caveats(scaled && columns.against ? [`${scaled.replace("`against`", "The other side")}. The totals and charts are not.`] : []),
+      list(from, `${name}-${only === "gone" ? state.day : other.day}`, { src: "src", dst: "dst", ...(scaled ? asScaled(columns) : columns) }, load, first),
+    ])));
+  };
   const choose = (event) => go({ ...state, against: event.target.value, against_version: null });
   const swapped = { ...state, day: other.day, version: state.against_version, against: state.day, against_version: state.version };
   return [
@@ -22,7 +28,7 @@ export function compareView(state, pin, other, days) {
       h("a", { class: "button", href: href(swapped) }, "Swap")),
     h("div", { class: "sides" },
       card("totals", "Totals", later(both("overview").then((found) => totals(pin, other, found.map(headline))))),
-      card("hours", "Packets by hour", later(both("hourly", { hour: null }).then((series) => {
+      card("hours", "Packets by hour", later(both("hourly").then((series) => {
         const most = Math.max(...series.flat().map((hour) => hour.packets));
         return series.map((hours, i) => hourBars(hours.map((hour) => hour.packets), `packets on ${[pin, other][i].day}`,
           { ...hourOptions(state), most, height: 90 }));
@@ -34,6 +40,10 @@ export function compareView(state, pin, other, days) {
       changes("gone", `Gone: only on ${other.day}`, "gone", { against: "packets" }, swapped)),
   ];
 }
+
+// The headings say it, since they go into an export too.
+const asScaled = (columns) =>
+  Object.fromEntries(Object.entries(columns).map(([key, heading]) => [key, key === "packets" ? heading : `${heading}_scaled`]));
 
 function totals(pin, other, [now, before]) {
   const signed = (number, text) => `${number > 0 ? "+" : ""}${text}`;

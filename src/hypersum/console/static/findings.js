@@ -1,7 +1,7 @@
 // A day's findings, with their number and a filter by kind.
 
 import { empty, exact, h } from "./dom.js";
-import { href, scope, settle } from "./link.js";
+import { href, isRange, scope, settle } from "./link.js";
 import { addressLink, exportButtons } from "./lists.js";
 
 const COLUMNS = {
@@ -20,7 +20,7 @@ export function findingList(state, { found, notes }) {
   const draw = () => {
     const recurring = chosen().filter((finding) => finding.recurring).length;
     count.textContent = `${exact(chosen().length)} finding${chosen().length === 1 ? "" : "s"}${recurring ? `, ${exact(recurring)} recurring` : ""}`;
-    items.replaceChildren(...chosen().map((finding) => item(wholeDay(state), finding)));
+    items.replaceChildren(...chosen().map((finding) => item(wholeDay(state, finding), finding, isRange(state.day))));
   };
   const choose = (event) => {
     state.kind = event.target.value;
@@ -32,20 +32,20 @@ export function findingList(state, { found, notes }) {
     h("div", { class: "tools" }, count,
       h("select", { "aria-label": "Kind", onchange: choose }, h("option", { value: "" }, "All kinds"),
         [...kinds].map(([kind, all]) => h("option", { value: kind, selected: kind === state.kind }, `${kind} (${exact(all.length)})`))),
-      exportButtons(`${state.day}-findings`, COLUMNS, chosen)),
+      exportButtons(`${state.day}-findings`, isRange(state.day) ? { day: "day", ...COLUMNS } : COLUMNS, chosen)),
     h("div", { class: "rows" }, items, remarks),
   ];
 }
 
 // A finding is of the whole day, so the other filters might hide it from the page that it leads to.
-const wholeDay = ({ day, version, exclude }) => ({ day, version, exclude });
+const wholeDay = ({ version, exclude }, { day }) => ({ day, version, exclude });
 
-const item = (state, { kind, address, peer, hours, hours_text, recurring, direction, why, command, sent_bytes, received_bytes, services }) =>
+const item = (state, { kind, address, peer, hours, hours_text, recurring, direction, why, command, sent_bytes, received_bytes, services }, namesDay) =>
   h("li", {},
     h("span", { class: `badge ${kind}` }, kind), " ",
     kind === "quiet-tap" ? h("a", { href: href({ view: "filling", ...scope(state), version: null }) }, address) : addressLink(state, address),
     peer && [kind === "contact" ? " ↔ " : " → ", addressLink(state, peer)], " ",
-    h("span", { class: "when" }, `hour${hours.length === 1 ? "" : "s"} ${hours_text}`, direction && ` · ${direction}`, recurring && " · recurring"),
+    h("span", { class: "when" }, namesDay && `${state.day}, `, `hour${hours.length === 1 ? "" : "s"} ${hours_text}`, direction && ` · ${direction}`, recurring && " · recurring"),
     h("p", {}, why, sent_bytes != null &&
       `. In those hours it sent ${exact(sent_bytes)} bytes and received ${exact(received_bytes)}; that day, mostly ${services.join(", ")}`),
     h("code", {}, command));

@@ -5,6 +5,7 @@ import { edits } from "./filters.js";
 import { addressState, go, href, isRange, scope } from "./link.js";
 
 const TABS = { hunt: "Hunt", bytes: "Bytes", drill: "Drill", compare: "Compare", filling: "Filling" };
+const DAYS_NAMED = 5;
 
 const brand = () => [h("img", { src: "static/icon.svg", alt: "" }), "hypersum"];
 
@@ -35,7 +36,8 @@ export class Frame {
     const chooseRange = (event) => {
       event.preventDefault();
       const view = this.#state.view === "filling" ? "hunt" : this.#state.view;
-      go({ ...this.#state, ...edits(this.#content), view, day: event.target.range.value.trim(), version: null });
+      const version = this.#state.version === "so-far" ? "so-far" : null; // Then `6h` ends in the present hour.
+      go({ ...this.#state, ...edits(this.#content), view, day: event.target.range.value.trim(), version });
       event.target.reset();
     };
     document.body.replaceChildren(
@@ -69,7 +71,7 @@ export class Frame {
 
   #draw(page, days, missing) {
     const state = (this.#state = page?.state ?? this.#state);
-    const notices = Object.entries(page?.pins ?? {}).map(([field, pin]) => ({ field, day: pin.day, ...pin.check(days) }));
+    const notices = Object.entries(page?.pins ?? {}).map(([field, pin]) => ({ field, ...pin.check(days) }));
     if (page && this.#badge !== page.badge) {
       this.#badge.replaceWith(page.badge);
       this.#badge = page.badge;
@@ -80,16 +82,27 @@ export class Frame {
     document.title = ["hypersum", state.day, state.address].filter(Boolean).join(" · ");
     this.#picker.replaceChildren(...dayOptions(days, state.day, missing));
     this.#nav.replaceChildren(...Object.entries(TABS).map(([view, label]) =>
-      h("a", { href: href({ view, ...scope(state), ...(view === "filling" && { version: null, day: isRange(state.day) ? null : state.day }) }), "aria-current": state.view === view && "page" }, label)));
+      h("a", { href: href(tabState(state, view)), "aria-current": state.view === view && "page" }, label)));
     this.#notices.replaceChildren(...notices.flatMap((each) => noticesOf(state, each)));
   }
 }
 
-function noticesOf(state, { field, day, deleted, newer }) {
+// Filling shows one day, which is a range's last. Bytes and Drill go on with an address, unless the filter is in use.
+function tabState(state, view) {
+  if (view === "filling") return { view, ...scope(state), version: null, day: isRange(state.day) ? state.day.match(/\d{4}-\d\d-\d\d/g)?.at(-1) : state.day };
+  const keepsAddress = state.view === "host" && ["bytes", "drill"].includes(view) && !state.either;
+  return { view, ...scope(state), ...(keepsAddress && { either: state.address }) };
+}
+
+const daysText = (days) => days.slice(0, DAYS_NAMED).join(", ") + (days.length > DAYS_NAMED ? ` and ${days.length - DAYS_NAMED} more` : "");
+
+function noticesOf(state, { field, deleted, newer }) {
+  const isOne = newer?.days?.length === 1;
   return [
-    deleted && h("p", { class: "caveat" }, `${day} has been deleted since this page was opened.`),
+    deleted && h("p", { class: "caveat" }, `${daysText(deleted)} ${deleted.length > 1 ? "have" : "has"} been deleted since this page was opened.`),
     newer && h("p", { class: "caveat" },
-      h("a", { href: href({ ...state, [field]: newer }) }, `Version ${newer}`), ` of ${day} is newer than this.`),
+      h("a", { href: href({ ...state, [field]: newer.inLink }) }, isOne ? `Version ${newer.number}` : "Versions"),
+      ` of ${daysText(newer.days)} ${isOne ? "is" : "are"} newer than this.`),
   ].filter(Boolean);
 }
 

@@ -12,7 +12,7 @@ export function hostView(state, { panel, each }) {
   const ask = (more) => panel("host", { address: state.address, each, ...more });
   const chosen = ask();
   // The charts keep the hours that the filter leaves out, faded.
-  return later(Promise.all([chosen, state.hour && !each ? ask({ hour: null }) : chosen]).then(([host, { hours }]) => {
+  return later(Promise.all([chosen, state.hour && !each ? ask({ all_hours: 1 }) : chosen]).then(([host, { hours }]) => {
     const hunt = (end, more) => host.selected[end] && href({ view: "hunt", ...scope(state), [end]: host.selected[end], ...more });
     const series = (field, unit, end) => hourBars(hours.map((hour) => hour[field]), unit,
       { height: 110, ...(each ? periodOptions(state, hours) : { link: (hour) => hunt(end, { hour }) || null, chosen: chosenHours(state.hour) }) });
@@ -26,6 +26,7 @@ export function hostView(state, { panel, each }) {
         explore("Hunt in its row", "src"), explore("Hunt in its column", "dst")),
       figures(["Packets sent", sent], ["Destinations", destinations], ["Packets received", received], ["Sources", sources],
         ...(sent_bytes === null ? [] : [["Bytes sent", sent_bytes], ["Bytes received", received_bytes]])),
+      ...(host.lack_of_bytes ? [h("footer", {}, `No bytes are shown: ${host.lack_of_bytes}.`)] : []),
       h("div", { class: "sides" },
         card("hours", `Packets sent, and destinations, by ${each ?? "hour"}`, series("sent", "packets", "src"), series("destinations", "destinations", "src")),
         card("hours", `Packets received, and sources, by ${each ?? "hour"}`, series("received", "packets", "dst"), series("sources", "sources", "dst")),

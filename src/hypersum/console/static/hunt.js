@@ -34,11 +34,11 @@ export function huntView(state, { panel, each, groups }) {
         card("hours", `Packets and links by ${each ?? "hour"}`, later(each
           ? panel("series", { each }).then((periods) =>
             ["packets", "links"].map((unit) => hourBars(periods.map((period) => period[unit]), unit, periodOptions(state, periods))))
-          : panel("hourly", { hour: null }).then((hours) => hourly(state, hours)))),
+          : panel("hourly").then((hours) => hourly(state, hours)))),
         card("degrees", "Degrees", part(({ degrees }) =>
           [degreePlot(degrees.fan_out, "sources"), degreePlot(degrees.fan_in, "destinations")]))),
-      card("findings", each ? "Findings of these days" : "Findings of the whole day",
-        later(panel("findings", { ...filtersOf({ exclude: state.exclude }), all: state.all }).then((found) => findingList(state, found))))),
+      card("findings", each ? "Findings of these whole days" : "Findings of the whole day",
+        later(panel("findings", { ...filtersOf({ exclude: state.exclude }), all: state.all, all_hours: 1 }).then((found) => findingList(state, found))))),
     h("div", { class: "lists" }, Object.entries(LISTS).map(([by, [title, columns]]) =>
       card(by, title, list(state, by, columns, (n) => panel("top", { by, n }), overview.then(({ top }) => ({ entries: top[by] })))))),
     state.either && !state.new_since?.trim() && onRequest("seen", "Peers of the addresses at either end", () => list(state, "seen",

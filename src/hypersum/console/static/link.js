@@ -25,8 +25,11 @@ export const filtersOf = (state) => Object.fromEntries(Object.keys(FILTERS).map(
 // What a link to another view keeps: the day, its version and the filters.
 export const scope = (state) => ({ day: state.day, version: state.version, ...filtersOf(state) });
 
-// An address has a page of its own. A prefix becomes the filter for either end, unless that is in use.
-export const addressState = (state, address) =>
-  address.includes("/") && !state.either
+// An address has a page of its own, which knows no service. Beside one it becomes the filter for either end,
+// as a prefix always does, unless that filter is in use.
+export function addressState(state, address) {
+  if (state.service && !state.either) return { view: "bytes", ...scope(state), service: state.service, either: address };
+  return address.includes("/") && !state.either
     ? { view: "hunt", ...scope(state), either: address }
     : { view: "host", ...scope(state), address };
+}

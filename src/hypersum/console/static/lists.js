@@ -18,10 +18,18 @@ export const addressLink = (state, text) => [
   labels.has(text) && [" ", h("span", { class: "label" }, labels.get(text))],
 ];
 
-// A spreadsheet would run text that starts like a formula.
+const MONTHS = /jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?/gi;
+
+// Whether a spreadsheet would run the text as a formula, or show it as another number, a date or a truth value.
+function wouldChange(text) {
+  if (/^[=+\-@\t\r]|^\s*(?:true|false)\s*$/i.test(text)) return true;
+  if (/^(?:0|[1-9]\d{0,10})$|^\d{4}-\d\d-\d\d$|^\d+(?:\.\d+){3}|::|(?::\w+){7}/.test(text)) return false;
+  return /\d/.test(text) && !/[\p{L}_]/u.test(text.replace(MONTHS, "").replace(/(?<=\d)e(?=[-+]?\d)|[ap]m?$/i, ""));
+}
+
 function cellText(value, separator) {
   if (typeof value !== "string") return String(value ?? "");
-  const text = /^[=+\-@\t\r]/.test(value) ? `'${value}` : value;
+  const text = wouldChange(value) ? `'${value}` : value;
   return text.includes(separator) || /["\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
 }
 

@@ -1,14 +1,14 @@
-// A pin is one snapshot of a day, which all of a page's panels read. It has:
+// A pin is one snapshot of each of some days, which all of a page's panels read. It has:
 //   query, panel(name)   how to ask for its figures
 //   badge, notes         what it is, and its caveats, both kept true by `check`
-//   check(days)          `{deleted}` or `{newer}`, if it isn't the day's current version
+//   check(days)          `{deleted, newer}`: its days that are gone, and those that have a newer version
 //   succeed(old, days)   takes over the notice of a deletion from the pin that it replaces
 //   isBehind(days)       whether its page should be opened again,
 //   isWrong(days)        and whether that can't wait
 
 import { get } from "./api.js";
 import { caveats, h } from "./dom.js";
-import { filtersOf, isRange } from "./link.js";
+import { filtersOf } from "./link.js";
 
 const find = (days, day) => days.find((each) => each.day === day);
 
@@ -26,66 +26,87 @@ export function pinLife(day, days) {
   const check = (all) => {
     deleted ||= wasDeleted(then, find(all, day));
     then = find(all, day);
-    return { deleted };
+    return { deleted: deleted && [day] };
   };
   return { day, check, isDeleted: () => deleted };
 }
 
-export async function pinDay(day, version, state, days, signal) {
-  const known = find(days, day);
-  if (known?.version === 0) version ||= "so-far";
-  else if (version === "so-far" && isWhole(known)) version = null;
-  // A page shows its caveats, so it passes over missing days. A range reads those that still fill too.
-  const filters = { ...filtersOf(state), skip_missing: 1 };
-  const ask = () => get("pin", { day, version, ...filters }, signal);
-  let pin = await ask();
-  if (isRange(day) && !version && pin.skipped.some((name) => find(days, name))) {
-    [day, version] = [pin.day, "so-far"];
-    pin = await ask();
-  }
-  const soFar = version === "so-far";
-  const query = { day: pin.day, version: soFar ? version : pin.version?.toString(), snapshot: pin.snapshot };
-  const name = soFar ? `so far · ${pin.files} file${pin.files === 1 ? "" : "s"}` : pin.each ? "newest versions" : `version ${pin.version}`;
-  const badge = h("span", { class: "badge" });
-  const then = find(days, pin.day);
-  const notes = h("div", {}, caveats(pin.caveats));
-  let marks = then?.marks;
-  let failed = false;
-  let isReborn = false; // Its day was deleted while the page was open, and this is what came after.
+// Charts, findings and services show whole days, whichever hours are selected.
+const otherHours = (pin) => pin.other_hours.map((text) => `In figures of whole days, ${text}`);
 
-  // A page that is in use isn't drawn again, but a new caveat can't wait. The first of "so far" names a snapshot.
+// A page shows its caveats, so it passes over missing days. It reads those that still fill as they are so far.
+async function askForPin(day, version, filters, days, signal) {
+  const ask = (day, version) => get("pin", { day, version, ...filters }, signal);
+  if (find(days, day)?.version === 0) version ||= "so-far";
+  const pin = await ask(day, version).catch((error) => {
+    if (version || error.status !== 404) throw error;
+    return ask(day.replace(/(?<=(?:^|,)\s*\d+[dh])\s*(?=,|$)/g, "..yesterday"), "so-far");
+  });
+  if (!version && pin.in_link !== "so-far" && pin.skipped.some((name) => find(days, name)?.version === 0)) return ask(pin.day, "so-far");
+  const listed = Object.keys(pin.versions).filter((name) => find(days, name));
+  const hasEnded = version === "so-far" && listed.length && listed.every((name) => pin.versions[name] && isWhole(find(days, name)));
+  return hasEnded && !pin.is_filling ? ask(pin.day, null) : pin;
+}
+
+export async function pinDay(day, version, state, days, signal) {
+  const filters = { ...filtersOf(state), skip_missing: 1 };
+  const pin = await askForPin(day, version, filters, days, signal);
+  const soFar = pin.in_link === "so-far";
+  const query = { day: pin.day, version: pin.in_link, snapshot: pin.snapshot };
+  const own = Object.keys(pin.versions);
+  const numbers = [...new Set(pin.version ? [pin.version] : Object.values(pin.versions).filter(Boolean))].sort((a, b) => a - b);
+  const name = soFar ? `so far · ${pin.files} file${pin.files === 1 ? "" : "s"}`
+    : numbers.length > 1 ? `versions ${numbers[0]} to ${numbers.at(-1)}` : `version ${numbers[0]}`;
+  const badge = h("span", { class: "badge" });
+  const notes = h("div", {}, caveats([...pin.caveats, ...otherHours(pin)]));
+  const statesIn = (all) => own.map((each) => find(all, each));
+  const marksIn = (all) => statesIn(all).map((each) => each?.marks);
+  const deletedIn = (all) => own.filter((each) => !pin.missing.includes(each) && wasDeleted(find(days, each), find(all, each)));
+  let marks = marksIn(days);
+  let isPartial = false; // A panel has failed, or awaits its bytes.
+  let reborn = []; // The days that were deleted while the page was open. This is what came after.
+
+  // A page that is in use isn't drawn again, but a new caveat can't wait.
   const addCaveats = async () => {
     const again = await get("pin", { day: pin.day, version: query.version, ...filters }, signal);
-    const fresh = again.caveats.slice(Number(soFar));
+    const fresh = [...again.doubts, ...otherHours(again)];
     notes.append(...caveats(fresh.filter((text) => ![...notes.children].some((shown) => shown.textContent === text))));
   };
-  const isWrong = (all) => {
-    const now = find(all, pin.day);
-    return wasDeleted(then, now) || (soFar ? isWhole(now) && differ(now, then) : differ(now?.marks, then?.marks));
-  };
+  const isWrong = (all) => deletedIn(all).length > 0
+    || (soFar ? own.some((each) => isWhole(find(all, each)) && differ(find(all, each), find(days, each))) : differ(marksIn(all), marksIn(days)));
   return {
     ...pin,
     query,
     badge,
     notes,
-    panel: (panel, more = {}) => get(panel, { ...query, ...filters, ...more }, signal).catch((error) => {
-      failed ||= error.status !== 400; // Only a mistake in the question is sure to fail again.
+    panel: (panel, more = {}) => get(panel, { ...query, ...filters, ...more }, signal).then((found) => {
+      isPartial ||= Boolean(found.awaits_bytes);
+      return found;
+    }, (error) => {
+      isPartial ||= error.status !== 400; // Only a mistake in the question is sure to fail again.
       throw error;
     }),
     check(all) {
-      const now = find(all, pin.day);
-      const deleted = wasDeleted(then, now);
-      if (!deleted && differ(marks, (marks = now?.marks))) addCaveats().catch(() => (marks = null));
-      const newer = !deleted && !soFar && now?.version > pin.version && now.version;
-      const text = `${isReborn && !deleted ? "deleted, now " : ""}${name}${deleted ? ", deleted" : newer ? ", superseded" : ""}`;
+      const gone = deletedIn(all);
+      if (!gone.length && differ(marks, (marks = marksIn(all)))) addCaveats().catch(() => (marks = null));
+      const newer = gone.length || soFar ? [] : statesIn(all).filter((now) => now?.version > pin.versions[now?.day]);
+      const text = `${reborn.length && !gone.length ? "deleted, now " : ""}${name}${gone.length ? ", deleted" : newer.length ? ", superseded" : ""}`;
       if (badge.textContent !== text) badge.textContent = text;
-      badge.classList.toggle("unfinished", Boolean(soFar || deleted || newer || isReborn));
-      return { deleted: deleted || isReborn, newer };
+      const deleted = [...new Set([...gone, ...reborn])];
+      badge.classList.toggle("unfinished", Boolean(soFar || deleted.length || newer.length));
+      return {
+        deleted: deleted.length > 0 && deleted,
+        newer: newer.length > 0 && {
+          days: newer.map((each) => each.day),
+          number: newer[0].version,
+          inLink: own.length > 1 ? [pin.in_link, ...newer.map((each) => `${each.day}:${each.version}`)].join() : newer[0].version,
+        },
+      };
     },
     succeed(old, all) {
-      isReborn = old?.day === pin.day && Boolean(old.check(all).deleted);
+      reborn = (old?.day === pin.day && old.check(all).deleted) || [];
     },
     isWrong,
-    isBehind: (all) => failed || isWrong(all) || (pin.each ? differ(all, days) : soFar && differ(find(all, pin.day), then)),
+    isBehind: (all) => isPartial || isWrong(all) || (soFar && differ(statesIn(all), statesIn(days))),
   };
 }
