@@ -182,8 +182,12 @@ def _gather(source: Source, layers: Pages, recipe: Recipe, spill: Spill) -> Gath
         for layer, found in sweep_apart(
             source, layers, taking := Recipe(read, Take(), narrowed, service=recipe.service)
         ):
-            if chunks := [cells for piece in results(taking, [found]) for cells in piece.cells()]:
-                if (room := room - len(cells := concatenate(chunks))) < 0:
+            chunks = []
+            for cells in (cells for piece in results(taking, [found]) for cells in piece.cells()):
+                if (room := room - len(cells)) < 0:
                     return None
+                chunks.append(cells)
+            if chunks:
+                cells = concatenate(chunks)
                 tiles[layer].append(spill.put(encode([cells if read is section else transpose(cells)])))
     return tuple(map(tuple, tiles))

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from hypersum.analysis import rows as row_ops
 from hypersum.analysis.addresses import Words
+from hypersum.analysis.job import unpack
 from hypersum.analysis.rows import Rows, largest, rows_of, table
 from hypersum.analysis.selection import Count, Lengths
 from hypersum.matrix.add import sum_tiles
@@ -22,7 +23,7 @@ from hypersum.matrix.cells import Cells, add, concatenate, transpose
 from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summarize import summarize
 from hypersum.matrix.summary import Summary, merge
-from hypersum.matrix.tile import decode, encode
+from hypersum.matrix.tile import block_index, decode, encode
 from hypersum.plan.manifest import SHORT_TOP
 from hypersum.plan.pages import shortened
 
@@ -32,6 +33,8 @@ MAX_TOP = 100_000
 TILE_BYTES = 8 << 20  # A full tile, encoded.
 _ARRAY_BYTES = 48 << 20  # The same as arrays.
 _ENTRY_BYTES = 48
+# Smaller results are merged, since each would cost the reader more than its cells do.
+SMALL_BYTES, SMALL_CELLS = 1 << 15, 1 << 15
 Top = Annotated[int, Meta(ge=1, le=MAX_TOP)]
 
 
@@ -47,6 +50,12 @@ class Reduction(Struct, Generic[R], frozen=True, tag=True):
     def merge(self, results: Iterable[R], section: Section) -> R:
         """Return the result for neighbouring ranges together, from theirs in key order."""
         raise NotImplementedError
+
+    def is_small(self, result: bytes) -> bool:
+        """Tiles are judged by their cells too, since a scan in address order encodes to next to nothing."""
+        if len(result) >= SMALL_BYTES:
+            return False
+        return self.result() is not Piece or cells_in(unpack(result, Piece).tiles) < SMALL_CELLS
 
     @property
     def answer_bytes(self) -> int:
@@ -72,6 +81,22 @@ class Piece(Struct, frozen=True, array_like=True):
         return sum_tiles(self.tiles, self.lo, self.hi)
 
 
+def cells_in(tiles: Iterable[bytes]) -> int:
+    """Count without decoding."""
+    return sum(block.cells for tile in tiles for block in block_index(tile))
+
+
+def _batched(chunks: Iterable[Cells]) -> Iterator[Cells]:
+    batch, held = list[Cells](), 0
+    for chunk in chunks:
+        batch.append(chunk)
+        if (held := held + len(chunk)) >= SMALL_CELLS:
+            yield concatenate(batch)
+            batch, held = [], 0
+    if batch:
+        yield concatenate(batch)
+
+
 class Take(Reduction[Piece], frozen=True):
     """The cells themselves, or only the `top` largest."""
 
@@ -93,8 +118,10 @@ class Take(Reduction[Piece], frozen=True):
         return self.top is not None
 
     def merge(self, results: Iterable[Piece], section: Section) -> Piece:
-        chunks = [cells for piece in results for cells in piece.cells()]
-        return self.apply([concatenate(chunks)]) if chunks else Piece(())
+        chunks = (cells for piece in results for cells in piece.cells())
+        if self.top is None:
+            return Piece((encode(_batched(chunks)),))
+        return self.apply([concatenate(held)]) if (held := list(chunks)) else Piece(())
 
 
 class Summarize(Reduction[Summary], frozen=True):

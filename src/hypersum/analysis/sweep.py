@@ -19,7 +19,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from hypersum.analysis.job import Job, pack, unpack
-from hypersum.analysis.reductions import TILE_BYTES, Reduction
+from hypersum.analysis.reductions import TILE_BYTES, Reduction, cells_in
 from hypersum.analysis.scan import MAX_SCANS, Edge, Found, Recipe, Scan, Scans, Span, after, evaluate, size_of
 from hypersum.analysis.scan_plans import (
     MAX_SPANS,
@@ -46,7 +46,7 @@ from hypersum.protocol.jobs import JobSite, Slices
 REPLY_BYTES = 8 << 20  # A reply is larger only if one scan's answer is.
 WAVE_BYTES = 32 << 20  # Of the answers that a sweep waits for at once,
 ASKING_BYTES = 128 << 20  # and of its requests, each of which has the filter's lists.
-SMALL_BYTES = 1 << 15  # Such results are merged, since each would cost the reader more than its cells do.
+ROW_CELLS = 1 << 17  # A longer rolled-up row could overfill a reply, so the reader finishes it.
 WAVE_GROWTH = 32  # Answers that may be large are asked for a few at first, and then so many times more.
 
 
@@ -220,7 +220,7 @@ def _joined(recipe: Recipe, entries: Sequence[Entry]) -> Iterator[Entry]:
         return None if isinstance(entry, _Step) or isinstance(entry.part, Rest) else entry.layer
 
     def is_merged(part: Found) -> bool:
-        return isinstance(part, bytes) and (reduction.is_bounded or len(part) < SMALL_BYTES)
+        return isinstance(part, bytes) and (reduction.is_bounded or reduction.is_small(part))
 
     reduction: Reduction[Any] = recipe.reduction
     # Layers that are swept apart come band by band.
@@ -247,7 +247,7 @@ def _with_rows_finished(recipe: Recipe, parts: Sequence[Found]) -> Iterator[Foun
             yield from group
             continue
         row, layers = group[0].row, list(zip(*(edge.layers for edge in group), strict=True))
-        if 0 < at < len(groups) - 1:
+        if 0 < at < len(groups) - 1 and (recipe.reduction.is_bounded or cells_in(chain(*layers)) < ROW_CELLS):
             refs = [[Ref("", (), n, at) for at in range(len(group))] for n in range(len(layers))]
             yield from finished_row(recipe, row, refs, partial(_slices_of, layers))
         else:
