@@ -128,6 +128,9 @@ def hunt(
                 found[finding.id] = first[0], replace(first[1], why=why, score=score)
             else:
                 found[finding.id if not first else f"{finding.id} {len(found)}"] = tier, finding
+    for name, listed in ("--home", site.home), ("--watch", site.watch):
+        if listed is not None and not listed.count():
+            on_note(f"{name}: the list has no address")
     if site.home is None:
         on_lack("without --home, findings have no direction, and only private addresses count as inside")
     return with_volumes(view, [finding for _, finding in sorted(found.values(), key=_rank)])

@@ -29,6 +29,17 @@ _HOST_NAME = re.compile(r"[\w.-]+\.[a-zA-Z]{2,}\.?")
 _MASK = re.compile(r"(?:0+|255)(?:\.[0-9]+){3}|(?:128|192|224|240|248|252|254)\.0\.0\.0")
 _STIX_TEST = r"ipv[46]-addr:value\s*(?:=|ISSUBSET)\s*'([^']+)'"
 _STIX_PATTERN = re.compile(rf"\[\s*{_STIX_TEST}(?:[\s\]]+OR[\s\[]+{_STIX_TEST})*\s*\]")
+_OCTET = r"(?:25[0-5]|2[0-4][0-9]|[01]?[0-9]?[0-9])"
+# With its length or its range's end. Dotted numbers in a longer name, such as a reverse one, are no address.
+_V4_INSIDE = re.compile(
+    rf"(?<![^\W_])(?<!\w\.)({_OCTET}(?:\.(?:{_OCTET}|\*)){{3}})([-/][0-9.]*[0-9])?(?![^\W_]|\.\w)"
+)
+_V6_INSIDE = re.compile(
+    r"(?<![^\W_])((?:[0-9a-f]{1,4}|(?=::))(?::[0-9a-f]{0,4}){2,7}(?:(?:\.[0-9]+){3})?)(?<![0-9a-f]:)"
+    r"(/[0-9]+|-[0-9a-f]*:[0-9a-f:]+)?(?![^\W_])",
+    re.IGNORECASE,
+)
+_BEFORE_HOST = re.compile(r"(?://|@|\\\\)\[?\Z").search
 _BAR_PORT = re.compile(r"\|[0-9]{1,5}\Z")  # As MISP writes it.
 
 
@@ -40,6 +51,7 @@ class Grid:
     form: str  # How messages name it, such as "semicolons".
     headings: list[str] = field(default_factory=list)
     early_rows: list[Row] = field(default_factory=list)  # Above the first address, but no title or headings.
+    text_rows: list[Row] = field(default_factory=list)  # All its rows, if none has an address.
 
 
 def closed_up(text: str) -> str:
@@ -60,7 +72,23 @@ def holds_address(cell: str) -> bool:
 def mentions_address(cell: str) -> bool:
     """Whether anything in the cell looks like an address, even inside a URL or cut short as in `10/8`."""
     is_dotted = _DOTTED.search(armed(cell)) or _SHORT_PREFIX.fullmatch(cell)
-    return bool(is_dotted) or any(map(is_like_address, _WORD.findall(cell)))
+    return bool(is_dotted or any(map(is_like_address, _WORD.findall(cell))) or addresses_in(cell))
+
+
+def addresses_in(text: str) -> list[str]:
+    """Return the entries that stand anywhere in a text. After a URL's host, a slash begins a path."""
+    found = []
+
+    def take(match: re.Match[str]) -> str:
+        if ":" in match[1] and not (is_entries(match[1]) and any(map(str.isdigit, match[1]))):
+            return match[0]
+        is_host = _BEFORE_HOST(match.string[max(match.start() - 3, 0) : match.start()])
+        found.append(match[1] if is_host else match[0])
+        return " "
+
+    if "." in text or ":" in text:
+        _V4_INSIDE.sub(take, _V6_INSIDE.sub(take, closed_up(armed(text))))
+    return found
 
 
 def is_mask(word: str) -> bool:

@@ -12,13 +12,15 @@ from hypersum.analysis.lists.text import SAMPLED_LINES, SPACES
 from hypersum.analysis.notation import Unreadable
 
 ALL = "all"
-HOST, NETWORK, ALONE, SKIP = "host", "network", "alone", "skip"
+HOST, NETWORK, ALONE = "host", "network", "alone"
+# Each passes over text. An address inside text is refused by the first, and taken by the second.
+SKIP, INSIDE, PLAIN = "skip", "inside", "plain"
 MAX_LISTED = 24  # Columns in one message.
 MAX_OFFERED = 3  # Columns of one kind that the advice spells out.
 
 _BARE = re.compile(r"[0-9a-fA-F.:]+").fullmatch
 _JOINED = re.compile(r"(.+?)(\.\.|/|\+)(.+)")
-_ENDING = re.compile(f"(.+)=({HOST}|{NETWORK}|{ALONE}|{SKIP})")
+_ENDING = re.compile(f"(.+)=({HOST}|{NETWORK}|{ALONE}|{SKIP}|{INSIDE}|{PLAIN})")
 _PLAIN_NAME = re.compile(r"(?![0-9]+\Z)\w+(?:[ .-]\w+)*")
 # Release 0.6.0 applied such a column by itself. It is only ever a reason to ask, so that no answer changes.
 _EXTENT = re.compile(
@@ -42,15 +44,16 @@ class Choice:
     joint: str = ""  # `..`, `/` or `+`, if another column says how far each entry reaches.
     extent: int = 0  # That column.
     meaning: str = ""  # HOST, NETWORK or ALONE, if the user gave one.
-    skips: bool = False  # Whether a cell that is no address is passed over, and not refused.
+    skips: str = ""  # SKIP, INSIDE or PLAIN, if a cell that is no address is not to be refused.
+    is_named: bool = False  # Whether the user chose by a heading, which shows that the text is their table.
 
     @classmethod
     def parse(cls, text: str, grid: Grid) -> "Choice":
         """Read `COLUMN`, `A,B`, `FIRST..LAST`, `NET/LENGTH`, `FIRST+COUNT` or `all`, and each `=WORD`."""
-        names, meaning, skips = text, "", False
+        names, meaning, skips = text, "", ""
         while ending := _ENDING.fullmatch(names):
             names, word = ending.groups()
-            meaning, skips = (meaning, True) if word == SKIP else (word, skips)
+            meaning, skips = (meaning, skips or word) if word in (SKIP, INSIDE, PLAIN) else (word, skips)
         if (place := _place(names, grid)) is not None:
             choice = cls((place,))
         elif names == ALL:
@@ -61,15 +64,16 @@ class Choice:
         else:
             choice = cls(tuple(_required(name, grid) for name in names.split(",")))
         is_wordy = grid.form == SPACES and any(len(cells) > 1 for _, cells in grid.rows())
-        if is_wordy and (choice.places != (0,) or choice.extent > 1):
+        if is_wordy and (any(choice.places) or choice.extent > 1):
             raise Undecided("between spaces a blank cell would move the others", [])
-        return replace(choice, meaning=meaning, skips=skips)
+        is_named = bool(choice.places) and not re.fullmatch("[0-9,./+]+", names)
+        return replace(choice, meaning=meaning, skips=skips, is_named=is_named)
 
     def text(self, grid: Grid) -> str:
         """Return what `parse` reads as this choice."""
         names = ",".join(_name(at, grid) for at in self.places) or ALL
         names += self.joint + _name(self.extent, grid) if self.joint else ""
-        return "=".join(filter(None, [names, self.meaning, SKIP if self.skips else ""]))
+        return "=".join(filter(None, [names, self.meaning, self.skips]))
 
 
 def extent_headings(grid: Grid) -> tuple[int, ...]:
@@ -136,7 +140,8 @@ def _offers(row: list[str], grid: Grid) -> Iterator[tuple[str, str]]:
             yield f"{first}..{_name(other, grid)}", "ranges"
         for other in [other for other in near if row[other].isdigit()][:1]:
             yield f"{first}+{_name(other, grid)}", "so many addresses from each"
-    if len(addresses) > 1 and not is_spaced:
+    later = [word for word in row[1:] if holds_address(word)]
+    if (later and not any(map(is_mask, later))) if is_spaced else len(addresses) > 1:
         yield ALL, "every address by itself"
 
 

@@ -5,7 +5,14 @@ from collections.abc import Callable, Iterator, Sequence
 from itertools import repeat
 from socket import AF_INET, AF_INET6, inet_pton
 
-from hypersum.analysis.lists.cells import Grid, holds_address, is_mask, is_number, mentions_address
+from hypersum.analysis.lists.cells import (
+    Grid,
+    addresses_in,
+    holds_address,
+    is_mask,
+    is_number,
+    mentions_address,
+)
 from hypersum.analysis.lists.choice import HOST, Choice, extent_headings
 from hypersum.analysis.notation import MAPPED, Range
 
@@ -45,7 +52,7 @@ class PlainRows:
         """Whether `=skip` passes the row over, since it plainly has a name, a hash or a URL for an entry."""
         if not (self._choice.skips and self._is_usable and len(cells) == self._width):
             return False
-        return bool(_IS_NAME(cells[self._place]))
+        return bool(_IS_NAME(own := cells[self._place])) and not addresses_in(own)
 
     def _is_in_doubt(self, others: list[tuple[str, ...]]) -> bool:
         """Whether one of the other cells may get its row refused."""

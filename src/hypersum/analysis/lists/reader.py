@@ -3,36 +3,43 @@
 import re
 import shlex
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from itertools import chain, islice
 from operator import itemgetter
 from pathlib import Path
 
 from hypersum.analysis.lists.cells import (
+    UNADDRESSED,
     Grid,
+    addresses_in,
     holds_address,
     is_blank,
+    is_entries,
     is_number,
     mentions_address,
     words_of,
 )
 from hypersum.analysis.lists.choice import (
     HOST,
+    INSIDE,
     NETWORK,
+    PLAIN,
+    SKIP,
     Choice,
     Undecided,
     extent_beside,
     survey,
 )
 from hypersum.analysis.lists.documents import JSON, grid_of_json, is_json
-from hypersum.analysis.lists.plain import PlainRows
+from hypersum.analysis.lists.plain import PlainRows, plain_entry
 from hypersum.analysis.lists.text import SPACES, grid_of_text
 from hypersum.analysis.notation import (
     V4,
     Range,
     Unreadable,
     address_text,
+    armed,
     meanings,
     parse_range,
 )
@@ -83,6 +90,8 @@ class Table:
         text = text.replace("\r\n", "\n").replace("\r", "\n")
         with self._explaining():
             self.grid: Grid = grid_of_json(text) if is_json(text) else grid_of_text(text)
+            if self.grid.text_rows:
+                self.grid = _empty_table(self.grid, choice)
             first = next(self.grid.rows(), (0, []))[1]
             is_empty = not (first or self.grid.headings)
             self.choice = (
@@ -108,48 +117,59 @@ class Table:
 
     def __iter__(self) -> Iterator[tuple[Range, Sequence[str]]]:
         """The entry's own cells are blank in the row that comes with it."""
+        with self._explaining():
+            if first := next(found := self._all_entries(), None):
+                yield from chain([first], found)
+            elif (row := next(self.grid.rows(), None)) and not self.choice.is_named:
+                self._line = 0
+                raise _no_list(row[1])
+
+    def _all_entries(self) -> Iterator[tuple[Range, Sequence[str]]]:
         rows = chain(self.grid.early_rows, self.grid.rows())
         width = 1 if self.grid.form == SPACES else self._width
         plain = PlainRows(self.grid, self.choice, width, is_chosen=self._is_chosen)
-        with self._explaining():
-            while batch := list(islice(rows, _BATCH_ROWS)):
-                quick = plain.read([*map(itemgetter(1), batch)])
-                for (line, cells), (entry, others) in zip(batch, quick, strict=False):
-                    if entry:
-                        yield entry, others
-                    elif not plain.is_skipped(cells):
-                        self._line = line
-                        yield from self._entries([cell.strip() for cell in cells])
+        while batch := list(islice(rows, _BATCH_ROWS)):
+            quick = plain.read([*map(itemgetter(1), batch)])
+            for (line, cells), (entry, others) in zip(batch, quick, strict=False):
+                if entry:
+                    yield entry, others
+                elif not plain.is_skipped(cells):
+                    self._line = line
+                    yield from self._entries([cell.strip() for cell in cells])
 
     def _only_column(self) -> Choice:
         """Return the first column that has an address. Each row is then checked for a rival."""
-        has_text = self.grid.form != JSON and bool(self.grid.headings)
         for line, cells in self.grid.rows():
             self._line = line
             for at, cell in enumerate(cells[:1] if self.grid.form == SPACES else cells):
                 if holds_address(cell):
                     return Choice((at,))
-            if self.grid.form == SPACES and len(cells) > 1:
-                raise Undecided("between spaces only the first word can be an entry", cells)
+            if self.grid.form == SPACES and any(map(holds_address, cells)):
+                raise Undecided("without a choice, only the first word between spaces is an entry", cells)
+            if self.grid.form != JSON and (text := next(filter(addresses_in, cells), None)):
+                raise self._inside(Choice(()), text, cells)
             if self.grid.form != JSON:
                 cell = next(filter(mentions_address, cells))
                 raise Unreadable(f"{cell[:80]!r} is not an address: correct it, or write '# ' before a title")
-            has_text = True
+        for line, cells in self.grid.rows():  # Only JSON has any here.
+            if text := next(filter(addresses_in, cells), None):
+                self._line = line
+                raise self._inside(Choice(()), text, cells)
         self._line = 0
-        if has_text:
-            sample = ", ".join(self.grid.headings)[:80]
-            raise Unreadable(
-                f"it holds no address, prefix or range, but {sample!r}: "
-                "if these are the headings of an empty table, choose its column of addresses by name"
-            )
+        if next(self.grid.rows(), None):
+            raise _no_list(self.grid.headings)
         return Choice((0,))
 
     def _entries(self, cells: list[str]) -> Iterator[tuple[Range, Sequence[str]]]:
         """Read any row, with every check."""
         choice = self.choice
-        places = choice.places or tuple(at for at, cell in enumerate(cells) if holds_address(cell))
+        places = choice.places or tuple(
+            at for at, cell in enumerate(cells) if holds_address(cell) or addresses_in(cell)
+        )
         if not any(cells):
             return
+        if self.grid.form == SPACES and len(places) > 1:
+            words_of(",".join(addresses_in(" ".join(cells))))  # It refuses a mask after an address.
         if max(places, default=0) >= len(cells) and not any(map(mentions_address, cells)):  # A footer.
             self._pass_over(" ".join(cells), cells)
             return
@@ -185,7 +205,13 @@ class Table:
     def _require_width(self, cells: list[str]) -> None:
         """A cell too many or too few may have moved the chosen one, unless that is the first."""
         choice = self.choice
-        if self.grid.form == SPACES or not any((*choice.places, choice.extent)):
+        if self.grid.form == SPACES or not choice.places:
+            return
+        if not any((*choice.places, choice.extent)):
+            if not holds_address(cells[0]) and (
+                rest := next(filter(addresses_in, cells[self._width :]), None)
+            ):
+                raise Undecided(f"{rest[:80]!r} stands beyond the table's columns", cells)
             return
         if len(cells) < self._width or any(cells[self._width :]):
             raise Unreadable(
@@ -199,8 +225,12 @@ class Table:
         if is_blank(cell):
             return []
         kept = []
-        for part in filter(str.strip, re.split("[,;\n]" if choice.skips else "\n", cell)):
-            if holds_address(part):
+        for part in filter(str.strip, re.split("[,;\n]", cell)):
+            if inside := _inside_text(part):
+                if choice.skips not in (INSIDE, PLAIN):
+                    raise self._inside(choice, part, cells)
+                kept += inside if choice.skips == INSIDE else []
+            elif holds_address(part):
                 kept.append(part)
             else:
                 self._pass_over(part, cells)
@@ -213,10 +243,15 @@ class Table:
     def _pass_over(self, text: str, cells: list[str]) -> None:
         """Refuse text that stands for an entry, unless the user has said to skip it."""
         if self.choice.places and not self.choice.skips:
-            offer = replace(self.choice, skips=True).text(self.grid)
+            offer = replace(self.choice, skips=SKIP).text(self.grid)
             raise Undecided(
                 f"{text[:80]!r} is not an address", cells, {offer: "only the cells that are addresses"}
             )
+
+    def _inside(self, choice: Choice, text: str, cells: list[str]) -> Undecided:
+        results = {INSIDE: "the addresses inside text too", PLAIN: "only the cells that are addresses"}
+        offers = {replace(choice, skips=word).text(self.grid): result for word, result in results.items()}
+        return Undecided(f"{text[:80]!r} is not an address, but has one inside", cells, offers)
 
     def _meant(self, word: str, cells: list[str], at: int) -> str:
         """Return the word, or only its address if the user has said that it means a host."""
@@ -269,6 +304,33 @@ class Table:
             f"{option}{quoted(f'{self._typed_as}:{text}')} for {result}" for text, result in offers.items()
         ]
         return f"{verb} {', or '.join(ways)}" + (f". Or p{by_hand}" if self.grid.form == SPACES else "")
+
+
+def _inside_text(part: str) -> list[str]:
+    """Return the addresses of a cell that has text beside them. A mistyped entry is no such cell."""
+    if plain_entry(part) or is_entries(part):
+        return []
+    found = words_of(",".join(addresses_in(part)))
+    return [] if found == words_of(armed(part)) else found
+
+
+def _empty_table(grid: Grid, choice: str | None) -> Grid:
+    """Text with no address is a table only if the choice names its headings. An error page has none."""
+    for at, (_, headings) in enumerate(grid.text_rows if choice else ()):
+        table = Grid(grid.rows, "separators", headings)
+        with suppress(Undecided):
+            if Choice.parse(choice or "", table).is_named:
+                return replace(
+                    table, early_rows=[r for r in grid.text_rows[at + 1 :] if UNADDRESSED not in r[1]]
+                )
+    raise _no_list(grid.text_rows[0][1])
+
+
+def _no_list(cells: list[str]) -> Unreadable:
+    return Unreadable(
+        f"it holds no address, prefix or range to select, but {', '.join(filter(None, cells))[:80]!r}: "
+        "if it is an empty table, choose its column of addresses by its heading"
+    )
 
 
 def _extended(word: str, joint: str, extent: str) -> str:

@@ -11,6 +11,7 @@ from hypersum.analysis.lists.cells import (
     UNADDRESSED,
     Grid,
     Row,
+    addresses_in,
     closed_up,
     holds_address,
     is_entries,
@@ -25,12 +26,15 @@ SEPARATORS = {"\t": "tabs", ";": "semicolons", "|": "bars", ",": "commas"}
 SAMPLED_LINES = 1000
 
 _PIECE = 1 << 16
+_MOST_MARKS = 8  # Of one line, that are tried as the start of its remark.
 # These two search a whole piece, so that the lines of most pieces need no look of their own.
 _MAY_HAVE_REMARK_LINE = re.compile(r"\n[ \t]*[#/;!]").search
 _MAY_HAVE_LATE_REMARK = re.compile(r"[#/;](?<=\s.)").search
 _REMARK = re.compile(r"[ \t]*(?:#|//|;(?: |$)|!)")
 _LATE_REMARK = re.compile(r"\s(?:#|//|;)")
 _ANY_REMARK = re.compile(r"#|(?<!:)//|\s;|;$")
+_MARKUP = re.compile(r"\s*<[!?a-zA-Z]").match
+_URL = re.compile(r"\s*\w+://\S+\s*").fullmatch
 _NUMERIC = re.compile(r"[0-9]\S*").fullmatch
 _ONE_WORD = re.compile(r"[0-9a-fA-F.:]+(?:/[0-9]+)?").fullmatch
 
@@ -40,6 +44,8 @@ def grid_of_text(text: str) -> Grid:
 
     A title comes before the headings. Neither is one word that starts with a digit, as a mistyped address is.
     """
+    if _MARKUP(text) and "</" in text:
+        raise Unreadable("it is a web page or XML, and so holds no address list: check how it was fetched")
     separator = _separator(text)
 
     def all_rows() -> Iterator[Row]:
@@ -53,8 +59,10 @@ def grid_of_text(text: str) -> Grid:
             break
         above.append((line, cells))
     if not first:  # Headings alone are an empty list, if the user names one of them.
-        names = [name.strip(' "') for _, cells in above for name in re.split("[\t;|,]", " ".join(cells))]
-        return Grid(lambda: iter(()), SPACES, names)
+        lines = ((number, line) for number, line in enumerate(_lines(text), 1) if not _REMARK.match(line))
+        cut = ((n, [cell.strip().strip('"') for cell in re.split("[\t;|,]", line)]) for n, line in lines)
+        text_rows = list(islice((row for row in cut if any(row[1])), SAMPLED_LINES if above else 0))
+        return Grid(lambda: iter(()), SPACES, text_rows=text_rows)
 
     def rows() -> Iterator[Row]:
         return dropwhile(lambda row: row[0] < start, all_rows())
@@ -109,9 +117,13 @@ def _separator(text: str) -> str:
     for above, line in islice(pairs, SAMPLED_LINES):
         for mark in () if _REMARK.match(line) else sorted(marks, key=lambda mark: mark not in above):
             cells = _without_remark(_cells(line, mark))
-            if len(cells) > 1 and any(map(is_entries, cells)):
+            if len(cells) > 1 and any(map(_is_value, cells)):
                 return mark
     return ""
+
+
+def _is_value(cell: str) -> bool:
+    return is_entries(cell) or bool(_URL(cell) and addresses_in(cell))
 
 
 def _is_spaced(line: str) -> bool:
@@ -121,7 +133,11 @@ def _is_spaced(line: str) -> bool:
 
 
 def _spaced_words(line: str) -> list[str]:
-    return closed_up(_ANY_REMARK.split(line, 1)[0]).split()
+    """No remark begins before the line's first address, as one might in `Rule #5 192.0.2.7`."""
+    starts = [mark.start() for mark in islice(_ANY_REMARK.finditer(line), _MOST_MARKS)]
+    if starts and mentions_address(line):
+        starts = [start for start in starts if mentions_address(line[:start])]
+    return closed_up(line[: min(starts, default=None)]).split()
 
 
 def _cells(line: str, separator: str) -> list[str]:

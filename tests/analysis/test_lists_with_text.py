@@ -1,0 +1,137 @@
+"""No address in a list's text is passed over unasked, and text that is no list is refused."""
+
+import json
+
+import pytest
+
+from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.lists.reader import AmbiguousList
+from hypersum.errors import HypersumError
+from tests.analysis.stores import publish
+from tests.analysis.test_commands import run
+from tests.analysis.test_lists import read, save, short
+
+INSIDE = {
+    "http://192.0.2.2/a": "192.0.2.2",
+    "https://user@192.0.2.2:8443/24": "192.0.2.2",
+    "http://192.0.2.2/24": "192.0.2.2",
+    "hxxp[:]//192[.]0[.]2[.]2/a": "192.0.2.2",
+    "192.0.2.2/gate.php": "192.0.2.2",
+    "http://[2001:db8::2]:80/": "2001:db8::2",
+    "bad.example|192.0.2.2": "192.0.2.2",
+    "bad.example|2001:db8::2": "2001:db8::2",
+    "ip:192.0.2.2": "192.0.2.2",
+    "ip6:2001:db8::/32": "2001:db8::/32",
+    "net=192.0.2.16/28": "192.0.2.16/28",
+    "(192.0.2.2-192.0.2.4)": "192.0.2.2-4",
+    "[network-traffic:dst_ref.value='192.0.2.2']": "192.0.2.2",
+}
+
+
+@pytest.mark.parametrize("text", INSIDE)
+@pytest.mark.parametrize(
+    ("form", "choice"),
+    [
+        ("type,value\nip,192.0.2.1\nname,bad.example\nother,%s\n", "all"),
+        ("type,value\nip,192.0.2.1\nname,bad.example\nother,%s\n", "value=skip"),
+        ('\n\n\n["192.0.2.1", "bad.example", "%s"]', "all"),
+    ],
+    ids=short,
+)
+def test_an_address_inside_text_is_taken_or_passed_over_only_at_the_users_word(tmp_path, text, form, choice):
+    with pytest.raises(AmbiguousList, match="line 4") as refusal:
+        read(tmp_path, form % text, f":{choice}")
+    found = [read(tmp_path, form % text, f":{offer}") for offer in refusal.value.offers]
+    assert found == [Addresses.parse(["192.0.2.1", INSIDE[text]]), Addresses.parse(["192.0.2.1"])]
+
+
+@pytest.mark.parametrize("text", INSIDE)
+@pytest.mark.parametrize("choice", [":all", ":1=skip"])
+def test_nor_is_it_lost_in_a_file_of_one_column(tmp_path, text, choice):
+    found = advised(tmp_path, f"192.0.2.1\nbad.example\n{text}\n", choice)
+    assert found == Addresses.parse(["192.0.2.1", INSIDE[text]])
+
+
+def advised(tmp_path, data, choice):
+    """Follow the refusals' advice, with `all` if that is offered."""
+    for _ in range(3):
+        try:
+            return read(tmp_path, data, choice)
+        except AmbiguousList as refusal:
+            choice = ":all" if "all" in refusal.offers else f":{next(iter(refusal.offers))}"
+    return None
+
+
+@pytest.mark.parametrize(
+    "text", ["5.0.0.10.in-addr.arpa", "1.3.6.1.4.1.x", "v1.2.3.4", "12:30:45", "00:11:22:33:44:55", "a::b c"]
+)
+def test_text_that_only_resembles_an_address_is_passed_over(tmp_path, text):
+    assert read(tmp_path, f"ip,note\n192.0.2.1,see {text}\n", ":all") == Addresses.parse(["192.0.2.1"])
+
+
+@pytest.mark.parametrize(
+    "row",
+    [
+        "ExitNode 0ABC\nPublished 2026-03-01 10:00:00\nExitAddress %s 2026-03-01 10:00:00",
+        "     12 %s",
+        "  - %s",
+        '  - "%s"  # not 10.9.9.9',
+        "deny %s;",
+        "add blocked %s timeout 300",
+        "-A INPUT -s %s/32 -j DROP",
+        "Nmap scan report for web.example (%s)",
+        "Rule #5 %s",
+        "http://%s/a#b",
+        '"7","2026-03-01 10:00:00","http://%s:81/i","online"',
+    ],
+)
+def test_a_feed_of_words_has_a_way_in(tmp_path, row):
+    listed = ["192.0.2.7", "198.51.100.21"]
+    assert advised(tmp_path, "".join(f"{row % address}\n" for address in listed), "") == Addresses.parse(
+        listed
+    )
+
+
+def test_a_column_of_urls_can_be_chosen(tmp_path):
+    feed = "id,url,reporter\n7,http://192.0.2.7/a,via 10.0.0.1\n8,http://bad.example/,x\n"
+    assert read(tmp_path, feed, ":url=inside") == Addresses.parse(["192.0.2.7"])
+
+
+@pytest.mark.parametrize("choice", [":all", ":all=inside", ":all=plain"])
+@pytest.mark.parametrize("line", ["network 10.0.0.0 255.255.255.0", "subnet 10.0.0.0 netmask 255.255.255.0"])
+def test_a_network_and_its_mask_never_become_two_hosts(tmp_path, line, choice):
+    with pytest.raises(HypersumError, match="may be a mask"):
+        read(tmp_path, f"{line}\n", choice)
+
+
+@pytest.mark.parametrize(
+    "choice", ["", ":1", ":3", ":1/2", ":all", ":1=skip", ":all=inside", ":ip", ":ip=skip"]
+)
+@pytest.mark.parametrize(
+    "page",
+    [
+        "<html>\n<head><title>429 Too Many Requests</title></head>\n</html>\n",
+        "<!DOCTYPE html>\n<p>Your address is\n192.0.2.7\n</p>\n",
+        "Too Many Requests\n",
+        "error,try again later\n",
+        json.dumps({"error": "slow down", "status": 429}),
+    ],
+    ids=short,
+)
+def test_an_error_page_is_no_empty_list(tmp_path, page, choice):
+    with pytest.raises(HypersumError, match="list"):
+        read(tmp_path, page, choice)
+
+
+def test_rows_below_a_named_heading_are_data_even_if_none_has_an_address(tmp_path):
+    with pytest.raises(AmbiguousList, match=r"line 2: 'bad\.example' is not an address"):
+        read(tmp_path, "n,ip\n1,bad.example\n", ":ip")
+    assert read(tmp_path, "n,ip\n1,bad.example\n", ":ip=skip") == Addresses()
+    assert read(tmp_path, "src,dst,packets\nunaddressed,llc,4\n", ":dst") == Addresses()
+    assert read(tmp_path, '{"made": "today", "ips": []}', ":ips") == Addresses()
+
+
+def test_a_hunt_says_that_it_watches_nothing(tmp_path):
+    store = publish(tmp_path, {("2026-03-01", 1): {("10.0.0.1", "10.0.0.2"): 1}})
+    feed = save(tmp_path, "# none today\n")
+    assert "--watch: the list has no address" in run(store, f"hunt 2026-03-01 --watch @{feed}").stderr
