@@ -66,8 +66,8 @@ class Program:
 
 
 class Lifetime:
-    def __init__(self, load, client_file, backlog, number, ending):
-        self.load, self.wire, self.backlog, self._ending = load, Wire(client_file), backlog, ending
+    def __init__(self, load, client_file, backlog, number):
+        self.load, self.wire, self.backlog = load, Wire(client_file), backlog
         self.rng = random.Random(f"{load.seed} lifetime {number}")
         self.day = str(date.fromisoformat(load.first) + timedelta(number - DAYS_BACK))
         self.traffic, self.scanner = Traffic(self.day, self.rng), f"{11 + number % 80}.0.113.200"
@@ -142,11 +142,8 @@ class Lifetime:
         return Questions(command, self.rng, self.folder, self.traffic, before and before.traffic)
 
     def ask_all(self, questions):
-        """Once the faults are over, ask only the first, which reads the whole day."""
         for question in questions:
             self.insist(self.ask, question)
-            if self._ending.is_set():
-                break
 
     def prepare_backlog(self):
         """Write the closed files, and return what sends them. Some senders are killed on the way."""
@@ -315,7 +312,7 @@ def living(load, client_file, backlog):
         before = None
         with load.noting_crashes(fill), ThreadPoolExecutor(2) as pool:
             for number in count():
-                (day := Lifetime(load, client_file, backlog, number, done)).fill(before)
+                (day := Lifetime(load, client_file, backlog, number)).fill(before)
                 if before:
                     pool.submit(retire, before)
                 before = day
