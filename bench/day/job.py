@@ -1,5 +1,6 @@
 """Which machine is what, and which files each sends. Every machine works it out alone."""
 
+from ipaddress import IPv4Address
 from itertools import islice, product
 from pathlib import Path
 from typing import NamedTuple
@@ -135,7 +136,10 @@ class Machine(Struct, frozen=True):
     first_host: int = 0  # The number in the first machine's host.
 
     def host(self, index: int) -> str:
-        return self.hosts.format(self.first_host + self.job.place(index)[0])
+        number = self.first_host + self.job.place(index)[0]
+        if self.hosts.startswith("127."):  # One machine may stand for more than the last byte can number.
+            return str(IPv4Address(self.hosts.format(0)) + number)
+        return self.hosts.format(number)
 
     def port_of(self, index: int) -> int:
         return self.port + PORTS_EACH * self.job.place(index)[1]

@@ -1,6 +1,7 @@
 """The whole run on one machine, with a process in place of each machine."""
 
 import random
+import signal
 import subprocess
 import sys
 from collections.abc import Sequence
@@ -15,7 +16,7 @@ PORT = 7400
 
 def loopback_hosts() -> str:
     """Return addresses that another run on this machine is unlikely to have."""
-    return f"127.{random.randrange(1, 255)}.{random.randrange(255)}.{{}}"
+    return f"127.{random.randrange(1, 255)}.{random.randrange(240)}.{{}}"
 
 
 def run(
@@ -27,15 +28,16 @@ def run(
     init = [sys.executable, "-m", "hypersum", "cluster", "init", "--dir", config, "--control", control]
     subprocess.run(init, check=True, capture_output=True)
     command = [sys.executable, "-m", "bench.day", "run", *options, "--hosts", hosts, "--config", config]
-    processes = [
-        subprocess.Popen([*prefix, *command, f"--index={index}", f"--dir={own}", f"--out={own}"], stdout=2)
-        for index, (own, prefix) in enumerate(zip(folders, prefixes, strict=True))
-    ]
+    processes = []
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Or the nodes would outlive the run.
     try:
+        for index, (own, prefix) in enumerate(zip(folders, prefixes, strict=True)):
+            words = [*prefix, *command, f"--index={index}", f"--dir={own}", f"--out={own}"]
+            processes.append(subprocess.Popen(words, stdout=2))
         if processes[job.client].wait():
             raise HypersumError("the run did not reach its end")
     finally:
-        for index, (process, own) in enumerate(zip(processes, folders, strict=True)):
+        for index, (process, own) in enumerate(zip(processes, folders, strict=False)):
             process.kill()
             process.wait()
             OwnNode(Machine(job, index, hosts, PORT, own, own / "node", config), "", own).kill()
