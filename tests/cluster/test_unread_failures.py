@@ -27,3 +27,4 @@ asyncio.run(main())
 def test_it_is_a_traceback_unless_a_peer_was_merely_away(error):
     done = subprocess.run([sys.executable, "-c", NODE.format(error=error)], capture_output=True, check=True)
     assert (b"Traceback" in done.stderr) == (error != "errors.Unavailable")
+    assert b"no coordinator" in done.stderr and done.stderr.count(b"\n") == 1

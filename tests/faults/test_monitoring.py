@@ -24,6 +24,7 @@ MINUTES = 40  # Longer than any rule waits.
 PASSING = [  # Each may be true for a moment on a busy machine, and a scrape would make it last for `MINUTES`.
     f'kind="{kind}"' for kind in ("unchecked", "bad-link", "mute-node", "stalled-process", "hung-disk")
 ]
+waited_out = []  # Scrapes of an audited cluster that only such a report kept from being used.
 OTHER_ALERTS = (  # Each is raised by one made-up value among the true ones.
     ("slow_nodes", 1, "SlowNode"),
     ("halted", 1, "Halted"),
@@ -61,9 +62,14 @@ def scrape_when(client, nodes, is_so):
 
     def has_come():
         found[:] = [scrape(client, nodes)]
-        levels = (v for (_, labels), v in found[0]["hypersum_health"].items() if labels in PASSING)
-        is_calm = not any(levels) and not total(found[0], "slow_nodes")
-        return total(found[0], "coordinator") == 1 and is_so(found[0]) and is_calm
+        reports = [
+            labels for (_, labels), v in found[0]["hypersum_health"].items() if v and labels in PASSING
+        ]
+        reports += ["slow nodes"] * bool(total(found[0], "slow_nodes"))
+        is_due = total(found[0], "coordinator") == 1 and is_so(found[0])
+        if is_due and reports and 'kind="unchecked"' not in reports:
+            waited_out.append(reports)
+        return is_due and not reports
 
     wait_for(has_come, is_so.__name__)
     return found[0]
@@ -113,6 +119,13 @@ def test_the_metrics_are_true(scrapes):
     for key, used in sound["hypersum_disk_used_bytes"].items():
         assert 0 < sound["hypersum_disk_free_bytes"][key] <= QUOTA_BYTES - used
         assert 89 < (sound["hypersum_certificate_expiry_seconds"][key] - began_s) / 86400 < 91
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="K3: on a busy machine, a sound node is now and then reported"
+)
+def test_no_sound_node_is_reported_even_for_a_moment(scrapes):
+    assert not waited_out
 
 
 def require_alerts(folder, values, firing, either=()):

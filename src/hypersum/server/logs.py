@@ -21,9 +21,12 @@ class _JsonLines(logging.Formatter):
         return msgspec.json.encode(line).decode()
 
 
-def _is_news(record: logging.LogRecord) -> bool:
-    """asyncio reports a task that fails after its caller has gone. That is no bug if a peer was only away."""
-    return not (record.name == "asyncio" and record.exc_info and isinstance(record.exc_info[1], Unavailable))
+def _shorten_expected(record: logging.LogRecord) -> bool:
+    """asyncio reports a task that fails after its caller has gone. A peer that was away is no bug."""
+    if record.name == "asyncio" and record.exc_info and isinstance(error := record.exc_info[1], Unavailable):
+        record.msg, record.args, record.exc_info = "work failed after its caller had gone: %s", (error,), None
+        record.levelno, record.levelname = logging.INFO, "INFO"
+    return True
 
 
 def configure() -> None:
@@ -33,6 +36,6 @@ def configure() -> None:
     handler.addFilter(lambda record: record.name != "aiohttp.server")
     # uvloop reports with a traceback that a peer hung up while it had more to say.
     handler.addFilter(lambda record: not record.getMessage().startswith("Fatal error on SSL protocol"))
-    handler.addFilter(_is_news)
+    handler.addFilter(_shorten_expected)
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     logging.raiseExceptions = False  # A full disk mustn't turn each line into a traceback.
