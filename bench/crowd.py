@@ -92,8 +92,6 @@ def report(args: argparse.Namespace) -> None:
     """Print how far the day has got, until it is whole."""
     cluster, wanted = Cluster(args.config / setup.CLIENT_FILE), args.files // args.nodes * args.nodes
     founding.found(args.config, args.timeout)
-    first, *others = (f"tap{number:02}" for number in range(TAPS))
-    cluster.call(api.SetTap(first, True, tuple(others)))  # Or each file is compared with all other taps'.
     time.sleep(max(0, args.at - 3 - time.time()))
     before, files = cluster.call(api.GetStatus()), 0
     print(f"{len(before.roster.members)} nodes, {len(before.roster.down)} down, led by {before.coordinator}")

@@ -214,11 +214,12 @@ def test_an_original_with_own_packets_in_1970_is_told_from_its_copy(bits, mishap
 
 
 @pytest.mark.parametrize("bits", [0, 20])
-def test_the_next_boot_is_taken_if_the_one_that_it_greets_as_can_be_read(bits):
+def test_the_next_boot_is_taken_even_if_the_one_that_it_greets_as_has_gone(bits):
     tap = Tap(bits, range(GREETINGS))
     assert not story(File(tap, 150), File(tap, boot=1))
-    assert "no longer kept" in story(File(tap, 150), None, File(tap, boot=1))
-    assert "--separate" in story(File(tap, 150), None, File(tap, 60, boot=1))
+    assert not story(File(tap, 150), None, File(tap, boot=1))
+    assert not story(File(tap, 150), None, File(tap, 60, boot=1))
+    assert "no longer kept" in story(File(tap, 150), None, File(tap, 60))
 
 
 def test_a_clock_that_falls_back_to_1970_does_not_hide_a_copy():

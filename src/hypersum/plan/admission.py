@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from hypersum.capture.census import TRUSTING_RULE
 from hypersum.capture.cutting import MAX_DAYS
 from hypersum.errors import ChainEnded, Refused
-from hypersum.periods import DAY_S, day_of
+from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
@@ -99,9 +99,10 @@ def require_parent(offer: Offer, ledgers: Mapping[str, Ledger]) -> None:
     if not (proven and parent.start):
         raise ChainEnded(f"this append continues nothing that has been acknowledged: {_AFRESH}")
     # No receipt in the file's earlier days would lead to such packets, which a copy may date otherwise.
-    steps = (abs(hour.epoch_hour // 24 - parent.latest_s // DAY_S) for hour in offer.segment.census.hours)
-    if min(steps, default=0) > 1 and not offer.restored:
-        raise ChainEnded(f"all this append's packets are days away from the one before it: {_AFRESH}")
+    near = {start_s(day) // DAY_S + step for day in offer.chain_days for step in (-1, 0, 1)}
+    days = {hour.epoch_hour // 24 for hour in offer.segment.census.hours}
+    if days and near.isdisjoint(days) and not offer.restored:
+        raise ChainEnded(f"all this append's packets are days away from those before it: {_AFRESH}")
 
 
 def _equal(offer: Offer, day: Day, ledger: Ledger, shared: Mapping[str, int]) -> int | None:
@@ -167,12 +168,24 @@ def _require_same_dating(offer: Offer, receipts: Mapping[str, Receipt], around: 
             )
 
 
+def _may_begin_alike(offer: Offer, other: Receipt) -> bool:
+    """Files may all begin with one filler. A short one shares that only if it lies wholly in the other."""
+    own, theirs = offer.segment, other.segment
+    if (own.start and theirs.start) or offer.restored or not (own.census.sample and theirs.census.sample):
+        return True
+    ours = own.end, own.census.sample.last_us, {*own.days}
+    its = theirs.end, theirs.census.sample.last_us, {*theirs.days, *other.other_days}
+    (_, last_us, days), (_, longer_us, longer_days) = (ours, its) if own.end < theirs.end else (its, ours)
+    return last_us <= longer_us and days <= longer_days
+
+
 def _uncompared(offer: Offer, ledger: Ledger) -> list[int]:
     """Return the indexes of the relatives that it has yet to be compared with."""
     compared = {fact.other for fact in offer.segment.comparisons}
     olds = ledger.family(offer.old_head) if offer.old_head else ()
     related = sorted((*ledger.relatives(offer.segment), *olds))
-    return [index for index in related if ledger.receipts[index].segment.key not in compared]
+    alike = (index for index in related if _may_begin_alike(offer, ledger.receipts[index]))
+    return [index for index in alike if ledger.receipts[index].segment.key not in compared]
 
 
 def _as_kept(day: Day, ledger: Ledger, index: int) -> Segment:
@@ -200,9 +213,14 @@ def _other_observers(tap: str, listed_taps: Collection[str]) -> set[str]:
     return set(listed_taps) - {tap} if tap in listed_taps else set()
 
 
+def _may_read(new: Receipt, other: Segment) -> bool:
+    """Samples alone judge an append against other taps, or each second would cost a reading of every tap."""
+    return not new.segment.parent or other.tap == new.tap
+
+
 def _doubtful(offer: Offer, new: Receipt, ledger: Ledger, listed_taps: Collection[str]) -> list[int]:
     """Return the indexes of the receipts of a new one's time, less those that plainly have other packets."""
-    indexes = ledger.at_same_time(new.segment, _other_observers(new.tap, listed_taps))
+    indexes = ledger.at_same_time(new, _other_observers(new.tap, listed_taps))
     # More is known of these, and of those in `ledger.repeats`, than their samples show.
     known = {fact.other for fact in offer.segment.comparisons}
     known.update(one.sought for one in offer.sightings if one.found)
@@ -233,11 +251,13 @@ def _lookups(
         ]
 
     def beside_of(one: Receipt) -> list[Receipt]:
-        return other_files(one, ledger.at_same_time(one.segment, _other_observers(one.tap, listed_taps)))
+        return other_files(one, ledger.at_same_time(one, _other_observers(one.tap, listed_taps)))
 
     for lookup in tracing.lookups(beside, beside_of) if (beside := other_files(new, doubtful)) else ():
         index = ledger.index_of(lookup.holder.key)
-        if index is None or _as_kept(day, ledger, index).is_readable:
+        sought = new if (at := ledger.index_of(lookup.sought)) is None else ledger.receipts[at]
+        is_allowed = _may_read(new, lookup.holder) and _may_read(new, sought.segment)
+        if is_allowed and (index is None or _as_kept(day, ledger, index).is_readable):
             yield lookup
 
 
@@ -252,7 +272,8 @@ def _searches(
             other = ledger.receipts[index]
             if (key := other.segment.key) not in offer.distinct and other.tap not in observers:
                 for search in searches(new, other, shared.get(key, 0)):
-                    yield replace(search, other=_as_kept(day, ledger, index))
+                    if _may_read(new, other.segment):
+                        yield replace(search, other=_as_kept(day, ledger, index))
 
 
 def _counted(own: Segment, first: int, recounts: set[tuple[int, int]]) -> list[Piece]:
@@ -336,7 +357,7 @@ def judge(
     if not offer.restored:
         _require_same_dating(offer, receipts, around)
     overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)
-    lives = ((name, day.deleted) for name, (day, _, _) in days.items() if day.deleted)
+    lives = ((name, day.last_deletion) for name, (day, _, _) in days.items() if day.last_deletion)
     ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps, lives)
     uncredited = (
         name

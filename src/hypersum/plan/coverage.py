@@ -1,7 +1,8 @@
 """The stretches of a day that a tap's files don't cover. A lost file must lie in one of them.
 
-A file covers the time from its first packet to its last. A tap has as many writers as it had files open at
-once for three hours, or for half the time that it had any. `stretches.py` judges the times with fewer.
+A file covers the time from its first packet to its last, without those of `strays.py`. A tap has as many
+writers as it had files open at once for three hours, or for half the time that it had any. `stretches.py`
+judges the times with fewer.
 
 A tap's day is gone through in steps, and what was known after each is kept. New receipts repeat only the
 steps that they can change, so a round's work follows its own receipts, and their order changes no result.
@@ -16,9 +17,11 @@ from typing import TypeVar
 
 from msgspec import Struct
 
+from hypersum.capture.census import SHARED_START
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.manifest import Gap
 from hypersum.plan.receipt import Receipt
+from hypersum.plan.strays import ELSEWHERE
 from hypersum.plan.stretches import BEGINS, Edge, File, Habits, Pace, Run, Sweep, edges_of, mirrored
 
 WRITERS_S = 3 * 3600  # More than a restart, or a clock that is set back by an hour, makes files overlap.
@@ -59,7 +62,7 @@ class _Step(Struct, frozen=True, gc=False):
 class _Tap(Struct, frozen=True):
     """One tap's files, in the orders that are needed, and what each step has made of them."""
 
-    files: Mapping[bytes, File] = {}  # By their first packets.
+    files: Mapping[bytes, File] = {}  # By what `_file_of` calls them.
     beginning: Sequence[File] = ()
     ending: Sequence[tuple[int, File]] = ()  # By the second after their last, when the next one is due.
     lengths_s: Sequence[int] = ()
@@ -121,28 +124,45 @@ def _rounded(length_s: int) -> int:
     return length_s >> dropped << dropped
 
 
+def _file_of(receipt: Receipt, grown: dict[bytes, bytes]) -> bytes:
+    """Name a file by its `start`, since all may begin with one filler, or else by its first packet and time.
+
+    One that was taken while it was too short for a `start` keeps its name, which `grown` notes.
+    """
+    segment = receipt.segment
+    if segment.old or segment.parent or (segment.start and not 0 < receipt.first <= SHARED_START):
+        return grown.get(segment.file, segment.file)
+    first_s = min(hour.first_s for hour in segment.census.hours if hour.epoch_hour not in receipt.strays)
+    name = b"%b@%d" % (segment.head, first_s)
+    return grown.setdefault(segment.start, name) if segment.start else name
+
+
 @dataclass(frozen=True)
 class Coverage:
     """Some receipts' files and gaps, by tap."""
 
     taps: Mapping[str, _Tap] = field(default_factory=dict)
     gaps: Mapping[str, tuple[Gap, ...]] = field(default_factory=dict)  # Only of the taps that have some.
+    grown: Mapping[bytes, bytes] = field(default_factory=dict)  # See `_file_of`.
 
     def adding(self, day: str, receipts: Iterable[Receipt]) -> "Coverage":
         midnight = start_s(day)
         before, after = day_of(midnight // 3600 - 24), day_of(midnight // 3600 + 24)
         arrived: dict[str, list[tuple[bytes, File]]] = defaultdict(list)
+        grown = dict(self.grown)
         for receipt in receipts:
-            if not receipt.hours:
+            if not (main := receipt.main_hours):
                 continue
-            segment, days = receipt.segment, receipt.other_days
-            if segment.parent:
-                days += tuple(dict(segment.parent.days))
-            hours = [(h.first_s - midnight, h.last_s - midnight, h.packets) for h in receipt.hours]
+            segment, days = receipt.segment, () if ELSEWHERE in receipt.strays else receipt.other_days
+            # Only its first append in a day goes on from another. That may have had only a stray otherwise.
+            if segment.parent and day not in (earlier := dict(segment.parent.days)):
+                days += tuple(earlier)
+            hours = [(h.first_s - midnight, h.last_s - midnight, h.packets) for h in main]
             hours.sort()
             times_s = 0 if before in days else hours[0][0], DAY_S - 1 if after in days else hours[-1][1]
             file = File(*times_s, sum([run[2] for run in hours]), tuple(hours))
-            arrived[segment.tap].append((segment.head or segment.identity, file))
+            arrived[segment.tap].append((_file_of(receipt, grown), file))
         changed = {tap: self.taps.get(tap, _Tap()).adding(files) for tap, files in arrived.items()}
         gaps = {**self.gaps, **{tap: own.sweeps[-1].gaps() for tap, own in changed.items()}}
-        return Coverage({**self.taps, **changed}, {tap: gaps[tap] for tap in sorted(gaps) if gaps[tap]})
+        gaps = {tap: gaps[tap] for tap in sorted(gaps) if gaps[tap]}
+        return Coverage({**self.taps, **changed}, gaps, grown)

@@ -11,7 +11,7 @@ A capture that shares packets in any other way gets no receipt without its sende
 from bisect import bisect_left, insort
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Mapping, Sequence
-from itertools import takewhile
+from itertools import product, takewhile
 from typing import NamedTuple
 
 from hypersum.capture.census import SHARED_START
@@ -19,6 +19,7 @@ from hypersum.plan.receipt import VOID, Receipt, Segment
 
 ROTATION_S = 2  # A tap's consecutive files may share this much time.
 MAX_OVERLAPS = 3  # Named in one receipt.
+_Times = list[tuple[int, int, int]]  # The last second, the first second and the index of receipts, in order.
 
 
 class _Span(NamedTuple):
@@ -26,7 +27,7 @@ class _Span(NamedTuple):
 
     first_s: int
     last_s: int
-    head: bytes
+    file: bytes
     name: str
 
 
@@ -41,8 +42,8 @@ class Ledger:
         self.repeats: dict[str, set[int]] = {}  # Those of all the receipts, by capture: see `scattered.py`.
         self._indexes: dict[str, int] = {}
         self._families: dict[bytes, list[int]] = defaultdict(list)
-        # By hour and tap: the last second, the first second and the index of each receipt, in order.
-        self._times: dict[int, dict[str, list[tuple[int, int, int]]]] = defaultdict(lambda: defaultdict(list))
+        # By hour and whether it is stray, and by tap.
+        self._times: dict[tuple[int, bool], dict[str, _Times]] = defaultdict(lambda: defaultdict(list))
         self._shared: dict[str, dict[str, int]] = {}  # The comparisons, by key and both ways round.
         self._spans: dict[tuple[str, int], dict[bytes | str, _Span]] = defaultdict(dict)  # By tap and hour.
         for receipt in receipts:
@@ -65,8 +66,10 @@ class Ledger:
         if segment.parent:
             self.chains.add(segment.head)
         self._indexes[key := segment.key] = index
+        strays = receipt.strays
         for hour in segment.census.hours:
-            insort(self._times[hour.epoch_hour][segment.tap], (hour.last_s, hour.first_s, index))
+            times = self._times[hour.epoch_hour, hour.epoch_hour in strays][segment.tap]
+            insort(times, (hour.last_s, hour.first_s, index))
         insort(self._families[segment.head], index)
         if segment.old and segment.head:
             self.olds.append(index)
@@ -78,12 +81,12 @@ class Ledger:
             if fact.shared and fact.other != key:
                 self._shared.setdefault(key, {})[fact.other] = fact.shared
                 self._shared.setdefault(fact.other, {})[key] = fact.shared
-        file = segment.head if segment.parent else key  # All of a file's appends have one span.
-        for hour in receipt.hours:
+        file = segment.file if segment.parent else key  # All of a file's appends have one span.
+        for hour in (hour for hour in receipt.hours if hour.epoch_hour not in strays):
             spans = self._spans[segment.tap, hour.epoch_hour]
             own = spans.get(file, hour)
             times_s = min(own.first_s, hour.first_s), max(own.last_s, hour.last_s)
-            spans[file] = _Span(*times_s, segment.head, segment.name)
+            spans[file] = _Span(*times_s, segment.file, segment.name)
 
     def relocate(self, index: int, copy: Segment) -> None:
         self.receipts[index] = self.receipts[index].relocated(copy)
@@ -97,8 +100,8 @@ class Ledger:
                 self._shared[other].pop(key)
             self.receipts[index] = VOID
         self._families[head] = [index for index in self._families[head] if index not in gone]
-        for hour in receipt.segment.census.hours:
-            times = self._times[hour.epoch_hour][receipt.tap]
+        for hour, is_stray in product(receipt.segment.census.hours, (False, True)):
+            times = self._times[hour.epoch_hour, is_stray][receipt.tap]
             times[:] = (entry for entry in times if entry[2] not in gone)
         self.receipts[indexes[-1]] = receipt
         self._note(indexes[-1])
@@ -137,11 +140,13 @@ class Ledger:
             if other.end > segment.first and other.first < segment.end and segment.begins_like(other)
         ]
 
-    def at_same_time(self, segment: Segment, except_taps: Container[str]) -> list[int]:
-        """Return the indexes of the receipts whose time meets that of a segment, in some hour."""
-        found = set[int]()
-        for hour in segment.census.hours:
-            for tap, times in self._times.get(hour.epoch_hour, {}).items():
+    def at_same_time(self, receipt: Receipt, except_taps: Container[str]) -> list[int]:
+        """Return the indexes of those whose time meets a receipt's, in an hour that isn't stray in both."""
+        found, strays = set[int](), receipt.strays
+        for hour, is_stray in product(receipt.segment.census.hours, (False, True)):
+            if is_stray and hour.epoch_hour in strays:
+                continue
+            for tap, times in self._times.get((hour.epoch_hour, is_stray), {}).items():
                 if tap not in except_taps:
                     later = times[bisect_left(times, (hour.first_s,)) :]
                     found.update(index for _, first_s, index in later if first_s <= hour.last_s)
@@ -213,10 +218,10 @@ class Ledger:
         """Name the tap's files whose packets fall in the same time, which rotation can't explain."""
         names = (
             span.name
-            for hour in receipt.hours
+            for hour in receipt.main_hours
             for span in self._spans.get((receipt.tap, hour.epoch_hour), {}).values()
             if min(span.last_s, hour.last_s) - max(span.first_s, hour.first_s) > ROTATION_S
-            if span.head != receipt.segment.head
+            if span.file not in (receipt.segment.file, receipt.segment.head)
         )
         found: dict[str, None] = {}
         for name in takewhile(lambda _: len(found) < MAX_OVERLAPS, names):

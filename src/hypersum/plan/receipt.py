@@ -11,6 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.capture.census import ONLY_PACKETS, WINDOW_PACKETS, HourCount, Kind, PieceCensus
+from hypersum.capture.sample import NEVER_US, US
 from hypersum.periods import day_of
 from hypersum.plan.stored import PackedPieces, Piece, Stored, join_hours, pack, unpack
 from hypersum.plan.strays import stray_hours
@@ -240,9 +241,11 @@ class Receipt(Struct, frozen=True, gc=False):
         """The epoch hours in which its file has only stray times, and `ELSEWHERE` if its other days have."""
         own = self.segment
         elsewhere = own.end - own.first - sum(hour.packets for hour in own.census.hours)
-        return stray_hours(
-            own.census.hours, before=own.first, elsewhere=elsewhere, other_days=self.other_days
-        )
+        days = set(self.other_days)
+        if elsewhere and not days and (sample := own.census.sample):  # A restore offers each day by itself.
+            days = {day_of(at // US // 3600) for at in (sample.first_us, sample.last_us) if at != NEVER_US}
+            days -= {*own.days}
+        return stray_hours(own.census.hours, before=own.first, elsewhere=elsewhere, other_days=days)
 
     @property
     def main_hours(self) -> tuple[HourCount, ...]:

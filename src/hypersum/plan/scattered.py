@@ -13,7 +13,8 @@ from msgspec import Struct
 from hypersum.capture.census import SHARED_START
 from hypersum.capture.sample import MARK, US, Mark, packed_marks, read_marks
 from hypersum.plan.receipt import Receipt, Repeats, Segment
-from hypersum.plan.sharing import ENOUGH_MARKS, SEPARATE, MayRepeat, share_ranks, times_us
+from hypersum.plan.sharing import ENOUGH_MARKS, SEPARATE, MayRepeat, share_ranks
+from hypersum.plan.spans import times_us
 
 TRACERS = 16
 # The lowest tracer is read for in a capture whose sample falls short of its rank by up to this factor.
@@ -46,7 +47,7 @@ def _marks(receipt: Receipt) -> bytes:
 
 def _tracers(receipt: Receipt, most: int = TRACERS) -> list[Mark]:
     """Return the lowest marks of the packets that a receipt adds to its day. Repeated frames come last."""
-    hours, by_rank, repeated = {hour.epoch_hour for hour in receipt.hours}, dict[int, Mark](), []
+    hours, by_rank, repeated = {hour.epoch_hour for hour in receipt.main_hours}, dict[int, Mark](), []
     for mark in read_marks(_marks(receipt)):
         is_added = mark.number >= receipt.first and mark.time_us // (3600 * US) in hours
         if is_added and by_rank.setdefault(mark.rank, mark) is not mark:

@@ -14,12 +14,12 @@ from itertools import accumulate, groupby
 
 from msgspec import Struct
 
-from hypersum.capture.census import SHARED_START, PieceCensus
-from hypersum.capture.sample import MARK, US, Mark, Sample, read_marks
+from hypersum.capture.census import SHARED_START
+from hypersum.capture.sample import MARK, NEVER_US, US, Mark, Sample, read_marks
 from hypersum.errors import Refused
-from hypersum.periods import DAY_S, start_s
 from hypersum.plan.ledger import ROTATION_S
 from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.spans import common_span, days_of, meet, own_span, times_us
 
 SHARE = 3 / 4
 ENOUGH_MARKS = 8  # Fewer may agree by chance.
@@ -59,19 +59,20 @@ def uncomparable(other: Segment, likeness: str) -> Refused:
     )
 
 
-def times_us(census: PieceCensus) -> tuple[int, int]:
-    """Return the first and the last time of some packets. The first is the later one if there are none."""
-    if census.sample:
-        return census.sample.first_us, census.sample.last_us
-    return (census.hours[0].first_s * US, (census.hours[-1].last_s + 1) * US - 1) if census.hours else (1, 0)
+def uncomparable_beginning(other: Segment) -> Refused:
+    return MayRepeat(
+        f"its first {SHARED_START} packets or more are those of {other.origin} (receipt {other.id}), "
+        "which is no longer kept to compare with: if it is a copy of that file, it has been counted already. "
+        "If it goes on with other packets, cut out just those with `editcap`, and give --separate for them"
+    )
 
 
-def _is_sparser(one: Segment, other: Segment) -> bool:
+def _is_sparser(one: Receipt, other: Receipt) -> bool:
     """Whether it has too few packets a second to have three quarters of the other's."""
 
-    def rate(segment: Segment) -> float:
-        first_us, last_us = times_us(segment.census)
-        return (segment.end - segment.first) / max(1, last_us - first_us)
+    def rate(receipt: Receipt) -> float:
+        first_us, last_us = own_span(receipt)
+        return (receipt.segment.end - receipt.segment.first) / max(1, last_us - first_us)
 
     return rate(one) < SHARE * rate(other)
 
@@ -154,17 +155,12 @@ def _decided(search: Search, ours: Sample, theirs: Sample, *, is_alike: bool) ->
     return False if sum(mark.rank in ranks for mark in probes) < SHARE * len(probes) else None
 
 
-def _days(receipt: Receipt) -> set[str]:
-    parent = receipt.segment.parent
-    return {*receipt.segment.days, *receipt.other_days, *dict(parent.days if parent else ())}
-
-
 def _are_days_apart(one: Receipt, other: Receipt) -> bool:
     """Whether some run of consecutive days has packets of only one of two files.
 
     It isn't so if the longer file merely goes on past midnight.
     """
-    ours, theirs = ({start_s(day) // DAY_S for day in _days(receipt)} for receipt in (one, other))
+    ours, theirs = days_of(one), days_of(other)
     runs = groupby(enumerate(sorted(ours | theirs)), lambda pair: pair[1] - pair[0])
     days_of_runs = ({day for _, day in run} for _, run in runs)
     return any(days.isdisjoint(ours) or days.isdisjoint(theirs) for days in days_of_runs)
@@ -181,14 +177,16 @@ def searches(new: Receipt, earlier: Receipt, shared: int) -> list[Search]:
         raise refusal(other)
     if not new.hours:
         return []
-    (own_from, own_to), (other_from, other_to) = times_us(own.census), times_us(other.census)
+    (own_from, own_to), (other_from, other_to) = own_span(new), own_span(earlier)
+    added, known = (0, NEVER_US), times_us(other.census)
     if new.first > own.first:  # A file that has grown is judged only by the time that it adds.
-        own_from = max(own_from, new.hours[0].first_s * US)
+        added = new.hours[0].first_s * US, NEVER_US
+        own_from = max(own_from, added[0])
     # Of an older receipt only the seconds are known, and its neighbours begin and end in the outer ones.
     is_vague = not other.census.sample and other_to - other_from < (ROTATION_S + 1) * US
     if not (other.census.sample or is_vague):
-        other_from, other_to = other_from + US, other_to - US
-    first_us, last_us = max(own_from, other_from), min(own_to, other_to)
+        other_from, other_to, known = other_from + US, other_to - US, (known[0] + US, known[1] - US)
+    first_us, last_us = meet(common_span(new, earlier), added, known)
     common_us = last_us - first_us
     is_mostly_common = 2 * common_us >= own_to - own_from, is_vague or 2 * common_us >= other_to - other_from
     is_brief = common_us <= ROTATION_S * US and not any(is_mostly_common)  # As between two rotations.
@@ -217,6 +215,8 @@ def searches(new: Receipt, earlier: Receipt, shared: int) -> list[Search]:
     # Without a sign, a short overlap is worth a reading only within one tap, where a writer was restarted.
     is_suspect = is_alike or (own.tap == other.tap and answers == [None, None])
     # The longer may be a filter of a merge. If it isn't sparser, the search for the shorter one shows that.
-    may_be_filter = (any(is_mostly_common) and _is_sparser(*pair) for pair in ((own, other), (other, own)))
+    may_be_filter = (
+        any(is_mostly_common) and _is_sparser(*pair) for pair in ((new, earlier), (earlier, new))
+    )
     open_ = zip(both, answers, is_mostly_common, may_be_filter, strict=True)
     return [search for search, answer, *signs in open_ if answer is None and (is_suspect or any(signs))]

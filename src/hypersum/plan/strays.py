@@ -7,6 +7,7 @@ So a wrong time in the hour next to a file's own still stretches it. See journal
 """
 
 from collections.abc import Collection, Sequence
+from functools import lru_cache
 from itertools import chain, groupby
 
 from hypersum.capture.census import HourCount
@@ -14,6 +15,11 @@ from hypersum.periods import DAY_S, start_s
 
 SMALLER = 10
 ELSEWHERE = -1  # Stands for all of a file's hours in other days.
+
+
+@lru_cache(4096)  # Each receipt of a file from a wrong clock names hundreds of other days.
+def number_of(day: str) -> int:
+    return start_s(day) // DAY_S
 
 
 def stray_hours(
@@ -28,7 +34,7 @@ def stray_hours(
     packets = {hour.epoch_hour: hour.packets for hour in hours}
     groups = groupby(enumerate(packets), lambda pair: pair[1] - pair[0])
     runs = [[hour for _, hour in group] for _, group in groups]
-    if days := {start_s(day) // DAY_S for day in other_days}:
+    if days := set(map(number_of, other_days)):
         crossing = [run for run in runs if days & {(run[0] - 1) // 24, (run[-1] + 1) // 24}]
         runs = [*(run for run in runs if run not in crossing), [ELSEWHERE, *chain(*crossing)]]
         packets[ELSEWHERE] = elsewhere

@@ -13,7 +13,7 @@ from hypersum.capture.old_digest import digest_prefix
 from hypersum.capture.pieces import SHARED_START
 from hypersum.errors import NotFound
 from hypersum.plan.receipt import Comparison, Segment
-from hypersum.plan.sharing import uncomparable
+from hypersum.plan.sharing import uncomparable, uncomparable_beginning
 from hypersum.work.pieces import Pieces
 from hypersum.work.site import all_of
 
@@ -50,7 +50,10 @@ class _Identities:
 async def compare(
     pieces: Pieces, segment: Segment, relatives: Sequence[Segment], *, separate: bool = False
 ) -> list[Comparison]:
-    """Raises Refused if that needs a relative's bytes which are gone, unless it is `separate`."""
+    """Raises Refused if that needs a relative's bytes which are gone, unless it is `separate`.
+
+    That word doesn't cover a shared beginning, so it is no help if the two are known to have one.
+    """
     own, kept = _Identities(pieces, segment), [other for other in relatives if not other.old]
     # A finished file may meet hundreds of its own live appends, and each of its pieces is read once.
     await own.after(min(segment.end, other.end) for other in kept)
@@ -62,7 +65,10 @@ async def compare(
             else:
                 shared = await _shared(own, _Identities(pieces, other))
         except NotFound as error:
-            if not (shared := await _inferred(own, other, kept)) and not separate:
+            shared = await _inferred(own, other, kept)
+            if not shared and segment.start and segment.start == other.start:
+                raise uncomparable_beginning(other) from error
+            if not (shared or separate):
                 raise uncomparable(other, "starts like") from error
         facts.append(Comparison(other.key, shared))
     return facts

@@ -10,7 +10,8 @@ from hypersum.capture.sample import SAMPLE_MARKS, US, Mark, Query, packed_marks,
 from hypersum.errors import NotFound, Refused
 from hypersum.plan.receipt import Segment
 from hypersum.plan.scattered import Lookup, Sighting
-from hypersum.plan.sharing import ENOUGH_MARKS, Search, are_found, refusal, times_us, uncomparable
+from hypersum.plan.sharing import ENOUGH_MARKS, Search, are_found, refusal, uncomparable
+from hypersum.plan.spans import times_us
 from hypersum.work.pieces import Pieces
 from hypersum.work.site import all_of
 

@@ -1,0 +1,92 @@
+"""The time that a file covers, and that two files both do, without their stray times (`strays.py`).
+
+A span is a first and a last microsecond. Hours have only whole seconds, so a sample narrows it where it can.
+"""
+
+from collections.abc import Set
+
+from hypersum.capture.census import PieceCensus
+from hypersum.capture.sample import US, read_marks
+from hypersum.periods import DAY_S
+from hypersum.plan.receipt import Receipt
+from hypersum.plan.strays import ELSEWHERE, number_of
+
+Span = tuple[int, int]
+NO_TIME: Span = 1, 0
+HOUR_US, DAY_US = 3600 * US, DAY_S * US
+
+
+def times_us(census: PieceCensus) -> Span:
+    """Return the span of all of some packets, even the stray ones."""
+    if census.sample:
+        return census.sample.first_us, census.sample.last_us
+    return of_seconds(census.hours[0].first_s, census.hours[-1].last_s) if census.hours else NO_TIME
+
+
+def of_seconds(first_s: int, last_s: int) -> Span:
+    return first_s * US, (last_s + 1) * US - 1
+
+
+def meet(*spans: Span) -> Span:
+    """The first is the later one if they don't."""
+    firsts_us, lasts_us = zip(*spans, strict=True)
+    return max(firsts_us), min(lasts_us)
+
+
+def days_of(receipt: Receipt) -> set[int]:
+    """Return the numbers of the days that its file has had packets in."""
+    parent = receipt.segment.parent
+    days = *receipt.segment.days, *receipt.other_days, *dict(parent.days if parent else ())
+    return set(map(number_of, days))
+
+
+def _past_midnights(span: Span, days: Set[int]) -> Span:
+    """Stretch a span within one day over as many of these as adjoin it."""
+    first_us, last_us = span
+    while (day := first_us // DAY_US - 1) in days:
+        first_us = day * DAY_US
+    while (day := last_us // DAY_US + 1) in days:
+        last_us = (day + 1) * DAY_US - 1
+    return first_us, last_us
+
+
+def own_span(receipt: Receipt) -> Span:
+    """Return its file's time. In a day that has only its strays, just its marks tell of that."""
+    census, strays = receipt.segment.census, receipt.strays
+    if not (hours := [hour for hour in census.hours if hour.epoch_hour not in strays]):
+        marks = read_marks(census.sample.marks or b"" if census.sample else b"")
+        elsewhere = [mark.time_us for mark in marks if mark.time_us // HOUR_US not in strays]
+        return (min(elsewhere), max(elsewhere)) if elsewhere else times_us(census)
+    span = of_seconds(hours[0].first_s, hours[-1].last_s)
+    if receipt.other_days and ELSEWHERE not in strays:
+        span = _past_midnights(span, days_of(receipt))
+    return meet(span, times_us(census))
+
+
+def common_in_day(one: Receipt, other: Receipt) -> Span:
+    """Return the time of their day in which two may have the same packets.
+
+    An hour is passed over only if it is stray in both. A whole small file may be a stray run of a merge.
+    """
+    ours, theirs = one.segment.census, other.segment.census
+    strays, hours = one.strays & other.strays, {hour.epoch_hour: hour for hour in theirs.hours}
+    pairs = ((hour, hours.get(hour.epoch_hour)) for hour in ours.hours if hour.epoch_hour not in strays)
+    each = (meet((own.first_s, own.last_s), (its.first_s, its.last_s)) for own, its in pairs if its)
+    if not (seconds := [(first_s, last_s) for first_s, last_s in each if first_s <= last_s]):
+        return NO_TIME
+    return meet(of_seconds(seconds[0][0], seconds[-1][1]), times_us(ours), times_us(theirs))
+
+
+def common_span(one: Receipt, other: Receipt) -> Span:
+    """The same, with the adjoining days that both go on into.
+
+    The `other` may also be what is left, in another day, of a file that was deleted from this one.
+    """
+    if one.segment.days != other.segment.days:
+        if not other.segment.census.sample:  # Its strays may be all that is known of it.
+            return meet(times_us(one.segment.census), times_us(other.segment.census))
+        return NO_TIME if one.is_stray and other.is_stray else meet(own_span(one), own_span(other))
+    first_us, last_us = span = common_in_day(one, other)
+    if first_us <= last_us and one.other_days and ELSEWHERE not in one.strays & other.strays:
+        span = _past_midnights(span, days_of(one) & days_of(other))
+    return meet(span, times_us(one.segment.census), times_us(other.segment.census))

@@ -1,0 +1,92 @@
+"""A few packets with no time or a wrong one are counted, and cause no refusal, reading or gap."""
+
+import pytest
+
+from hypersum.periods import day_of
+from hypersum.plan.coverage import Coverage
+from tests.capture import wire
+from tests.client.copies import Pieces, with_days
+from tests.client.test_shared_packets import ARP, NOON_US, link
+
+US, HOUR_US = 10**6, 3600 * 10**6
+DAY, MIDNIGHT_US = day_of(NOON_US // HOUR_US), NOON_US - 12 * HOUR_US
+FILLER = ARP  # It has no time.
+
+
+def minute(number, count=600):
+    return link(count, number, NOON_US + number * 60 * US, 60)
+
+
+@pytest.mark.parametrize("fillers", [2, 30, 3000])
+def test_equal_fillers_refuse_no_rotation(fillers):
+    async def scenario(days):
+        for number in 0, 2, 1, 3:
+            await days.send(wire.pcap(minute(number)[:200] + [FILLER] * fillers + minute(number)[200:]))
+        assert (days.total, days.searches) == (4 * (600 + fillers), 0)
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("time_us", [0, (2**32 - 1) * US])
+def test_files_with_strays_are_not_compared_with_earlier_ones_that_have_gone(time_us):
+    async def scenario(days):
+        for number in 0, 1, 9 * 24 * 60:
+            own = minute(number)
+            await days.send(wire.pcap([*own[:300], own[300]._replace(time_us=time_us), *own[301:]]))
+            days.gone |= set(days.files)
+        assert (days.total, days.searches) == (1800, 0)
+
+    with_days(scenario)
+
+
+def test_a_short_file_is_not_compared_with_all_that_begin_with_its_filler(monkeypatch):
+    async def scenario(days):
+        for number, count in (0, 600), (24 * 60, 600), (1, 30), (2, 20), (48 * 60, 600):
+            await days.send(wire.pcap([FILLER, *minute(number, count)]))
+        assert days.total == 1855
+
+    monkeypatch.delattr(Pieces, "identities")
+    with_days(scenario)
+
+
+def test_an_append_may_follow_a_filler():
+    async def scenario(days):
+        parent = await days.send(wire.pcap([*minute(0), FILLER]))
+        await days.send(wire.pcap(minute(1)), parent)
+        assert days.total == 1201
+
+    with_days(scenario)
+
+
+def gaps_of(files):
+    async def scenario(days):
+        for packets in files:
+            await days.send(wire.pcap(packets))
+        gaps = Coverage().adding(DAY, (await days.index.ledger(DAY)).receipts).gaps
+        found.extend((round(gap.start_s / 3600), round(gap.end_s / 3600)) for gap in gaps.get("a", ()))
+
+    found = []
+    with_days(scenario)
+    return found
+
+
+def hours(count=120):
+    return [link(count, hour, MIDNIGHT_US + hour * HOUR_US, 3600) for hour in range(24)]
+
+
+@pytest.mark.parametrize("off_hours", [-24, -5, 5, 24])
+def test_a_stray_invents_no_writer(off_hours):
+    files = hours()
+    files[15] = [*files[15], files[15][9]._replace(time_us=files[15][9].time_us + off_hours * HOUR_US)]
+    assert gaps_of(files) == []
+
+
+def test_a_stray_hides_no_lost_file():
+    files = hours()
+    files[9:11] = [[*files[9], files[9][9]._replace(time_us=files[9][9].time_us + 2 * HOUR_US)]]
+    assert gaps_of(files) == [(10, 11)]
+
+
+@pytest.mark.parametrize("count", [60, 120])
+def test_files_that_begin_with_one_filler_hide_no_lost_file(count):
+    assert gaps_of([FILLER, *own] for hour, own in enumerate(hours(count)) if hour != 10) == [(10, 11)]
