@@ -287,7 +287,7 @@ class Lifetime:
         shutil.rmtree(self.folder)
 
     def expire(self, archive):
-        outcome = self.command("archive", self.day, "--to", archive, "--json")
+        outcome = self.command("archive", self.day, "--to", archive, "--expire-here", "--json")
         if self.day in (day["day"] for day in json.loads(self.wire.command("days", "--json"))):
             raise Failed(f"`keep_days` has not let the day go: {outcome}")
 

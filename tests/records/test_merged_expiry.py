@@ -13,8 +13,10 @@ from hypersum.control.restore.merge_histories import merge
 from hypersum.errors import Refused
 from hypersum.plan import records
 from hypersum.plan.changes import Changes
-from hypersum.plan.day import Day
+from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.first_close import FirstClose
+from hypersum.plan.manifest import Part
+from hypersum.plan.stored import Ref
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store import layout
 from hypersum.store.journal import Batch
@@ -50,8 +52,7 @@ def test_a_late_file_of_the_other_history_is_named_and_makes_no_small_day(expire
                 world.catalog.entries, world.truth, world.cells = dict(common), [set()], [Counter()]
                 await world.take_over()
                 if name == expired_in:
-                    world.index.delete(DAY)
-                    world.index.put(replace(world.index.day(DAY), off_site="entry"))
+                    world.index.expire(DAY, "entry")
                 else:
                     await world.upload(((0, name),) * 200)
                 await world.commits.flush()
@@ -81,6 +82,42 @@ def test_of_two_entries_the_later_stands_and_is_doubted_if_the_other_has_files_o
 def test_an_archive_that_was_given_up_after_they_parted_stays_given_up():
     gone = replace(KEPT, deleted=5, off_site="v1")
     assert [day.off_site for day in merged(gone, gone, replace(gone, off_site=""))] == [""] * 2
+
+
+@pytest.mark.parametrize("both_expire", [False, True])
+def test_an_expiry_takes_neither_a_sign_off_nor_a_doubt_of_the_other_history(both_expire):
+    told = replace(KEPT, signed_off=("east",), doubtful=True)
+    for day in merged(
+        KEPT, KEPT.after_expiry(20, "v1"), told.after_expiry(25, "v1") if both_expire else told
+    ):
+        assert (day.off_site, day.signed_off, day.doubtful, day.last_deletion) == ("v1", ("east",), True, 0)
+        assert not day.lacks_files("east", 0, 0)
+
+
+@pytest.mark.parametrize("deleted", [15, 25])
+def test_a_deletion_in_one_history_is_not_forgotten_for_an_expiry_in_the_other(deleted):
+    erased = replace(KEPT, deleted=deleted, lost={"east": (1, 5)})
+    for day in merged(KEPT, KEPT.after_expiry(20, "v1"), erased):
+        assert (day.last_deletion, day.lost) == (deleted, erased.lost)
+
+
+def test_packets_from_before_a_withdrawal_in_the_other_history_do_not_end_it():
+    resumed = KEPT.withdrawn("east", "5-a").resumed_by("east")
+    assert [day.resumed for day in merged(resumed, resumed, resumed.withdrawn("east", "15-b"))] == [()] * 2
+    common = replace(resumed, resumed=())
+    assert [day.resumed for day in merged(common, common, resumed)] == [("east",)] * 2
+
+
+def test_a_matrix_that_has_gone_on_from_an_entry_outweighs_that_entry_taken_back():
+    def taken_back(receipts):
+        manifest = Part(Ref(f"{DAY}/{20 + receipts}-{16 * 'a'}.manifest", (), 0, 1), bytes([receipts]))
+        counts = dict.fromkeys(("receipts", "requested", "archived", "expired", "last_version"), receipts)
+        snapshots = (Snapshot(manifest, receipts, receipts, 100 * receipts, 1.0),)
+        day = replace(gone, off_site="", taken_from="v1", taken_version=1, taken_cutoff=1)
+        return replace(day, snapshots=snapshots, expired_at=25, first_received_s=receipts, **counts)
+
+    gone = KEPT.after_expiry(5, "v1")
+    assert [day.newest.packets for day in merged(gone, taken_back(1), taken_back(2))] == [200] * 2
 
 
 # These say which receipts a day has, or what was made or is asked of them. They go where the receipts go.

@@ -10,10 +10,6 @@ import subprocess
 import pytest
 
 import hypersum
-from hypersum.analysis.query.verify import verify
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
 from hypersum.archive import objects, taking_back
 from hypersum.archive.objects import ArchiveFailure
 from hypersum.archive.reading import Archive
@@ -24,6 +20,7 @@ from hypersum.plan.pages import tiles_of
 from hypersum.protocol import api
 from tests.client.commands import Traffic, cells_of, json_lines, run
 from tests.ops.days import connect, end, wait_for_all_copies
+from tests.site.archives import is_sound, view
 from tests.site.programs import needs, serving
 
 
@@ -79,14 +76,6 @@ def send(cluster, day, *seeds, size=300):
 
 def store(cluster):
     return hypersum.open(cluster.client_file)
-
-
-def view(place, day, **options):
-    return View.open(open_source(place), Selection.parse(day, **options))
-
-
-def is_sound(place, day):
-    return verify(view(place, day), day, deep=True).problems == []
 
 
 def files_in(folder):
@@ -145,7 +134,7 @@ def test_a_full_bucket_is_named_and_its_day_stays_until_there_is_room(old, s3_po
     assert "quota" in run("archive", day, "--to", url, "--store", old.client_file, code=1).err
     assert not Archive(url).entries() and cells_of(old.client_file, day) == cells
     set_quota(2**30)
-    assert store(old).archive(day, to=url)[0].expired
+    assert "expired" in run("archive", day, "--to", url, "--expire-here", "--store", old.client_file).out
     assert cells_of(url, day) == cells and is_sound(url, day)
 
 
@@ -162,7 +151,7 @@ def test_a_wrong_address_or_no_credentials_is_refused_before_any_request(s3_sett
 
 
 def test_a_run_that_fails_shows_nothing_and_later_runs_copy_only_what_is_new(old, tmp_path, monkeypatch):
-    day, create, room = "2026-01-02", objects.FolderObjects.create, iter(range(2))
+    day, create, room = "2026-01-02", objects.FolderObjects.create, iter(range(3))  # Its id, and two blobs.
     cells = send(old, day, 1, 2, size=3000)
 
     def fill_up(*arguments):
@@ -266,7 +255,8 @@ def test_an_old_day_expires_only_into_an_archive_and_refuses_uploads_until_it_is
     day, client = "2026-01-06", connect(old)
     cells = send(old, day, 1)
     send(old, today, 1)
-    assert "captures are still kept" in store(old).archive(day, to=tmp_path)[0].stays
+    first = run("archive", day, "--to", tmp_path, "--expire-here", "--store", old.client_file)
+    assert "captures are still kept" in first.out
     [stale] = (held.version for held in client.call(api.ListVersions()) if held.day == day)
     cells += send(old, day, 2)
     for name in day, today:

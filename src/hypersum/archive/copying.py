@@ -7,12 +7,12 @@ from functools import partial
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
 
+from hypersum.archive.expiring import Expiry, entry_of_expired
 from hypersum.archive.objects import ArchiveFailure
-from hypersum.archive.reading import BLOBS, ENTRIES, Archive, Entry, checked_blob, goes_on_from, refs_of
+from hypersum.archive.reading import BLOBS, Archive, Entry, checked_blob, goes_on_from, refs_of
 from hypersum.client.cluster import Cluster
-from hypersum.errors import Corrupt, Denied, HypersumError, NotFound
+from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.periods import parse_day
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
@@ -30,6 +30,7 @@ class Outcome(Struct):
     expired: bool = False  # The cluster has let it go.
     stays: str = ""  # Why the cluster keeps it, though it is older than `keep_days`.
     error: str = ""
+    elsewhere: bool = False  # It has expired into another archive, and this one has nothing of it.
 
 
 def parse_range(days: str) -> tuple[str, str]:
@@ -65,49 +66,69 @@ def all_sound(outcomes: Iterable[Outcome]) -> list[Outcome]:
     return done
 
 
-def copy_days(cluster: Cluster, days: str, archive: Archive, *, check: bool = False) -> Iterator[Outcome]:
+def copy_days(
+    cluster: Cluster, days: str, archive: Archive, *, check: bool = False, expire_here: bool = False
+) -> Iterator[Outcome]:
     """Copy the newest versions of these days. With `check`, read back what the archive has, and mend that.
 
-    Days that `keep_days` lets go are handled too, whatever their dates, if the archive has some version.
+    Days that have expired or may are handled too, whatever their dates, if the archive has some version.
     """
-    (first, last), entries = parse_range(days), archive.entries()
-    held = {one.day: one for one in _held_days(cluster)}
-    if not (
-        asked := {day for day, one in held.items() if first <= day <= last and (one.version or one.off_site)}
-    ):
+    first, last = parse_range(days)
+    held = {one.day: one for one in cluster.call(api.ListVersions())}
+    entries = archive.all_entries()  # Only now, so that it has each day that another run has let go.
+    known = [day for day, one in held.items() if one.version or one.off_site] + list(entries) * check
+    if not (asked := {day for day in known if first <= day <= last}):
         raise NotFound(f"no published day matches {days}: see `hypersum days`")
+    expiry = Expiry(cluster, archive, held.values(), here=expire_here)
 
     def work(outcome: Outcome, pool: Executor) -> None:
-        day, own = held[outcome.day], entries.get(outcome.day, [])
-        if not day.version:
-            if day.off_site not in (entry.name for entry in own):
-                raise NotFound(
-                    f"it has expired from the cluster, into another archive than {archive.address}"
-                )
+        day, own = held.get(outcome.day) or api.HeldDay(outcome.day), entries.get(outcome.day, [])
+        entry, checks = None, check and day.day in asked
+        if day.version:
+            outcome.version = day.version.snapshot.version
+            outcome.stays = expiry.obstacle(day.version.snapshot) if day.may_expire else day.stays
+            goes = day.may_expire and not outcome.stays
+            entry = _copy(cluster, archive, day, own, outcome, pool, check=checks or goes)
+            if goes:
+                outcome.stays = expiry.let_go(day.version, entry)
+                outcome.expired = not outcome.stays
+        elif day.off_site:
             outcome.version, outcome.expired = day.last_version, True
-            return
-        outcome.version, outcome.stays = day.version.snapshot.version, day.stays
-        entry = _copy(cluster, archive, day, own, outcome, pool, check=check or day.may_expire)
-        if day.may_expire:
-            cluster.call(api.Expire(day.day, day.version, entry.name), busy_s=120)
-            outcome.expired = True
+            if entry := entry_of_expired(archive, day):
+                entry = _amend(archive, entry, day.marks, outcome)
+                outcome.checked_bytes = archive.read_back(entry, pool.map) if checks else 0
+            elif day.day in expiry.lost or own or first == last:
+                raise NotFound(_lack_text(archive, day, is_lost=day.day in expiry.lost))
+            outcome.elsewhere = not entry
+        for other in archive.standing([*own, entry] if entry else own) if checks else ():
+            if other != entry:
+                outcome.version = outcome.version or other.version
+                outcome.checked_bytes += archive.read_back(other, pool.map)
 
     due = {day for day, one in held.items() if one.may_expire and day in entries}
-    # A range passes over days that have gone to another archive.
-    wanted = (day for day in asked | due if held[day].version or day in entries or first == last)
-    return for_each_day(sorted(wanted), work)
+    expired = {day for day, one in held.items() if one.off_site and day in entries}.union(expiry.lost)
+    outcomes = for_each_day(sorted(asked | due | expired), work)
+    return (one for one in outcomes if one.day in asked or one.day in due or one.copied_bytes or one.error)
 
 
-def _held_days(cluster: Cluster) -> list[api.HeldDay]:
-    """Return the cluster's days, of which none may expire unless the caller is an admin."""
-    days = cluster.call(api.ListVersions())
-    try:
-        if any(day.may_expire for day in days):
-            cluster.call(api.ListTokens())
-    except Denied:
-        why = "only an admin's token removes it"
-        return [replace(day, may_expire=False, stays=why) if day.may_expire else day for day in days]
-    return days
+def _lack_text(archive: Archive, day: api.HeldDay, *, is_lost: bool) -> str:
+    if is_lost:
+        return (
+            f"it expired into {archive.address}, which has lost its entry {day.off_site}: put that back, "
+            f"take the day back from another archive, or run `hypersum delete {day.day} --give-up`"
+        )
+    return (
+        f"its version {day.last_version} has expired from the cluster, into another archive than "
+        f"{archive.address}: to copy it here, first take it back from there"
+    )
+
+
+def _amend(archive: Archive, entry: Entry, marks: api.Marks, outcome: Outcome) -> Entry:
+    """Return an expired day's entry, once it has all that the cluster has been told since."""
+    if (new := (old := archive.version(entry)).joined(marks)) == old:
+        return entry
+    outcome.copied_bytes += len(msgspec.json.encode(new))
+    return archive.put_entry(new, entry.life)
 
 
 def _entry_for(cluster: Cluster, archive: Archive, version: api.Version, entries: list[Entry]) -> Entry:
@@ -139,21 +160,20 @@ def _copy(
     """Return the version's entry, once the archive has it. With `check`, all has just been read back."""
     assert day.version
     new = _entry_for(cluster, archive, day.version, entries)
-
-    def blobs_of(entry: Entry) -> set[str]:
-        return {ref.blob for ref in refs_of(archive.version(entry).snapshot, archive.part, pool.map)}
-
     last = [entry for entry in entries if entry.life == new.life][-1:]
     same = [entry for entry in last if entry.digest == new.digest]
-    for entry in same or [entry for entry in entries if entry.name == day.same_as]:
+    origin = None if same else Entry.parse(day.same_as)
+    if origin:  # The entry that it came from will do, if that stands and says the same.
+        same = [entry for entry in archive.standing(entries) if entry.digest == origin.digest]
+    for entry in same:
         with suppress(Corrupt, NotFound):
-            sizes = pool.map(lambda blob: len(archive.blob(blob)), blobs_of(entry) if check else ())
-            outcome.checked_bytes = sum(sizes)
-            return entry
+            if not origin or (found := archive.version(entry)).joined(day.marks) == found:
+                outcome.checked_bytes = archive.read_back(entry, pool.map) if check else 0
+                return entry
     present = {f"{day.day}/{name}" for name in archive.objects.names(f"{BLOBS}/{day.day}")}
     trusted = set[str]()  # They were read back for an earlier version. Any others are from a run that died.
     with suppress(Corrupt, NotFound):
-        trusted = blobs_of(last[0]) & present if last and not check else trusted
+        trusted = archive.blobs_of(last[0], pool.map) & present if last and not check else trusted
 
     def copy(ref: Ref) -> tuple[int, int]:
         """Return the bytes copied, and the bytes checked."""
@@ -170,9 +190,5 @@ def _copy(
     for copied, checked in pool.map(copy, [ref for blob, ref in refs.items() if blob not in trusted]):
         outcome.copied_bytes += copied
         outcome.checked_bytes += checked
-    # It must sort after the last one, whatever this machine's clock says.
-    new = new._replace(written_ms=max([new.written_ms, *(entry.written_ms + 1 for entry in last)]))
-    archive.objects.create(f"{ENTRIES}/{new.name}", data := msgspec.json.encode(day.version))
-    archive.version(new)
-    outcome.copied_bytes += len(data)
-    return new
+    outcome.copied_bytes += len(msgspec.json.encode(day.version))
+    return archive.put_entry(day.version, new.life)

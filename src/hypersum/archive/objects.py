@@ -2,16 +2,22 @@
 
 import os
 import re
-from collections.abc import Iterator
+import time
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
+from functools import cache
 from pathlib import Path
 
-from hypersum.errors import NotFound, Unavailable
+from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.store import durable
 
 # A `Path` has dropped the second slash.
 _URL = re.compile(r"([A-Za-z][A-Za-z0-9+]*):/+([^/]*)/?(.*)")
+SILENT_S = 15  # A request is made again after so long without a byte, or a write after so long for each MiB.
+RETRY_S, LONGEST_S = 3 * SILENT_S, 600
+# The library reads HTTPS_PROXY unless it is given a proxy, so it gets one that applies to no host.
+_NO_PROXY = {"proxy_url": "http://127.0.0.1:0", "proxy_excludes": "*,0.0.0.0/0,::/0"}
 
 
 class ArchiveFailure(Unavailable):
@@ -25,19 +31,19 @@ def is_url(address: object) -> bool:
 class FolderObjects:
     def __init__(self, address: str) -> None:
         self._root = Path(address).absolute()
-        self.address = str(self._root)
+        self.address, self.place = str(self._root), os.path.realpath(address)
         # The folder above it must exist, or a disk that isn't mounted would pass for an empty archive.
         if not address or not self._root.parent.is_dir() or self._root.is_file():
             raise ArchiveFailure(f"{address}: give a folder, a new one in an existing folder, or s3://BUCKET")
 
     @contextmanager
-    def _at(self, key: str) -> Iterator[Path]:
+    def _at(self, key: str, failure: type[Unavailable] = ArchiveFailure) -> Iterator[Path]:
         try:
             yield self._root / key
         except FileNotFoundError:
             raise NotFound(f"{self.address} lacks {key}") from None
         except OSError as error:
-            raise ArchiveFailure(f"{self.address}: {key}: {error.strerror}") from error
+            raise failure(f"{self.address}: {key}: {error.strerror}") from error
 
     def names(self, folder: str) -> list[str]:
         with suppress(NotFound), self._at(folder) as path:
@@ -45,7 +51,7 @@ class FolderObjects:
         return []
 
     def read(self, key: str, offset: int = 0, size: int | None = None) -> bytes:
-        with self._at(key) as path, path.open("rb") as file:
+        with self._at(key, Unavailable) as path, path.open("rb") as file:
             file.seek(offset)
             return file.read(size)
 
@@ -58,13 +64,24 @@ class FolderObjects:
                 with path.open("rb") as file:  # So that it is read back from the disk.
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
+    def sync(self, folders: Iterable[str]) -> None:
+        """Make their names durable, which a run that was killed may not have done."""
+        for folder in *folders, "", "..":
+            with suppress(NotFound), self._at(folder) as path:
+                durable.sync_folder(path)
+
+    def may_be_unmounted(self) -> bool:
+        """Whether it is an empty folder or would be made in one, as when its disk is away."""
+        with self._at("") as path:
+            return not any((path if path.is_dir() else path.parent).iterdir())
+
 
 class BucketObjects:
     def __init__(self, address: str) -> None:
         from obstore.store import S3Store
 
         scheme, bucket, prefix = _URL.findall(address)[0]
-        self.address = f"{scheme}://{bucket}/{prefix}".rstrip("/")
+        self.address = self.place = f"{scheme}://{bucket}/{prefix}".rstrip("/")
         if scheme != "s3" or not re.fullmatch(r"[\w.-]+", bucket, re.ASCII):
             raise ArchiveFailure(f"{self.address}: an archive is a folder, or s3://BUCKET/PREFIX")
         key, secret = map(os.environ.get, ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"))
@@ -73,28 +90,40 @@ class BucketObjects:
         endpoint = os.environ.get("AWS_ENDPOINT_URL")
         if endpoint is not None and not re.fullmatch(r"https?://[\w.:\[\]-]+(/\S*)?", endpoint):
             raise ArchiveFailure(f"AWS_ENDPOINT_URL is {endpoint!r}, but must be like https://HOST:PORT")
-        with self._failures(""):
-            self._store = S3Store(
+        proxy = {"proxy_url": url} if (url := os.environ.get("AWS_PROXY_URL")) else _NO_PROXY
+
+        @cache
+        def store(silent_s: int) -> S3Store:
+            limits = {"timeout": timedelta(seconds=LONGEST_S), "read_timeout": timedelta(seconds=silent_s)}
+            return S3Store(
                 bucket,
                 prefix=prefix.strip("/") or None,
                 access_key_id=key,
                 secret_access_key=secret,
-                client_options={"allow_http": True, "timeout": timedelta(minutes=10)},
-                retry_config={"max_retries": 20, "retry_timeout": timedelta(seconds=30)},
+                client_options={"allow_http": True, **limits, **proxy},  # type: ignore[arg-type]
+                retry_config={"max_retries": 20, "retry_timeout": timedelta(seconds=RETRY_S)},
             )
+
+        with self._failures(""):
+            self._store, self._store_with = store(SILENT_S), store
 
     @contextmanager
     def _failures(self, key: str) -> Iterator[None]:
+        """Only a reading has a key. Its failure may be that of the one object."""
         from obstore.exceptions import BaseError
 
         try:
             yield
         except (BaseError, OSError, ValueError) as error:
-            if isinstance(error, FileNotFoundError) and key:
-                raise NotFound(f"{self.address} lacks {key}") from None
             said = re.search("<Message>(.*?)</Message>", str(error))  # The server's own words.
             cause = said[1] if said else str(error).partition("\n")[0]
-            raise ArchiveFailure(f"{self.address}: {cause}") from error
+            if not key:
+                raise ArchiveFailure(f"{self.address}: {cause}") from error
+            if isinstance(error, FileNotFoundError):
+                raise NotFound(f"{self.address} lacks {key}") from None
+            if "<Code>InvalidRange</Code>" in str(error):
+                raise Corrupt(f"{self.address}: {key} is cut short") from error
+            raise Unavailable(f"{self.address}: {key}: {cause}") from error
 
     def names(self, folder: str) -> list[str]:
         with self._failures(""):
@@ -109,5 +138,21 @@ class BucketObjects:
     def create(self, key: str, data: bytes) -> None:
         from obstore.exceptions import AlreadyExistsError
 
-        with self._failures(""), suppress(AlreadyExistsError):
-            self._store.put(key, data, mode="create", use_multipart=False)
+        def put(silent_s: int) -> None:
+            with self._failures(""), suppress(AlreadyExistsError):
+                self._store_with(silent_s).put(key, data, mode="create", use_multipart=False)
+
+        # The library can't tell a slow write from a silent one, and repeats none that has timed out.
+        started_s, first_s = time.monotonic(), min(SILENT_S << (len(data) >> 20).bit_length(), LONGEST_S)
+        try:
+            put(first_s)
+        except ArchiveFailure:
+            if time.monotonic() - started_s < first_s:
+                raise
+            put(LONGEST_S)
+
+    def sync(self, folders: Iterable[str]) -> None:
+        """A bucket shows an object only once that is durable."""
+
+    def may_be_unmounted(self) -> bool:
+        return False

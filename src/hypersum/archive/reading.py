@@ -4,10 +4,12 @@ Blobs lie in it as on a node, each with its checksum. An *entry* names a version
 only after all of that version's blobs have been read back. So every entry stands for a whole day.
 """
 
+import os
 import re
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple, Self, TypeVar
 
@@ -15,11 +17,12 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from hypersum.archive.objects import BucketObjects, FolderObjects, is_url
-from hypersum.errors import Corrupt, NotFound
+from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.matrix.tile import slice_tile
 from hypersum.plan import pages, records
 from hypersum.plan.day import Snapshot
-from hypersum.plan.manifest import DayInfo, Manifest, Part
+from hypersum.plan.deleted_files import file_key
+from hypersum.plan.manifest import DayInfo, Manifest, Measured, Part
 from hypersum.plan.receipt import VOID, Receipt
 from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Version
@@ -28,8 +31,12 @@ from hypersum.store.payload import TRAILER_BYTES, trailer
 T = TypeVar("T")
 K = TypeVar("K")
 
-ENTRIES, BLOBS, MENDED = "versions", "days", "mended"
+ENTRIES, BLOBS, MENDED, IDS = "versions", "days", "mended", "id"
+UNSURE = "unsure-"  # Starts the id of an archive that was begun in what may have been a bare mount point.
 LISTING_S = 2.0  # For so long, one list of the entries serves all who ask.
+_WITHOUT_BYTES = (
+    "it was archived without them. The next `archive --to` brings any that the cluster has. If it has none"
+)
 _ENTRY = re.compile(
     r"([0-9]{4}-[0-9]{2}-[0-9]{2})_([0-9a-f]+-[0-9.]+)_v([0-9]+)_([0-9]+)_([0-9]+)_([0-9a-f]+)"
 )
@@ -55,6 +62,15 @@ class Entry(NamedTuple):
         return cls(
             version.day, version.life, snapshot.version, time.time_ns() // 10**6, snapshot.packets, digest
         )
+
+    def has_matrix_of(self, other: "Entry") -> bool:
+        """Whether they differ at most in their caveats, and in having bytes and services."""
+        return (self.life, self.version, self.packets) == (other.life, other.version, other.packets)
+
+    def covers(self, other: "Entry") -> bool:
+        """Whether it is the other, though perhaps in another archive, or a later entry of its life."""
+        is_later = self.version > other.version or (self.has_matrix_of(other) and self > other)
+        return self.digest == other.digest or (self.life == other.life and is_later)
 
     @classmethod
     def parse(cls, name: str) -> Self | None:
@@ -126,12 +142,18 @@ def goes_on_from(
     def lengths(snapshot: Snapshot, read: Callable[[Part], bytes]) -> dict[bytes, int]:
         lists = records.decode_manifest(read(snapshot.manifest), snapshot.manifest.ref).lists
         segments = (r.segment for run in lists for r in records.each_listed(read(run.part)))
-        return dict(sorted((segment.head, segment.end) for segment in segments))
+        return dict(sorted((file_key(segment), segment.end) for segment in segments))
 
     if new.manifest == old.manifest:
         return True
     has, had = lengths(new, read_new), lengths(old, read_old)
-    return new.version >= old.version and all(has.get(head, 0) >= end for head, end in had.items())
+    return new.version >= old.version and all(has.get(file, 0) >= end for file, end in had.items())
+
+
+def last_of_its_life(entry: Entry, entries: Sequence[Entry]) -> Entry | None:
+    """Return the newest of the life in which these have an entry's matrix. It may be another archive's."""
+    alike = [e for e in entries if e.digest == entry.digest] or [e for e in entries if e.has_matrix_of(entry)]
+    return max(one for one in entries if one.life == alike[-1].life) if alike else None
 
 
 def without_captures(listed: bytes) -> list[Receipt]:
@@ -151,51 +173,111 @@ class Archive:
     def _key(self, blob: str) -> str:
         return self._mended.get(blob, f"{BLOBS}/{blob}")
 
+    def _read(self, key: str, offset: int = 0, size: int | None = None) -> bytes:
+        try:
+            return self.objects.read(key, offset, size)
+        except Unavailable:
+            self.ids()  # If that fails too, it is the whole archive that does.
+            raise
+
+    def ids(self) -> list[str]:
+        """Return what tells it from others. It has two if two runs began it at once, or none before 0.8.0."""
+        return sorted(self.objects.names(IDS))
+
+    def make_id(self) -> None:
+        self.objects.create(f"{IDS}/{UNSURE * self.objects.may_be_unmounted()}{os.urandom(8).hex()}", b"")
+
     def blob(self, blob: str) -> bytes:
         """Return a verified blob, with its checksum."""
-        return checked_blob(f"{self.address}: {self._key(blob)}", self.objects.read(self._key(blob)))
+        return checked_blob(f"{self.address}: {self._key(blob)}", self._read(self._key(blob)))
 
     def put_blob(self, blob: str, data: bytes, *, mends: bool) -> None:
-        if mends:
+        if mends or blob in self._mended:
             self._mended[blob] = f"{MENDED}/{blob.replace('/', '_')}_{time.time_ns()}"
         self.objects.create(self._key(blob), data)
 
-    def entries(self) -> dict[str, list[Entry]]:
+    def put_entry(self, version: Version, life: str) -> Entry:
+        """Write the newest entry of a life. All its blobs must have been read back."""
+        new, others = Entry.of(version), self.all_entries().get(version.day, ())
+        # It must sort after the last one, whatever this machine's clock says.
+        new = new._replace(life=life, written_ms=max([new.written_ms, *(e.written_ms + 1 for e in others)]))
+        self.objects.create(f"{ENTRIES}/{new.name}", msgspec.json.encode(version))
+        self.version(new)
+        return new
+
+    def sync(self, day: str) -> None:
+        self.objects.sync([f"{BLOBS}/{day}", BLOBS, MENDED, ENTRIES, IDS])
+
+    def blobs_of(self, entry: Entry, each: Callable[..., Iterable[Any]]) -> set[str]:
+        return {ref.blob for ref in refs_of(self.version(entry).snapshot, self.part, each)}
+
+    def read_back(self, entry: Entry, each: Callable[..., Iterable[Any]]) -> int:
+        """Check every byte that taking an entry back would need, and return how many those are."""
+        return sum(each(lambda blob: len(self.blob(blob)), sorted(self.blobs_of(entry, each))))
+
+    def all_entries(self) -> dict[str, list[Entry]]:
         """Return each day's, in order."""
         if not self._listing or time.monotonic() > self._listing[0] + LISTING_S:
             found = defaultdict(list)
             for entry in sorted(filter(None, map(Entry.parse, self.objects.names(ENTRIES)))):
-                if self._life in ("", entry.life, entry.life.partition("-")[0]):
-                    found[entry.day].append(entry)
+                found[entry.day].append(entry)
             self._listing = time.monotonic(), dict(found)
         return self._listing[1]
 
+    def entries_of(self, day: str) -> list[Entry]:
+        """Return those that the address chooses."""
+        own = self.all_entries().get(day, ())
+        return [entry for entry in own if self._life in ("", entry.life, entry.life.partition("-")[0])]
+
+    def entries(self) -> dict[str, list[Entry]]:
+        return {day: own for day in self.all_entries() if (own := self.entries_of(day))}
+
     def version(self, entry: Entry) -> Version:
-        if records.digest(data := self.objects.read(f"{ENTRIES}/{entry.name}")).hex() != entry.digest:
+        if records.digest(data := self._read(f"{ENTRIES}/{entry.name}")).hex() != entry.digest:
             raise Corrupt(f"{self.address}: {ENTRIES}/{entry.name} fails its checksum")
         return msgspec.json.decode(data, type=Version)
 
+    def origin(self, entry: Entry) -> Entry | None:
+        """Return the entry that its life was taken back from. A damaged one names none, so it hides none."""
+        with suppress(Corrupt, NotFound):
+            return Entry.parse(self.version(entry).taken_from)
+        return None
+
+    def standing(self, entries: Iterable[Entry]) -> list[Entry]:
+        """Return the newest of each life of a day that no other has gone on from, the largest first."""
+        newest = list({entry.life: entry for entry in sorted(entries)}.values())
+        origins = {entry.life: self.origin(entry) for entry in newest if len(newest) > 1}
+
+        def is_hidden(entry: Entry) -> bool:
+            return any(one and one.covers(entry) for life, one in origins.items() if life != entry.life)
+
+        shown = [entry for entry in newest if not is_hidden(entry)] or newest  # Two may name each other.
+        return sorted(shown, key=lambda entry: (entry.packets, entry.written_ms), reverse=True)
+
     def newest(self, day: str) -> list[Entry]:
-        """Return the newest entry of each life that no other has gone on from, the largest first."""
-        if not (newest := {entry.life: entry for entry in self.entries().get(day, ())}):
+        """Return the entries that stand for a day. Its readers get the first, and are told of the rest."""
+        if not (own := self.entries_of(day)):
             raise NotFound(f"{self.address} has no version of {day}: `hypersum days` lists those that it has")
-        for entry in list(newest.values()) if len(newest) > 1 else ():
-            origin = Entry.parse(self.version(entry).taken_from)
-            if origin and origin.life in newest and newest[origin.life].version <= origin.version:
-                del newest[origin.life]
-        return sorted(newest.values(), key=lambda entry: (entry.packets, entry.written_ms), reverse=True)
+        return self.standing(own)
 
     def days(self) -> list[DayInfo]:
         chosen = (self.newest(day)[0] for day in self.entries())
         return [DayInfo(entry.day, entry.version, entry.packets) for entry in chosen]
 
+    def entry(self, day: str, version: int | None = None) -> Entry:
+        """Return the one that a reader gets."""
+        return self._numbered(self.newest(day)[0], version)
+
+    def _numbered(self, newest: Entry, version: int | None) -> Entry:
+        day = newest.day
+        own = {one.version: one for one in self.entries_of(day) if one.life == newest.life}
+        if version is not None and version not in own:
+            raise NotFound(f"{self.address} has no version {version} of {day}, but only {sorted(own)}")
+        return newest if version is None else own[version]
+
     def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
-        entry, *others = self.newest(day)
-        if version is not None:
-            own = {one.version: one for one in self.entries()[day] if one.life == entry.life}
-            if version not in own:
-                raise NotFound(f"{self.address} has no version {version} of {day}, but only {sorted(own)}")
-            entry = own[version]
+        newest, *others = self.newest(day)
+        entry = self._numbered(newest, version)
         snapshot = (found := self.version(entry)).snapshot
         manifest = records.decode_manifest(self.part(snapshot.manifest), snapshot.manifest.ref)
         return replace(
@@ -203,27 +285,23 @@ class Archive:
             doubtful=found.doubtful,
             expired=manifest.cutoff,
             of_cluster=True,
-            measured=snapshot.measured,
+            measured=snapshot.measured or Measured(lacks=_WITHOUT_BYTES),
             silences=found.silences,
             other_lives={f"{self.address}#{other.life}": other.packets for other in others},
         )
 
     def part(self, part: Part) -> bytes:
-        return records.checked(
-            part, self.objects.read(self._key(part.ref.blob), part.ref.offset, part.ref.size)
-        )
+        return records.checked(part, self._read(self._key(part.ref.blob), part.ref.offset, part.ref.size))
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         key = self._key(ref.blob)
         try:
-            return slice_tile(
-                lambda at, size: self.objects.read(key, ref.offset + at, size), ref.size, lo, hi
-            )
+            return slice_tile(lambda at, size: self._read(key, ref.offset + at, size), ref.size, lo, hi)
         except Corrupt as error:
             raise Corrupt(f"{key}: {error}") from error
 
     def receipts(self, day: str) -> list[Receipt]:
-        lists = self.manifest(day).lists if day in self.entries() else ()
+        lists = self.manifest(day).lists if self.entries_of(day) else ()
         return [receipt for run in lists for receipt in without_captures(self.part(run.part))]
 
     def capture(self, receipt: Receipt) -> BinaryIO:

@@ -14,7 +14,15 @@ from itertools import count
 from msgspec.structs import replace
 
 from hypersum.archive.copying import Outcome, for_each_day, parse_range
-from hypersum.archive.reading import Archive, Entry, goes_on_from, mapped, with_checksum, without_captures
+from hypersum.archive.reading import (
+    Archive,
+    Entry,
+    goes_on_from,
+    last_of_its_life,
+    mapped,
+    with_checksum,
+    without_captures,
+)
 from hypersum.client.cluster import Cluster
 from hypersum.errors import HypersumError, NotFound
 from hypersum.plan import pages, records
@@ -37,9 +45,15 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
 
     def work(outcome: Outcome, pool: Executor) -> None:
         day = held.get(outcome.day) or api.HeldDay(outcome.day)
-        version = archive.version(entry := _chosen(archive, day, entries[day.day]))
+        entry, is_as_it_left = _chosen(archive, day)
+        version = archive.version(entry)
+        if day.is_lost:
+            raise HypersumError(
+                f"the cluster has this day, with part of its matrix lost: run `hypersum verify {day.day} "
+                f"--store {archive.address}`, then `hypersum delete {day.day}`, and take it back"
+            )
         if (own := day.version) and (
-            own.taken_from == entry.name
+            ((origin := Entry.parse(own.taken_from)) and origin.covers(entry))
             or (
                 own.life == version.life
                 and goes_on_from(own.snapshot, cluster.part, version.snapshot, archive.part)
@@ -50,26 +64,50 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
         if day.has_captures:
             raise HypersumError(api.NOT_EMPTY)
         # No number may name two matrices.
-        number = day.last_version if day.off_site else max(entry.version, day.last_version + 1)
+        number = day.last_version if is_as_it_left else max(entry.version, day.last_version + 1)
         with _leased(cluster) as owner:
             writer = _Writer(cluster, archive, pool, day.day, owner)
             snapshot = writer.snapshot(replace(version.snapshot, version=number))
             version = replace(version, snapshot=snapshot, taken_from=entry.name)
-            cluster.call(api.TakeBack(day.day, version), busy_s=120)
+            cluster.call(api.TakeBack(day.day, version, day.last_version, day.off_site), busy_s=120)
         outcome.version, outcome.copied_bytes = number, sum(writer.sizes)
 
     return for_each_day(asked, work)
 
 
-def _chosen(archive: Archive, day: api.HeldDay, entries: list[Entry]) -> Entry:
-    if gone := Entry.parse(day.off_site):
-        if not (own := [e for e in entries if (e.life, e.version) == (gone.life, gone.version)]):
-            raise NotFound(f"it has expired into an archive as {day.off_site}, which {archive.address} lacks")
-        return own[-1]
-    if len(newest := archive.newest(day.day)) > 1:
-        choices = " or ".join(f"{archive.address}#{e.life} ({e.packets:,} packets)" for e in newest)
+def _chosen(archive: Archive, day: api.HeldDay) -> tuple[Entry, bool]:
+    """Return the entry to take, and whether it has the very matrix that expired."""
+    if not (gone := Entry.parse(day.off_site)):
+        return _only(archive, archive.newest(day.day)), False
+    entries = archive.all_entries()[day.day]
+    own = last_of_its_life(gone, entries)
+    if own and (not day.lacks_marks or any(entry.digest == gone.digest for entry in entries)):
+        heirs = _lives_after(archive, gone._replace(life=own.life), entries)
+        choices = [own] * (own in archive.entries_of(day.day))
+        if choices := choices + [entry for entry in archive.newest(day.day) if entry.life in heirs]:
+            entry = _only(archive, choices)
+            return entry, (entry.life, entry.version) == (own.life, gone.version)
+    raise NotFound(
+        f"it has expired into an archive as {day.off_site}, which this address lacks. "
+        f"To take another copy instead, first run `hypersum delete {day.day} --give-up`"
+    )
+
+
+def _lives_after(archive: Archive, start: Entry, entries: list[Entry]) -> set[str]:
+    """Return the lives that have gone on from an entry's matrix, as before a site went back to old disks."""
+    others = {entry.life: entry for entry in entries if entry.life != start.life}
+    origins = {life: origin for life, entry in others.items() if (origin := archive.origin(entry))}
+    lives = {life for life, one in origins.items() if one.life == start.life and one.version >= start.version}
+    while more := {life for life, one in origins.items() if one.life in lives} - lives:
+        lives |= more
+    return lives
+
+
+def _only(archive: Archive, entries: list[Entry]) -> Entry:
+    if len(entries) > 1:
+        choices = " or ".join(f"{archive.address}#{e.life} ({e.packets:,} packets)" for e in entries)
         raise HypersumError(f"the archive has it from several clusters or lives: take it from {choices}")
-    return newest[0]
+    return entries[0]
 
 
 @contextmanager
@@ -114,7 +152,7 @@ class _Writer:
         return parts
 
     def snapshot(self, snapshot: Snapshot) -> Snapshot:
-        return replace(mapped(snapshot, Part, lambda root: self._manifest(root, snapshot)), withdrawn=())
+        return mapped(snapshot, Part, lambda root: self._manifest(root, snapshot))
 
     def _manifest(self, root: Part, snapshot: Snapshot) -> Part:
         """Store all that a manifest names and then itself, and return where it now is."""

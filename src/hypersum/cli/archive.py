@@ -21,6 +21,10 @@ def archive(
     check: Annotated[
         bool, typer.Option("--check", help="Also read back what the archive has already, and mend it.")
     ] = False,
+    expire_here: Annotated[
+        bool,
+        typer.Option("--expire-here", help="Once, by hand: make this the archive into which days expire."),
+    ] = False,
     as_json: Json = False,
 ) -> None:
     """Copy published days off the site, or take them back. --store reads an archive by itself."""
@@ -29,12 +33,12 @@ def archive(
     from hypersum.archive.taking_back import take_days_back
 
     if to is not None and source is None:
-        outcomes = copy_days(connect(store), days, Archive(to), check=check)
-    elif source is not None and to is None and not check:
+        outcomes = copy_days(connect(store), days, Archive(to), check=check, expire_here=expire_here)
+    elif source is not None and to is None and not (check or expire_here):
         outcomes = take_days_back(connect(store), days, Archive(source))
     else:
-        raise HypersumError("give either --to or --from. --check goes only with --to")
-    failed = unchanged = 0
+        raise HypersumError("give either --to or --from. --check and --expire-here go only with --to")
+    failed, unchanged, elsewhere = 0, 0, list[str]()
     for outcome in outcomes:
         done = [f"{'copied' if to else 'took back'} {size_text(outcome.copied_bytes)}"] * bool(
             outcome.copied_bytes
@@ -42,7 +46,9 @@ def archive(
         done += [f"checked {size_text(outcome.checked_bytes)}"] * bool(outcome.checked_bytes)
         done += ["expired from the cluster"] * bool(outcome.expired and done)
         done += [f"stays in the cluster, since {outcome.stays}"] * bool(outcome.stays)
-        failed, unchanged = failed + bool(outcome.error), unchanged + (not done and not outcome.error)
+        failed += bool(outcome.error)
+        unchanged += not (done or outcome.error or outcome.elsewhere)
+        elsewhere += [outcome.day] * outcome.elsewhere
         if as_json:
             print_json(outcome)
         elif done:
@@ -51,6 +57,9 @@ def archive(
             note(f"{outcome.day}: {outcome.error}")
     if unchanged and not as_json:
         print(f"The {'archive' if to else 'cluster'} had {count_text(unchanged, 'day')} already.")
+    if elsewhere:
+        dates = " to ".join(dict.fromkeys((elsewhere[0], elsewhere[-1])))
+        note(f"It lacks {count_text(len(elsewhere), 'day')} that expired into another archive: {dates}.")
     if failed:
         raise HypersumError(f"{count_text(failed, 'day')} failed. It is safe to run this again")
 

@@ -12,7 +12,7 @@ from time import monotonic
 from typing import Any, Protocol, TypeVar, cast
 
 from hypersum.control.calls.admin import Admin
-from hypersum.control.calls.archiving import Archiving
+from hypersum.control.calls.archiving import HOME, Archiving
 from hypersum.control.calls.days import Days
 from hypersum.control.calls.delete_and_salvage import Losses
 from hypersum.control.nodes.heartbeat import Heartbeats
@@ -75,7 +75,7 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
     *(Admit, api.SignOff, api.WithdrawSignOff, api.ListDays, api.GetDay, api.FindManifest, api.ListReceipts),
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
     *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard, api.RevokeMachine),
-    *(api.ListVersions, api.Expire, api.HoldBlobs, api.TakeBack),
+    *(api.ListVersions, api.Expire, api.HoldBlobs, api.TakeBack, api.GetHome, api.SetHome),
 )
 
 
@@ -118,6 +118,7 @@ class Coordinator:
         pieces: Pieces,
         doubts: Doubts,
         decisions: Decisions,
+        home: dict[str, bytes],
         admin_token: str,
         new_migration: NewMigration,
     ) -> None:
@@ -134,7 +135,7 @@ class Coordinator:
         self._decisions, self._holders = decisions, JournalHolders(term, journal.notes)
         self._days = days = Days(term, index, self.rounds, self.measurer, doubts, self.janitor.room)
         losses = Losses(term.state, index, self.rounds, self.janitor.redundancy)
-        archiving = Archiving(term, index, self.rounds, self.janitor.redundancy, doubts)
+        archiving = Archiving(term, index, self.rounds, self.janitor.redundancy, doubts, home)
         self._migration = new_migration(term, self.heartbeats, index, journal, pieces)
         self._opening = Opening(term, self.heartbeats, doubts)
         orphans = Orphans(term, index, pieces)
@@ -171,6 +172,8 @@ class Coordinator:
             api.RevokeToken: admin.revoke_token,
             api.RevokeMachine: admin.revoke_machine,
             api.ListVersions: archiving.list_versions,
+            api.GetHome: archiving.get_home,
+            api.SetHome: archiving.set_home,
             api.Expire: archiving.expire,
             api.HoldBlobs: archiving.hold_blobs,
             api.TakeBack: archiving.take_back,
@@ -199,7 +202,8 @@ class Coordinator:
         )
         doubts = Doubts(term, await commits.catalog.read(DOUBT))
         decisions = Decisions(term, await commits.catalog.read(DECIDED))
-        return cls(term, index, journal, pieces, doubts, decisions, admin_token, new_migration)
+        home = await commits.catalog.read(HOME)
+        return cls(term, index, journal, pieces, doubts, decisions, home, admin_token, new_migration)
 
     async def run(self) -> None:
         """Raises Restored to have the next term start from another catalog."""
@@ -259,7 +263,7 @@ class Coordinator:
             self._admin.require_grant(call.grant)
             began = call.stamp.since.commit if call.stamp and call.stamp.since else None
             since, day = (began, getattr(call, "since", None)), getattr(call, "day", "")
-            if any(self.index.day(day).was_deleted_after(commit) for commit in since if commit is not None):
+            if any(self.index.day(day).was_erased_after(commit) for commit in since if commit is not None):
                 if isinstance(call, api.Delete) and not call.dry_run:  # What it meant is gone.
                     return cast(T, api.Deletion(0, 0, 0))
                 raise NotFound(f"{day} has been deleted since this command began: run it again if need be")
@@ -383,4 +387,5 @@ class Coordinator:
         self._admin.require_grant(call.grant)
         await self._restoring.restore(call)
         await self.journal.secure()
-        return list(map(self._days.status, self._days.present()))
+        marked = (day for day in self.index.days.values() if day.off_site and day.doubtful)
+        return list(map(self._days.status, sorted((*self._days.present(), *marked), key=lambda day: day.day)))

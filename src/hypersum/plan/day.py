@@ -253,6 +253,27 @@ class Day(Struct, frozen=True, omit_defaults=True):
             doubted_s=now_s if self.doubtful else self.doubted_s,
         )
 
+    def after_expiry(self, tombstone: int, entry: str) -> "Day":
+        """Only its matrix and its receipts go. All that was said of them is kept."""
+        return Day(
+            self.day,
+            last_version=self.last_version,
+            deleted=tombstone,
+            erased=self.last_deletion,
+            off_site=entry,
+            lost=self.lost,
+            neighbours=self.neighbours,
+            signed_off=self.signed_off,
+            signed_s=self.signed_s,
+            withdrawals=self.withdrawals,
+            withdrawal_ids=self.withdrawal_ids,
+            resumed=self.resumed,
+            own_taps=self.own_taps,
+            silences=self.silences,
+            doubtful=self.doubtful,
+            doubted_s=self.doubted_s,
+        )
+
     def request(self, now_s: float, *, unasked: bool = False) -> "Day":
         """Ask for a publication of every receipt so far."""
         if self.off_site:

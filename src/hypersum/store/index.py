@@ -20,9 +20,10 @@ from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge, require_parent
 from hypersum.plan.compaction import Compaction, compaction
 from hypersum.plan.day import Day, Share, Snapshot
+from hypersum.plan.deleted_files import lost_with
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part, ReceiptList
-from hypersum.plan.receipt import VOID, Receipt, Segment
+from hypersum.plan.receipt import VOID, Receipt
 from hypersum.store import layout
 from hypersum.store.catalog import MAX_COMMIT_BYTES
 from hypersum.store.commits import Commits
@@ -89,7 +90,7 @@ class DayIndex:
         """Replace a day's record in memory only."""
         self.days[day.day] = day
         is_open = day.published < day.receipts or day.awaited or day.has_old_rule(TRUSTING_RULE)
-        has_surplus = day.expired < day.receipts or len(day.snapshots) > 1
+        has_surplus = day.expired < day.receipts or len(day.snapshots) > 1 or day.owes_measures
         is_unsettled = is_open or has_surplus or any(s.weak or isinf(s.committed_s) for s in day.snapshots)
         for some, belongs in (self.open_days, is_open), (self.unsettled_days, is_unsettled):
             if belongs:
@@ -289,15 +290,17 @@ class DayIndex:
     def delete(self, name: str, now_s: float = 0) -> None:
         """Leave the tombstone, the last version's number and, if its ledger is loaded, what went with it."""
         before, lost = self.day(name), None
-        receipts = (
-            [ledger.receipts[at] for at in ledger.real_from(0)] if (ledger := self.loaded(name)) else []
-        )
-        if ledger and (before.lost is not None or not before.last_deletion):
-            lost = lost_with(before.lost or {}, receipts)
-        others = (other for receipt in receipts for other in receipt.other_days)
-        neighbours = tuple(sorted({*before.neighbours, *others}))
-        day = before.after_deletion(self._tombstone(before), now_s)
-        self._empty(replace(day, lost=lost, neighbours=neighbours))
+        if self.loaded(name) and (before.lost is not None or not before.last_deletion):
+            lost = lost_with(before.lost or {}, self._loaded_receipts(name))
+        self._empty(replace(before.after_deletion(self._tombstone(before), now_s), lost=lost))
+
+    def expire(self, name: str, entry: str) -> None:
+        """Let go of a day that an archive has as this entry."""
+        day = self.day(name)
+        self._empty(day.after_expiry(self._tombstone(day), entry))
+
+    def _loaded_receipts(self, name: str) -> list[Receipt]:
+        return [ledger.receipts[at] for at in ledger.real_from(0)] if (ledger := self.loaded(name)) else []
 
     def _tombstone(self, day: Day) -> int:
         """Return an epoch above that of each of its receipts."""
@@ -306,34 +309,13 @@ class DayIndex:
     def _empty(self, day: Day) -> None:
         """Replace a day's record by one that has no receipts."""
         name = day.day
-        self.remember(day)
+        others = (other for receipt in self._loaded_receipts(name) for other in receipt.other_days)
+        self.remember(day := replace(day, neighbours=tuple(sorted({*day.neighbours, *others}))))
         self.edits[name] += 1
         self.evict(name)
         self._superseded.pop(name, None)
         prefixes = [layout.receipts_prefix(name), layout.resent_prefix(name)]
         self._stage([day], {}, prefixes)
-
-
-def file_key(segment: Segment) -> bytes:
-    """Return what a file is known by as it grows. One packet won't do: files may begin with equal fillers."""
-    return segment.head if segment.old else segment.start or segment.identity
-
-
-def lost_with(before: dict[str, tuple[int, int]], receipts: Sequence[Receipt]) -> dict[str, tuple[int, int]]:
-    """A file is as long as its longest receipt. One too short for a `start` is part of any that it begins."""
-    segments = sorted((one.segment for one in receipts if one is not VOID), key=lambda segment: segment.end)
-    by_key = {(segment.tap, segment.key): segment for segment in segments}
-    for segment in segments:
-        for fact in segment.comparisons:
-            if other := by_key.get((segment.tap, fact.other)):
-                short = min(segment, other, key=lambda one: one.end)
-                if not short.start and short.end <= fact.shared and segment.end != other.end:
-                    by_key.pop((short.tap, short.key), None)
-    lost = dict(before)
-    for (tap, _), length in {(one.tap, file_key(one)): one.end for one in by_key.values()}.items():
-        files, packets = lost.get(tap, (0, 0))
-        lost[tap] = files + 1, packets + length
-    return dict(sorted(lost.items()))
 
 
 def _share(receipt: Receipt) -> Share:

@@ -66,6 +66,8 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
             report.problems += _check_tiles(source, replace(own, day=name), pages)
             snapshot.check(name, pages, receipts, kind=kind)
             report.bytes = sum(hour.bytes or 0 for receipt in receipts for hour in receipt.hours)
+        if hasattr(source, "read_back") and not report.problems:  # An archive must also give the day back.
+            source.read_back(source.entry(day, manifest.version), each)  # type: ignore[attr-defined]
         if deep:
             _recount_all(getattr(source, "all_taps", source), listed, receipts, report)
     except _FAULTS as error:

@@ -1,5 +1,7 @@
 """The coordinator's part in archiving. It never touches the archive: `hypersum archive` carries the blobs."""
 
+from collections.abc import Mapping
+
 from msgspec.structs import replace
 
 from hypersum.control.audit.copy_check import require_whole
@@ -12,6 +14,7 @@ from hypersum.errors import Busy, HypersumError
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan import records
 from hypersum.plan.day import Day
+from hypersum.plan.manifest import Manifest
 from hypersum.protocol import api
 from hypersum.protocol.uploads import OpenUpload
 from hypersum.store.blob_names import owner_of
@@ -19,42 +22,67 @@ from hypersum.store.index import DayIndex
 from hypersum.work.pages import read_manifest
 from hypersum.work.round import read_contents
 
+HOME = "archive-home"
 _LEASE = OpenUpload("", (), resumable=True)
 
 
 class Archiving:
     def __init__(
-        self, term: Term, index: DayIndex, rounds: Rounds, redundancy: Redundancy, doubts: Doubts
+        self,
+        term: Term,
+        index: DayIndex,
+        rounds: Rounds,
+        redundancy: Redundancy,
+        doubts: Doubts,
+        entries: Mapping[str, bytes],
     ) -> None:
         self._term, self._index, self._rounds = term, index, rounds
         self._redundancy, self._doubts = redundancy, doubts
         self._cluster = records.digest(term.follower.cluster_name.encode()).hex()[:12]
+        self._home = records.decode(entries[HOME], api.Home) if HOME in entries else None
+
+    async def get_home(self, _: api.GetHome) -> api.Home | None:
+        return self._home
+
+    async def set_home(self, call: api.SetHome) -> api.Home:
+        return self._home if self._home and not call.replaces else self._put_home(call.home)
+
+    def _put_home(self, home: api.Home) -> api.Home:
+        self._home = home
+        self._term.commits.stage({HOME: home})
+        return home
 
     async def list_versions(self, _: api.ListVersions) -> list[api.HeldDay]:
         return [self._held(day) for _, day in sorted(self._index.days.items())]
 
+    def _marks(self, day: Day) -> api.Marks:
+        return api.Marks(
+            signed_off=day.signed_off,
+            withdrawn=day.withdrawn_taps,
+            withdrawal_ids=day.withdrawal_ids,
+            doubtful=(doubtful := self._doubts.covers(day)),
+            until_heard=doubtful and not self._doubts.will_last(day),
+            silences=allowed_silences(day, self._term.state.taps),
+        )
+
     def _held(self, day: Day) -> api.HeldDay:
-        held = api.HeldDay(day.day, day.last_version, day.receipts > 0, day.off_site)
+        marks = self._marks(day)
+        held = api.HeldDay(day.day, day.last_version, day.receipts > 0, day.off_site, marks=marks)
         if not (snapshot := day.publication):
-            return held
+            return replace(held, lacks_marks=bool(day.off_site) and day.erased is None)
         measured = snapshot.measured if snapshot.is_measured else None  # A later copy adds them.
         state, snapshot = self._term.state, replace(snapshot, committed_s=0.0, weak=False, measured=measured)
-        silences = allowed_silences(day, state.taps)
+        version = api.Version(day.day, f"{self._cluster}-{day.deleted}", snapshot, False, {}, day.taken_from)
         signed_off = day.signed_off if day.published == day.receipts else ()  # Else some are for later files.
-        life, doubtful = f"{self._cluster}-{day.deleted}", self._doubts.covers(day)
-        is_as_taken = (
-            snapshot.version == day.taken_version
-            and not (snapshot.withdrawn or day.signed_s)
-            and doubtful == day.doubtful
-        )
         # One that was taken back is kept as long as a new one.
         since_s = max(start_s(day.day) + DAY_S, day.first_received_s if day.taken_from else 0)
         is_old = 0 < state.settings.keep_days * DAY_S < self._term.now_s() - since_s
         stays = self._why_kept(day) if is_old else ""
         return replace(
             held,
-            version=api.Version(day.day, life, snapshot, doubtful, silences, day.taken_from, signed_off),
-            same_as=day.taken_from if is_as_taken else "",
+            version=version.joined(replace(marks, signed_off=signed_off, until_heard=False)),
+            same_as=day.taken_from if snapshot.version == day.taken_version else "",
+            is_lost=self._redundancy.usage(day).needs_archive,
             may_expire=is_old and not stays,
             stays=stays,
         )
@@ -68,11 +96,16 @@ class Archiving:
 
     async def expire(self, call: api.Expire) -> None:
         held = self._held(self._index.day(call.day))
+        if held.off_site == call.entry:  # Another run came first.
+            return
         if not held.may_expire or held.version != call.version:
             raise HypersumError(f"{call.day} has changed since it was archived, or `keep_days` keeps it")
+        if not (home := self._home) or home.id != call.archive:
+            raise HypersumError(f"{call.day} stays, since days now expire into another archive")
         self._rounds.forget(call.day)
-        self._index.delete(call.day)
-        self._index.put(replace(self._index.day(call.day), off_site=call.entry))
+        self._index.expire(call.day, call.entry)
+        if call.day in home.elsewhere:
+            self._put_home(replace(home, elsewhere=tuple(day for day in home.elsewhere if day != call.day)))
         self._redundancy.hurry(call.day)
 
     async def hold_blobs(self, call: api.HoldBlobs) -> str:
@@ -88,45 +121,55 @@ class Archiving:
         # once the day names them, so waiting for them here would never end.
         for own in snapshot.roots:
             await require_whole(term, name, await read_contents(term.storage, own), root=own)
-        day, owner, now_s, count = (
-            self._index.day(name),
-            owner_of(root.ref.blob),
-            term.now_s(),
-            snapshot.cutoff,
-        )
+        day, owner = self._index.day(name), owner_of(root.ref.blob)
         if term.state.halted:
             raise Busy(term.state.halted)
         if day.receipts:
             raise HypersumError(api.NOT_EMPTY)
-        if term.state.watermark.is_aborted(owner) or snapshot.version < day.last_version + (not day.off_site):
+        is_as_seen = (day.last_version, day.off_site) == (call.last_version, call.off_site)
+        is_new_number = snapshot.version >= day.last_version + (not day.off_site)
+        if term.state.watermark.is_aborted(owner) or not (is_as_seen and is_new_number):
             raise HypersumError(
                 "the copying stood still for too long, or the day has changed: run this again"
             )
-        signed_off = {*manifest.signed_off, *call.version.signed_off}
+        # Only the cluster that let it expire can know that its nodes have been heard.
+        version = call.version if day.off_site else replace(call.version, until_heard=False)
+        if self._doubts.covers_copy(day, manifest.created_s):
+            day = replace(day, doubtful=True)
         self._rounds.forget(name)
         self._index.evict(name)
         self._index.edits[name] += 1
-        self._index.put(
-            replace(
-                day,
-                receipts=count,
-                requested=count,
-                expired=count,
-                secured=((count, now_s),),
-                packets=snapshot.packets,
-                first_received_s=now_s,
-                last_received_s=now_s,
-                snapshots=(replace(snapshot, committed_s=now_s),),
-                last_version=snapshot.version,
-                signed_off=tuple(sorted(signed_off)),
-                signed_s=(),
-                own_taps=tuple(sorted(signed_off.union(manifest.unsigned_taps))),
-                silences=call.version.silences,
-                doubtful=call.version.doubtful or day.doubtful,
-                off_site="",
-                taken_from=call.version.taken_from,
-                taken_version=snapshot.version,
-            )
-        )
+        self._index.put(_taken_back(day, version.joined(self._marks(day)), manifest, term.now_s()))
         term.leases.end(owner)
         self._redundancy.hurry(name)
+
+
+def _taken_back(day: Day, version: api.Version, manifest: Manifest, now_s: float) -> Day:
+    """Return an empty day as a version that has been joined with its marks."""
+    snapshot, count = version.snapshot, version.snapshot.cutoff
+    manifest = manifest.without_sign_offs(snapshot.withdrawn)
+    signed_off = {*manifest.signed_off, *version.signed_off}
+    unseen = {tap: id_ for tap, id_ in version.withdrawals.items() if (tap, id_) not in day.withdrawal_ids}
+    return replace(
+        day,
+        receipts=count,
+        requested=count,
+        expired=count,
+        secured=((count, now_s),),
+        packets=snapshot.packets,
+        first_received_s=now_s,
+        last_received_s=now_s,
+        snapshots=(replace(snapshot, committed_s=now_s),),
+        last_version=snapshot.version,
+        signed_off=tuple(sorted(signed_off)),
+        withdrawals=tuple(sorted({*day.withdrawals, *snapshot.withdrawn})),
+        withdrawal_ids=(*day.withdrawal_ids, *unseen.items()),
+        resumed=tuple(tap for tap in day.resumed if tap not in unseen),
+        own_taps=tuple(sorted(signed_off.union(manifest.unsigned_taps, snapshot.withdrawn, day.own_taps))),
+        silences=version.silences,
+        doubtful=version.doubtful and not version.until_heard,
+        off_site="",
+        taken_from=version.taken_from,
+        taken_version=snapshot.version,
+        taken_cutoff=count,
+    )

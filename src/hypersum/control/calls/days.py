@@ -30,7 +30,7 @@ RECEIPTS_PAGE = 2000
 
 def allowed_silences(day: Day, taps: Mapping[str, api.Tap]) -> dict[str, int]:
     """Return the seconds by tap. The cluster's own word goes before that of the day's archive."""
-    own = {name: tap.silence_s for name, tap in taps.items() if tap.silence_s}
+    own = {name: tap.silence_s for name, tap in taps.items() if tap.silence_s or tap.silence_set}
     return dict(sorted((day.silences | own).items()))
 
 
@@ -42,7 +42,8 @@ class Days:
         self._term, self._state, self._index, self._rounds = term, term.state, index, rounds
 
     def present(self) -> list[Day]:
-        return [day for _, day in sorted(self._index.days.items()) if day.receipts or day.signed_off]
+        days = (day for _, day in sorted(self._index.days.items()) if not day.off_site)
+        return [day for day in days if day.receipts or day.signed_off]
 
     def needs_attention(self, day: Day) -> bool:
         """Whether its status says more than that all of it is published."""
@@ -102,7 +103,7 @@ class Days:
         whole = call.measured_from and await self._measurer.first_whole(call.day, call.measured_from)
         day = self._index.day(call.day)
         found = whole or day.find(version=call.version, so_far=call.so_far)
-        silences = allowed_silences(day, self._state.taps)
+        silences = {tap: s for tap, s in allowed_silences(day, self._state.taps).items() if s}
         ref, digest = found.manifest.ref, found.manifest.digest
         return api.Found(
             ref, digest, self._doubts.covers(day), found.withdrawn, day.expired, silences, found.measured

@@ -4,7 +4,7 @@ The first history stands. Another adds the deletions, sign-offs, withdrawals, re
 made since they parted, and its receipts are offered again by the ordinary rules (`reoffer.py`).
 """
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -18,12 +18,12 @@ from hypersum.control.state.tables import GROUPS, TAPS, TAPS_SET, TOKENS, under
 from hypersum.control.state.unexplained_blobs import unexplained_entries
 from hypersum.plan import records
 from hypersum.plan.day import Day, Snapshot
+from hypersum.plan.deleted_files import lost_with
 from hypersum.plan.receipt import Receipt, Segment
 from hypersum.protocol.api import Group, Tap
 from hypersum.protocol.witness import Witness
 from hypersum.store import layout
 from hypersum.store.blob_names import epoch_of, owner_of
-from hypersum.store.index import lost_with
 
 OF_DAYS = (layout.DAYS, layout.RECEIPTS, layout.RESENT, layout.SHELVES)
 OUTDATED = (OLD, UNHEARD)  # What another history has of these, a whole first one has done with.
@@ -83,6 +83,12 @@ class _Version:
             other.day.deleted if parted is None else parted
         )
 
+    def has_erased(self, other: "_Version") -> bool:
+        """The same, but an expiry into an archive doesn't count."""
+        parted = self.parted_from(other)
+        since = other.day.deleted if parted is None else parted
+        return self.has_deleted(other) and since < self.day.last_deletion != other.day.last_deletion
+
     def shares_deletion(self, other: "_Version") -> bool:
         """Whether the last deletion or expiry of both is the same one, from before they parted."""
         parted = self.parted_from(other)
@@ -105,7 +111,11 @@ class _Version:
 
     def has_let_go(self, other: "_Version") -> bool:
         """Whether it may have let captures go since they parted. Earlier ones are in the other's matrix."""
-        if self.day.keeps_all:
+        # What both have taken back from one entry is in both matrices.
+        is_as_taken = (
+            self.day.taken_from == other.day.taken_from and self.day.expired == self.day.taken_cutoff
+        )
+        if self.day.keeps_all or (self.day.taken_from and is_as_taken):
             return False
         if not self.day.expired_at:
             return not self.history.was_upgraded_within(other.history)
@@ -161,7 +171,7 @@ class _Version:
 
     def may_vouch(self, tap: str, base: "_Version") -> bool:
         """Whether its sign-off rests on no file that only the base has deleted."""
-        if not base.has_deleted(self):
+        if not base.has_erased(self):
             return True
         losses, shared = (self.day.lost, base.day.lost), self.common_loss.get(tap)
         is_alike = all(lost is not None and lost.get(tap) == shared for lost in losses)
@@ -257,6 +267,7 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
     base = _base(versions)
     day, merged = (base.day, dict(base.entries)) if base.sound else (_start_of(base.day), {})
     alive = [version for version in versions if not base.has_deleted(version)]
+    unerased = [version for version in versions if not base.has_erased(version)]
     for version in versions:
         if version is not base or not base.sound:
             merged |= _orphans(version, base)
@@ -274,7 +285,7 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
     }
     resumed = {
         tap
-        for sender in alive
+        for sender in unerased
         for tap in sender.day.resumed
         if not any(version.has_withdrawn(tap, sender) for version in told if version is not sender)
     }
@@ -289,6 +300,7 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         expired = max((version.expired_of(day.publication, base) for version in alive), default=0)
         if expired > day.expired:
             day = replace(day, expired=expired, expired_at=commit, archived=max(day.archived, expired))
+            day = _with_measures(day, [v.day.newest for v in alive if v.day.newest])
     elif any(v.day.publication or (v.day.requested and not v.day.unasked) for v in heard + anew):
         merged[PUBLISHED + day.day] = b""
     recounted = [version.day for version in heard if version.has_recounted(base)]
@@ -308,8 +320,8 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         withdrawal_ids=tuple(dict.fromkeys(pair for v in alive + told for pair in v.day.withdrawal_ids)),
         resumed=tuple(sorted(resumed)),
         doubted_s=max(version.day.doubted_s for version in versions),
-        own_taps=tuple(sorted({*day.own_taps, *(tap for version in alive for tap in version.day.own_taps)})),
-        doubtful=any(version.day.doubtful for version in alive + anew),
+        own_taps=tuple(sorted({*day.own_taps, *(tap for v in unerased for tap in v.day.own_taps)})),
+        doubtful=any(version.day.doubtful for version in unerased + anew),
         silences={tap: s for version in (*alive, base) for tap, s in version.day.silences.items()},
         neighbours=tuple(sorted({other for version in versions for other in version.day.neighbours})),
         signed_s=tuple(dict(pair for version in (*versions, base) for pair in version.day.signed_s).items()),
@@ -317,12 +329,20 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
     )
     if expiries := [v.day for v in versions if v.day.off_site and not base.has_seen_expiry(v)]:
         day = _with_expiries(day, expiries, base)
-    if rivals := [v.day for v in versions if v.has_deleted(base) and base.has_deleted(v)]:
-        day = _with_deletions(day, rivals, base.common_loss, under(base.history.entries, DOUBT, Doubt))
+    if rivals := [v for v in versions if v.has_deleted(base) and base.has_deleted(v)]:
+        day = _with_deletions(day, base, rivals)
     record, old = layout.split(day)
     written = {layout.day_key(day.day): record, **layout.shelves(day.day, old)}
     merged = {key: value for key, value in merged.items() if not key.startswith(layout.SHELVES)}
     return merged | {key: records.encode(value) for key, value in written.items()}
+
+
+def _with_measures(day: Day, snapshots: Sequence[Snapshot]) -> Day:
+    """The history that let the captures go has first counted their bytes, which can't be done again."""
+    *earlier, own = day.snapshots
+    found = (one.measured for one in snapshots if one.measured and one.manifest.digest == own.manifest.digest)
+    measured = max(found, key=lambda one: (one.cutoff, one == own.measured), default=own.measured)
+    return replace(day, snapshots=(*earlier, replace(own, measured=measured)))
 
 
 def _with_expiries(day: Day, expiries: Sequence[Day], base: _Version) -> Day:
@@ -335,19 +355,20 @@ def _with_expiries(day: Day, expiries: Sequence[Day], base: _Version) -> Day:
     return replace(day, doubtful=day.doubtful or any(one.last_version > shared for one in passed_over))
 
 
-def _with_deletions(
-    day: Day, others: Sequence[Day], shared: Mapping[str, tuple[int, int]], doubts: Iterable[Doubt]
-) -> Day:
-    """All have deleted it since they parted. No tap may sign it off without the files that any took."""
-    lost, days = None, (day, *others)
-    if len(known := [one.lost for one in days if one.lost is not None]) == len(days):
+def _with_deletions(day: Day, base: _Version, rivals: Sequence[_Version]) -> Day:
+    """All have emptied it since they parted. No tap may sign it off without files that a deletion took."""
+    days = [day] * any(map(base.has_erased, rivals)) + [one.day for one in rivals if one.has_erased(base)]
+    lost, shared = None if days else day.lost, base.common_loss
+    if days and len(known := [one.lost for one in days if one.lost is not None]) == len(days):
         # Which files they took isn't known, so only counts of just the `shared` ones are of the same.
         lost = {}
         for tap in sorted(set().union(*known)):
             counts = [one[tap] for one in known if tap in one]
             counts = [one for one in counts if one != shared.get(tap)] or counts[:1]
             lost[tap] = sum(files for files, _ in counts), sum(packets for _, packets in counts)
-    later = replace(day, deleted=max(one.deleted for one in days), lost=lost)
+    deleted, erased = max(v.day.deleted for v in (base, *rivals)), max(d.last_deletion for d in (day, *days))
+    later = replace(day, deleted=deleted, erased=erased if erased < deleted else None, lost=lost)
+    doubts = under(base.history.entries, DOUBT, Doubt)
     is_lifted = any(doubt.covers(day) and not doubt.covers(later) for doubt in doubts)
     return replace(later, doubtful=day.doubtful or is_lifted)
 

@@ -24,7 +24,7 @@ class Doubt(Struct, frozen=True):
 
     def covers(self, day: Day) -> bool:
         existed = start_s(day.day) <= self.at_s or 0 < day.first_received_s <= self.at_s
-        return existed and day.deleted < self.epoch
+        return existed and day.last_deletion < self.epoch
 
 
 class Doubts:
@@ -34,6 +34,16 @@ class Doubts:
 
     def covers(self, day: Day) -> bool:
         return day.doubtful or any(doubt.covers(day) for doubt in self._doubts.values())
+
+    def will_last(self, day: Day) -> bool:
+        """Whether it is covered by a doubt that no node's return can lift."""
+        return day.doubtful or any(one.covers(day) for one in self._doubts.values() if not one.unheard)
+
+    def covers_copy(self, day: Day, made_s: float) -> bool:
+        """Whether a matrix of that time is older than a doubt that a deletion has ended."""
+        undeleted = Day(day.day, first_received_s=made_s)
+        later = (doubt for doubt in self._doubts.values() if made_s <= doubt.at_s and not doubt.covers(day))
+        return made_s <= day.doubted_s or any(doubt.covers(undeleted) for doubt in later)
 
     def add(self, members: Collection[Member]) -> None:
         """Note that the catalog serves though some of these have not been heard."""

@@ -222,7 +222,7 @@ class Tables:
             raise NotFound(f"there is no tap {unknown[0]!r}: see `hypersum tap list`")
         taps = (self.taps.get(name) or api.Tap(name, False, 0) for name in names)
         if call.silence_s is not None:
-            taps = (replace(tap, silence_s=call.silence_s) for tap in taps)
+            taps = (replace(tap, silence_s=call.silence_s, silence_set=True) for tap in taps)
         yield from self._put_taps(*(replace(tap, listed=call.listed) for tap in taps))
         self.listed_taps = self._listed_taps()
 

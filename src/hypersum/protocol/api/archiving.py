@@ -3,10 +3,22 @@
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from hypersum.plan.day import Snapshot
-from hypersum.protocol.api.calls import Call, Day, Name
+from hypersum.protocol.api.calls import Call, Change, Day, Name
 from hypersum.protocol.api.days import MatrixChange
+
+
+class Marks(Struct, frozen=True, omit_defaults=True):
+    """What a cluster has been told of a day, wherever its matrix is."""
+
+    signed_off: tuple[str, ...] = ()
+    withdrawn: tuple[str, ...] = ()  # Taps whose last word is a withdrawal.
+    withdrawal_ids: tuple[tuple[str, str], ...] = ()  # As in `Day`.
+    doubtful: bool = False
+    until_heard: bool = False  # The doubt ends if the nodes that were given up return.
+    silences: dict[str, int] = {}  # A 0 undoes an archive's.
 
 
 class Version(Struct, frozen=True, omit_defaults=True):
@@ -19,6 +31,24 @@ class Version(Struct, frozen=True, omit_defaults=True):
     silences: dict[str, int]
     taken_from: str = ""  # The archive's entry that this life of the day began as.
     signed_off: tuple[str, ...] = ()  # Taps that vouch for it, some perhaps since its manifest was written.
+    withdrawals: dict[str, str] = {}  # By tap, the id of a withdrawal that no sign-off has followed.
+    until_heard: bool = False  # As in `Marks`, of a doubt that came while the day was off the site.
+
+    def joined(self, marks: Marks) -> "Version":
+        """Return it with a cluster's marks. A doubt or a withdrawal stands, unless those have seen it end."""
+        unseen = {tap: id_ for tap, id_ in self.withdrawals.items() if (tap, id_) not in marks.withdrawal_ids}
+        ids = unseen | {tap: id_ for tap, id_ in marks.withdrawal_ids if tap in marks.withdrawn}
+        withdrawn = {*unseen, *marks.withdrawn}
+        will_last = (self.doubtful and not self.until_heard) or (marks.doubtful and not marks.until_heard)
+        return replace(
+            self,
+            snapshot=replace(self.snapshot, withdrawn=tuple(sorted({*self.snapshot.withdrawn, *withdrawn}))),
+            signed_off=tuple(sorted({*self.signed_off, *marks.signed_off} - withdrawn)),
+            withdrawals=dict(sorted(ids.items())),
+            doubtful=will_last or marks.doubtful,
+            until_heard=marks.doubtful and not will_last,
+            silences={tap: s for tap, s in sorted((self.silences | marks.silences).items()) if s},
+        )
 
 
 class HeldDay(Struct, frozen=True, omit_defaults=True):
@@ -27,9 +57,22 @@ class HeldDay(Struct, frozen=True, omit_defaults=True):
     has_captures: bool = False
     off_site: str = ""  # As in `Day`.
     version: Version | None = None  # The newest.
-    same_as: str = ""  # The entry that it was taken back from, if it hasn't changed since.
+    same_as: str = ""  # The entry that it was taken back from, while it has that very matrix.
     may_expire: bool = False  # By `keep_days`, once that version has been read back from an archive.
     stays: str = ""  # Why it may not, though it is old enough.
+    marks: Marks = Marks()
+    lacks_marks: bool = (
+        False  # Those from before its expiry are only in that entry, as release 0.7.0 left it.
+    )
+    is_lost: bool = False  # Some of its matrix is, and it can't be made again.
+
+
+class Home(Struct, frozen=True, omit_defaults=True):
+    """The one archive into which days may expire."""
+
+    id: Name
+    place: Annotated[str, Meta(max_length=5000)]
+    elsewhere: tuple[Day, ...] = ()  # Days that had expired into another when the operator chose this one.
 
 
 TAKEN_BACK = "back-"  # Starts the last part of the names of such a day's blobs.
@@ -43,11 +86,27 @@ class ListVersions(Call[list[HeldDay]], frozen=True):
     role = "read"
 
 
+class GetHome(Call[Home | None], frozen=True):
+    role = "read"
+
+
+class SetHome(Change[Home], frozen=True):
+    """Return the home that then stands."""
+
+    home: Home
+    replaces: bool = False  # Otherwise an earlier one stays.
+
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return ("archive",)
+
+
 class Expire(MatrixChange[None], frozen=True):
     """Let a day go, on the caller's word that it has just read this version back from an archive."""
 
     version: Version
     entry: Name
+    archive: str = ""  # The id of its `Home`.
 
 
 class HoldBlobs(Call[str], frozen=True):
@@ -60,3 +119,5 @@ class TakeBack(MatrixChange[None], frozen=True):
     """Make an empty day this version, whose blobs have been stored under such an id."""
 
     version: Version
+    last_version: int  # This and the next are what the caller knew of the day when it chose the version.
+    off_site: str

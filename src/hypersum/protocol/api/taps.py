@@ -52,6 +52,7 @@ class Tap(Struct, frozen=True):
     newest_packet_s: float = 0  # The latest time in its acknowledged packets, or 0 before the first.
     live: bool = False  # It is sending its open files, so more should follow within seconds.
     silence_s: int = 0  # The operator's word that its link falls silent for so long. No shorter gap is told.
+    silence_set: bool = False  # So 0 is the operator's word too, which goes before an archive's.
 
     def lag_s(self, now_s: float) -> float | None:
         return max(0, now_s - self.newest_packet_s) if self.newest_packet_s else None

@@ -1,0 +1,88 @@
+"""Lets a day leave the cluster only for its *home*: the one archive that the cluster knows by id and place.
+
+An admin's first run makes its archive the home, unless that lacks an expired day or may have been begun in a
+bare mount point. Any other takes the operator's word. See journal/archive-home.md.
+"""
+
+from collections.abc import Iterable
+
+from hypersum.archive.objects import ArchiveFailure
+from hypersum.archive.reading import UNSURE, Archive, Entry, last_of_its_life
+from hypersum.client.cluster import Cluster
+from hypersum.errors import Denied
+from hypersum.plan import records
+from hypersum.plan.day import Snapshot
+from hypersum.protocol import api
+
+_CHOOSE = "run this once with --expire-here"
+
+
+def entry_of_expired(archive: Archive, day: api.HeldDay) -> Entry | None:
+    gone = Entry.parse(day.off_site)
+    return last_of_its_life(gone, archive.all_entries().get(day.day, ())) if gone else None
+
+
+class Expiry:
+    def __init__(
+        self, cluster: Cluster, archive: Archive, days: Iterable[api.HeldDay], *, here: bool
+    ) -> None:
+        """With `here`, the archive becomes the home. Raises if the home is missing from its place."""
+        self._cluster, self._archive, place = cluster, archive, archive.objects.place
+        expired = [day for day in days if day.off_site]
+        lacking = tuple(day.day for day in expired if not entry_of_expired(archive, day))
+        home = cluster.call(api.GetHome())
+        if home and home.place == place and not here:
+            self._require_present(home)
+        if not archive.ids():
+            archive.make_id()
+        new = api.Home(min(archive.ids(), default=UNSURE), place, lacking)
+        if here or (not (home or lacking or new.id.startswith(UNSURE)) and self._is_admin()):
+            home = cluster.call(api.SetHome(new, replaces=here), busy_s=120)
+        self._chosen, self._home = home, home if home and home.place == place else None
+        # Those that expired into this very archive, and are gone from it.
+        self.lost = [day for day in lacking if self._home and day not in self._home.elsewhere]
+
+    def _is_admin(self) -> bool:
+        try:
+            self._cluster.call(api.ListTokens())
+        except Denied:
+            return False
+        return True
+
+    def _require_present(self, home: api.Home) -> None:
+        if home.id not in self._archive.ids():
+            raise ArchiveFailure(
+                f"{self._archive.address} is not the archive that was there: check that it is mounted. "
+                f"If a new one is to take its place, {_CHOOSE}"
+            )
+
+    def obstacle(self, snapshot: Snapshot) -> str:
+        """Return why a day stays, though the cluster would let it go."""
+        if not self._is_admin():
+            return "only an admin's token removes it"
+        if self._chosen and not self._home:
+            return f"days expire only into {self._chosen.place}. To change that, {_CHOOSE}"
+        if not self._home:
+            return f"no archive has been chosen for days to expire into. If this is the one, {_CHOOSE}"
+        if self.lost:
+            return f"this archive has lost {self.lost[0]}, which had expired into it"
+        if self._is_stray(snapshot):
+            return "it has mostly stray times, and would refuse any other day's file that has one"
+        return ""
+
+    def _is_stray(self, snapshot: Snapshot) -> bool:
+        read = self._cluster.part
+        lists = records.decode_manifest(read(snapshot.manifest), snapshot.manifest.ref).lists
+        receipts = (one for run in lists for one in records.each_listed(read(run.part)) if one.hours)
+        return sum(1 if one.is_stray else -1 for one in receipts) > 0
+
+    def let_go(self, version: api.Version, entry: Entry) -> str:
+        """Let a day expire into an entry that has just been read back, or return why it stays."""
+        archive, day = self._archive, version.day
+        assert self._home
+        if entry not in archive.standing({entry, *archive.all_entries().get(day, ())}):
+            return "the archive has a later entry or life that has gone on from it, which its readers get"
+        archive.sync(day)
+        self._require_present(self._home)  # Its disk may have gone during this run.
+        self._cluster.call(api.Expire(day, version, entry.name, self._home.id), busy_s=120)
+        return ""

@@ -1,0 +1,92 @@
+"""Damage in an archive is found, holds up no other day, and is never mended on a guess."""
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.analysis.measured import lack_of
+from hypersum.archive.reading import Archive
+from hypersum.errors import HypersumError
+from hypersum.protocol import api
+from tests.client.commands import cells_of, wait_for
+from tests.site.archives import Site, is_sound
+
+
+@pytest.fixture(scope="module")
+def site(start_module_cluster):
+    return Site(start_module_cluster)
+
+
+def tile_of(place, day):
+    return min((place / "days" / day).glob("*.tile-*"))
+
+
+@pytest.mark.parametrize(("day", "expires"), [("2026-04-01", True), ("2026-04-02", False)])
+def test_a_check_reads_the_days_that_only_the_archive_has(site, tmp_path, day, expires):
+    site.send(day, 1)
+    site.archive(day, tmp_path)
+    site.expire(day, tmp_path) if expires else site.call(api.Delete(day))
+    assert site.archive(day, tmp_path, check=True).checked_bytes
+    (tile := tile_of(tmp_path, day)).unlink()
+    assert tile.name in site.outcomes(day, tmp_path, check=True)[day].error
+
+
+def test_verify_finds_damage_that_no_reader_meets_but_that_keeps_a_day_from_coming_back(site, tmp_path):
+    site.send(day := "2026-04-03", 1)
+    site.archive(day, tmp_path)
+    data = bytearray((tile := tile_of(tmp_path, day)).read_bytes())
+    data[-10] ^= 1
+    tile.write_bytes(data)
+    assert not is_sound(tmp_path, day)
+
+
+def test_a_mended_copy_is_mended_again_though_the_first_has_gone(site, tmp_path):
+    site.send(day := "2026-04-04", 1)
+    site.archive(day, tmp_path)
+    (tile := tile_of(tmp_path, day)).write_bytes(b"")
+    site.archive(day, tmp_path, check=True)
+    tile.unlink()
+    next((tmp_path / "mended").iterdir()).write_bytes(b"")
+    site.archive(day, tmp_path, check=True)
+    assert is_sound(tmp_path, day)
+
+
+def test_a_file_that_cannot_be_read_fails_only_its_day(site, tmp_path):
+    bad, good = "2026-04-05", "2026-04-06"
+    site.send(bad, 1)
+    site.archive(bad, tmp_path)
+    (tile := tile_of(tmp_path, bad)).unlink()
+    tile.symlink_to(tile.name)  # Unlike a file's mode, a loop stops root too.
+    cells = site.send(good, 1)
+    outcomes = site.outcomes(f"{bad}..{good}", tmp_path, check=True)
+    assert tile.name in outcomes[bad].error and not (tmp_path / "mended").exists()
+    assert cells_of(tmp_path, good) == cells
+
+
+def test_a_damaged_entry_of_one_life_hides_no_other_day(site, tmp_path):
+    for seed in 1, 2:
+        site.send(day := "2026-04-07", seed, size=100 * seed)
+        site.archive(day, tmp_path)
+        site.call(api.Delete(day))
+    next((tmp_path / "versions").glob("*_100_*")).write_bytes(b"")
+    assert [(one.day, one.packets) for one in Archive(tmp_path).days()] == [(day, 200)]
+
+
+def test_a_version_that_was_archived_before_its_bytes_says_so(site, tmp_path):
+    site.send(day := "2026-04-08", 1)
+    site.archive(day, tmp_path)
+    version = (archive := Archive(tmp_path)).version(entry := archive.newest(day)[0])
+    archive.put_entry(replace(version, snapshot=replace(version.snapshot, measured=None)), entry.life)
+    assert "archived without them" in lack_of(Archive(tmp_path).manifest(day))
+
+
+def test_a_day_with_a_lost_tile_does_not_pass_for_one_that_the_cluster_has(site, tmp_path):
+    cells = site.send(day := "2026-04-09", 1)
+    site.archive(day, tmp_path)
+    site.drop_captures(day)
+    site.restart(lambda folder: [tile.unlink() for tile in folder.rglob(tile_of(tmp_path, day).name)])
+    wait_for(lambda: any(one.lost for one in site.call(api.GetStatus()).usage), "the loss is known")
+    with pytest.raises(HypersumError, match=f"lost.*delete {day}"):
+        site.take_back(day, tmp_path)
+    site.call(api.Delete(day))
+    site.take_back(day, tmp_path)
+    assert cells_of(site.store, day) == cells

@@ -1,0 +1,179 @@
+"""A day that goes into an archive and comes back is the same day, with all that was said of it."""
+
+import itertools
+import shutil
+
+import pytest
+
+from hypersum.archive.reading import Archive
+from hypersum.errors import HypersumError, NotFound
+from hypersum.protocol import api
+from tests.client.commands import cells_of, run
+from tests.site.archives import Site, view
+
+NUMBERS = itertools.count(1)
+
+
+@pytest.fixture(scope="module")
+def site(start_module_cluster):
+    return Site(start_module_cluster)
+
+
+@pytest.fixture
+def day():
+    return f"2026-05-{next(NUMBERS):02}"
+
+
+def manifest(place, day):
+    return view(place, day).manifests[day]
+
+
+def by_watcher(day):
+    """The sign-off of a watcher that has sent each file once, before any deletion."""
+    return api.SignOff("tap1", day, ended=True, since=-1, resent=0, resent_packets=0)
+
+
+def send_and_sign(site, day):
+    cells = site.send(day, 1)
+    site.call(api.SignOff("tap1", day))
+    return cells + site.send(day, 2)
+
+
+def test_an_expired_day_takes_sign_offs_and_withdrawals_and_its_archive_gets_them(site, day, tmp_path):
+    send_and_sign(site, day)
+    site.expire(day, place := tmp_path / "archive")
+    shutil.copytree(place, stale := tmp_path / "stale")
+    site.call(api.WithdrawSignOff("tap1", day))
+    site.call(api.SignOff("tap2", day))
+    assert [bool(site.archive(day, place).copied_bytes) for _ in "12"] == [True, False]
+    assert manifest(place, day).unsigned_taps == ("tap1",)
+    assert day not in (one.day for one in site.call(api.GetStatus(all_days=True)).days)
+    site.take_back(day, stale)
+    assert site.signed_off(day) == ("tap2",) and manifest(site.store, day).unsigned_taps == ("tap1",)
+    with pytest.raises(NotFound, match="withdrawn"):
+        site.call(by_watcher(day))
+    site.send(day, 3)
+    assert manifest(site.store, day).unsigned_taps == ("tap1",)
+
+
+@pytest.mark.parametrize("expires", [False, True], ids=["deleted", "expired elsewhere"])
+def test_an_entry_from_before_a_withdrawal_does_not_undo_it(site, day, tmp_path, expires):
+    send_and_sign(site, day)
+    site.archive(day, stale := tmp_path / "stale")
+    site.call(api.WithdrawSignOff("tap1", day))
+    site.expire(day, tmp_path / "home") if expires else site.call(api.Delete(day))
+    site.take_back(day, stale)
+    assert not site.signed_off(day) and manifest(site.store, day).unsigned_taps == ("tap1",)
+
+
+def test_a_watcher_signs_off_a_day_that_came_back_but_not_one_that_was_given_up(site, day, tmp_path):
+    site.send(day, 1)
+    site.expire(day, tmp_path)
+    site.take_back(day, tmp_path)
+    site.call(by_watcher(day))
+    assert site.signed_off(day) == ("tap1",)
+    site.expire(day, tmp_path)
+    site.call(api.Delete(day, give_up=True))
+    with pytest.raises(NotFound, match="deleted"):
+        site.call(by_watcher(day))
+    assert not site.signed_off(day)
+
+
+def test_an_expiry_hides_no_file_that_a_deletion_took(site, day, tmp_path):
+    site.send(day, 1)
+    site.call(api.Delete(day))
+    site.send(day, 2)
+    site.expire(day, tmp_path)
+    site.take_back(day, tmp_path)
+    with pytest.raises(NotFound, match="hasn't sent again"):
+        site.call(api.SignOff("tap1", day, resent=0))
+    site.call(api.SignOff("tap2", day, resent=0))
+
+
+def test_a_silence_that_is_undone_brings_the_gaps_back_here_and_in_the_archive(site, day, tmp_path):
+    site.send(day, 9)
+    site.call(api.SetTap("tap9", listed=False, silence_s=86400))
+    site.expire(day, tmp_path)
+    site.take_back(day, tmp_path)
+    assert manifest(site.store, day).silences == {"tap9": 86400}
+    for seconds, silences in (60, {"tap9": 60}), (0, {}):
+        site.call(api.SetTap("tap9", listed=False, silence_s=seconds))
+        assert manifest(site.store, day).silences == silences
+        assert site.archive(day, tmp_path).expired and manifest(tmp_path, day).silences == silences
+        site.take_back(day, tmp_path)
+
+
+def test_a_life_that_was_deleted_does_not_hide_the_one_that_was_taken_back_instead(site, day, tmp_path):
+    right = site.send(day, 1)
+    site.expire(day, tmp_path)
+    first = f"{tmp_path}#{Archive(tmp_path).newest(day)[0].life}"
+    site.take_back(day, tmp_path)
+    site.send(day, 2)
+    site.archive(day, tmp_path)
+    site.call(api.Delete(day))
+    site.take_back(day, first)
+    site.expire(day, tmp_path)
+    assert [cells_of(other, day) for other in manifest(tmp_path, day).other_lives] == [right]
+    site.take_back(day, tmp_path)
+    assert cells_of(site.store, day) == right
+
+
+def test_a_withdrawal_is_not_hidden_by_a_life_that_was_taken_before_it(site, day, tmp_path, start_cluster):
+    send_and_sign(site, day)
+    site.archive(day, place := tmp_path / "archive")
+    (other := Site(start_cluster)).take_back(day, place)
+    other.send(day, 3)
+    other.archive(day, place)
+    assert not manifest(place, day).other_lives
+    site.call(api.WithdrawSignOff("tap1", day))
+    site.archive(day, place)
+    assert [manifest(life, day).unsigned_taps for life in manifest(place, day).other_lives] == [("tap1",)]
+
+
+def test_a_life_that_took_itself_back_still_stands(site, day, tmp_path):
+    site.send(day, 2, size=10)
+    site.archive(day, place := tmp_path / "archive")
+    site.call(api.Delete(day))
+    go_back = site.image(tmp_path / "image")
+    cells = site.send(day, 1)
+    site.archive(day, place)
+    go_back()
+    site.take_back(day, f"{place}#{Archive(place).newest(day)[0].life}")
+    site.call(api.SignOff("tap1", day))
+    site.archive(day, place)
+    assert cells_of(place, day) == cells
+
+
+def test_a_site_that_went_back_is_told_of_the_life_that_it_has_forgotten(site, day, tmp_path):
+    cells = site.send(day, 1)
+    site.expire(day, place := tmp_path / "archive")
+    go_back = site.image(tmp_path / "image")
+    site.take_back(day, place)
+    cells += site.send(day, 2)
+    site.archive(day, place)
+    go_back()
+    newer = f"{place}#{Archive(place).newest(day)[0].life}"
+    with pytest.raises(HypersumError, match=rf"{newer} \(600 packets"):
+        site.take_back(day, place)
+    assert site.take_back(day, newer).version == 2 and cells_of(site.store, day) == cells
+
+
+def test_a_restores_doubt_reaches_the_archive_and_outlasts_taking_an_older_copy_back(start_cluster, tmp_path):
+    def lose_the_records(folder):
+        for path in [*folder.glob("catalog.sqlite*"), *folder.rglob("journal/*")]:
+            path.unlink()
+
+    site, place, expired, deleted = Site(start_cluster), tmp_path / "archive", "2026-06-01", "2026-06-02"
+    for day in expired, deleted:
+        site.send(day, 1)
+        site.archive(day, place)
+    site.expire(expired, place)
+    run("cluster", "backup", tmp_path / "backup", "--store", site.store)
+    site.send(deleted, 2)
+    site.restart(lose_the_records)
+    run("cluster", "restore", tmp_path / "backup", "--without", 1, "--store", site.store)
+    site.call(api.Delete(deleted))
+    site.take_back(deleted, place)
+    assert manifest(site.store, deleted).doubtful
+    site.archive(expired, place)
+    assert manifest(place, expired).doubtful
