@@ -89,8 +89,7 @@ The price is that `Blocked hosts, January` right above `host,ip`, with no blank 
 
 Not fixed:
 
-- `:all` and `=skip` pass over an address inside text, such as a URL, MISP's `NAME|ADDRESS` or a STIX pattern on `network-traffic`. The manual states it. Mixed feeds often have these.
-- `uniq -c`, `ipset save`, `iptables-save`, nmap's output, YAML and router configurations are refused with no choice, since the address is not the first word. That is the rule, and it is common.
+- A router's `network ADDRESS MASK` has no choice that reads it. Other lines of words have `:all` since [P306](bugs/P306.md), and addresses inside text have `=inside` since [J306](bugs/J306.md).
 - `ADDRESS MASK` in one cell of a CSV is refused with a message about spaces. Some firewalls export that.
 - A version such as `7.2.1` counts as a mistyped address, so its table needs a column chosen, and `:all` is refused.
 - `:all`, several columns, `net/len`, `first..last`, `=host`, and labels with a number beside each prefix take the slow way. `:all` took 11 s for a million rows.

@@ -137,7 +137,7 @@ The faults were where two features meet, and where too many nodes are down:
 | `--new-since` counted from a first day of which `--hour` left nothing | It counts from the first selected hour |
 | The console compared a range with its own first day, and `against_day=7d` could include `day`, so nothing was gone or new | It follows `diff`'s rules |
 
-What remains: when all holders of a page are down, a question may say at once that its version may have expired, since `_fetch_all` believes the nodes that are up. `--skip-missing` prints a line for each missing day, and JSON repeats them all in each row. An empty `drill(...).to_pandas()` has no columns. `--each day` has a row of zeros for a day of which `--hour` leaves nothing.
+What remains: `--skip-missing` prints a line for each missing day, and JSON repeats them all in each row. An empty `drill(...).to_pandas()` has no columns. `--each day` has a row of zeros for a day of which `--hour` leaves nothing.
 
 The changed tests in `faults/panels.py`, `test_children`, `test_readers`, `test_precedence`, `test_forks` and `kept/stale.py` are as strict as before. `test_limits` no longer checked that another token's question is read beside stalled bodies, and now does again. `test_scan` no longer holds `host` to one request, since it now makes several.
 

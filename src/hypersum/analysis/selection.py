@@ -126,7 +126,9 @@ class Selection(Struct, frozen=True):
         if self.kind is Kind.SERVICES and self.new_since is not None:
             raise HypersumError("--new-since knows links, and not services: use `diff --new --service`")
         if self.kind is not Kind.PACKETS and self.taps:
-            raise HypersumError("bytes and services are not kept by tap: select no tap, or use `drill`")
+            raise HypersumError(
+                "bytes and services are not kept by tap: select none, or use `drill` with --proto and --port"
+            )
         if self.version is not None and (self.so_far or len(self.days) > 1):
             raise HypersumError("--version names one publication of one day: drop --so-far and the range")
         if self.version is not None and not 0 < self.version < 2**63:

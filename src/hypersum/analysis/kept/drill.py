@@ -76,13 +76,13 @@ def parse_fields(items: str | Iterable[str]) -> tuple[str, ...]:
 
 
 def _is_stored(view: View, by: Sequence[str], conditions: Conditions) -> bool:
-    """Whether stored services answer it. They have no times, so they must be asked for, or all there is."""
+    """Whether stored services answer it. They have no times, so they are asked for, or captures are gone."""
     chosen = view.selection
     suffices = {*by} <= {*breakdown.FIELDS} and conditions == Conditions(conditions.protocols)
     suffices &= len(chosen.hours) == len(HOURS) and not (chosen.taps or chosen.of_bytes or chosen.cut)
     if "service" not in by and chosen.service is None:
         is_whole = not view.where(min_packets=1).lack_of_bytes
-        return suffices and is_whole and any(m.expired >= m.cutoff for m in view.manifests.values())
+        return suffices and is_whole and any(manifest.expired for manifest in view.manifests.values())
     if not suffices:
         raise HypersumError(
             "services are kept for whole days, by src, dst and proto: for anything else, go by ports"

@@ -190,7 +190,6 @@ class OfTaps:
         self._pages: dict[bytes, bytes] = {}  # By digest.
         self._slicers: dict[Ref, Callable[[bytes, bytes], bytes]] = {}
         self._has_lost = False
-        self._whole: dict[tuple[str, int, int], Manifest] = dict(getattr(source, "_whole", {}))
         weakref.finalize(self, self._site.close)
 
     def days(self) -> list[DayInfo]:
@@ -224,12 +223,7 @@ class OfTaps:
         )
         return all(segment.is_readable for segment in own)
 
-    def whole(self, manifest: Manifest) -> Manifest:
-        """Undo `narrowed`."""
-        return self._whole[manifest.day, manifest.version, manifest.cutoff]
-
     def narrowed(self, manifest: Manifest) -> Manifest:
-        self._whole.setdefault((manifest.day, manifest.version, manifest.cutoff), manifest)
         taps = {tap: seen for tap, seen in manifest.taps.items() if tap in self._taps}
         hours = sorted({hour for seen in taps.values() for hour, count in enumerate(seen.packets) if count})
         chosen = Selection((manifest.day,), taps=self._taps)
