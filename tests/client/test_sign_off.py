@@ -507,10 +507,9 @@ def test_a_file_that_keeps_ending_in_a_later_day_shows_it_though_its_clock_is_ah
 
 def test_a_mark_of_release_050_leaves_no_file_in_the_notes_that_nothing_makes_up_for(tmp_path):
     log = sent_log.SentLog(notes_file.NotesFile(NotingCluster.config, None, [tmp_path]), MONDAY, print)
-    path = write(tmp_path / "a.pcap", pcap(MONDAY))
     old = Ack("a.pcap", "", 10, 10, 1, False, False, {}, (MONDAY,))
     for ack in old, (new := replace(old, packets=20, head="ab")), replace(new, lives={MONDAY: 9}):
-        log.note_days("east", path, ack, anew=())
+        log.note_days("east", start_s(MONDAY) * 10**6, ack, anew=())
     log.close()
     assert log.sign_off("east", MONDAY).since == 8
 

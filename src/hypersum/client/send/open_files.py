@@ -268,7 +268,7 @@ class Following:
         # An append vouches for its earlier days too.
         if read and (ack := chain.mark.ack if chain.mark else chain.ack):
             written_s = read.sight.stamp.modified_ns / 1e9
-            self._log.note_days(track.tap, track.path, ack, anew=track.new_days)
+            self._log.note_days(track.tap, read.sight.span(ack)[0], ack, anew=track.new_days)
             self._moving.note_end(track.tap, ack.head, chain.latest_s, written_s, self._clock())
         track.new_days = ()
         if mark:

@@ -15,7 +15,7 @@ from hypersum.client.send.sending import Sender
 from hypersum.client.spool import files as tapfiles
 from hypersum.client.spool.files import LATE_S, RETRY_S, SETTLE_S, Stamp
 from hypersum.client.spool.notes import SentLog
-from hypersum.client.spool.rotations import Span, may_be_latest
+from hypersum.client.spool.rotations import Span, captures_of, may_be_latest
 from hypersum.client.spool.unsent_files import Beginning, Owed, Sight
 from hypersum.client.spool.watched import WatchedFile
 from hypersum.errors import HypersumError
@@ -49,12 +49,10 @@ def _latest_by(files: Iterable[WatchedFile], group_of: Callable[[WatchedFile], o
 def _latest_in(files: Sequence[WatchedFile]) -> Iterator[WatchedFile]:
     """A capture is known by its first packet, so a compressed or renamed copy is no new beginning."""
     copies, empty = defaultdict[Beginning, list[WatchedFile]](list), list[WatchedFile]()
+    captures = captures_of(file.sight.beginning for file in files)
     for file in files:
-        (copies[file.sight.beginning] if file.sight.head else empty).append(file)
-    spans = {
-        Span(first_us, max((file.last_s for file in same if file.closed), default=inf), head): same
-        for (_, first_us, head), same in copies.items()
-    }
+        (copies[captures[file.sight.beginning]] if file.sight.head else empty).append(file)
+    spans = {_span_of(same, head): same for (_, _, head), same in copies.items()}
     latest = may_be_latest(spans)
     # Until a closed file has been acknowledged its end is unknown, and with it how many writers there are.
     unknown_s = min((span.first_s for span, same in spans.items() if all(map(_is_next, same))), default=inf)
@@ -69,6 +67,12 @@ def _latest_in(files: Sequence[WatchedFile]) -> Iterator[WatchedFile]:
     begun_s = max((span.first_s + CLOSING_S for span in spans), default=-inf)
     newest_s = max((file.stamp.modified_ns / 1e9 for file in empty), default=-inf)
     yield from (file for file in empty if file.stamp.modified_ns / 1e9 > max(begun_s, newest_s - CLOSING_S))
+
+
+def _span_of(copies: Sequence[WatchedFile], head: str) -> Span:
+    best = max(copies, key=lambda file: file.ack.packets if file.ack else 0)
+    last_s = max((file.sight.span(file.ack)[1] for file in copies if file.closed), default=inf)
+    return Span(best.sight.span(best.ack)[0], last_s, head)
 
 
 def _is_next(file: WatchedFile) -> bool:

@@ -203,7 +203,7 @@ class Watcher:
         for sight, length in self._by_hand.news():
             self._owed.settle_removed(sight, length)
         for file in met:
-            self._rotations.note(file.sight.beginning, 0, now_s)
+            self._rotations.note(file.sight, None, now_s)
         self._owed.look([file.sight for file in self._files.values()], now_s)
         for file in sorted(changed, key=lambda file: file.sight.codec):  # A compressor's input comes first.
             if file.state == "new":
@@ -267,7 +267,7 @@ class Watcher:
 
     def _acknowledge(self, path: Path, file: WatchedFile, ack: Ack, at_s: float) -> None:
         file.state, file.ack, file.confirmed_s = "acknowledged", ack, at_s
-        self._rotations.note(file.sight.beginning, file.last_s, file.confirmed_s)
+        self._rotations.note(file.sight, ack, file.confirmed_s)
         self._moving.note_arrival(self._sender.tap_of(path), path, ack.receipt, file.seen_s)
         self._owed.settle(file.sight, cut_short=ack.cut_short)
         self._log.record(path, file.stamp)
@@ -318,7 +318,8 @@ class Watcher:
         elif outcome.stamp:
             anew = bool(outcome.result.new_packets) or not self._log.was_sent(outcome.path, outcome.stamp)
             days = outcome.result.days * anew
-            self._log.note_days(outcome.tap, outcome.path, outcome.result, anew=days, is_whole=True)
+            first_us = file.sight.span(outcome.result)[0] if outcome.stamp == file.stamp else 0
+            self._log.note_days(outcome.tap, first_us, outcome.result, anew=days, is_whole=True)
             self._note_reached(outcome.tap, outcome.path, outcome.stamp, outcome.result)
             if outcome.was_open:
                 file.closed, file.retry_s = False, inf  # Until it changes, or is closed.
@@ -367,11 +368,12 @@ class Watcher:
                 continue
             except (Unavailable, Untrusted, Denied):
                 raise
-            except NotFound:
-                self._sender.on_note(
+            except NotFound as error:  # Only more packets can change that.
+                deleted = (
                     f"{tap} doesn't sign off {day}, which has been deleted and may lack some of its files: "
                     f"once it has them all, run `hypersum send --tap {tap} --done {day}`"
                 )
+                self._sender.on_note(str(error) if "was withdrawn" in str(error) else deleted)
             except HypersumError as error:
                 self._on_refusal(tap, day, str(error), RETRY_S, 0)
                 continue

@@ -272,7 +272,13 @@ def _parent_after(
     return Parent(head, start, position.packets, position.identity, position.latest_s, days, records.framing)
 
 
+def _joined_span(earlier: Ack, ack: Ack) -> tuple[int, int] | None:
+    """An append may have nothing but a stray, so only the first says where the file begins."""
+    return earlier.span_s and ack.span_s and (earlier.span_s[0], max(earlier.span_s[1], ack.span_s[1]))
+
+
 def _joined(earlier: Ack, ack: Ack) -> Ack:
+    main_days = ({*one.days}.difference(one.stray_days) for one in (earlier, ack))
     return replace(
         ack,
         new_packets=earlier.new_packets + ack.new_packets,
@@ -283,5 +289,7 @@ def _joined(earlier: Ack, ack: Ack) -> Ack:
         overlaps=tuple(dict.fromkeys((*earlier.overlaps, *ack.overlaps))),
         lives=earlier.lives | ack.lives,
         last_s=max(earlier.last_s, ack.last_s),
+        span_s=_joined_span(earlier, ack),
+        stray_days=tuple(sorted({*earlier.stray_days, *ack.stray_days}.difference(*main_days))),
         uncredited=tuple(sorted({*earlier.uncredited}.difference(ack.days).union(ack.uncredited))),
     )

@@ -19,7 +19,7 @@ from hypersum.capture.files import chunks_of, uncompressed_name
 from hypersum.capture.writers import HEAD_BYTES, has_any_writer
 from hypersum.errors import HypersumError, Refused
 from hypersum.paths import real_path
-from hypersum.periods import DAY_S, day_of
+from hypersum.periods import day_of
 
 # tcpdump rotates only when a packet comes, so a quiet tap's file can stay open for days. One that can't
 # be followed is sent as it is after this long, and again if it grows.
@@ -154,69 +154,6 @@ def last_time_s(path: Path, stamp: Stamp) -> int | None:
         if cursor.window.latest_s != UNTIMED and Stamp.of(os.fstat(file.fileno())) == stamp:
             return cursor.window.latest_s
     return None
-
-
-class Opening(NamedTuple):
-    """The times of a file's first packets, as far as any of the day before could follow them.
-
-    One may be a stray with a wrong time, so it rests on a hundred at least.
-    """
-
-    first_s: int
-    earliest_s: int
-    is_complete: bool  # A packet has come that is too late for that.
-    cut_short: bool = False
-
-
-def opening_of(path: Path, stamp: Stamp) -> Opening | None:
-    """Return None if no packet can be read."""
-    with suppress(OSError):  # It may pass, so it isn't cached.
-        return _opening_of(path, stamp)
-    return None
-
-
-@lru_cache(maxsize=1024)
-def _opening_of(path: Path, _: Stamp) -> Opening | None:
-    from hypersum.capture.census import SHARED_START, WINDOW_PACKETS
-    from hypersum.capture.cursor import Cursor
-    from hypersum.capture.window import UNTIMED
-
-    opening, latest_s = None, 0
-    with suppress(HypersumError), path.open("rb") as file:
-        cursor = Cursor(file, None, last=True)
-        while cursor.step((SHARED_START if opening.is_complete else WINDOW_PACKETS) if opening else 1):
-            seconds = cursor.window.seconds[: len(cursor.window)]
-            if not len(seconds := seconds[seconds != UNTIMED]):
-                continue
-            first_s, earliest_s = opening[:2] if opening else (int(seconds[0]),) * 2
-            latest_s = max(latest_s, int(seconds.max()))
-            is_complete = latest_s >= first_s - first_s % DAY_S + LATE_S
-            opening = Opening(first_s, min(earliest_s, int(seconds.min())), is_complete, cut_short=True)
-            if is_complete and cursor.window.packets >= SHARED_START:
-                break
-        return opening and opening._replace(cut_short=cursor.records.cut_short)
-    return opening
-
-
-def first_time_us(path: Path) -> int | None:
-    """Return the time of a file's first packet, if it can be read and has one."""
-    return first_packet(path)[0]
-
-
-def first_packet(path: Path) -> tuple[int | None, str]:
-    """Return its time and its identity. Two capture threads may begin in the same microsecond."""
-    import numpy as np
-
-    from hypersum.capture.cursor import Column, Cursor, describe
-    from hypersum.capture.records import DETAIL
-    from hypersum.capture.window import UNTIMED
-
-    with suppress(HypersumError, OSError), path.open("rb") as file:
-        cursor, details = Cursor(file, None, last=True), np.empty(1, DETAIL)
-        if cursor.step(1, details) and cursor.window.latest_s != UNTIMED:
-            time_us = int(describe(cursor.records.data, details)[Column.TIME_US][0])
-            return time_us, cursor.window.position.identity.hex()
-    return None, ""
 
 
 def start_of(path: Path, stamp: Stamp) -> bytes | None:

@@ -18,8 +18,9 @@ from typing import Generic, NamedTuple, TypeVar
 
 import msgspec
 
-from hypersum.client.spool.files import Disk, Stamp, first_time_us
+from hypersum.client.spool.files import Disk, Stamp
 from hypersum.client.spool.notes_file import DEBTS, OWNER, UNREAD, NotesFile, Rows
+from hypersum.client.spool.openings import IDENTITY_DIGITS
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 from hypersum.plan.receipt import Ack, Parent
@@ -74,7 +75,9 @@ class SentLog:
         self._file, self._on_note, self._has_failed = file, on_note, False
         self._sent: dict[bytes, str] = {}
         self._signed: dict[tuple[str, str], bool] = {}  # By tap and day.
-        self._lives: dict[tuple[str, str], dict[str, _Held]] = {}  # The same, and then by a file's head.
+        # The same, and then by a file's head and start. Releases up to 0.7.0 noted no start.
+        self._lives: dict[tuple[str, str], dict[str, _Held]] = {}
+        self._started: dict[tuple[str, str], set[str]] = defaultdict(set)  # The heads of those with a start.
         self._disks: dict[tuple[str, Disk], str] = {}  # When files of a tap last came to each.
         self._marks: dict[tuple[str, bytes], Mark] = {}
         self.entries: dict[tuple[str, bytes], bytes] = {}  # Of each `Table`.
@@ -106,6 +109,8 @@ class SentLog:
         for tap, day, head, *held in rows["lives"]:
             if all(isinstance(number, int) for number in held):
                 self._lives.setdefault((tap, day), {})[head] = _Held(*held)
+                if len(str(head)) > IDENTITY_DIGITS:
+                    self._started[tap, day].add(head[:IDENTITY_DIGITS])
         for tap, point, shown, day in rows["disks"]:
             with suppress(TypeError):
                 self._disks[tap, Disk(Path(os.fsdecode(point)), shown)] = str(day)
@@ -176,41 +181,49 @@ class SentLog:
         self._write("DELETE FROM sent WHERE path = ?", [(_key(path),)])
 
     def note_days(
-        self, tap: str, path: Path, ack: Ack, *, anew: Container[str], is_whole: bool = False
+        self, tap: str, first_us: int, ack: Ack, *, anew: Container[str], is_whole: bool = False
     ) -> None:
         """Days that were sent something `anew` are signed off again, since they may have been deleted."""
         for day in ack.days:
             length = ack.packets if is_whole or day in anew else 0
             # A mark of 0.5.0 has no head.
-            is_news = bool(ack.head) and self._note_file(tap, day, path, ack, length)
+            is_news = bool(ack.head) and self._note_file(tap, day, first_us or NO_TIME, ack, length)
             if (tap, day) not in self._signed or (self._signed[tap, day] and (day in anew or is_news)):
                 self._put_day(tap, day, signed=False)
 
-    def _note_file(self, tap: str, day: str, path: Path, ack: Ack, length: int) -> bool:
+    def _note_file(self, tap: str, day: str, first_us: int, ack: Ack, length: int) -> bool:
         """Return whether it is news to the day's present life.
 
         A file makes up for one that a deletion took if it has at least as many packets, and is that file
         or, as a corrected one does, begins in the same microsecond. It makes up for only one.
         """
         files, life = self._lives.setdefault((tap, day), {}), ack.lives.get(day, 0)
-        if not (own := files.get(ack.head)):
-            first_us = first_time_us(path)
-            own = _Held(0, life, NO_TIME if first_us is None else first_us)
+        name, started = ack.head + ack.start, self._started[tap, day]
+        if name in started:
+            return False  # It is too short for a start, so it is the beginning of a file that has one.
+        own = files.get(name) or files.get(ack.head) or _Held(0, life, NO_TIME)
+        own = own._replace(first_us=first_us) if first_us != NO_TIME else own
         if ack.packets < own.packets or life < own.life:
             return False
+        if ack.start and name not in files:
+            started.add(ack.head)
+            if ack.head in files:
+                files[name] = files.pop(ack.head)
+                renaming = "UPDATE lives SET head = ? WHERE tap = ? AND day = ? AND head = ?"
+                self._write(renaming, [(name, tap, day, ack.head)])
         held = own.made_up_for() if life > own.life else own
         for head, old in files.items() if life and not held.resent and own.first_us != NO_TIME else ():
             if old.life < life and old.first_us == own.first_us and old.packets <= ack.packets:
                 held = files.pop(head).made_up_for()
                 self._write("DELETE FROM lives WHERE tap = ? AND day = ? AND head = ?", [(tap, day, head)])
                 break
-        is_news = ack.head not in files or held.resent > own.resent
+        is_news = name not in files or held.resent > own.resent
         held = held._replace(
             packets=ack.packets, life=life, credited=day not in ack.uncredited, length=length or held.length
         )
-        if held != files.get(ack.head):
-            files[ack.head] = held
-            self._write(f"REPLACE INTO {_LIVES}", [(tap, day, ack.head, *held)])
+        if held != files.get(name):
+            files[name] = held
+            self._write(f"REPLACE INTO {_LIVES}", [(tap, day, name, *held)])
         return is_news
 
     def sign_off(self, tap: str, day: str) -> api.SignOff:
@@ -287,6 +300,7 @@ class SentLog:
         for key in sorted(filter(self._signed.get, self._lives), key=lambda key: key[1], reverse=True):
             if (count := count + len(self._lives[key])) > KEPT_FILES:
                 del self._lives[key]
+                self._started.pop(key, None)
                 self._write("DELETE FROM lives WHERE tap = ? AND day = ?", [key])
 
 

@@ -17,7 +17,16 @@ from hypersum.client.spool.notes_file import state_folder
 from hypersum.client.spool.unsent_files import Sight, length_of
 
 MOST_BYTES = 2**23  # Some 40,000 files. Then it begins again.
-_Line = tuple[bytes, int, bytes, Stamp, str, int]
+
+
+class _Line(msgspec.Struct, array_like=True):
+    tap: bytes
+    first_us: int
+    path: bytes
+    stamp: Stamp
+    codec: str
+    length: int
+    head: str = ""
 
 
 class SentByHand:
@@ -33,7 +42,8 @@ class SentByHand:
             if length and Stamp.of(path.stat()) == stamp:
                 if os.fstat(file.fileno()).st_size > MOST_BYTES:
                     file.truncate(0)
-                line = os.fsencode(tap), sight.key[1], bytes(path.absolute()), stamp, sight.codec, length
+                whole = bytes(path.absolute())
+                line = _Line(os.fsencode(tap), sight.key[1], whole, stamp, sight.codec, length, sight.head)
                 file.write(b"\n" + msgspec.json.encode(line))
                 os.fsync(file.fileno())
 
@@ -45,5 +55,6 @@ class SentByHand:
             self._offset, start = size, offset if offset < size else 0
             for line in os.pread(file.fileno(), size - start, start).splitlines():
                 with suppress(msgspec.DecodeError, UnicodeError):
-                    tap, first_us, path, stamp, codec, length = msgspec.json.decode(line, type=_Line)
-                    yield Sight((os.fsdecode(tap), first_us), Path(os.fsdecode(path)), stamp, codec), length
+                    told = msgspec.json.decode(line, type=_Line)
+                    key, path = (os.fsdecode(told.tap), told.first_us), Path(os.fsdecode(told.path))
+                    yield Sight(key, path, told.stamp, told.codec, told.head), told.length

@@ -13,9 +13,12 @@ from math import inf
 from statistics import median_low
 from typing import NamedTuple
 
+from msgspec import Struct
+
 from hypersum.client.spool.files import IDLE_S, LATE_S
 from hypersum.client.spool.notes import SentLog, Table
-from hypersum.client.spool.unsent_files import Beginning
+from hypersum.client.spool.unsent_files import Beginning, Sight
+from hypersum.plan.receipt import Ack
 
 KEPT_SPANS = 4096  # Several rotations of hundreds of writers.
 LONGEST_WAIT_S = 3600  # By default a day is published after this long in any case.
@@ -31,6 +34,14 @@ class Span(NamedTuple):
     @property
     def first_s(self) -> float:
         return self.first_us // 10**6
+
+
+def captures_of(beginnings: Iterable[Beginning]) -> dict[Beginning, Beginning]:
+    """Return the longest form of each, since an early copy of a capture may have a shorter head."""
+    found, longest = {}, ("", 0, "")
+    for one in sorted(beginnings, reverse=True):
+        found[one] = longest = longest if longest[:2] == one[:2] and longest[2].startswith(one[2]) else one
+    return found
 
 
 def _chained(spans: Iterable[Span]) -> tuple[list[Span], dict[Span, Span]]:
@@ -72,18 +83,25 @@ class Awaited(NamedTuple):
     overdue_s: float
 
 
+class _Seen(Struct, frozen=True, array_like=True):
+    last_s: int  # So far.
+    seen_s: float  # When it was first seen.
+    first_us: int = 0  # Releases up to 0.7.0 went by the first packet, even if it was a stray.
+
+
 class Rotations:
     """The latest captures of each tap, whether or not they are still in its folder."""
 
     def __init__(self, log: SentLog) -> None:
-        # Each has its last second so far, and when it was first seen.
-        self._spans = Table(log, "spans", tuple[str, int, str], tuple[int, float])
+        self._spans = Table(log, "spans", tuple[str, int, str], _Seen)
 
-    def note(self, key: Beginning, last_s: int, now_s: float) -> None:
-        if not key[1]:
+    def note(self, sight: Sight, ack: Ack | None, now_s: float) -> None:
+        if not sight.key[1]:
             return
-        known_s, seen_s = self._spans.get(key, (key[1] // 10**6, now_s))
-        self._spans.put(key, (max(known_s, last_s), seen_s))
+        first_us, last_s = sight.span(ack)
+        known = self._spans.get(sight.beginning) or _Seen(last_s, now_s, first_us)
+        seen = _Seen(max(known.last_s, last_s), known.seen_s, first_us) if ack else known
+        self._spans.put(sight.beginning, seen)
         for oldest in list(islice(self._spans, max(0, len(self._spans) - KEPT_SPANS))):
             self._spans.put(oldest, None)
 
@@ -93,10 +111,11 @@ class Rotations:
         One has ended once the others have gone on for two rotations without it, and `IDLE_S` has passed since
         that was seen, in which a copier can bring its files too.
         """
+        captures = captures_of(key for key in self._spans if key[0] == tap)
         seen_s = {
-            Span(key[1], inf if key in open_keys else last_s, key[2]): seen_s
-            for key, (last_s, seen_s) in self._spans.items()
-            if key[0] == tap
+            Span(one.first_us or key[1], inf if key in open_keys else one.last_s, key[2]): one.seen_s
+            for key, one in self._spans.items()
+            if captures.get(key) == key
         }
         if not (behind := [span for span in _chained(seen_s)[0] if span.last_s < end_s]):
             return []

@@ -18,6 +18,7 @@ from hypersum.capture.files import (
 )
 from hypersum.client.spool import files
 from hypersum.client.spool.files import IDLE_S, LATE_S, Stamp
+from hypersum.client.spool.openings import opening_of
 from hypersum.paths import real_path
 from hypersum.periods import DAY_S, start_s
 
@@ -40,7 +41,7 @@ class Unfinished:
             return False
         if self.stamp is None:
             return True
-        opening, end_s = files.opening_of(self.path, self.stamp), start_s(day) + DAY_S
+        opening, end_s = opening_of(self.path, self.stamp), start_s(day) + DAY_S
         if self.abandoned:
             # Its packets may come from another clock than its time, and a copy may have reset that.
             written_s = self.stamp.modified_ns / 1e9
@@ -48,7 +49,7 @@ class Unfinished:
                 written_s = max(written_s, self.stamp.changed_ns / 1e9)
             if (opening.first_s if opening else 0) <= written_s < start_s(day):
                 return False
-        if not opening or opening.earliest_s < end_s:
+        if not opening or opening.earliest_s < end_s or day in opening.stray_days:
             return True
         if self.abandoned or opening.is_complete or opening.first_s >= end_s + LATE_S:
             return False
@@ -56,7 +57,7 @@ class Unfinished:
 
     def day_reached(self, now_s: float) -> str | None:
         """Judge it by its opening, as one that lies in one day."""
-        if self.abandoned or not self.stamp or not (opening := files.opening_of(self.path, self.stamp)):
+        if self.abandoned or not self.stamp or not (opening := opening_of(self.path, self.stamp)):
             return None
         day_s = opening.earliest_s - opening.earliest_s % DAY_S
         return files.day_reached(day_s, self.stamp.modified_ns / 1e9, now_s)

@@ -1,7 +1,7 @@
 """What a watcher has seen and not yet sent. If that goes meanwhile, it holds its days.
 
 Each copy of a capture that is seen is owed until one that is at least as long has been acknowledged. A
-capture is known by its tap and its first packet's time, so it may come back renamed or compressed.
+capture is known by its tap and its first packets, so it may come back renamed or compressed.
 Files that come and go unseen hold nothing. The cluster tells readers of the time that they leave uncovered.
 """
 
@@ -17,12 +17,15 @@ from msgspec.structs import replace
 
 from hypersum.capture.compression import MAGIC_BYTES, Content, codec_of
 from hypersum.capture.files import uncompressed_name
-from hypersum.client.spool.files import Stamp, day_at, first_packet, is_set_aside
+from hypersum.client.spool.files import AHEAD_S, Stamp, day_at, is_set_aside
 from hypersum.client.spool.notes import SentLog, Table
 from hypersum.client.spool.notes_file import DEBTS
+from hypersum.client.spool.openings import first_packets, may_be_one, share_only_a_filler
 from hypersum.errors import HypersumError
+from hypersum.plan.receipt import Ack
 
 KEPT_CAPTURES = 10_000  # Sent ones that have left the folder.
+KEPT_COPIES = 64  # Sent ones with one first time, which a filler gives to all of a tap's files.
 
 CaptureKey = tuple[str, int]  # Its tap, and its first packet's time in microseconds, or 0 if it has none yet.
 Beginning = tuple[str, int, str]  # The same, and that packet's identity.
@@ -33,7 +36,7 @@ class Copy(Struct, frozen=True):
     size: int
     modified_ns: int
     length: int  # Of its content, or 0 if it is compressed and hasn't been measured.
-    head: str = ""  # Its first packet's identity, if known. Two threads may begin in the same microsecond.
+    head: str = ""  # If known: see `FirstPackets`.
 
     def is_dated_as(self, other: "Copy") -> bool:
         """Compressors keep a file's time. A whole second may be a rounded one, and shows nothing."""
@@ -41,7 +44,7 @@ class Copy(Struct, frozen=True):
         return self.modified_ns == other.modified_ns and is_telling
 
     def covers(self, other: "Copy") -> bool:
-        if self.head and other.head and self.head != other.head:
+        if self.head and not self.head.startswith(other.head):
             return False
         if not other.size:  # Its size was taken just before its first packets came.
             return True
@@ -72,23 +75,40 @@ class Sight(NamedTuple):
     path: Path
     stamp: Stamp
     codec: str
-    head: str = ""  # The identity of its first packet, if that was read.
+    head: str = ""  # If it was read: see `FirstPackets`.
+    earliest_us: int = 0
 
     @classmethod
     def of(cls, tap: str, path: Path, stamp: Stamp, handle: Path | None = None) -> "Sight":
-        """Reserved zeros read as a packet at time 0."""
         codec = None
         with suppress(OSError), (handle or path).open("rb", buffering=0) as file:
             codec = codec_of(file.read(MAGIC_BYTES))
-        first_us, head = first_packet(handle or path)
-        return cls((tap, first_us or 0), path, stamp, codec.name if codec else "", head)
+        first = first_packets(handle or path)
+        return cls((tap, first.first_us), path, stamp, codec.name if codec else "", *first[1:])
 
     @property
     def beginning(self) -> Beginning:
         return *self.key, self.head
 
     def day(self, now_s: float) -> str:
-        return day_at(self.key[1] / 1e6 or min(self.stamp.modified_ns / 1e9, now_s))
+        return day_at(self.earliest_us // 10**6 or min(self.stamp.modified_ns / 1e9, now_s))
+
+    def span(self, ack: Ack | None) -> tuple[int, int]:
+        """Return the microsecond at which it begins, and its last second so far.
+
+        Only an acknowledgement shows which times are strays.
+        """
+        if not ack:
+            return self.earliest_us, self.earliest_us // 10**6
+        first_us, written_s = self.key[1], self.stamp.modified_ns // 10**9 + AHEAD_S
+        first_s, last_s = ack.span_s or (first_us // 10**6, max(first_us // 10**6, ack.last_s))
+        if not first_s <= first_us // 10**6 <= last_s:
+            first_us = first_s * 10**6
+        # A packet from after the file was written is a stray, unless the capture's clock is ahead throughout.
+        # One from before that may be a quiet writer's, however late it is.
+        if first_us // 10**6 <= written_s:
+            last_s = max(last_s, ack.last_s) if ack.last_s <= written_s else min(last_s, written_s)
+        return first_us, last_s
 
 
 class Owed:
@@ -116,12 +136,13 @@ class Owed:
         if sight.codec and is_open and key[1] and (key in self._sent or debts.keys() - {inode}):
             return  # A compressor is at work. Its file is measured once it is whole.
         copy = self._copy_of(sight, may_read=bool(key[1]) and not is_open)
-        earlier = debts.get(inode)
+        earlier = _own(debts, sight)
         if earlier and (earlier.is_corrected or (earlier.is_unreadable(key) and not earlier.gone_on)):
             return  # It is met again, unchanged.
         if earlier := debts.pop(inode, None):
             # An open file that shrinks may only have given back reserved room.
             is_cut = not earlier.is_open and not copy.covers(earlier.copy)
+            is_cut |= not may_be_one(copy.head, earlier.copy.head)
             if is_cut if key[1] else earlier.gone_on:
                 debts[min([0, *debts]) - 1] = earlier  # Its inode is now another copy's.
         if key[1] and not self._is_sent(key, copy):
@@ -131,6 +152,8 @@ class Owed:
     def note_gone(self, sight: Sight, now_s: float) -> None:
         """Note how long a followed file is that has just left its place, or has no place any more."""
         key, inode, debts = sight.key, sight.stamp.inode, self._debts.get(sight.key, {})
+        if inode in debts and not _own(debts, sight):
+            return self.note(sight, now_s, is_open=True)
         if key[1] and not self._is_sent(key, copy := self._copy_of(sight, may_read=False)):
             debt = debts.get(inode) or Debt(os.fsencode(sight.path), copy, True, sight.day(now_s))
             self._debts.put(key, debts | {inode: replace(debt, copy=copy)})
@@ -152,7 +175,7 @@ class Owed:
         return any(sent.covers(copy) for sent in self._sent.get(key, {}).values())
 
     def note_refusal(self, sight: Sight) -> None:
-        debt = (debts := self._debts.get(sight.key, {})).get(sight.stamp.inode)
+        debt = _own(debts := self._debts.get(sight.key, {}), sight)
         is_noted = debt and debt.is_unreadable(sight.key)
         if not (is_noted or sight.key[1] or is_set_aside(sight.path)) and _is_in_place(sight):
             # Nothing shows how early its packets are.
@@ -173,7 +196,7 @@ class Owed:
 
     def settle_removed(self, sight: Sight, length: int) -> None:
         """The same, for one that `send` has removed, or a holed one whose whole copy is acknowledged."""
-        copy = Copy(sight.codec, sight.stamp.size, sight.stamp.modified_ns, length)
+        copy = Copy(sight.codec, sight.stamp.size, sight.stamp.modified_ns, length, sight.head)
         self._pay(sight, copy, may_be_old=True)
         debts = self._debts.get(unbegun := (sight.key[0], 0), {})
 
@@ -189,31 +212,33 @@ class Owed:
             return
 
         def corrects(debt: Debt) -> bool:
-            return debt.is_refused and (not may_be_old or _came_later(sight, debt) or copy.covers(debt.copy))
+            if not debt.is_refused or share_only_a_filler(copy.head, debt.copy.head):
+                return False
+            return not may_be_old or _came_later(sight, debt) or copy.covers(debt.copy)
 
         left = {
             inode: replace(debt, is_corrected=True, gone_on="") if corrects(debt) else debt
             for inode, debt in debts.items()
             if debt.is_refused or not copy.covers(debt.copy)
         }
-        own = debts.get(inode := sight.stamp.inode)
+        own = _own(debts, sight)
         if own and (own.copy.size == copy.size or (own.is_open and own.copy.modified_ns <= copy.modified_ns)):
-            left.pop(inode, None)
+            left.pop(sight.stamp.inode, None)
         sent = self._sent.get(key, {})
         if (form := copy.codec + copy.head) not in sent or copy.covers(sent[form]):
-            self._sent.put(key, sent | {form: copy})
+            self._sent.put(key, dict([*(sent | {form: copy}).items()][-KEPT_COPIES:]))
         self._debts.put(key, left)
 
     def look(self, sights: list[Sight], now_s: float) -> None:
         """Note what has gone, given all that is there."""
-        keys, copies = {sight.key for sight in sights}, {(sight.key, sight.stamp.inode) for sight in sights}
+        keys, heads = {one.key for one in sights}, {(one.key, one.stamp.inode): one.head for one in sights}
 
         def what_is_left(key: CaptureKey, inode: int, debt: Debt) -> Debt | None:
             if debt.is_corrected:
                 return _while_it_stays(inode, debt, sights)
             if debt.is_unreadable(key):
                 return _what_is_left_of_unreadable(inode, debt, sights, now_s)
-            if (key, inode) in copies:
+            if (key, inode) in heads and may_be_one(heads[key, inode], debt.copy.head):
                 return replace(debt, gone_on="") if debt.gone_on else debt
             if not key[1] or self._is_sent(key, debt.copy):
                 return None
@@ -234,6 +259,11 @@ class Owed:
             for debt in debts.values():
                 if key[0] == tap and debt.since <= day <= debt.gone_on:
                     yield f"{_path_of(debt)} was removed or overwritten before all of it was sent"
+
+
+def _own(debts: dict[int, Debt], sight: Sight) -> Debt | None:
+    debt = debts.get(sight.stamp.inode)
+    return debt if debt and may_be_one(debt.copy.head, sight.head) else None
 
 
 def _path_of(debt: Debt) -> Path:

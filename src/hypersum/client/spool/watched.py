@@ -5,7 +5,7 @@ from math import inf
 from typing import Literal
 
 from hypersum.capture.writers import Past
-from hypersum.client.spool.files import AHEAD_S, Stamp
+from hypersum.client.spool.files import Stamp
 from hypersum.client.spool.notes import Mark
 from hypersum.client.spool.unsent_files import Sight
 from hypersum.plan.receipt import Ack
@@ -30,11 +30,3 @@ class WatchedFile:
     ack: Ack | None = None
     mark: Mark | None = None  # If it was sent in appends.
     confirmed_s: float = -inf  # When the cluster said that it holds all of it.
-
-    @property
-    def last_s(self) -> int:
-        """The second of its latest acknowledged packet, or else of its first."""
-        first_s, written_s = self.sight.key[1] // 10**6, self.stamp.modified_ns // 10**9 + AHEAD_S
-        last_s = max(first_s, self.ack.last_s if self.ack else 0)
-        # A packet from after the file was written is a stray, unless the capture's clock is ahead throughout.
-        return min(last_s, written_s) if first_s <= written_s else last_s
