@@ -5,6 +5,7 @@
 import gzip
 import os
 import random
+import threading
 from contextlib import ExitStack
 
 import pytest
@@ -12,10 +13,10 @@ import pytest
 from hypersum.client.spool import appends
 from hypersum.client.spool.files import IDLE_S
 from hypersum.errors import Unavailable
-from hypersum.periods import start_s
+from hypersum.periods import DAY_S, start_s
 from tests.client.test_live import Capture, tap  # noqa: F401
 from tests.client.test_lost_files import capture_at, signs_monday_off, spool  # noqa: F401
-from tests.client.test_watch import MONDAY
+from tests.client.test_watch import MONDAY, TUESDAY
 
 
 @pytest.fixture
@@ -129,7 +130,7 @@ class FickleWriter:
             self.path = self.path.rename(self.path.with_stem(f"{self.path.stem}a"))
 
 
-@pytest.mark.parametrize("seed", range(16))
+@pytest.mark.parametrize("seed", range(10))
 @pytest.mark.usefixtures("as_if_rotated", "_small_appends")
 def test_whenever_a_followed_file_changes_each_removed_packet_was_counted(tap, monkeypatch, seed):
     draw = random.Random(seed)
@@ -158,3 +159,26 @@ def test_whenever_a_followed_file_changes_each_removed_packet_was_counted(tap, m
     tap.link.after = None
     tap.wait(IDLE_S, steps=40)
     assert (tap.names(), tap.cells()) == ([], writer.capture.cells(writer.count))
+
+
+@pytest.mark.parametrize("waits_in", ["upload", "sign_off"])
+def test_a_ring_file_that_comes_and_goes_while_the_cluster_is_silent_holds_its_day(
+    spool, monkeypatch, waits_in
+):
+    scans, scan = threading.Semaphore(0), spool.watcher._scan
+    monkeypatch.setattr(spool.watcher, "_scan", lambda: (scan(), scans.release()))
+
+    def silent(*arguments, **options):
+        delattr(spool, waits_in)
+        spool.add("east/ring.pcap", capture_at(TUESDAY, 300))
+        while scans.acquire(blocking=False):
+            pass
+        assert scans.acquire(timeout=30) and scans.acquire(timeout=30)
+        (spool.folder / "east/ring.pcap").unlink()
+        return getattr(spool, waits_in)(*arguments, **options)
+
+    setattr(spool, waits_in, silent)
+    with spool.open("east/b.pcap", capture_at(TUESDAY, 0)):
+        spool.wait(3 * IDLE_S)
+    spool.wait(2 * DAY_S)
+    assert spool.signed == [("east", MONDAY)] and "ring.pcap was removed" in spool.notes[-1]

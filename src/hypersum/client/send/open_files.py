@@ -9,9 +9,10 @@ import os
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from math import inf
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, Protocol, TypeVar
 
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest, xxh3_128
@@ -34,8 +35,14 @@ from hypersum.errors import ChainEnded, Corrupt, Denied, HypersumError, Refused,
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.receipt import Parent
 
+T = TypeVar("T")
 APPEND_S = 3.0  # With a round every four seconds, this puts a packet in a snapshot within ten.
 CHECK_BYTES = 2**27  # In one step, so that checking an hour's file holds up no append.
+
+
+class Waiter(Protocol):
+    def __call__(self, work: Callable[[], T]) -> T:
+        """Do what may wait for the cluster, perhaps on another thread."""
 
 
 class Unsent(NamedTuple):
@@ -75,10 +82,16 @@ class _Check:
 
 class Following:
     def __init__(
-        self, sender: Sender, log: SentLog, moving: MovingOn, owed: Owed, clock: Callable[[], float]
+        self,
+        sender: Sender,
+        log: SentLog,
+        moving: MovingOn,
+        owed: Owed,
+        clock: Callable[[], float],
+        wait_for: Waiter,
     ) -> None:
         self._sender, self._log, self._moving, self._clock = sender, log, moving, clock
-        self._owed = owed
+        self._owed, self._wait_for = owed, wait_for
         self._tracks: list[_Track] = []
         self._checks: dict[Path, _Check] = {}
         self._awaited: set[Path] = set()  # Copies of files whose last appends are still to be sent.
@@ -215,7 +228,8 @@ class Following:
         if not due:
             return
         now_s, outage = self._clock(), None
-        for track, failure in list(each(lambda track: (track, self._append(track)), due, self._sender.jobs)):
+        appended = each(lambda track: (track, self._append(track)), due, self._sender.jobs)
+        for track, failure in self._wait_for(lambda: list(appended)):
             if isinstance(failure, Unfit):
                 self._sender.on_note(f"{track.path}: {failure}; will keep trying")
                 track.due_s = self._clock() + RETRY_S
@@ -325,10 +339,9 @@ class Following:
     def is_held(self, path: Path, parent: Parent) -> bool:
         """The cluster takes an append only if each of the file's days holds all the packets before it."""
         sender, tap = self._sender, self._sender.tap_of(path)
+        ask = partial(sender.cluster.upload, tap, names.name_of(path), NO_RECORDS, parent=parent)
         try:
-            ack = sender.cluster.upload(
-                tap, names.name_of(path), NO_RECORDS, timeout_s=sender.timeout_s, parent=parent
-            )
+            ack = self._wait_for(partial(ask, timeout_s=sender.timeout_s))
         except (Unavailable, Untrusted, Denied):
             raise
         except HypersumError:

@@ -10,9 +10,10 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import wait
 from contextlib import closing, suppress
 from dataclasses import dataclass, replace
-from functools import cache
+from functools import cache, partial
 from itertools import chain
 from math import inf
 from pathlib import Path
@@ -21,6 +22,7 @@ from typing import TypeVar
 
 from hypersum.capture.files import find_captures, uncompressed_name
 from hypersum.capture.writers import Past, is_written_from
+from hypersum.client.net.threads import meanwhile
 from hypersum.client.net.transport import Untrusted
 from hypersum.client.send.compressed import Compressing
 from hypersum.client.send.open_files import Following, Unsent
@@ -79,7 +81,7 @@ class Watcher:
         self._log = SentLog(NotesFile(sender.cluster.config, sender.tap, folders), day_at(clock()), on_note)
         self._moving, self._owed = MovingOn(clock()), Owed(self._log)
         self._by_hand = SentByHand(sender.cluster.config.ca_certificate)
-        self._following = Following(sender, self._log, self._moving, self._owed, clock)
+        self._following = Following(sender, self._log, self._moving, self._owed, clock, self._wait_for)
         self._removal = Removal(sender, self._log, self._owed, self._following, clock)
         self._rotations = Rotations(self._log)
         self._files: dict[Path, WatchedFile] = {}
@@ -107,13 +109,21 @@ class Watcher:
             while True:
                 if failure := self.step():
                     self._sender.on_note(f"{failure}; will keep trying")
-                    time.sleep(PAUSE_S)
+                    self._wait_for(partial(time.sleep, PAUSE_S))
                 if self._outcomes:
                     continue  # The step has rested, while it waited for those.
                 least_s = 0 if self._following.is_busy and not self._finished else BUSY_SCAN_S
                 time.sleep(rest_s := max(least_s, self._rest_s))
                 if not (self._following.is_busy or self._finished):
                     self._wait_for_rotation(min(self._following.due_s - self._clock(), SCAN_S - rest_s))
+
+    def _wait_for(self, work: Callable[[], T]) -> T:
+        """A ring buffer turns in an outage too, so scans go on. They only note what is owed."""
+        outcome = meanwhile(work)
+        while not wait([outcome], max(SCAN_S, self._rest_s)).done:
+            with suppress(HypersumError, OSError):  # The next step reports it.
+                self._scan()
+        return outcome.result()
 
     def _wait_for_rotation(self, most_s: float) -> None:
         """A close waits for the slowest tap. So once a day has ended, a new file is noticed sooner."""
@@ -133,11 +143,11 @@ class Watcher:
             self._scan()
             # A folder of many thousand files is scanned less often, rather than all the time.
             self._rest_s = 10 * min(time.thread_time() - started_s, SCAN_S)
-            self._follow()
+            followed = self._follow()
             self._remove()
             if not self._outcomes:
                 self._sign_off()
-                self._start_sending()
+                self._start_sending(followed)
             self._take_outcomes()
             self._log.catch_up()
         except Denied as error:
@@ -254,7 +264,8 @@ class Watcher:
         sight = (self._owed.recall if sent else Sight.of)(self._sender.tap_of(path), path, stamp)
         return WatchedFile(stamp, self._clock(), "acknowledged" if sent else "new", past, sight)
 
-    def _follow(self) -> None:
+    def _follow(self) -> dict[Path, Unsent]:
+        """Return the unsent files as they were judged. A scan meanwhile may have found others."""
         unsent = {
             path: Unsent(file.stamp, file.closed, file.past)
             for path, file in self._files.items()
@@ -264,6 +275,7 @@ class Watcher:
             if (file := self._files.get(path)) and file.stamp == stamp:
                 file.mark = mark
                 self._acknowledge(path, file, mark.ack, self._clock())
+        return unsent
 
     def _acknowledge(self, path: Path, file: WatchedFile, ack: Ack, at_s: float) -> None:
         file.state, file.ack, file.confirmed_s = "acknowledged", ack, at_s
@@ -272,7 +284,7 @@ class Watcher:
         self._owed.settle(file.sight, cut_short=ack.cut_short)
         self._log.record(path, file.stamp)
 
-    def _start_sending(self) -> None:
+    def _start_sending(self, judged: dict[Path, Unsent]) -> None:
         now_s = self._clock()
         # While gzip writes x.pcap.gz, sending x.pcap would move the same packets at several times the size.
         compressing = {uncompressed_name(path) for path, file in self._files.items() if file.state == "new"}
@@ -281,6 +293,7 @@ class Watcher:
             for path, file in sorted(self._files.items(), key=lambda item: item[1].stamp.modified_ns)
             if file.state == "new"
             and now_s >= file.retry_s
+            and judged.get(path) == Unsent(file.stamp, file.closed, file.past)
             and not self._following.has(path)
             and now_s - file.seen_s >= (SETTLE_S if file.closed and path not in compressing else IDLE_S)
         ]
@@ -360,9 +373,9 @@ class Watcher:
         self._finished -= (waiting := {p for p, one in self._refusals.items() if self._clock() < one.retry_s})
         if agreed := agreed - waiting:
             self._ask_writers(list(self._files))  # One may have been opened again, and not yet written.
-        for tap, day in sorted(pair for pair in agreed if self._is_finished(*pair)):
+        for tap, day in (pair for pair in sorted(agreed) if self._is_finished(*pair)):
             try:
-                self._sender.sign_off(self._log.sign_off(tap, day), waits=False)
+                self._wait_for(partial(self._sender.sign_off, self._log.sign_off(tap, day), waits=False))
             except Busy as error:
                 self._on_refusal(tap, day, f"the sign-off of {day} waits: {error}", UNDER_WAY_S, PAUSE_S)
                 continue

@@ -19,7 +19,8 @@ from typing import Generic, NamedTuple, TypeVar
 import msgspec
 
 from hypersum.client.spool.files import Disk, Stamp
-from hypersum.client.spool.notes_file import DEBTS, OWNER, UNREAD, NotesFile, Rows
+from hypersum.client.spool.holds import join_holds
+from hypersum.client.spool.notes_file import HOLDS, OWNER, UNREAD, Entries, NotesFile, Rows
 from hypersum.client.spool.openings import IDENTITY_DIGITS
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
@@ -80,7 +81,7 @@ class SentLog:
         self._started: dict[tuple[str, str], set[str]] = defaultdict(set)  # The heads of those with a start.
         self._disks: dict[tuple[str, Disk], str] = {}  # When files of a tap last came to each.
         self._marks: dict[tuple[str, bytes], Mark] = {}
-        self.entries: dict[tuple[str, bytes], bytes] = {}  # Of each `Table`.
+        self.entries: Entries = {}  # Of each `Table`.
         self._is_saved = False  # Then the file lacks something, and is written afresh.
         self._retry_s = 0.0
         self._needs_sync = True
@@ -92,6 +93,9 @@ class SentLog:
             held = "" if is_whole else f", and days up to {today} need `send --done`"
             self._fail(error, f"files are sent again{held}")
         self._load(defaultdict(list, rows))
+        saved = dict(self.entries), dict(self._disks)
+        self._load(defaultdict(list, disks=join_holds(file, self.entries, today)))
+        self._is_saved &= saved == (self.entries, self._disks)
         self.entries[OWNER, b""] = msgspec.json.encode(file.owner)
         if not is_whole:
             self.entries[UNREAD, b""] = today.encode()
@@ -113,7 +117,8 @@ class SentLog:
                     self._started[tap, day].add(head[:IDENTITY_DIGITS])
         for tap, point, shown, day in rows["disks"]:
             with suppress(TypeError):
-                self._disks[tap, Disk(Path(os.fsdecode(point)), shown)] = str(day)
+                place = tap, Disk(Path(os.fsdecode(point)), shown)
+                self._disks[place] = max(str(day), self._disks.get(place, ""))
         for kind, key, value in rows["entries"]:
             self.entries[kind, key] = value
         self._sent.update(rows["sent"])
@@ -280,7 +285,7 @@ class SentLog:
         if self._needs_sync:
             self._needs_sync = False
             self._file.sync()
-            entries = [(*key, value) for key, value in self.entries.items() if key[0] in (DEBTS, UNREAD)]
+            entries = [(*key, value) for key, value in self.entries.items() if key[0] in HOLDS]
             disks = [_disk_row(*key, day) for key, day in self._disks.items()]
             self._file.copy_holds({"entries": entries, "disks": disks})
 

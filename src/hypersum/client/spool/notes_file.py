@@ -3,9 +3,8 @@
 Notes belong to one cluster, `--tap`, set of folders and host. One process has them locked, and SQLite then
 needs no shared memory, so they may lie on NFS. What holds sign-offs has a second copy, in case of damage.
 
-New notes take over all of others that are surely this watcher's, as after the authority was replaced. From
-any others of these folders they take only what holds sign-offs, since a file that went unsent is missing in
-every cluster that hasn't had it.
+New notes take over all of others that are surely this watcher's, as after the authority was replaced.
+See `holds.py` for what they take from the rest.
 """
 
 import hashlib
@@ -16,7 +15,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -41,14 +40,15 @@ CREATE TABLE IF NOT EXISTS entries (kind TEXT, key BLOB, value BLOB, PRIMARY KEY
 CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (tap, start));
 """
 TABLES = "days", "lives", "disks", "entries", "sent", "marks"
-# Kinds of entries. The last has the latest day on which holds may have been lost.
-OWNER, DEBTS, UNREAD = "owner", "debts", "unread"
+# Kinds of entries. UNREAD has the latest day on which holds may have been lost. See `holds.py` for the rest.
+HOLDS = OWNER, DEBTS, UNREAD, NAME, TAKEN = "owner", "debts", "unread", "name", "taken"
 LOCK_WAIT_S = 5.0  # For a watcher that is just ending.
 _MACHINE_ID = Path("/etc/machine-id")
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _STARTED_FIELD = 19  # In /proc/PID/stat, after the program's name.
 
 Rows = dict[str, list[Any]]  # By table.
+Entries = dict[tuple[str, bytes], bytes]  # By kind and key.
 
 
 def state_folder() -> Path:
@@ -63,32 +63,54 @@ class Owner(msgspec.Struct, frozen=True):
     access: str  # The client file's token and addresses.
     host: str
     spool: str  # The folders' file systems and inodes.
+    places: tuple[str, ...] = ()  # The same of each.
+
+    def has_cluster_of(self, other: "Owner | None") -> bool:
+        return bool(other and (self.authority == other.authority or self.access == other.access))
+
+    def has_a_folder_of(self, other: "Owner | None") -> bool:
+        return bool(other and {*self.places} & {*other.places})
 
     def continues(self, other: "Owner") -> bool:
         """Return whether both are one watcher. A container gets another host name each time it is made."""
-        same_cluster = self.authority == other.authority or self.access == other.access
         same_machine = self.host == other.host or (bool(self.spool) and self.spool == other.spool)
-        return self.folders == other.folders and same_cluster and same_machine
+        return self.folders == other.folders and self.has_cluster_of(other) and same_machine
 
 
-class _Debt(msgspec.Struct):
-    path: bytes
+class OtherNotes(NamedTuple):
+    path: Path
+    written_ns: int
+    rows: Rows
+    entries: Entries
+    owner: Owner | None
+    is_whole: bool  # Otherwise it has what could be read, and the second copy of its holds.
+    is_lost: bool  # Both are damaged.
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether no watcher is known to be using them."""
+        return self.is_whole or not self.owner
+
+    @property
+    def sent(self) -> Iterator[object]:
+        return (path for path, _ in self.rows.get("sent", ()))
 
 
 class NotesFile:
     def __init__(self, config: ClientConfig, tap: str | None, folders: Sequence[Path]) -> None:
-        self._folders = [folder.absolute() for folder in folders]
-        reals, machine, spool = [real_path(folder) for folder in folders], b"", ""
+        self.tap, self._folders = tap, [folder.absolute() for folder in folders]
+        reals, machine, places = [real_path(folder) for folder in folders], b"", list[str]()
         with suppress(OSError):
             machine = _MACHINE_ID.read_bytes()
         with suppress(OSError):
-            spool = _digest(sorted(map(identity_of, reals)))
+            places = sorted(map(identity_of, reals))
         self.owner = owner = Owner(
             _digest_of_folders(tap, reals),
-            _digest(config.ca_certificate),
-            _digest((config.token, sorted(config.addresses))),
-            _digest((machine, socket.gethostname())),
-            spool,
+            digest_of(config.ca_certificate),
+            digest_of((config.token, sorted(config.addresses))),
+            digest_of((machine, socket.gethostname())),
+            digest_of(places) if places else "",
+            tuple(map(digest_of, places)),
         )
         self.path = _path_for((owner.folders, owner.authority, owner.host))
         self._copy, self._copied = self.path.with_suffix(".holds"), b""
@@ -118,13 +140,7 @@ class NotesFile:
 
     def read_copy(self, rows: Rows) -> bool:
         """Add the second copy of the holds to `rows`, and return whether there is a sound one."""
-        with suppress(OSError, ValueError):
-            digest, _, data = self._copy.read_bytes().partition(b"\n")
-            if digest.decode() == _digest(data):
-                for table, copied in msgspec.msgpack.decode(data).items():
-                    rows[table] = [*rows.get(table, ()), *copied]
-                return True
-        return False
+        return _read_copy(self._copy, rows)
 
     def copy_holds(self, holds: Rows) -> None:
         """Write their second copy. One that can't be kept current is removed, since it would be believed."""
@@ -132,7 +148,7 @@ class NotesFile:
             return
         try:
             with durable.writing(self._copy, 0o600) as file:
-                file.write(_digest(data).encode() + b"\n" + data)
+                file.write(digest_of(data).encode() + b"\n" + data)
             self._copied = data
         except OSError:
             self._copied = b""
@@ -140,48 +156,30 @@ class NotesFile:
                 self._copy.unlink()
 
     def _take_over(self, rows: Rows) -> None:
-        others = list(self._others())
-        for path, other in others:
-            if (owner := _owner_in(other)) and self.owner.continues(owner):
-                rows.update(other)
-                self._superseded = path
+        for other in self.others():
+            if other.is_whole and other.owner and self.owner.continues(other.owner):
+                rows.update(other.rows)
+                self._superseded = other.path
                 return
-        try:
-            # These stay, since hosts with one home folder shared them.
-            if old := next(filter(os.path.isfile, self._old_paths), None):
-                with closing(_open(old, LOCK_WAIT_S)) as db:
-                    _read(db, rows)
-        finally:
-            for _, other in others:
-                debts = [row for row in other["entries"] if row[0] == DEBTS and self._has_file_of(row[2])]
-                if debts or any(self._has(path) for path, _ in other["sent"]):
-                    unread = [row for row in other["entries"] if row[0] == UNREAD]
-                    rows["entries"] = [*rows.get("entries", ()), *debts, *unread]
-                    rows["disks"] = [*rows.get("disks", ()), *other["disks"]]
-                    break
+        # These stay, since hosts with one home folder shared them.
+        if old := next(filter(os.path.isfile, self._old_paths), None):
+            with closing(_open(old, LOCK_WAIT_S)) as db:
+                _read(db, rows)
 
-    def _others(self) -> Iterator[tuple[Path, Rows]]:
-        """Yield the notes that no watcher is using, the latest first."""
-        paths = []
+    def others(self) -> Iterator[OtherNotes]:
+        """Yield all other notes, the latest first."""
+        paths = set()
         with suppress(OSError):
-            paths = sorted(state_folder().glob("watch-*.sqlite"), key=_written_ns, reverse=True)
-        for path in paths:
-            if path != self.path and not path.is_symlink():
-                with suppress(OSError, sqlite3.Error):
-                    with closing(_open(path, 0)) as db:
-                        _read(db, rows := Rows())
-                    yield path, rows
+            paths = {path.with_suffix(".sqlite") for path in state_folder().glob("watch-*")}
+        for path in sorted(paths - {self.path}, key=_written_ns, reverse=True):
+            if path != self._superseded and not path.is_symlink():
+                yield _other_notes(path)
 
-    def _has(self, path: object) -> bool:
+    def has(self, path: object) -> bool:
+        """Return whether a path from some notes lies in these folders."""
         return isinstance(path, bytes) and any(
             map(Path(os.fsdecode(path)).absolute().is_relative_to, self._folders)
         )
-
-    def _has_file_of(self, debts: bytes) -> bool:
-        with suppress(msgspec.DecodeError, TypeError):
-            by_inode = msgspec.json.decode(debts, type=dict[int, _Debt])
-            return any(self._has(debt.path) for debt in by_inode.values())
-        return False
 
     def connect(self) -> sqlite3.Connection:
         """Return the database, for writing."""
@@ -240,6 +238,31 @@ def _read(db: sqlite3.Connection, rows: Rows) -> None:
             rows[table].extend(db.execute(f"SELECT * FROM {table} ORDER BY rowid"))
 
 
+def _read_copy(path: Path, rows: Rows) -> bool:
+    with suppress(OSError, ValueError):
+        digest, _, data = path.read_bytes().partition(b"\n")
+        if digest.decode() == digest_of(data):
+            for table, copied in msgspec.msgpack.decode(data).items():
+                rows[table] = [*rows.get(table, ()), *copied]
+            return True
+    return False
+
+
+def _other_notes(path: Path) -> OtherNotes:
+    rows, written_ns, is_whole = Rows(entries=[]), _written_ns(path), False
+    is_lost = os.access(copy := path.with_suffix(".holds"), os.R_OK)  # Not another user's.
+    try:
+        if path.stat().st_size:
+            with closing(_open(path, 0)) as db:
+                _read(db, rows)
+            is_whole = True
+    except (OSError, sqlite3.Error) as error:
+        is_lost |= type(error) is sqlite3.DatabaseError
+    is_lost &= not (is_whole or _read_copy(copy, rows))
+    entries = {(kind, key): value for kind, key, value in rows["entries"] if isinstance(value, bytes)}
+    return OtherNotes(path, written_ns, rows, entries, _owner_in(rows), is_whole, is_lost)
+
+
 def _owner_in(rows: Rows) -> Owner | None:
     with suppress(msgspec.DecodeError, TypeError):
         for kind, _, value in rows["entries"]:
@@ -249,24 +272,26 @@ def _owner_in(rows: Rows) -> Owner | None:
 
 
 def _written_ns(path: Path) -> int:
-    files = filter(os.path.exists, (path, Path(f"{path}-wal")))
-    return max((file.stat().st_mtime_ns for file in files), default=0)
+    with suppress(OSError):  # Its watcher has just ended.
+        files = filter(os.path.exists, (path, Path(f"{path}-wal")))
+        return max((file.stat().st_mtime_ns for file in files), default=0)
+    return 0
 
 
-def _digest(value: object) -> str:
+def digest_of(value: object) -> str:
     return hashlib.sha256(repr(value).encode()).hexdigest()[:16]
 
 
 def _path_for(identity: object) -> Path:
-    return state_folder() / f"watch-{_digest(identity)}.sqlite"
+    return state_folder() / f"watch-{digest_of(identity)}.sqlite"
 
 
 def _digest_of_folders(tap: str | None, reals: Sequence[Path]) -> str:
     """Name the folders. While a process lasts, a link keeps the name of its folder that has lost its disk."""
-    digest = _digest((tap, sorted(map(str, reals))))
+    digest = digest_of((tap, sorted(map(str, reals))))
     with suppress(OSError):
-        digest = _digest((tap, sorted(_lasting_name(real, identity_of) for real in reals)))
-        if (passing := _digest((tap, sorted(map(_passing_name, reals))))) != digest:
+        digest = digest_of((tap, sorted(_lasting_name(real, identity_of) for real in reals)))
+        if (passing := digest_of((tap, sorted(map(_passing_name, reals))))) != digest:
             (link := state_folder() / f"folders-{passing}").parent.mkdir(parents=True, exist_ok=True)
             if not link.is_symlink():
                 link.symlink_to(digest)

@@ -146,7 +146,7 @@ class Owed:
             if is_cut if key[1] else earlier.gone_on:
                 debts[min([0, *debts]) - 1] = earlier  # Its inode is now another copy's.
         if key[1] and not self._is_sent(key, copy):
-            debts[inode] = Debt(os.fsencode(sight.path), copy, is_open, sight.day(now_s))
+            debts[inode] = Debt(bytes(sight.path.absolute()), copy, is_open, sight.day(now_s))
         self._debts.put(key, debts)
 
     def note_gone(self, sight: Sight, now_s: float) -> None:
@@ -155,7 +155,7 @@ class Owed:
         if inode in debts and not _own(debts, sight):
             return self.note(sight, now_s, is_open=True)
         if key[1] and not self._is_sent(key, copy := self._copy_of(sight, may_read=False)):
-            debt = debts.get(inode) or Debt(os.fsencode(sight.path), copy, True, sight.day(now_s))
+            debt = debts.get(inode) or Debt(bytes(sight.path.absolute()), copy, True, sight.day(now_s))
             self._debts.put(key, debts | {inode: replace(debt, copy=copy)})
 
     def _copy_of(self, sight: Sight, *, may_read: bool = True) -> Copy:
@@ -179,7 +179,7 @@ class Owed:
         is_noted = debt and debt.is_unreadable(sight.key)
         if not (is_noted or sight.key[1] or is_set_aside(sight.path)) and _is_in_place(sight):
             # Nothing shows how early its packets are.
-            debt = Debt(os.fsencode(sight.path), self._copy_of(sight, may_read=False), False, since="")
+            debt = Debt(bytes(sight.path.absolute()), self._copy_of(sight, may_read=False), False, since="")
             debt = replace(debt, is_corrected=any(_corrects(one, debt) for one in self._sights))
         if debt:
             debt = replace(debt, is_refused=True, refused_ns=sight.stamp.changed_ns)

@@ -1,0 +1,127 @@
+"""What holds a sign-off outlasts any change of a watcher's folders or `--tap`, until its file is back."""
+
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.client.send.sending import Sender
+from hypersum.client.send.watch import Watcher
+from hypersum.client.spool import unsent_files
+from hypersum.client.spool.files import IDLE_S
+from hypersum.client.spool.notes_file import state_folder
+from tests.client.test_lost_files import capture_at
+from tests.client.test_notes import LOST, damage
+from tests.client.test_watch import MONDAY, Tap
+
+
+class Site(Tap):
+    def __init__(self, folder):
+        super().__init__(folder)
+        self.second = 600
+        for name in "east", "west":
+            self.add(f"{name}/a.pcap", capture_at(MONDAY, len(name) + ord(name[0])))
+
+    def watch(self, *names, tap=None):
+        if self.watcher:
+            self.watcher.close()
+        sender = Sender(self, tap, on_note=self.notes.append)
+        self.watcher = Watcher(sender, [self.folder / name for name in names], clock=lambda: self.now_s)
+        self.wait()
+
+    def lose_a_file(self):
+        self.up = False
+        self.add("east/b.pcap", LOST)
+        self.wait()
+        (self.folder / "east/b.pcap").unlink()
+        self.up = True
+        self.wait()
+
+    def signs_off(self, tap="east"):
+        self.signed, self.second = [], self.second + 60
+        self.add(f"east/{self.second}.pcap", capture_at(MONDAY, self.second))
+        self.wait(3 * IDLE_S)
+        self.wait()
+        return (tap, MONDAY) in self.signed
+
+    def require_held_until_it_is_back(self, tap="east"):
+        assert not self.signs_off(tap) and any("b.pcap was removed" in note for note in self.notes)
+        self.add("east/found.pcap", LOST)
+        assert self.signs_off(tap)
+        (self.folder / "east/found.pcap").unlink()
+        self.wait()
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    monkeypatch.setattr(unsent_files, "KEPT_CAPTURES", 0)  # As after weeks.
+    site = Site(tmp_path / "spool")
+    yield site
+    site.watcher.close()
+
+
+@pytest.mark.parametrize(
+    "before, during, after",
+    [("west", "east", "east west"), ("east", "east west", "east"), ("east west", "east", "east west")],
+)
+def test_a_hold_follows_its_folder_and_does_not_return_once_it_is_lifted(site, before, during, after):
+    site.watch(*before.split())
+    site.watch(*during.split())
+    site.lose_a_file()
+    site.watch("west")
+    site.watch(*after.split())
+    site.require_held_until_it_is_back()
+    for names in after, during, after, during, ".":
+        site.watch(*names.split())
+        assert site.signs_off()
+
+
+def test_a_hold_outlasts_going_to_and_fro(site):
+    site.watch("east")
+    site.lose_a_file()
+    for names in "east west", "east", "east", "east west", ".", "east west", "east":
+        site.watch(*names.split())
+        assert not site.signs_off()
+    site.require_held_until_it_is_back()
+
+
+def test_a_hold_outlasts_a_new_name_of_the_tap(site):
+    site.watch("east")
+    site.lose_a_file()
+    site.watch("east", tap="north")
+    site.require_held_until_it_is_back("north")
+
+
+def test_a_file_that_one_cluster_has_got_is_still_owed_to_another(site):
+    site.watch("east")
+    site.lose_a_file()
+    first, site.config = site.config, replace(site.config, ca_certificate="another", token="another")
+    site.watch("east")
+    site.require_held_until_it_is_back()
+    site.watch("east")
+    assert site.signs_off()
+    site.config = first
+    site.watch("east")
+    site.require_held_until_it_is_back()
+
+
+def test_a_watcher_that_starts_before_the_old_one_has_ended_gets_its_holds(site):
+    site.watch("east")
+    site.lose_a_file()
+    with closing(site.watcher):
+        site.watcher = None
+        site.watch("east", "west")
+    site.require_held_until_it_is_back()
+
+
+@pytest.mark.parametrize("pattern", ["*.sqlite", "*"])
+def test_damage_to_the_old_notes_lifts_no_hold(site, pattern):
+    site.watch("east")
+    site.lose_a_file()
+    site.watcher.close()
+    for path in list(state_folder().glob(pattern)):
+        damage(path, 30)
+    site.watch("east", "west")
+    assert not site.signs_off()
+    if pattern != "*":
+        site.require_held_until_it_is_back()
