@@ -182,3 +182,17 @@ def test_a_ring_file_that_comes_and_goes_while_the_cluster_is_silent_holds_its_d
         spool.wait(3 * IDLE_S)
     spool.wait(2 * DAY_S)
     assert spool.signed == [("east", MONDAY)] and "ring.pcap was removed" in spool.notes[-1]
+
+
+def test_reserved_room_that_is_filled_after_it_was_sent_is_owed_again(spool):
+    capture = Capture(start_s(MONDAY) + 300, seed=1)
+    spool.add("east/b.pcap", capture.data(200).ljust(len(capture.data()), b"\0"))
+    spool.wait()
+    spool.up = False
+    spool.add("east/b.pcap", capture.data())
+    spool.wait()
+    (spool.folder / "east/b.pcap").unlink()
+    spool.up = True
+    assert not signs_monday_off(spool) and "b.pcap was removed" in spool.notes[-1]
+    spool.add("east/found.pcap", capture.data())
+    assert signs_monday_off(spool)

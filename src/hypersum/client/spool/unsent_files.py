@@ -26,6 +26,7 @@ from hypersum.plan.receipt import Ack
 
 KEPT_CAPTURES = 10_000  # Sent ones that have left the folder.
 KEPT_COPIES = 64  # Sent ones with one first time, which a filler gives to all of a tap's files.
+ROOM = bytes(2048)  # More zeros than a usual packet can end with.
 
 CaptureKey = tuple[str, int]  # Its tap, and its first packet's time in microseconds, or 0 if it has none yet.
 Beginning = tuple[str, int, str]  # The same, and that packet's identity.
@@ -37,6 +38,7 @@ class Copy(Struct, frozen=True):
     modified_ns: int
     length: int  # Of its content, or 0 if it is compressed and hasn't been measured.
     head: str = ""  # If known: see `FirstPackets`.
+    has_room: bool = False  # It ends in reserved zeros, so it can gain packets without growing.
 
     def is_dated_as(self, other: "Copy") -> bool:
         """Compressors keep a file's time. A whole second may be a rounded one, and shows nothing."""
@@ -48,6 +50,8 @@ class Copy(Struct, frozen=True):
             return False
         if not other.size:  # Its size was taken just before its first packets came.
             return True
+        if self.has_room and self.modified_ns < other.modified_ns:
+            return False
         if self.length and other.length:
             return self.length >= other.length
         return self.size >= other.size if self.codec == other.codec else self.is_dated_as(other)
@@ -77,14 +81,16 @@ class Sight(NamedTuple):
     codec: str
     head: str = ""  # If it was read: see `FirstPackets`.
     earliest_us: int = 0
+    has_room: bool = False
 
     @classmethod
     def of(cls, tap: str, path: Path, stamp: Stamp, handle: Path | None = None) -> "Sight":
-        codec = None
+        codec, has_room = None, False
         with suppress(OSError), (handle or path).open("rb", buffering=0) as file:
             codec = codec_of(file.read(MAGIC_BYTES))
+            has_room = os.pread(file.fileno(), len(ROOM), max(0, stamp.size - len(ROOM))) == ROOM
         first = first_packets(handle or path)
-        return cls((tap, first.first_us), path, stamp, codec.name if codec else "", *first[1:])
+        return cls((tap, first.first_us), path, stamp, codec.name if codec else "", *first[1:], has_room)
 
     @property
     def beginning(self) -> Beginning:
@@ -160,7 +166,8 @@ class Owed:
 
     def _copy_of(self, sight: Sight, *, may_read: bool = True) -> Copy:
         key, stamp = sight.key, sight.stamp
-        copy = Copy(sight.codec, stamp.size, stamp.modified_ns, 0 if sight.codec else stamp.size, sight.head)
+        length = 0 if sight.codec else stamp.size
+        copy = Copy(sight.codec, stamp.size, stamp.modified_ns, length, sight.head, sight.has_room)
         known = [*self._sent.get(key, {}).values()]
         for inode, debt in self._debts.get(key, {}).items():
             if inode != stamp.inode or debt.copy.length:
@@ -225,7 +232,7 @@ class Owed:
         if own and (own.copy.size == copy.size or (own.is_open and own.copy.modified_ns <= copy.modified_ns)):
             left.pop(sight.stamp.inode, None)
         sent = self._sent.get(key, {})
-        if (form := copy.codec + copy.head) not in sent or copy.covers(sent[form]):
+        if (form := copy.codec + copy.head) not in sent or copy.covers(sent[form]) or sent[form].has_room:
             self._sent.put(key, dict([*(sent | {form: copy}).items()][-KEPT_COPIES:]))
         self._debts.put(key, left)
 
