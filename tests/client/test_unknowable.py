@@ -19,6 +19,7 @@ def test_a_silent_writers_file_stays_when_a_second_writer_begins_behind_the_same
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="J304: it looks like a quiet link")
 def test_readers_are_told_of_an_unseen_file_that_was_lost_between_two_quiet_ones(tap):
-    for place in range(6):  # The lost one had a burst, in the last ten minutes before noon.
+    write(tap.folder / "3.pcap", Capture(tap.noon_s - 300, seed=9).data()).unlink()
+    for place in range(6):
         write(tap.folder / f"{place + (place > 2)}.pcap", file_at(tap, place, FILE_S // 600).data())
     assert end_the_day(tap)

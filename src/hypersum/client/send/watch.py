@@ -143,11 +143,12 @@ class Watcher:
             self._scan()
             # A folder of many thousand files is scanned less often, rather than all the time.
             self._rest_s = 10 * min(time.thread_time() - started_s, SCAN_S)
-            followed = self._follow()
+            scanned = {path: (file.stamp, file.closed) for path, file in self._files.items()}
+            self._follow()
             self._remove()
             if not self._outcomes:
                 self._sign_off()
-                self._start_sending(followed)
+                self._start_sending(scanned)
             self._take_outcomes()
             self._log.catch_up()
         except Denied as error:
@@ -264,8 +265,7 @@ class Watcher:
         sight = (self._owed.recall if sent else Sight.of)(self._sender.tap_of(path), path, stamp)
         return WatchedFile(stamp, self._clock(), "acknowledged" if sent else "new", past, sight)
 
-    def _follow(self) -> dict[Path, Unsent]:
-        """Return the unsent files as they were judged. A scan meanwhile may have found others."""
+    def _follow(self) -> None:
         unsent = {
             path: Unsent(file.stamp, file.closed, file.past)
             for path, file in self._files.items()
@@ -275,7 +275,6 @@ class Watcher:
             if (file := self._files.get(path)) and file.stamp == stamp:
                 file.mark = mark
                 self._acknowledge(path, file, mark.ack, self._clock())
-        return unsent
 
     def _acknowledge(self, path: Path, file: WatchedFile, ack: Ack, at_s: float) -> None:
         file.state, file.ack, file.confirmed_s = "acknowledged", ack, at_s
@@ -284,7 +283,8 @@ class Watcher:
         self._owed.settle(file.sight, cut_short=ack.cut_short)
         self._log.record(path, file.stamp)
 
-    def _start_sending(self, judged: dict[Path, Unsent]) -> None:
+    def _start_sending(self, scanned: dict[Path, tuple[Stamp, bool]]) -> None:
+        """Send those that are still as they were `scanned`. A later one may be a followed file's copy."""
         now_s = self._clock()
         # While gzip writes x.pcap.gz, sending x.pcap would move the same packets at several times the size.
         compressing = {uncompressed_name(path) for path, file in self._files.items() if file.state == "new"}
@@ -293,7 +293,7 @@ class Watcher:
             for path, file in sorted(self._files.items(), key=lambda item: item[1].stamp.modified_ns)
             if file.state == "new"
             and now_s >= file.retry_s
-            and judged.get(path) == Unsent(file.stamp, file.closed, file.past)
+            and scanned.get(path) == (file.stamp, file.closed)
             and not self._following.has(path)
             and now_s - file.seen_s >= (SETTLE_S if file.closed and path not in compressing else IDLE_S)
         ]
