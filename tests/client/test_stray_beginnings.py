@@ -2,14 +2,20 @@
 
 # ruff: noqa: F811 (the fixtures are imported)
 
+import os
+
 import pytest
 
 from hypersum.client.spool.files import IDLE_S
 from hypersum.periods import DAY_S, start_s
+from hypersum.protocol import api
 from tests.capture import forms
+from tests.client.commands import write
 from tests.client.spools import pretend_nfs
 from tests.client.test_live import Capture, tap  # noqa: F401
 from tests.client.test_lost_files import signs_monday_off, spool  # noqa: F401
+from tests.client.test_removal import delete_day
+from tests.client.test_sign_off import signs_off
 from tests.client.test_watch import MONDAY, TUESDAY
 
 STRAYS_S = [0, 5, start_s("2000-01-01"), start_s("2100-01-01")]
@@ -56,6 +62,38 @@ def test_the_filler_of_a_file_that_may_be_open_holds_no_other_day(spool, monkeyp
     spool.add("east/b.pcap", after_a_filler(stray_s, start_s(TUESDAY) + 5))
     spool.wait(3 * IDLE_S)
     assert spool.signed == [("east", MONDAY)]
+
+
+@pytest.mark.parametrize("is_followed", [False, True])
+@pytest.mark.parametrize("days_off", [-9000, 25_000])
+def test_files_with_stray_times_are_removed_and_pass_for_one_writers(tap, days_off, is_followed):
+    for number in range(4):
+        first_s = start_s(tap.day) + DAY_S + 60 * (number - 3)
+        tap.now_s = first_s + 60
+        tap.open(name := f"{number}.pcap")
+        for count in (200, 600) if is_followed else (600,):
+            tap.grow(after_a_filler(tap.noon_s + days_off * DAY_S, first_s, count))
+            if count == 600:
+                tap.close()
+            os.utime(tap.folder / name, (tap.now_s,) * 2)
+            tap.wait(10, steps=10)
+    assert tap.names() == ["3.pcap"] and "east" in tap.link.call(api.GetDay(tap.day)).signed_off
+
+
+@pytest.mark.usefixtures("as_if_rotated")
+def test_after_a_deletion_each_file_that_begins_with_one_filler_has_to_come_back(tap):
+    def bring(second):
+        write(tap.folder / f"{second}.pcap", after_a_filler(tap.noon_s - 9000 * DAY_S, tap.noon_s + second))
+        tap.wait(10, steps=10)
+
+    bring(0), bring(60)
+    delete_day(tap)
+    tap.restart()
+    tap.now_s += DAY_S
+    bring(0), bring(120)
+    assert not signs_off(tap)
+    bring(60)
+    assert signs_off(tap)
 
 
 def test_a_first_packet_at_the_very_end_of_9999_stops_nothing(spool):

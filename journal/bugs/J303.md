@@ -1,0 +1,10 @@
+# J303: `--remove-sent` can remove a file that one of two writers is still writing
+
+Status: open. Its test is expected to fail.
+
+- **Found by** a review of the project's records.
+- **How it showed:** In a test, a file that looked closed was removed once a second writer's first file began after its last packet. It takes two writers in one folder, behind a file server that is in neither `/etc/exports` nor `etab`.
+- **Cause:** That folder has the same bytes and kernel state as one writer's two files, for any length of time.
+- **Fix:** None is possible, short of removing nothing. Keeping the latest of each series of names as well was considered again. The two cases can have the same names too, and a copier's `a.pcap`, `b.pcap` would never go ([writers by time](../writers-by-time.md)).
+- **Cost:** None.
+- **Test:** `test_a_silent_writers_file_stays_when_a_second_writer_begins_behind_the_same_file_server` in `tests/client/test_unknowable.py`.
