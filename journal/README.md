@@ -144,6 +144,7 @@ The testers, reviewers and developers that it names were language models.
 | [unknown-answers](unknown-answers.md) | A copy that can't be read holds its node's drain, and a recount names its obstacle, so neither passes for a loss or for nothing |
 | [who-counts](who-counts.md) | A copy of the journal counts only on a node that the journal names, and only folders with equal restarts start etcd together |
 | [writers-by-time](writers-by-time.md) | Files that cover the same time are different writers'. Each one's latest file is kept and each is waited for, and names are no longer read |
+| [what-a-watcher-believes](what-a-watcher-believes.md) | Only the reading that was sent is believed, a filler names no file, and each start joins the debts of all notes |
 | [watchers-notes](watchers-notes.md) | A watcher's holds outlast a new authority, a shared home and damage, and a stopped pipe is acknowledged |
 | [watching-tcpdump](watching-tcpdump.md) | A read lease from the kernel shows that a file is closed, so the watcher never removes one that is still being written |
 | [window-order](window-order.md) | Windows merge a tap's overlapping files by time, in slices, and their jobs are sized by bytes, which took an IPv6 block from 562 to 205 MiB |
