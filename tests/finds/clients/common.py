@@ -6,7 +6,6 @@ import sys
 from datetime import UTC, datetime
 from pathlib import Path
 
-sys.dont_write_bytecode = True
 sys.path.append(str(Path(__file__).parents[1] / "core"))
 from lib import CLEANUP, CONTROL, HYPERSUM, Cluster, command, last_line, need, run, until
 
