@@ -24,7 +24,7 @@ def case(folder):
     return (
         counted != PACKETS and not (done.returncode == 1 and path.exists()),
         f"{PACKETS} packets counted, or the file refused and kept",
-        f"{counted} counted, exit status {done.returncode}, and the file {'kept' if path.exists() else 'gone'}",
+        f"{counted} counted, status {done.returncode}, and the file {'kept' if path.exists() else 'gone'}",
     )
 
 
