@@ -7,6 +7,7 @@ import pytest
 
 from hypersum.build import build
 from hypersum.client.cluster import Cluster
+from hypersum.console.query import in_a_pages_words
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
 from tests.analysis.stores import pcap, publish, write_captures
@@ -160,6 +161,11 @@ def test_an_address_and_a_service_stay_selected(browser, running):
     assert link(browser)["service"] == "253"
     enter(browser, "service", "53")
     wait_for(browser, ".caveat", "udp/53")
+
+
+def test_a_message_names_fields_but_keeps_the_options_of_a_command():
+    remedy = "run `hypersum archive 2020-02-01 --from folder`, or read "
+    assert in_a_pages_words(f"{remedy}--so-far") == f"{remedy}version=so-far"
 
 
 def send(admin, day, tap, first_h, end_h):

@@ -20,6 +20,8 @@ Query = Mapping[str, str]
 Prefix = IPv4Network | IPv6Network
 
 SO_FAR = "so-far"
+_FIELDS = {f"--{name}": name.capitalize() for name in ("from", "to", "hour", "proto", "port", "by")}
+_FIELDS |= {"--so-far": f"version={SO_FAR}", "--skip-missing": "skip_missing=true"}
 _NUMBER = re.compile("[0-9]{1,18}").fullmatch
 
 
@@ -47,11 +49,10 @@ def read(query: Query, field: str, parse: Callable[[str], T]) -> T | None:
 
 
 def in_a_pages_words(error: Exception | str) -> str:
-    """Return a command's message without its options, which a page has fields for."""
+    """Return a message without its options, which a page has fields for. A quoted command keeps its own."""
     message = re.sub(r"\A--[a-z-]+ (?=['\"])", "", str(error))
-    message = message.replace("--so-far", f"version={SO_FAR}").replace("--skip-missing", "skip_missing=true")
     message = message.replace("select DAYT22..DAYT01", "type DAYT22..DAYT01 in the field beside the day")
-    return re.sub(r"(?<!\S)--(from|to|hour|proto|port|by)\b", lambda option: option[1].capitalize(), message)
+    return re.sub(r"`[^`]*`|(?<!\S)--[a-z-]+", lambda found: _FIELDS.get(found[0], found[0]), message)
 
 
 def selection_of(query: Query, side: str = "") -> Selection:
