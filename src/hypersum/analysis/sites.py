@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from hypersum.analysis.job import Job
 from hypersum.analysis.scan import Check, Scans
 from hypersum.analysis.spill import Spill
+from hypersum.analysis.sweep import Sweep
 from hypersum.analysis.teams import (
     ANYWHERE,
     LATE_S,
@@ -45,6 +46,8 @@ Placed = Sequence[tuple[Runnable[R], str | None]]  # Jobs, each with the node th
 FORGET_S = 2.0
 SHARED_BYTES = 16 << 20  # Of the jobs in one request.
 SHARED_JOBS = 512  # Each may answer with 64 KiB.
+# Of one question. Each gives a core two jobs at most, so 30 analysts stay within a node's 1,024.
+REQUESTS_AT_ONCE = 8
 LOCAL_WORKERS = min(len(os.sched_getaffinity(0)), 16)  # On a folder, each takes up to 330 MB.
 _MACHINE = os.urandom(8)  # Nodes take turns among queries, and each reader's sweeps are one.
 
@@ -63,7 +66,8 @@ def ask(source: Source, job: Job[R], *, patient: bool = True) -> R:
         return unless_failed(result_of(job, reply)) if patient else result_of(job, reply)
 
     if is_cluster(source):
-        query = f"{hash((_MACHINE, os.getpid(), id(source))) % 2**64:016x}"
+        is_wide = isinstance(job, Sweep) and not job.is_small  # The others mustn't wait behind those.
+        query = f"{hash((_MACHINE, os.getpid(), id(source), is_wide)) % 2**64:016x}"
         return unless_failed(source.run_job(query, job.encoded(), take, cancel_check(), LATE_S))
     return source.perform(job) if isinstance(source, Performs) else perform_here(source, job)
 
@@ -95,7 +99,7 @@ class Here:
         self, source: Source, teams: list[dict[str, int]] | None = None, pool: Executor | None = None
     ) -> None:
         self._source, self._spill, self._closed, self._pool = source, Spill(), False, pool
-        per_process(self, Here._free_cores)
+        per_process(self, type(self)._free_cores)
         self.teams = teams or [{self.me: LOCAL_WORKERS}]
         self.cores = {node: cores for team in self.teams for node, cores in team.items()}
 
@@ -189,6 +193,10 @@ class Nodes(Here):
         self._cluster, self._query, self._pid = cluster, os.urandom(8).hex(), os.getpid()
         self._asked = False
 
+    def _free_cores(self) -> None:
+        super()._free_cores()
+        self._requests = threading.Semaphore(REQUESTS_AT_ONCE)
+
     def try_all(self, jobs: Placed[R], *, until_failure: bool = False) -> list[R | HypersumError]:
         def send(some: Placed[R]) -> list[Any]:
             replies = self.ask("", ShareOut([(job.encoded(), node) for job, node in some], until_failure))
@@ -217,10 +225,11 @@ class Nodes(Here):
                 self.forget()
             return result_of(job, reply)
 
-        self.pause()
-        self._asked = True
         try:
-            return self._cluster.run_job(self._query, job.encoded(), take, cancel_check())
+            with self._requests:
+                self.pause()
+                self._asked = True
+                return self._cluster.run_job(self._query, job.encoded(), take, cancel_check())
         except Unavailable as error:  # Others have been asked too, so this isn't one node's silence.
             return error
 

@@ -10,6 +10,7 @@ A reader that has been asking for some seconds adds `?steady`. Its wide sweeps t
 signs, as other work that can wait does. Those of a single question wait only for the close's round.
 """
 
+import re
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from contextlib import AbstractContextManager
@@ -29,6 +30,7 @@ R_co = TypeVar("R_co", covariant=True)
 
 JOBS_PER_CORE = 2  # One computes while the other waits for the disk, a peer or the reader.
 TOKEN_DIGITS = 4  # A node replaces so many of a query's first digits by a hash of the reader's token.
+_FORGET = re.compile(rb"\x82\xa4type.Forget-[0-9]+\xa5teams\xc0")  # As MessagePack encodes it.
 
 # A job that waits in one queue may wait for jobs in those before it, and never for one in its own.
 Queue = Literal["core", "rows", "lead", "lead of rows", "root", "root of rows"]
@@ -95,6 +97,11 @@ class JobSite(Protocol):
 
 
 JobRunner = Callable[[bytes, JobSite], bytes]
+
+
+def ends_query(job: bytes) -> bool:
+    """Whether it is a reader's `Forget`, which must never wait behind the jobs that it ends."""
+    return bool(_FORGET.fullmatch(job))
 
 
 def result_of(job: Runnable[R], reply: bytes) -> R | HypersumError:

@@ -6,7 +6,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Coroutine, Iterator, Sequence
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
-from contextlib import AbstractContextManager, AsyncExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, AsyncExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from math import inf
 from time import monotonic
@@ -21,10 +21,11 @@ from hypersum.plan import records
 from hypersum.plan.manifest import Part
 from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Member
-from hypersum.protocol.jobs import JOBS_PER_CORE, JobRunner, Queue, Runnable, result_of
+from hypersum.protocol.jobs import JOBS_PER_CORE, JobRunner, Queue, Runnable, ends_query, result_of
 from hypersum.protocol.messages import PieceSource, Read, ReadAll
 from hypersum.server.node import Node
 from hypersum.server.turns import Turns
+from hypersum.server.waiting_room import WaitingRoom
 from hypersum.store.blob_names import PARTIAL, SCRATCH
 
 T = TypeVar("T")
@@ -43,6 +44,7 @@ class Jobs:
         self.queues = {queue: Turns(SWEEPS) for queue in get_args(Queue)}
         self.queues |= {"core": Turns(JOBS_PER_CORE * node.me.cores), "rows": Turns(NARROW_SCANS)}
         self.sites: set[_Site] = set()
+        self._room = WaitingRoom()
         self._threads = ThreadPoolExecutor(MAX_JOBS, "job")
         self._close_began_s = self._close_seen_s = -inf
 
@@ -57,6 +59,10 @@ class Jobs:
                 return
             await asyncio.sleep(POLL_S)
         self._close_seen_s = -inf
+
+    async def run_for_reader(self, query: str, job: bytes, is_steady: bool = False) -> bytes:
+        async with nullcontext() if ends_query(job) else self._room.place(query):
+            return await self.run(query, job, is_steady)
 
     async def run(self, query: str, job: bytes, is_steady: bool = False) -> bytes:
         if (run_job := self.node.run_job) is None:

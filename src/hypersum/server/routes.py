@@ -434,7 +434,7 @@ class Routes:
         token = token_digest(_secret(request)).hex()[:TOKEN_DIGITS]
         query, job = token + request.match_info["query"][TOKEN_DIGITS:], await self._body(request)
         return await self._replies.answer(
-            request, outcome(partial(self.jobs.run, query, job, "steady" in request.query))
+            request, outcome(partial(self.jobs.run_for_reader, query, job, "steady" in request.query))
         )
 
     async def _peer_job(self, request: web.Request) -> web.StreamResponse:
