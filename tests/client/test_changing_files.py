@@ -196,3 +196,17 @@ def test_reserved_room_that_is_filled_after_it_was_sent_is_owed_again(spool):
     assert not signs_monday_off(spool) and "b.pcap was removed" in spool.notes[-1]
     spool.add("east/found.pcap", capture.data())
     assert signs_monday_off(spool)
+
+
+@pytest.mark.parametrize("is_seen_away", [False, True])
+@pytest.mark.parametrize("count", [80, 600])
+def test_a_short_file_that_is_moved_away_is_sent_to_its_end(spool, tmp_path, count, is_seen_away):
+    capture = Capture(start_s(MONDAY) + 300, seed=1)
+    with spool.open("east/b.pcap", capture.data(50)) as file:
+        spool.wait()
+        (spool.folder / "east/b.pcap").rename(tmp_path / "b.pcap")
+        if is_seen_away:
+            spool.wait(0)
+        file.write(capture.data(count)[file.tell() :])
+    spool.wait(0)
+    assert signs_monday_off(spool) and ("b.pcap", count) in spool.sent

@@ -20,6 +20,7 @@ from xxhash import xxh3_64_intdigest, xxh3_128
 from hypersum.capture import names
 from hypersum.capture.census import SHARED_START
 from hypersum.capture.compression import Content
+from hypersum.capture.files import uncompressed_name
 from hypersum.capture.writers import Overwritten, Past, is_local
 from hypersum.client.net.transport import Untrusted
 from hypersum.client.send.sending import Sender
@@ -163,11 +164,9 @@ class Following:
         for track in list(self._tracks):
             if not track.closed and not self._is_still_open(track, unsent):
                 track.closed, track.due_s = True, 0
-            # One that has a new name in the folder is followed afresh under that.
-            is_renamed = track.is_nameless and any(
-                f.stamp.inode == track.chain.inode for f in unsent.values()
-            )
-            if is_renamed or (track.closed and not track.chain.mark):
+            # One with a new name is followed afresh under that. One that is closed and short goes whole.
+            is_over = not track.chain.mark if track.closed else track.is_nameless
+            if is_over and any(_is_its_file(track, path, file) for path, file in unsent.items()):
                 self._drop(track)
         self._send([track for track in self._tracks if self._clock() >= track.due_s])
         self._awaited.clear()
@@ -265,7 +264,12 @@ class Following:
         same_day = day_at(position.latest_s) == day_at(track.chain.latest_s)
         # A sign-off rests on the first reading after the day's late packets, so that one leaves none unsent.
         same_day &= day_at(track.read_s - LATE_S) == day_at(now_s - LATE_S)
-        if position.packets < SHARED_START and same_day and now_s < track.sent_s + track.pause_s:
+        if (
+            position.packets < SHARED_START
+            and same_day
+            and not track.closed
+            and now_s < track.sent_s + track.pause_s
+        ):
             return False
         track.sent_s, track.pause_s = now_s, min(2 * track.pause_s or APPEND_S, IDLE_S)
         return True
@@ -292,12 +296,13 @@ class Following:
         else:
             track.read_s = read_s
             track.due_s = min(_next_turn_s(track.tap, read_s), read_s + DAY_S - (read_s - LATE_S) % DAY_S)
-        if read and mark and mark.content:
+        if read and read.content:
             if not read.is_guessed:
                 self._owed.settle(read.sight)
             self._drop(track)
             self._declined.pop(track.path, None)
-            self._sender.on_file(replace(mark.ack, file=names.text_of(track.path)))
+            if ack := mark.ack if mark else chain.ack:
+                self._sender.on_file(replace(ack, file=names.text_of(track.path)))
 
     def _on_failure(self, track: _Track, error: HypersumError | OSError) -> None:
         if isinstance(error, ChainEnded | Overwritten):
@@ -348,6 +353,10 @@ class Following:
             self._log.drop_mark(tap, parent.start)
             return False
         return ack.receipt == parent.identity.hex()
+
+
+def _is_its_file(track: _Track, path: Path, file: Unsent) -> bool:
+    return file.stamp.inode == track.chain.inode or (track.closed and uncompressed_name(path) == track.path)
 
 
 def _has_begun(track: _Track, day: str) -> bool:

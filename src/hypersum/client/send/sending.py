@@ -28,6 +28,7 @@ from hypersum.client.cluster import UPLOAD_PATIENCE_S, Cluster
 from hypersum.client.net.threads import meanwhile
 from hypersum.client.net.transport import Untrusted
 from hypersum.client.send.pipes import Pipes
+from hypersum.client.send.reports import heedless
 from hypersum.client.send.workers import each
 from hypersum.client.spool import files as tapfiles
 from hypersum.client.spool.files import Stamp
@@ -88,6 +89,8 @@ class Sender:
     separate: bool = False  # Files that share packets with others are counted all the same.
     before_ending: Callable[[], object] = lambda: None  # The cluster records no file until it has returned.
     pipes: Pipes = field(default_factory=Pipes)
+    # If the token is for another tap than such a file's, that refuses the file, and not the token.
+    may_be_foreign: Callable[[Path], bool] = lambda _: False
     # Gives what is to be sent of a regular file.
     source_of: Callable[[BinaryIO], AbstractContextManager[FileSource]] = lambda f: nullcontext(FileSource(f))
 
@@ -168,9 +171,9 @@ class Sender:
         self.before_ending()
         try:
             acks = self.cluster.upload_tiny(tap, files, self.timeout_s)
-        except (Unavailable, Untrusted, Denied):
-            raise
-        except HypersumError:
+        except HypersumError as error:
+            if isinstance(error, Unavailable | Untrusted | Denied) and not self._is_foreign(paths[0], error):
+                raise
             return {}
         for (path, (stamp, data)), ack in zip(read.items(), acks, strict=True):
             if ack:
@@ -218,6 +221,13 @@ class Sender:
         except Unfit as error:
             self._unfit[path] = version, error.request
             raise
+        except Denied as error:
+            if self._is_foreign(path, error):
+                raise Refused(str(error)) from error
+            raise
+
+    def _is_foreign(self, path: Path, error: HypersumError) -> bool:
+        return isinstance(error, Denied) and " is for the tap " in str(error) and self.may_be_foreign(path)
 
     def _upload(self, path: Path, tap: str, on_all_sent: Callable[[], None]) -> Outcome:
         counted, stamp, was_open = 0, None, False
@@ -272,6 +282,9 @@ def send(
     """Send the captures in `paths`, then sign the days `done` off for each tap that has sent all of them."""
     if STDIN in paths and not sender.tap:
         raise HypersumError("standard input has no folder to name its tap: give --tap NAME")
+    lost = list[OSError]()
+    on_file, on_note = heedless(sender.on_file, lost.append), heedless(sender.on_note, lost.append)
+    sender = replace(sender, on_file=on_file, on_note=on_note)
     captures, skipped = find_captures(paths)
     for path, reason in skipped:
         sender.on_note(f"{path}: skipped: {reason}")
@@ -292,6 +305,8 @@ def send(
         sender.on_note("nothing is signed off, since the input was stopped before its end")
     elif stamp:
         batch.sign_off(paths, sorted(set(done)), stamp.result())
+    if lost:
+        raise lost[0]
     return batch.result
 
 

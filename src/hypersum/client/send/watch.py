@@ -27,6 +27,7 @@ from hypersum.client.net.transport import Untrusted
 from hypersum.client.send.compressed import Compressing
 from hypersum.client.send.open_files import Following, Unsent
 from hypersum.client.send.removal import Removal
+from hypersum.client.send.reports import heedless
 from hypersum.client.send.sending import Outcome, Sender, Vanished
 from hypersum.client.send.workers import in_background
 from hypersum.client.spool import files as tapfiles
@@ -74,9 +75,10 @@ class Watcher:
         for folder in folders:
             if not folder.is_dir():
                 raise HypersumError(f"{folder}: --watch needs a folder")
-        on_note = _heedless(sender.on_note, lambda _: None)
-        on_file = _heedless(sender.on_file, lambda error: on_note(f"its output is being lost: {error}"))
+        on_note = heedless(sender.on_note, lambda _: None)
+        on_file = heedless(sender.on_file, lambda error: on_note(f"its output is being lost: {error}"))
         sender = replace(sender, on_file=on_file, on_note=on_note, source_of=Compressing())
+        sender.may_be_foreign = lambda path: not sender.tap and path.parent not in folders
         self._sender, self._folders, self._remove_sent, self._clock = sender, folders, remove_sent, clock
         self._log = SentLog(NotesFile(sender.cluster.config, sender.tap, folders), day_at(clock()), on_note)
         self._moving, self._owed = MovingOn(clock()), Owed(self._log)
@@ -471,19 +473,3 @@ class Watcher:
                 self._note_once(f"the sign-off of {day} waits for the next file of each of {tap}'s writers")
                 return False
         return True
-
-
-def _heedless(report: Callable[[T], None], on_failure: Callable[[OSError], None]) -> Callable[[T], None]:
-    """Return a report that goes on when its disk is full or its reader has gone, and says so once."""
-    has_failed = False
-
-    def try_to_report(value: T) -> None:
-        nonlocal has_failed
-        try:
-            report(value)
-        except OSError as error:
-            if not has_failed:
-                has_failed = True
-                on_failure(error)
-
-    return try_to_report

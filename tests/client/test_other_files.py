@@ -1,0 +1,44 @@
+"""Trouble with one file, or with reporting it, stops no other from being sent."""
+
+import errno
+from contextlib import closing
+
+import pytest
+
+from hypersum.client.send.sending import Sender, send
+from hypersum.client.send.watch import DENIED_S
+from hypersum.errors import Denied
+from tests.client.commands import run, write
+from tests.client.spools import NotingCluster
+from tests.client.test_live import Capture, Link, Tap
+from tests.client.test_watch import MONDAY, pcap
+
+
+def test_send_goes_on_when_its_output_fails_and_then_fails_itself(tmp_path):
+    def broken(_):
+        raise OSError(errno.EPIPE, "Broken pipe")
+
+    paths = [write(tmp_path / f"{tap}/a.pcap", pcap(MONDAY)) for tap in ("east", "west")]
+    sender = Sender(cluster := NotingCluster(), jobs=1, on_file=broken, on_note=broken)
+    with pytest.raises(BrokenPipeError):
+        send(sender, paths, remove_sent=True)
+    assert len(cluster.sent) == 2 and not any(path.exists() for path in paths)
+
+
+def test_a_subfolder_that_names_another_tap_than_the_tokens_ends_no_watcher(tmp_path, cluster, past_day):
+    words = "token", "create", f"east-{past_day}", "--role", "tap", "--tap", "east"
+    run(*words, "--out", tmp_path / "east.toml", "--store", cluster.client_file)
+    tap = Tap(tmp_path / "east", cluster, past_day)
+    tap.link = Link(tmp_path / "east.toml")
+    tap.restart()
+    for name in "ab":
+        write(tap.folder / f"keep/{name}.pcap", Capture(tap.noon_s, 20).data())
+    tap.wait(3 * DENIED_S, steps=10)
+    write(tap.folder / "c.pcap", Capture(tap.noon_s + 60).data())
+    tap.wait()
+    tap.watcher.close()
+    assert tap.link.sent == [("c.pcap", 0, 600)] and sum("--tap east" in str(one) for one in tap.lines) == 2
+    tap.folder /= "keep"
+    tap.restart()
+    with closing(tap.watcher), pytest.raises(Denied):
+        tap.wait(3 * DENIED_S, steps=10)
