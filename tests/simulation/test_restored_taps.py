@@ -38,6 +38,20 @@ def test_the_last_word_on_a_tap_stands_and_it_is_listed_if_that_is_unknown(share
     simulate(scenario(), 0)
 
 
+@pytest.mark.parametrize(("true", "side", "stands"), [(None, 0, 0), (900, None, 900), (30, 900, 30)])
+def test_a_silence_that_either_history_has_set_stands_and_of_two_the_shorter(true, side, stands):
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history((), api.SetTap("west", True, silence_s=60))
+        await cluster.ask(api.SetTap("west", True, silence_s=true))
+        await fork.side_history()
+        await cluster.ask(api.SetTap("west", True, silence_s=side))
+        await fork.restore()
+        assert [tap.silence_s for tap in await cluster.ask(api.ListTaps())] == [stands]
+
+    simulate(scenario(), 0)
+
+
 def test_a_tap_that_an_earlier_release_listed_in_the_side_history_stays_listed():
     async def scenario():
         with patch("hypersum.control.calls.admin.TAPS_SET", "none/"):

@@ -2,9 +2,7 @@
 
 import hashlib
 import json
-import os
 import shutil
-import socket
 import subprocess
 
 import pytest
@@ -14,14 +12,13 @@ from hypersum.archive import objects, taking_back
 from hypersum.archive.objects import ArchiveFailure
 from hypersum.archive.reading import Archive
 from hypersum.deploy import local
-from hypersum.deploy.local_processes import free_ports
 from hypersum.errors import HypersumError, NotFound, Refused
 from hypersum.plan.pages import tiles_of
 from hypersum.protocol import api
 from tests.client.commands import Traffic, cells_of, json_lines, run
 from tests.ops.days import connect, end, wait_for_all_copies
 from tests.site.archives import is_sound, view
-from tests.site.programs import needs, serving
+from tests.site.programs import needs
 
 
 @pytest.fixture(scope="module")
@@ -32,36 +29,6 @@ def old(start_module_cluster):
 @pytest.fixture(scope="module")
 def new(start_module_cluster):
     return start_module_cluster(4, tile_cells=100)
-
-
-@pytest.fixture(scope="module")
-def s3_port(tmp_path_factory):
-    (folder := tmp_path_factory.mktemp("s3")).joinpath("data/traffic").mkdir(parents=True)
-    [port] = free_ports(1)
-    settings = {"ROOT_USER": "tester", "ROOT_PASSWORD": "test-secret", "UPDATE": "off", "BROWSER": "off"}
-    env = {"PATH": os.environ["PATH"], "HOME": str(folder)} | {f"MINIO_{k}": v for k, v in settings.items()}
-    with serving(
-        ["minio", "server", "--quiet", "--address", f"127.0.0.1:{port}", folder / "data"], port, env=env
-    ):
-        yield port
-
-
-@pytest.fixture
-def s3_settings(monkeypatch):
-    """The library's metadata address is a socket of the test's, which nothing may call."""
-    with socket.create_server(("127.0.0.1", 0)) as metadata:
-        for name in [
-            name for name in os.environ if name.startswith("AWS_") or name.lower().endswith("_proxy")
-        ]:
-            monkeypatch.delenv(name)
-        monkeypatch.setenv("AWS_METADATA_ENDPOINT", f"http://127.0.0.1:{metadata.getsockname()[1]}")
-        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{free_ports(1)[0]}")
-        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "tester")
-        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
-        yield monkeypatch
-        metadata.setblocking(False)
-        with pytest.raises(BlockingIOError):
-            metadata.accept()
 
 
 def send(cluster, day, *seeds, size=300):
@@ -197,7 +164,10 @@ def test_a_day_comes_back_with_its_receipts_and_caveats(old, new, tmp_path):
     assert store(new).take_back(day, source=tmp_path)[0].copied_bytes == 0
     told = [view(place, day).shortfalls() for place in (old.client_file, tmp_path, new.client_file)]
     assert told[0] == told[1] == told[2] and "no sign-off from tap1" in told[0][0]
-    assert store(new).archive(day, to=tmp_path)[0].copied_bytes == 0
+    blobs = files_in(tmp_path / "days")
+    assert [bool(store(new).archive(day, to=tmp_path)[0].copied_bytes) for _ in "12"] == [True, False]
+    [life] = (held.version.life for held in connect(new).call(api.ListVersions()) if held.day == day)
+    assert files_in(tmp_path / "days") == blobs and cells_of(f"{tmp_path}#{life[:12]}", day) == cells
     with connect(new) as client:
         assert client.upload("tap1", "again", Traffic(day, seed=1).pcap()).duplicate
     cells += send(new, day, 3)

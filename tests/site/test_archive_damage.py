@@ -6,8 +6,9 @@ from msgspec.structs import replace
 from hypersum.analysis.measured import lack_of
 from hypersum.archive.reading import Archive
 from hypersum.errors import HypersumError
+from hypersum.plan.pages import tiles_of
 from hypersum.protocol import api
-from tests.client.commands import cells_of, wait_for
+from tests.client.commands import Traffic, cells_of, wait_for
 from tests.site.archives import Site, is_sound
 
 
@@ -79,14 +80,27 @@ def test_a_version_that_was_archived_before_its_bytes_says_so(site, tmp_path):
     assert "archived without them" in lack_of(Archive(tmp_path).manifest(day))
 
 
-def test_a_day_with_a_lost_tile_does_not_pass_for_one_that_the_cluster_has(site, tmp_path):
-    cells = site.send(day := "2026-04-09", 1)
-    site.archive(day, tmp_path)
+@pytest.mark.parametrize(("day", "came_back"), [("2026-04-09", False), ("2026-04-10", True)])
+def test_a_day_with_a_lost_tile_is_mended_and_keeps_its_late_file(site, tmp_path, day, came_back):
+    def lose_the_tiles(folder):
+        for path in (path for blob in blobs for path in folder.rglob(blob)):
+            path.unlink()
+
+    site.send(day, 1)
+    site.archive(day, older := tmp_path / "older")
+    cells = site.send(day, 1, 2)
+    site.archive(day, place := tmp_path / "archive")
     site.drop_captures(day)
-    site.restart(lambda folder: [tile.unlink() for tile in folder.rglob(tile_of(tmp_path, day).name)])
-    wait_for(lambda: any(one.lost for one in site.call(api.GetStatus()).usage), "the loss is known")
-    with pytest.raises(HypersumError, match=f"lost.*delete {day}"):
-        site.take_back(day, tmp_path)
-    site.call(api.Delete(day))
-    site.take_back(day, tmp_path)
-    assert cells_of(site.store, day) == cells
+    if came_back:
+        site.expire(day, place)
+        site.take_back(day, place)
+    lists = map(site.client.part, site.client.manifest(day).tile_lists())
+    blobs = {tile.ref.blob for data in lists for tile in tiles_of(data)}
+    site.restart(lose_the_tiles)
+    site.client.upload("tap3", "late", (late := Traffic(day, seed=3)).pcap())
+    wait_for(lambda: any(one.is_lost for one in site.call(api.ListVersions())), "the loss is known")
+    with pytest.raises(HypersumError, match="lost part of its version 2"):
+        site.take_back(day, older)
+    assert site.take_back(day, place).copied_bytes
+    site.send(day, 1)
+    assert cells_of(site.store, day) == cells + late.cells() and is_sound(site.store, day)

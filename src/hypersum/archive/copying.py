@@ -7,6 +7,7 @@ from functools import partial
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.archive.expiring import Expiry, entry_of_expired
 from hypersum.archive.objects import ArchiveFailure
@@ -125,10 +126,13 @@ def _lack_text(archive: Archive, day: api.HeldDay, *, is_lost: bool) -> str:
 
 def _amend(archive: Archive, entry: Entry, marks: api.Marks, outcome: Outcome) -> Entry:
     """Return an expired day's entry, once it has all that the cluster has been told since."""
-    if (new := (old := archive.version(entry)).joined(marks)) == old:
-        return entry
-    outcome.copied_bytes += len(msgspec.json.encode(new))
-    return archive.put_entry(new, entry.life)
+    new = (old := archive.version(entry)).joined(marks)
+    return entry if new == old else _put_entry(archive, new, entry.life, outcome)
+
+
+def _put_entry(archive: Archive, version: api.Version, life: str, outcome: Outcome) -> Entry:
+    outcome.copied_bytes += len(msgspec.json.encode(version))
+    return archive.put_entry(version, life)
 
 
 def _entry_for(cluster: Cluster, archive: Archive, version: api.Version, entries: list[Entry]) -> Entry:
@@ -147,6 +151,20 @@ def _entry_for(cluster: Cluster, archive: Archive, version: api.Version, entries
     return new
 
 
+def _as_taken(archive: Archive, day: api.HeldDay, entries: list[Entry]) -> tuple[Entry, api.Version] | None:
+    """Return the entry that an unchanged matrix came from, and its version with that entry's blobs."""
+    origin = Entry.parse(day.same_as)
+    if not (day.version and origin and (found := [one for one in entries if one.digest == origin.digest])):
+        return None
+    own, old = day.version.snapshot, archive.version(found[-1]).snapshot
+    last = [entry for entry in entries if entry.life == day.version.life][-1:]
+    if any(e.version > own.version or archive.version(e).snapshot.manifest != old.manifest for e in last):
+        return None
+    return found[-1], replace(
+        day.version, snapshot=replace(own, manifest=old.manifest, measured=old.measured)
+    )
+
+
 def _copy(
     cluster: Cluster,
     archive: Archive,
@@ -159,17 +177,19 @@ def _copy(
 ) -> Entry:
     """Return the version's entry, once the archive has it. With `check`, all has just been read back."""
     assert day.version
+    with suppress(Corrupt, NotFound):
+        if taken := _as_taken(archive, day, entries):
+            origin, version = taken
+            outcome.checked_bytes = archive.read_back(origin, pool.map) if check else 0
+            last = [entry for entry in entries if entry.life == version.life][-1:]
+            is_there = last and last[0].digest == Entry.of(version).digest
+            return last[0] if is_there else _put_entry(archive, version, version.life, outcome)
     new = _entry_for(cluster, archive, day.version, entries)
     last = [entry for entry in entries if entry.life == new.life][-1:]
-    same = [entry for entry in last if entry.digest == new.digest]
-    origin = None if same else Entry.parse(day.same_as)
-    if origin:  # The entry that it came from will do, if that stands and says the same.
-        same = [entry for entry in archive.standing(entries) if entry.digest == origin.digest]
-    for entry in same:
-        with suppress(Corrupt, NotFound):
-            if not origin or (found := archive.version(entry)).joined(day.marks) == found:
-                outcome.checked_bytes = archive.read_back(entry, pool.map) if check else 0
-                return entry
+    with suppress(Corrupt, NotFound):
+        if last and last[0].digest == new.digest:
+            outcome.checked_bytes = archive.read_back(last[0], pool.map) if check else 0
+            return last[0]
     present = {f"{day.day}/{name}" for name in archive.objects.names(f"{BLOBS}/{day.day}")}
     trusted = set[str]()  # They were read back for an earlier version. Any others are from a run that died.
     with suppress(Corrupt, NotFound):
@@ -190,5 +210,4 @@ def _copy(
     for copied, checked in pool.map(copy, [ref for blob, ref in refs.items() if blob not in trusted]):
         outcome.copied_bytes += copied
         outcome.checked_bytes += checked
-    outcome.copied_bytes += len(msgspec.json.encode(day.version))
-    return archive.put_entry(day.version, new.life)
+    return _put_entry(archive, day.version, new.life, outcome)

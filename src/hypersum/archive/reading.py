@@ -282,6 +282,7 @@ class Archive:
         manifest = records.decode_manifest(self.part(snapshot.manifest), snapshot.manifest.ref)
         return replace(
             manifest.without_sign_offs(snapshot.withdrawn),
+            version=snapshot.version,  # A day that was taken back may have got another.
             doubtful=found.doubtful,
             expired=manifest.cutoff,
             of_cluster=True,

@@ -45,13 +45,11 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
 
     def work(outcome: Outcome, pool: Executor) -> None:
         day = held.get(outcome.day) or api.HeldDay(outcome.day)
+        if day.version and day.is_lost:
+            _mend(cluster, archive, pool, day, outcome)
+            return
         entry, is_as_it_left = _chosen(archive, day)
         version = archive.version(entry)
-        if day.is_lost:
-            raise HypersumError(
-                f"the cluster has this day, with part of its matrix lost: run `hypersum verify {day.day} "
-                f"--store {archive.address}`, then `hypersum delete {day.day}`, and take it back"
-            )
         if (own := day.version) and (
             ((origin := Entry.parse(own.taken_from)) and origin.covers(entry))
             or (
@@ -73,6 +71,29 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
         outcome.version, outcome.copied_bytes = number, sum(writer.sizes)
 
     return for_each_day(asked, work)
+
+
+def _mend(cluster: Cluster, archive: Archive, pool: Executor, day: api.HeldDay, outcome: Outcome) -> None:
+    """Put back a matrix that has lost some blobs. The day keeps its record, and so its later captures."""
+    assert day.version
+    own, origin = day.version.snapshot, Entry.parse(day.same_as)
+    for entry in reversed(archive.entries_of(day.day)):
+        is_origin = bool(origin and origin.digest == entry.digest)
+        if is_origin or entry.version == own.version:
+            snapshot = archive.version(entry).snapshot
+            if is_origin or snapshot.manifest.digest == own.manifest.digest:
+                break
+    else:
+        raise NotFound(
+            f"the cluster has lost part of its version {own.version}, which this address lacks. To have an "
+            f"older one instead, without the later files, first run `hypersum delete {day.day}`"
+        )
+    with _leased(cluster) as owner:
+        writer = _Writer(cluster, archive, pool, day.day, owner, is_own=not is_origin)
+        snapshot = writer.snapshot(replace(snapshot, version=day.last_version + 1, withdrawn=own.withdrawn))
+        call = api.TakeBack(day.day, replace(day.version, snapshot=snapshot), day.last_version, "")
+        cluster.call(replace(call, mends=own.manifest.digest), busy_s=120)
+    outcome.version, outcome.copied_bytes = snapshot.version, sum(writer.sizes)
 
 
 def _chosen(archive: Archive, day: api.HeldDay) -> tuple[Entry, bool]:
@@ -130,7 +151,18 @@ def _leased(cluster: Cluster) -> Iterator[str]:
 class _Writer:
     """Stores one day's blobs in the cluster, under new names."""
 
-    def __init__(self, cluster: Cluster, archive: Archive, pool: Executor, day: str, owner: str) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        archive: Archive,
+        pool: Executor,
+        day: str,
+        owner: str,
+        *,
+        is_own: bool = False,
+    ) -> None:
+        """If the receipts are the day's own present ones, they go on naming their captures."""
+        self._is_own = is_own
         self._cluster, self._archive, self._pool, self._day, self._owner = cluster, archive, pool, day, owner
         self._numbers, self.sizes = count(), list[int]()
 
@@ -168,7 +200,7 @@ class _Writer:
             page = records.unpack(contents[part], Page if part in whole_pages else pages.TileList)
             contents[part] = records.pack(mapped(page, Ref, move))
         epoch = epoch_of(self._owner) + 1  # No earlier deletion of the day ends a receipt with this one.
-        for run in manifest.lists:
+        for run in () if self._is_own else manifest.lists:
             receipts = (
                 r if r is VOID else replace(r, epoch=epoch) for r in without_captures(contents[run.part])
             )

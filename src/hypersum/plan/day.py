@@ -328,14 +328,16 @@ class Day(Struct, frozen=True, omit_defaults=True):
         """Whether the day should be published though nobody asked."""
         if not self.receipts or self.requested or self.publication:
             return False
-        if 0 < len(listed_taps) <= len(self.signed_off) and set(listed_taps) <= set(self.signed_off):
+        if 0 < len(listed_taps) <= len(self.signed_off) and self.expected_taps(listed_taps) <= set(
+            self.signed_off
+        ):
             return True
         # A day that is sent late gets its time too.
         return now_s >= max(start_s(self.day) + DAY_S, self.first_received_s) + publish_after_s
 
     def expected_taps(self, listed_taps: Iterable[str]) -> set[str]:
-        """Return those without whose sign-off its readers are warned."""
-        return {*listed_taps, *self.own_taps}
+        """Return those without whose sign-off its readers are warned. To retire a tap changes no past day."""
+        return {*listed_taps, *self.own_taps, *(self.first_close.unsigned_taps if self.first_close else ())}
 
     def unsigned(
         self, listed_taps: Iterable[str], *, at_cutoff: "Day", sent_since: Collection[str]

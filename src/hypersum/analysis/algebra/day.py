@@ -237,14 +237,18 @@ class Store(Public):
         """Return the published days, in order."""
         return self._source.days()
 
-    def archive(self, days: Days, *, to: str | PathLike[str], check: bool = False) -> "list[Outcome]":
+    def archive(
+        self, days: Days, *, to: str | PathLike[str], check: bool = False, expire_here: bool = False
+    ) -> "list[Outcome]":
         """Copy a cluster's days, as `hypersum archive DAYS --to` does. Raises at the end if one failed."""
         from hypersum.archive import copying, reading
         from hypersum.client.cluster import Cluster
 
         with Cluster(self._path) as cluster:
             return copying.all_sound(
-                copying.copy_days(cluster, _name(days), reading.Archive(str(to)), check=check)
+                copying.copy_days(
+                    cluster, _name(days), reading.Archive(str(to)), check=check, expire_here=expire_here
+                )
             )
 
     def take_back(self, days: Days, *, source: str | PathLike[str]) -> "list[Outcome]":

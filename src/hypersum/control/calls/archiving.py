@@ -13,7 +13,7 @@ from hypersum.control.state.term import Term
 from hypersum.errors import Busy, HypersumError
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan import records
-from hypersum.plan.day import Day
+from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.manifest import Manifest
 from hypersum.protocol import api
 from hypersum.protocol.uploads import OpenUpload
@@ -124,24 +124,46 @@ class Archiving:
         day, owner = self._index.day(name), owner_of(root.ref.blob)
         if term.state.halted:
             raise Busy(term.state.halted)
-        if day.receipts:
+        if day.receipts and not call.mends:
             raise HypersumError(api.NOT_EMPTY)
-        is_as_seen = (day.last_version, day.off_site) == (call.last_version, call.off_site)
+        digest = day.publication.manifest.digest if day.publication else b""
+        is_as_seen = (day.last_version, day.off_site, digest) == (
+            call.last_version,
+            call.off_site,
+            call.mends,
+        )
         is_new_number = snapshot.version >= day.last_version + (not day.off_site)
         if term.state.watermark.is_aborted(owner) or not (is_as_seen and is_new_number):
             raise HypersumError(
                 "the copying stood still for too long, or the day has changed: run this again"
             )
-        # Only the cluster that let it expire can know that its nodes have been heard.
-        version = call.version if day.off_site else replace(call.version, until_heard=False)
-        if self._doubts.covers_copy(day, manifest.created_s):
-            day = replace(day, doubtful=True)
+        if call.mends:
+            day = _mended(day, snapshot, term.now_s())
+        else:
+            # Only the cluster that let it expire can know that its nodes have been heard.
+            version = call.version if day.off_site else replace(call.version, until_heard=False)
+            day = replace(day, doubtful=day.doubtful or self._doubts.covers_copy(day, manifest.created_s))
+            day = _taken_back(day, version.joined(self._marks(day)), manifest, term.now_s())
         self._rounds.forget(name)
         self._index.evict(name)
         self._index.edits[name] += 1
-        self._index.put(_taken_back(day, version.joined(self._marks(day)), manifest, term.now_s()))
+        self._index.put(day)
+        self._rounds.wake.set()
         term.leases.end(owner)
         self._redundancy.hurry(name)
+
+
+def _mended(day: Day, copy: Snapshot, now_s: float) -> Day:
+    """Return a day with a copy in place of its publication, and without older ones, which share its blobs."""
+    assert day.publication
+    measured = copy.measured or day.publication.measured
+    own = replace(day.publication, manifest=copy.manifest, measured=measured, version=copy.version)
+    return replace(
+        day,
+        snapshots=(replace(own, committed_s=now_s, weak=False),),
+        last_version=copy.version,
+        taken_version=copy.version if day.taken_version == day.publication.version else day.taken_version,
+    )
 
 
 def _taken_back(day: Day, version: api.Version, manifest: Manifest, now_s: float) -> Day:

@@ -30,7 +30,7 @@ RECEIPTS_PAGE = 2000
 
 def allowed_silences(day: Day, taps: Mapping[str, api.Tap]) -> dict[str, int]:
     """Return the seconds by tap. The cluster's own word goes before that of the day's archive."""
-    own = {name: tap.silence_s for name, tap in taps.items() if tap.silence_s or tap.silence_set}
+    own = {name: tap.silence_s for name, tap in taps.items() if tap.given_silence_s is not None}
     return dict(sorted((day.silences | own).items()))
 
 

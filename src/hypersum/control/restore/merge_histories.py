@@ -221,6 +221,9 @@ def merge(found: Sequence[History], commit: int) -> dict[str, bytes]:
     shared = common_entries(found)
     for name, listed in sorted(_taps_set(found, shared)):  # If they disagree, to wait for it is the safer.
         merged[TAPS + name] = records.encode(replace(records.decode(merged[TAPS + name], Tap), listed=listed))
+    for name, silence_s in sorted(_silences_set(found, shared), reverse=True):  # Then the shorter is.
+        tap = replace(records.decode(merged[TAPS + name], Tap), silence_s=silence_s, silence_set=True)
+        merged[TAPS + name] = records.encode(tap)
     days, common = dict[str, list[_Version]](), _by_day(shared)
     for history in found:
         for name, entries in _by_day(history.entries).items():
@@ -241,6 +244,14 @@ def _taps_set(found: Sequence[History], common: Mapping[str, bytes]) -> Iterator
                 is_new = not all(one.past.includes(at) or one.entries.get(key) == mark for one in found)
             if is_new:
                 yield tap.name, tap.listed
+
+
+def _silences_set(found: Sequence[History], common: Mapping[str, bytes]) -> Iterator[tuple[str, int]]:
+    """Yield each tap's silences, but for the one that all histories are known to have begun with."""
+    before = {tap.name: tap.given_silence_s for tap in under(common, TAPS, Tap)}
+    for tap in (tap for history in found for tap in under(history.entries, TAPS, Tap)):
+        if tap.given_silence_s not in (None, before.get(tap.name)):
+            yield tap.name, tap.silence_s
 
 
 def _by_day(entries: Mapping[str, bytes]) -> dict[str, dict[str, bytes]]:

@@ -121,3 +121,4 @@ class TakeBack(MatrixChange[None], frozen=True):
     version: Version
     last_version: int  # This and the next are what the caller knew of the day when it chose the version.
     off_site: str
+    mends: bytes = b""  # Or the day isn't empty, and this is the manifest's digest of its damaged equal.

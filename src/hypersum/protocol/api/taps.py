@@ -54,6 +54,10 @@ class Tap(Struct, frozen=True):
     silence_s: int = 0  # The operator's word that its link falls silent for so long. No shorter gap is told.
     silence_set: bool = False  # So 0 is the operator's word too, which goes before an archive's.
 
+    @property
+    def given_silence_s(self) -> int | None:
+        return self.silence_s if self.silence_s or self.silence_set else None
+
     def lag_s(self, now_s: float) -> float | None:
         return max(0, now_s - self.newest_packet_s) if self.newest_packet_s else None
 

@@ -1,0 +1,187 @@
+"""A day's whole life on a real node, in a seeded order, against a small model.
+
+The model knows the day's files, each tap's last word, and what each archive was last given. Whoever reads
+the day must get just those files and every withdrawal, or be told of the life that has them.
+"""
+
+import copy
+import os
+import random
+import shutil
+from collections import Counter
+from contextlib import suppress
+from dataclasses import dataclass, field
+from itertools import count
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.archive.objects import ArchiveFailure, FolderObjects
+from hypersum.archive.reading import Archive
+from hypersum.errors import HypersumError, NotFound, Refused
+from hypersum.protocol import api
+from tests.client.commands import Traffic, cells_of, run
+from tests.ops.days import end
+from tests.site.archives import Site, is_sound, view
+
+DAY, TAPS, STEPS = "2026-08-01", ("tap0", "tap1"), 45
+
+
+@dataclass
+class Model:
+    """What the cluster has acknowledged. It goes back with the site's disks, and the archives don't."""
+
+    files: frozenset = frozenset()
+    words: dict = field(default_factory=dict)  # By tap, True for a sign-off and False for a withdrawal.
+    expired: bool = False
+
+    def taps(self, word):
+        return {tap for tap in self.words if self.words[tap] is word}
+
+
+def cells(files):
+    return sum((Traffic(DAY, 100 + seed, seed).cells() for seed in files), Counter())
+
+
+class Life:
+    def __init__(self, site, folder, seed):
+        self.site, self.folder, self.random, self.seeds = site, folder, random.Random(seed), count()
+        self.home, self.second = folder / "home", folder / "second"
+        self.model, self.given, self.image = Model(), {}, None
+        self.went_back = self.has_deleted = False
+        site.call(api.SetTap(TAPS[0], True, (*TAPS[1:], "silent")))  # So it never falls due by sign-offs.
+        site.send(earlier := "2026-07-31", 0)
+        site.archive(earlier, self.home)
+
+    def choices(self):
+        present = bool(self.model.files) and not self.model.expired
+        can_return = self.model.expired or (not self.model.files and bool(self.given))
+        return {
+            **{self.send: 3, self.sign_off: 3, self.withdraw: 2, self.kill: 0.5, self.restore: 0.5},
+            **{self.archive: 3 * bool(self.model.files), self.expire: 3 * present, self.delete: present},
+            **{self.cut_a_run_short: present, self.take_back: 4 * can_return, self.image_or_roll_back: 1},
+        }
+
+    def send(self):
+        seed = self.random.choice([next(self.seeds), *sorted(self.model.files)[:1]])
+        if self.model.expired:
+            with pytest.raises(Refused, match="expired into an archive"):
+                self.site.send(DAY, seed, size=100 + seed)
+        else:
+            self.site.send(DAY, seed, size=100 + seed)
+            self.model.files |= {seed}
+
+    def sign_off(self):
+        self.site.call(api.SignOff(tap := self.random.choice(TAPS), DAY))
+        self.model.words[tap] = True
+
+    def withdraw(self):
+        self.site.call(api.WithdrawSignOff(tap := self.random.choice(TAPS), DAY))
+        self.model.words[tap] = False
+
+    def archive(self, place=None):
+        place = place or self.random.choice([self.home, self.second])
+        outcome = self.site.outcomes(DAY, place, check=True)[DAY]
+        if outcome.error:
+            assert self.model.expired and place == self.second and "another archive" in outcome.error
+            return
+        assert self.model.expired <= outcome.expired <= (self.model.expired or place == self.home)
+        self.model.expired = outcome.expired
+        # After a roll-back, the archive may rightly have gone on from what the cluster knows.
+        lives = [f"{place}#{entry.life}" for entry in Archive(place).newest(DAY)]
+        assert [*view(place, DAY).manifests[DAY].other_lives] == lives[1:]
+        fits = (lambda own, sent: own >= sent) if self.went_back else (lambda own, sent: own == sent)
+        right = [life for life in lives if fits(cells_of(life, DAY), cells(self.model.files))]
+        assert right
+        assert self.went_back or any(self.tells_of_withdrawals(life) for life in right)
+        self.given[place] = right[0], cells_of(right[0], DAY)
+
+    def cut_a_run_short(self):
+        room, create = iter(range(self.random.randrange(6))), FolderObjects.create
+
+        def create_or_die(objects, key, data):
+            if next(room, None) is None:
+                raise ArchiveFailure("killed")
+            create(objects, key, data)
+
+        with patch.object(FolderObjects, "create", create_or_die), suppress(ArchiveFailure):
+            self.site.outcomes(DAY, self.second)
+        self.given.pop(self.second, None)
+
+    def expire(self):
+        self.site.drop_captures(DAY)
+        self.archive(self.home)
+        assert self.model.expired or self.went_back
+
+    def take_back(self):
+        place = self.random.choice(sorted(self.given))
+        life, expected = self.given[place]
+        try:
+            self.site.take_back(DAY, place if self.model.expired else life)
+        except HypersumError as error:
+            is_old = place == self.second and "lacks" in str(error)
+            assert self.model.expired and (is_old or (self.went_back and "several" in str(error)))
+            return
+        if self.model.expired and not self.went_back:
+            expected = cells(self.model.files)
+        elif self.model.expired:
+            assert (expected := cells_of(self.site.store, DAY)) >= cells(self.model.files)
+        files = frozenset(int(receipt.tap[3:]) for receipt in self.site.client.receipts(DAY))
+        assert cells(files) == expected
+        self.model.files, self.model.expired = files, False
+        # A sign-off that can't be shown to have followed an archive's withdrawal gives way to it.
+        for tap in self.model.taps(True) - set(self.site.signed_off(DAY)):
+            archive = Archive(place)
+            assert any(tap in archive.version(entry).withdrawals for entry in archive.entries_of(DAY))
+            assert self.went_back or self.has_deleted
+            self.model.words[tap] = False
+
+    def delete(self):
+        self.site.call(api.Delete(DAY))
+        self.model, self.has_deleted = Model(words=dict.fromkeys(self.model.taps(False), False)), True
+
+    def kill(self):
+        end(*self.site.cluster.nodes)
+        self.site.restart(lambda _: None)
+
+    def restore(self):
+        backup = self.folder / "backup"
+        if self.went_back or not backup.exists():  # Otherwise it is an old one.
+            backup.unlink(missing_ok=True)
+            run("cluster", "backup", backup, "--store", self.site.store)
+        self.site.restart(lambda folder: [path.unlink() for path in folder.glob("catalog.sqlite*")])
+        run("cluster", "restore", backup, "--store", self.site.store)
+
+    def image_or_roll_back(self):
+        if self.image and self.random.random() < 0.7:
+            go_back, model = self.image
+            go_back()
+            self.model, self.went_back = copy.deepcopy(model), True
+        else:
+            shutil.rmtree(self.folder / "image", ignore_errors=True)
+            self.image = self.site.image(self.folder / "image"), copy.deepcopy(self.model)
+
+    def tells_of_withdrawals(self, store):
+        return self.model.taps(False) <= set(view(store, DAY).manifests[DAY].unsigned_taps)
+
+    def check(self):
+        signed_off = set(self.site.signed_off(DAY))
+        assert self.model.taps(True) <= signed_off and not self.model.taps(False) & signed_off
+        if self.model.expired or not self.model.files:
+            with pytest.raises(NotFound):
+                self.site.client.manifest(DAY)
+        else:
+            assert cells_of(self.site.store, DAY) == cells(self.model.files)
+            assert self.tells_of_withdrawals(self.site.store)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(int(os.environ.get("HYPERSUM_LIVES", 2))))
+def test_a_day_stays_the_same_day_through_any_order_of_its_life(start_cluster, tmp_path, seed):
+    life = Life(Site(start_cluster), tmp_path, seed)
+    for _ in range(STEPS):
+        [step] = life.random.choices(*zip(*life.choices().items(), strict=True))
+        print(step.__name__, life.model)
+        step()
+        life.check()
+    assert all(is_sound(place, DAY) for place in life.given)
