@@ -131,6 +131,8 @@ The testers, reviewers and developers that it names were language models.
 | [systemd](systemd.md) | Following the guide under a real systemd led to `Type=notify`, so a node that can't start no longer shows as running |
 | [sign-off-after-deletion](sign-off-after-deletion.md) | A deleted day counts the files that it took from each tap, and a watcher signs it off once it has sent as many again |
 | [archive](archive.md) | A client copies whole blobs to a folder or a bucket, and the run that has just read a day back is what lets it expire |
+| [archive-home](archive-home.md) | Days expire only into one archive, which the cluster knows by id and place |
+| [expired-days](expired-days.md) | An expiry keeps the day's record, and one join brings that and an entry together. One rule says which entries stand |
 | [machine-keys](machine-keys.md) | Each machine has a key with its role, and the coordinator signs what workers pass on, so a stolen worker is no admin and can be shut out |
 | [moving-on](moving-on.md) | A tap has reached the day of a file's last packet, if that time had come when the file was written |
 | [debts](debts.md) | Each copy of a capture that a watcher sees is owed until as much is acknowledged |

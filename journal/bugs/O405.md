@@ -4,6 +4,6 @@
 - **How it showed:** The unlisted tap north signs a day off, and `tap withdraw north DAY` exits 0. The day is published as soon as the listed tap signs off. By the code, its readers are told of north.
 - **Promise:** docs/commands.md says of `tap withdraw`: "An unpublished day then waits for the tap again".
 - **Cause:** `Day.is_due` in `plan/day.py` looks at the listed taps, and not at `expected_taps`.
-- **Suggested fix:** Wait for `own_taps` too, if any tap is listed.
-- **Fix:** None yet.
-- **Test:** `tests/finds/operator/o405_day_does_not_wait_for_a_withdrawn_unlisted_tap.py`.
+- **Fix:** `Day.is_due` goes by `expected_taps`.
+- **Cost:** None.
+- **Test:** `test_a_day_waits_for_an_unlisted_tap_whose_sign_off_was_withdrawn` in `tests/calls/test_expected_taps.py`.

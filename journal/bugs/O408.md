@@ -4,6 +4,6 @@
 - **How it showed:** A tap has `--silence 24h`. The catalog goes back and serves, and acknowledges `tap add east --silence 0`. Readers are now told that a day lacks 23 hours. The newer disks return, and `cluster restore` succeeds. The silence is back, and that day has no caveat.
 - **Promise:** docs/recovery.md says that every acknowledged tap comes back as it was, and that a restore adds what the old catalog has done. docs/caveats.md says that `--silence 0` undoes a silence.
 - **Cause:** `_taps_set` and `merge` in `control/restore/merge_histories.py` carry over only `listed`. The rest of a tap's record is the first history's.
-- **Suggested fix:** Take the silence of the history that has set it since they parted, and the shorter if both have.
-- **Fix:** None yet.
-- **Test:** `tests/finds/operator/o408_restore_undoes_a_silence_that_the_old_catalog_ended.py`.
+- **Fix:** A silence that either history has changed stands, and of two the shorter.
+- **Cost:** None.
+- **Test:** `test_a_silence_that_either_history_has_set_stands_and_of_two_the_shorter` in `tests/simulation/test_restored_taps.py`.
