@@ -111,6 +111,21 @@ def test_the_repairs_of_old_matrices_leave_room_for_the_one_whose_captures_go_ne
     run(scenario, tmp_path, keep_snapshots_s=1)
 
 
+class StillFull(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=StillFull, reason="C162: one matrix's repair can exceed the reserve")
+def test_room_is_made_though_the_only_published_matrix_has_no_room_for_its_copies(tmp_path):
+    async def scenario(site):
+        await crowded_without_a_node(site, 0, 1, 30)
+        if message := (await site.health()).get("full-disk"):
+            assert f"the matrix of {day_after(-1)} lacks copies" in message
+            raise StillFull
+
+    run(scenario, tmp_path, keep_snapshots_s=1)
+
+
 def test_captures_stay_while_no_disk_has_room_for_one_blob_of_their_matrix(tmp_path):
     async def scenario(site):
         await crowded_without_a_node(site, 0, 1, 30)  # That blob is over a fifth of a disk.

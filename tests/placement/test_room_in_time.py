@@ -102,6 +102,26 @@ def with_many_cells(day, file, packets, cells):
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=DiskFull, reason="J316: a day's bytes can exceed the reserve")
+def test_captures_make_room_though_the_bytes_that_their_day_owes_are_large(tmp_path):
+    async def scenario(site):
+        with without_passes():
+            machines = await site.found("aaa")
+            await site.send(with_many_cells(day := day_after(-1), 0, 1000, 250))
+            site.sent[day] += 1000
+            await site.publish(day)
+            await asyncio.sleep(20)
+            await fill_until_uploads_stop(site, machines)
+        await asyncio.sleep(90)
+        if not await expired(site):
+            raise DiskFull((await site.health())["late-bytes"])
+        await site.send(capture(day_after(0), 0))
+
+    with patch("hypersum.node.storage.MAX_RESERVE_BYTES", 8000):  # A small one is as on large disks.
+        run(scenario, tmp_path, keep_snapshots_s=1)
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("zones", "files", "packets", "cells", "most_reserve"),
     [("abcabc", 12, 3300, 10, 2**32), ("aaaa", 4, 3000, 250, 8000), ("abcabc", 4, 7000, 30, 8000)],

@@ -74,6 +74,25 @@ def test_the_time_that_a_machine_is_suspended_counts_against_its_tokens():
     simulate(scenario(), 0)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="D10: only clocks tell of a pause")
+def test_a_token_that_is_revoked_during_a_pause_that_no_clock_shows_is_refused():
+    async def scenario():
+        cluster = await started(5)
+        await make_token(cluster)
+        host, paused_s = cluster.host(cluster.members[4]), following.monotonic()
+        host.process.paused = True
+        await cluster.ask(api.RevokeToken("ana"))
+        await asyncio.sleep(70)
+        with (
+            patch("time.clock_gettime", lambda _: paused_s),
+            patch.object(following, "monotonic", lambda: paused_s),
+            pytest.raises((Denied, Unavailable)),
+        ):
+            host.node.follower.token(SECRET)
+
+    simulate(scenario(), 0)
+
+
 def test_a_heartbeat_that_a_later_one_has_overtaken_brings_no_token_back():
     async def scenario():
         cluster = await started(5)

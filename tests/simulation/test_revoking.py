@@ -1,5 +1,6 @@
 """`cluster revoke` goes by the key, wherever its node is now and whichever clock dated it."""
 
+import asyncio
 import time
 
 import pytest
@@ -10,6 +11,7 @@ from hypersum.control.state import events
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Join
+from hypersum.protocol.witness import Witness
 from tests.simulation.loop import simulate
 from tests.simulation.whole_nodes import Cluster
 
@@ -31,5 +33,19 @@ def test_every_key_so_far_is_refused(host, key_ahead_s, caller_ahead_s, nodes):
         assert await Admin(coordinator.term, "").revoke_machine(call) == nodes
         tokens = [grant.token for grant in coordinator.state.view().grants]
         assert [token.created_s >= issued_s for token in tokens if token.tap == host] == [True]
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="J309: a worker's claim of a commit is believed"
+)
+def test_a_worker_that_claims_a_commit_which_nobody_made_halts_nothing():
+    async def scenario():
+        await (cluster := Cluster([], "aaaa", Settings())).start_all()
+        follower = cluster.host(cluster.members[3]).node.follower
+        follower.disk = replace(follower.disk, witness=Witness("made-up", 10**6))
+        await asyncio.sleep(5)
+        assert not (await cluster.ask(api.GetStatus())).halted  # A halt also refuses `cluster revoke`.
 
     simulate(scenario(), 0)
