@@ -42,7 +42,7 @@ from hypersum.work.band import lead
 from hypersum.work.crew import HERE, Crew, FileCount
 from hypersum.work.folder_intake import take_in
 from hypersum.work.gathering import CapturesMissing, gather
-from hypersum.work.measuring import Pass, Step, check, reach_of
+from hypersum.work.measuring import UNRECORDED, Pass, Step, check, reach_of
 from hypersum.work.pages import snapshot_refs
 from hypersum.work.round import Contents, Round, read_contents
 from hypersum.work.site import all_of
@@ -161,6 +161,12 @@ def _size(path: Path) -> int:
         return path.stat().st_size
     except OSError:
         return 0  # Reading it will say why.
+
+
+def _may_gain_measures(day: Day) -> bool:
+    """Each `build` of a day tries again, since a file may only have been away. A pipe can't be read again."""
+    newest = day.newest
+    return bool(newest and newest.measured and not newest.is_measured and newest.measured.lacks != UNRECORDED)
 
 
 async def _copy(pipe: Path, spool: IO[bytes]) -> None:
@@ -426,7 +432,7 @@ class _Builder:
                 for number, receipt in enumerate(folder.receipts(name), 1):
                     pieces = (*receipt.segment.pieces, *receipt.segment.trimmed)
                     live.update(leaf.ref.blob for piece in pieces for leaf in piece.leaves)
-                    if number > day.published or day.owes_measures:
+                    if number > day.published or _may_gain_measures(day):
                         live.update(leaf.ref.blob for piece in pieces for leaf in piece.measures)
             except _DAMAGE as error:
                 folders.discard(CAPTURES)

@@ -145,6 +145,19 @@ def test_a_day_that_can_be_added_up_again_is_not_given_up(lost):
     simulate(scenario(), 0)
 
 
+def test_a_published_day_whose_matrix_is_whole_is_not_given_up_for_a_lost_capture():
+    async def scenario():
+        cluster = await started()
+        await cluster.send(FILES[0])
+        await cluster.publish(api.Publish, DAY)
+        await lose_the_last_file(cluster)
+        with pytest.raises(HypersumError, match=f"delete {DAY} --captures"):
+            await cluster.ask(api.Delete(DAY, give_up=True))
+        assert cluster.judge.day(DAY).publication
+
+    simulate(scenario(), 0)
+
+
 def test_a_dead_machine_can_be_drained_though_a_capture_is_lost():
     """The manual's first step after a loss."""
 

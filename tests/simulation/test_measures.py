@@ -100,7 +100,10 @@ def test_a_day_says_so_if_a_capture_is_lost_before_its_pass():
             cluster = await published()
             cluster.lose_everywhere(cluster.judge.receipts(DAY)[0].segment.upload)
         await asyncio.sleep(40)
-        assert "was lost before" in cluster.judge.day(DAY).newest.measured.lacks
+        receipt, status = cluster.judge.receipts(DAY)[0], await cluster.ask(api.GetDay(DAY))
+        assert f"no copy can be reached of {receipt.tap}/{receipt.name}" in status.measuring_waits_for
+        with pytest.raises(Unavailable, match=receipt.id):
+            await cluster.ask_once(api.FindManifest(DAY, None, True, (0, 1)))
 
     simulate(scenario(), 0)
 

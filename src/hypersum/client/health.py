@@ -176,6 +176,11 @@ def _copies(status: api.ClusterStatus) -> Iterator[Reason]:
                 f"or if an archive has the day's last version, run `hypersum delete {usage.day}` "
                 f"and then `hypersum archive {usage.day} --from ARCHIVE`"
             )
+        if usage.only_bytes:
+            remedy += (
+                ". They hold only bytes and services: "
+                f"`hypersum delete {usage.day} --captures` does without those, and keeps the packets' matrix"
+            )
         message = (
             f"{usage.day} has too few copies to restore {_some(usage.lost, usage.lost_count)}: "
             f"bring their nodes back, {remedy}"

@@ -134,7 +134,7 @@ class Coordinator:
         self._admin = admin = Admin(term, admin_token)
         self._decisions, self._holders = decisions, JournalHolders(term, journal.notes)
         self._days = days = Days(term, index, self.rounds, self.measurer, doubts, self.janitor.room)
-        losses = Losses(term.state, index, self.rounds, self.janitor.redundancy)
+        losses = Losses(term.state, index, self.rounds, self.measurer, self.janitor.redundancy)
         archiving = Archiving(term, index, self.rounds, self.janitor.redundancy, doubts, home)
         self._migration = new_migration(term, self.heartbeats, index, journal, pieces)
         self._opening = Opening(term, self.heartbeats, doubts)

@@ -12,6 +12,7 @@ class DayUsage(Struct, frozen=True):
     audited: bool  # False while an audit is owed, after a node left, restarted or found damage.
     lost_count: int = 0  # `lost` names only the first 20.
     needs_archive: bool = False  # A part of its matrix is lost, and the captures that made it are gone.
+    only_bytes: bool = False  # All such parts are of its bytes and services, and the packets are whole.
 
 
 class Unexplained(Struct, frozen=True):

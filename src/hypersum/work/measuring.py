@@ -15,7 +15,6 @@ from msgspec.structs import replace
 from hypersum.capture.census import MEASURES, Kind
 from hypersum.plan import snapshot
 from hypersum.plan.bands import Band, Shape, Worker
-from hypersum.plan.compaction import SMALL_BYTES
 from hypersum.plan.manifest import Measured, Period
 from hypersum.plan.receipt import Receipt, Recount
 from hypersum.plan.schedule import InputLost
@@ -24,7 +23,7 @@ from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.store.pacing import paced
 from hypersum.work.gathering import RECEIPTS_A_TURN, CapturesMissing
 from hypersum.work.pages import read_manifest
-from hypersum.work.pieces import Pieces
+from hypersum.work.pieces import Pieces, Uncounted
 from hypersum.work.round import Contents, Round
 from hypersum.work.site import Site
 
@@ -36,10 +35,11 @@ def reach_of(receipts: Sequence[Receipt]) -> dict[int, int]:
     """Return, for each number at which a compaction may begin, where that capture's packets end here.
 
     The receipt that a compaction makes has a later number, so a pass must skip what earlier ones added.
+    A capture's size is no guide, since one that is sent again may be stored in a smaller form.
     """
     reach, ends = dict[int, int](), dict[bytes, int]()
     for number, receipt in reversed(list(enumerate(receipts, 1))):
-        if (segment := receipt.segment).stored and segment.stored.size < SMALL_BYTES:
+        if (segment := receipt.segment).stored:
             reach[receipt.compacts_from or number] = end = ends.get(segment.identity, segment.end)
             if segment.parent:
                 ends[segment.parent.identity] = end
@@ -72,7 +72,7 @@ class Step(Struct, frozen=True):
 class Outcome(Struct, frozen=True):
     measured: Measured
     holders: frozenset[tuple[str, ...]] = frozenset()  # Those of each new blob.
-    missing: Sequence[Receipt] = ()  # If there are any, their captures are gone, and nothing was added.
+    missing: Sequence[Receipt] = ()  # If there are any, their captures can't be had, and nothing was added.
 
 
 @dataclass
@@ -120,7 +120,13 @@ class Pass:
     async def _count(self, prefix: str) -> None:
         """Count the pieces that have no leaves."""
         jobs = {at: job for at, (_, job) in enumerate(self._jobs) if at not in self._leaves}
-        counted = zip(jobs, await self.pieces.count([*jobs.values()], prefix) if jobs else (), strict=True)
+        try:
+            pieces = await self.pieces.count([*jobs.values()], prefix) if jobs else []
+        except Uncounted as error:
+            if not error.is_absence:
+                raise
+            pieces = error.pieces
+        counted = zip(jobs, pieces, strict=True)
         self._leaves |= {at: piece.within(self.step.day).measures for at, piece in counted if piece}
         if missing := [self._jobs[at][0] for at in jobs if at not in self._leaves]:
             raise CapturesMissing(missing)

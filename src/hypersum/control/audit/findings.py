@@ -17,6 +17,7 @@ from hypersum.control.audit.compare import Trouble
 from hypersum.control.audit.index_loader import CatalogReader
 from hypersum.control.state.term import Term
 from hypersum.plan.day import Day
+from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.stored import Stripe
 from hypersum.protocol.copies import DayUsage
@@ -96,6 +97,8 @@ class Redundancy:
         self._asked_s = -inf  # When those were last given an audit.
         self._read_s: dict[Roots, float] = {}  # By snapshot, when its copies had all proved sound.
         self.has_begun = self.has_seen_all = False  # In this term, some section or each has had an audit.
+        # By manifest, the blobs of the packets of the damaged days that can't be made again.
+        self.packet_blobs: dict[Part, frozenset[str]] = {}
         self._sizes: dict[str, Mapping[Days, int]] = {}  # By section.
 
     @cached_property
@@ -269,6 +272,11 @@ class Redundancy:
             kept: copies for kept, copies in lost.items() if not kept.receipt or kept.stripe in loss.captures
         }
 
+    def has_lost_only_bytes(self, day: Day) -> bool:
+        blobs = {kept.stripe.blob for kept in self._totals.lost.get(day.day, ()) if kept.kind == "matrix"}
+        own = day.newest and self.packet_blobs.get(day.newest.manifest)
+        return bool(blobs and own and own.isdisjoint(blobs))
+
     def stored_bytes(self, day: str) -> tuple[int, int]:
         """Return those of its captures and of its matrices, with all their copies."""
         return self._totals.capture_bytes[day], self._sizes.get(day, {}).get((day,), 0)
@@ -286,6 +294,7 @@ class Redundancy:
             lost=tuple(sorted(lost)[:NAMED_LOSSES]),
             lost_count=len(lost),
             needs_archive=any(kept.kind == "matrix" for kept in gone) and not day.can_be_remade,
+            only_bytes=self.has_lost_only_bytes(day),
             audited=seen and self.is_current and name not in self._reader.unread,
         )
 

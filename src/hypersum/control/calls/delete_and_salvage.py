@@ -12,10 +12,12 @@ from time import monotonic
 from msgspec.structs import replace
 
 from hypersum.control.audit.findings import Loss, Redundancy
+from hypersum.control.rounds.measurer import Measurer
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.machine import State
 from hypersum.errors import Busy, HypersumError, NotFound
 from hypersum.plan.day import Day
+from hypersum.plan.manifest import Measured
 from hypersum.plan.receipt import Receipt
 from hypersum.protocol import api
 from hypersum.store.index import DayIndex
@@ -31,8 +33,15 @@ def _is_unfinished(day: Day) -> bool:
     return day.published < day.receipts or day.rebuild > day.last_version
 
 
+def _without_bytes(day: Day) -> Day:
+    return day.with_measured(day, Measured(lacks="they were given up after a loss"))
+
+
 class Losses:
-    def __init__(self, state: State, index: DayIndex, rounds: Rounds, redundancy: Redundancy) -> None:
+    def __init__(
+        self, state: State, index: DayIndex, rounds: Rounds, measurer: Measurer, redundancy: Redundancy
+    ) -> None:
+        self._measurer = measurer
         self._state, self._index, self._rounds, self._redundancy = state, index, rounds, redundancy
 
     def _now_s(self) -> float:
@@ -95,7 +104,11 @@ class Losses:
                 f"{day.day} has captures that are not yet published: run `hypersum publish {day.day}` first, "
                 f"or `hypersum salvage {day.day}` if some are lost"
             )
-        if call.captures_only and day.expired < day.receipts:
+        if call.captures_only and self._redundancy.has_lost_only_bytes(day) and self._loses_bytes(day):
+            if not call.dry_run:  # The captures go only once the rest has been audited.
+                self._index.put(_without_bytes(day))
+                raise Busy(f"the lost bytes and services of {day.day} are being given up")
+        elif call.captures_only and day.expired < day.receipts:
             if not call.dry_run:
                 await self._wait_for_reading(day)
             await self._require_redundant(day)
@@ -111,7 +124,8 @@ class Losses:
         is_unmeasured = lacks_size and not self._redundancy.is_audited(day)
         if not call.dry_run:
             self._rounds.forget(day.day)
-            if call.captures_only:
+            if call.captures_only:  # No pass looks at a day without captures, so it must owe none.
+                day = _without_bytes(day) if day.owes_measures else day
                 self._index.put(replace(day, expired=day.receipts))
             else:
                 self._index.delete(day.day, self._now_s())
@@ -119,6 +133,21 @@ class Losses:
             self._redundancy.hurry(day.day)
         matrix_bytes = 0 if call.captures_only else usage.matrix_bytes
         return api.Deletion(captures, usage.capture_bytes, matrix_bytes, int(is_unmeasured))
+
+    def _loses_bytes(self, day: Day) -> bool:
+        """Whether its bytes and services can't be had whole. Raises if a silent node may yet bring them."""
+        if self._redundancy.has_lost_only_bytes(day) and day.newest and day.newest.roots[1:]:
+            self._require_loss(day.day)
+        elif not self._measurer.is_hopeless(day.day):
+            return False
+        if silent := sorted(
+            node for node in self._state.down if self._state.members[node].state != "draining"
+        ):
+            raise HypersumError(
+                f"{day.day} would lose its bytes and services, which node {silent[0]} may yet bring back: "
+                "start that node, or `hypersum cluster drain` it if it is gone for good"
+            )
+        return True
 
     async def _wait_for_reading(self, day: Day) -> None:
         found, give_up_s = self._redundancy, monotonic() + READING_S
@@ -136,7 +165,16 @@ class Losses:
     def _require_stuck(self, day: Day) -> list[Receipt]:
         """Return the receipts that it can't do without, if they are why."""
         name, loss = day.day, self._require_loss(day.day)
-        if loss.receipts or not _is_unfinished(day):
+        if loss.receipts:
+            return []
+        if not _is_unfinished(day):
+            if not loss.snapshot or self._redundancy.has_lost_only_bytes(day):
+                raise HypersumError(
+                    f"{name} is published, and its matrix has every packet: "
+                    f"`hypersum delete {name} --captures` keeps that, and ends the alarm"
+                )
+            if day.can_be_remade and not loss.captures:
+                raise Busy(f"the matrix of {name} is being made again")
             return []
         if not day.awaited:
             raise HypersumError(f"{name} may yet be published: run `hypersum publish {name}` first")
@@ -177,7 +215,8 @@ class Losses:
                 f"a part of the matrix of {day.day} is lost, and only its captures can make it again: "
                 "see `hypersum health`"
             )
-        if day.owes_measures:
+        if day.owes_measures and not self._loses_bytes(day):
+            self._measurer.want(day.day)
             raise Busy(f"the bytes and services of {day.day} are still being counted: see `hypersum health`")
         if self._redundancy.is_redundant(day):
             await self._rounds.require_copies(day, all_copies=True)

@@ -1,4 +1,4 @@
-"""Which days get a round now, and how much each adds. No I/O.
+"""Which days get a round or a pass now, and how much each adds. No I/O.
 
 Stray days, which a tap with a wrong clock makes by the thousand, never stand before a real one. Among days of
 one standing the longest wait goes first, so that no small day starves behind large ones.
@@ -62,6 +62,23 @@ def choose(ready: Iterable[Need], running: Collection[Need], now_s: float) -> li
             chosen.append(need.day)
             running.append(need)
     return chosen
+
+
+class Turns:
+    """The order of passes, of which only one runs at a time.
+
+    Each rank is a queue, in which the longest wait goes first. The queues take turns, and a higher one has a
+    head start. So neither one day that is always wanted nor thousands of stray ones can starve another.
+    """
+
+    def __init__(self) -> None:
+        self._served_s: dict[int, float] = {}
+
+    def place(self, rank: int, since_s: float) -> tuple[float, float]:
+        return max(since_s, self._served_s.get(rank, since_s)) - HEAD_START_S * rank, since_s
+
+    def on_served(self, rank: int, now_s: float) -> None:
+        self._served_s[rank] = now_s
 
 
 def step_of(waiting: Sequence[Receipt], cores: int, tile_cells: int, wanted: int = 0) -> int:

@@ -30,6 +30,7 @@ from hypersum.control.upkeep import expiry
 from hypersum.control.upkeep.balancer import Balancer
 from hypersum.control.upkeep.draining import Draining
 from hypersum.control.upkeep.early_expiry import RoomMaker
+from hypersum.control.upkeep.lost_bytes import mend_bytes
 from hypersum.control.upkeep.report import upkeep
 from hypersum.errors import HypersumError
 from hypersum.node.relay import ask_each
@@ -213,6 +214,7 @@ class Janitor:
         for name in [name for name in redundancy.damaged_days() if name not in self._reader.unread]:
             with suppress(HypersumError):  # Its receipts tell which lost captures it needs.
                 await self._index.ledger(name)
+        await mend_bytes(self._term, self._index, self._rounds.runner, redundancy)
         self._draining.finish()
         self.room.size_reserves()
         self.room.is_letting_go &= bool(self._sections_due)
