@@ -190,7 +190,7 @@ class Ingest:
                     raise
                 async with self._trials:
                     refusal, request = str(error), await spool.request_for(tap, name, read)
-        give_up_s = time.monotonic() + ROOM_PATIENCE_S
+        request, give_up_s = replace(request, separate=separate), time.monotonic() + ROOM_PATIENCE_S
         while (
             answer := await self.follower.ask(request, api.CALL_S)
         ) == api.MAKING_ROOM and time.monotonic() < give_up_s:

@@ -149,7 +149,7 @@ class Upload:
 
         chunks = shard_chunks(self._source, 0, [self._reach(MAX_FILE_BYTES + 1)], 0)
         request, self._advanced_s = request_for(tap, name, chunks, parent), monotonic()
-        return request
+        return msgspec.structs.replace(request, separate=self.separate)
 
     def _await_room(self, request: AskForRoom) -> None:
         while answer := self.call(request, patience_s=max(self._left_s(), self.patience_s)):

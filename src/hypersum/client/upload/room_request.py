@@ -5,13 +5,13 @@ from collections.abc import Iterator
 
 from hypersum.capture.census import Leaf
 from hypersum.capture.pieces import count_piece
-from hypersum.plan.receipt import Parent, Segment
-from hypersum.plan.stored import PackedPieces
+from hypersum.plan import records
+from hypersum.plan.receipt import Parent
 from hypersum.protocol.api import AskForRoom
 from hypersum.protocol.stripes import Bytes
 from hypersum.work.pieces import first_carry
 
-SAMPLE_STRIDE = 2**20  # The samples aren't used.
+SAMPLE_STRIDE = 2**20  # The leaves' samples aren't used.
 
 
 class _Stream(io.RawIOBase):
@@ -40,7 +40,4 @@ def request_for(tap: str, name: str, chunks: Iterator[Bytes], parent: Parent | N
     census = count_piece(stream, first_carry(parent), last=True, on_leaf=on_leaf, sample_stride=SAMPLE_STRIDE)
     while stream.read1():  # What follows the last packet is stored too.
         pass
-    file = Segment("", tap, name, 0, PackedPieces(census, (), b""), parent=parent)
-    return AskForRoom(
-        tap, name, raw.size, sum(leaf_bytes), None, file.days, file.key, file.head, file.start, file.end
-    )
+    return AskForRoom(tap, name, raw.size, sum(leaf_bytes), None, records.encode((census, parent)))

@@ -5,7 +5,7 @@ has the files that wait for room.
 """
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from math import inf
 from time import monotonic
 
@@ -141,27 +141,30 @@ class RoomMaker:
             return "that might make no room, as when `disk_bytes` is below what the disks hold"
         return ""
 
-    def _expirable(self, is_redundant: Callable[[Day], bool]) -> tuple[list[Day], list[int]]:
+    def _unspared(self, spared: Collection[str]) -> list[Day]:
+        return [day for name, day in self._index.unsettled_days.items() if name not in spared]
+
+    def _expirable(
+        self, is_redundant: Callable[[Day], bool], spared: Collection[str]
+    ) -> tuple[list[Day], list[int]]:
         """Return the days whose captures could go early, and the bytes that are freed up to each."""
-        days = expiry.expired(
-            self._index.unsettled_days.values(), inf, is_redundant, now_s=self._term.now_s()
-        )
+        days = expiry.expired(self._unspared(spared), inf, is_redundant, now_s=self._term.now_s())
         return days, self._redundancy.freed_bytes([day.day for day in days])
 
-    def _all_that_could_go(self) -> dict[str, float]:
-        days = expiry.overdue(self._index.unsettled_days.values(), inf, now_s=self._term.now_s())
+    def _all_that_could_go(self, spared: Collection[str] = ()) -> dict[str, float]:
+        days = expiry.overdue(self._unspared(spared), inf, now_s=self._term.now_s())
         sizes = self._redundancy.freed_bytes([day.day for day in days])
         return room_estimates.freed(self._state, self._garbage, max(sizes, default=0))
 
     def _days_to_go(self, is_sound: Callable[[Day], bool]) -> list[Day]:
-        days, sizes = self._expirable(is_sound)
+        days, sizes = self._expirable(is_sound, self.requests.spared())
         return days[: room_estimates.days_to_go(self._state, self._garbage, sizes, self.requests.largest())]
 
     def _has_captures_to_expire(self) -> bool:
         """Whether room can be made without adding any more days' bytes first."""
         return bool(self._days_to_go(lambda day: day.day not in self._redundancy.damaged_days()))
 
-    def _why_no_room(self, file: api.AskForRoom) -> str:
+    def _why_no_room(self, file: api.AskForRoom, spared: Collection[str]) -> str:
         if self.is_letting_go:
             return ""
         away = room_estimates.absent(self._state)
@@ -173,7 +176,9 @@ class RoomMaker:
             return machine  # That may last for days, in which a watcher should send its other files.
         if not room_estimates.would_make_room(self._state, self._all_that_could_go(), file):
             return "it wouldn't fit even without the published captures"
-        sizes = self._expirable(lambda _: True)[1]
+        if spared and not room_estimates.would_make_room(self._state, self._all_that_could_go(spared), file):
+            return f"the captures of {min(spared)} must stay, to be compared with a file that waits"
+        sizes = self._expirable(lambda _: True, spared)[1]
         return room_estimates.odd_machine(self._state, file) or room_estimates.small_holder(
             self._state, self._garbage, sizes, file
         )

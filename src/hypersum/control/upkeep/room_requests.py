@@ -1,7 +1,8 @@
 """The files that were refused for lack of room, and whose senders ask for some.
 
 What an upload has stored is garbage until it is acknowledged, and costs nothing. Room is made only for a file
-that its sender has read to the end, that has packets which the cluster lacks, and that would then fit.
+that its sender has read to the end, that has packets which the cluster lacks, and that would then fit and be
+taken. The captures that it must be compared with stay.
 """
 
 import time
@@ -13,6 +14,11 @@ from typing import NamedTuple
 
 from hypersum.control.audit import room_estimates
 from hypersum.control.state.machine import State
+from hypersum.control.upkeep import foresight
+from hypersum.errors import Refused
+from hypersum.plan.admission import Around, Offer
+from hypersum.plan.ledger import Ledger
+from hypersum.plan.receipt import Segment
 from hypersum.protocol.api import MAKING_ROOM, AskForRoom
 from hypersum.store.index import DayIndex
 
@@ -27,6 +33,7 @@ class _Request(NamedTuple):
     asked_s: float
     answer: str
     retry_s: float  # It is told no sooner that it fits.
+    spared: frozenset[str]  # The days whose captures it must be read against.
 
 
 def _refusal(why: str) -> str:
@@ -38,7 +45,7 @@ class RoomRequests:
         self,
         state: State,
         index: DayIndex,
-        why_no_room: Callable[[AskForRoom], str],
+        why_no_room: Callable[[AskForRoom, frozenset[str]], str],
         obstacle: Callable[[], str],
     ) -> None:
         self._state, self._index, self._why_no_room, self._obstacle = state, index, why_no_room, obstacle
@@ -53,28 +60,49 @@ class RoomRequests:
         return _refusal(why) if answer == MAKING_ROOM and (why := self._obstacle()) else answer
 
     async def _judge(self, file: AskForRoom) -> str:
-        ledgers = [await self._index.ledger(day) for day in file.days if day in self._index.days]
+        around = await self._around(segment := foresight.described(file))
         if monotonic() < self._rested_s:
-            if (known := self._requests.get(file.key)) and known.answer and self._is_current(known):
-                self._requests[file.key] = known._replace(asked_s=monotonic())
+            if (known := self._requests.get(segment.key)) and known.answer and self._is_current(known):
+                self._requests[segment.key] = known._replace(asked_s=monotonic())
                 return known.answer
             return MAKING_ROOM
-        began_s, before = time.process_time(), self._requests.pop(file.key, None)
+        began_s, before = time.process_time(), self._requests.pop(segment.key, None)
         # It was told that it fits, and is back. Any fault or other file may be why, so that costs nothing.
         retry_s = -inf if not before else before.retry_s if before.answer else inf
+        spared = frozenset[str]()
         if room_estimates.would_make_room(self._state, {}, file, room_estimates.absent(self._state)):
             retry_s = min(retry_s, monotonic() + PAUSE_S)
             why = "it seems to fit, though it was refused again"
             answer = _refusal(why) if monotonic() < retry_s else ""
-        elif not file.days or any(one.may_hold(file.key, file.head, file.start, file.end) for one in ledgers):
-            answer = _refusal("the cluster may have all its packets already")
         else:
-            answer = _refusal(why) if (why := self._why_no_room(file)) else MAKING_ROOM
-        self._requests[file.key] = _Request(file, monotonic(), answer, retry_s)
+            try:
+                spared = self._days_to_keep(Offer(segment, separate=file.separate), around)
+                why = self._why_no_room(file, spared | self.spared())
+            except Refused as error:
+                why = str(error)
+            answer = _refusal(why) if why else MAKING_ROOM
+        self._requests[segment.key] = _Request(file, monotonic(), answer, retry_s, spared)
         if len(self._requests) > MOST_REQUESTS:
             self._requests.popitem(last=False)
         self._rested_s = monotonic() + REST_FACTOR * (time.process_time() - began_s)
         return answer
+
+    async def _around(self, segment: Segment) -> Around:
+        index = self._index
+        names = {*segment.days, *(other for name in segment.days for other in index.day(name).neighbours)}
+        ledgers = {name: await index.ledger(name) if name in index.days else Ledger() for name in names}
+        return {name: (index.day(name), ledger) for name, ledger in ledgers.items()}
+
+    def _days_to_keep(self, offer: Offer, around: Around) -> frozenset[str]:
+        own = offer.segment
+        ledgers = [around[name][1] for name in own.days]
+        if not ledgers or any(one.may_hold(own.key, own.head, own.start, own.end) for one in ledgers):
+            raise Refused("the cluster may have all its packets already")
+        return foresight.days_to_keep(offer, around, self._state.listed_taps)
+
+    def spared(self) -> frozenset[str]:
+        """Return the days without whose captures a file for which room is being made would be refused."""
+        return frozenset(day for one in self._current() if one.answer == MAKING_ROOM for day in one.spared)
 
     def end(self, key: str) -> None:
         self._requests.pop(key, None)

@@ -25,8 +25,6 @@ class _TapsDay(Change[R], frozen=True):
 MAKING_ROOM = "room is being made for it"
 ASK_FOR_ROOM_S = 2.0  # How often a sender repeats that call.
 _Size = Annotated[int, Meta(ge=0, lt=2**62)]
-_Digest = Annotated[bytes, Meta(max_length=32)]
-_Key = Annotated[str, Meta(max_length=100)]
 
 
 class AskForRoom(Call[str], frozen=True):
@@ -38,11 +36,8 @@ class AskForRoom(Call[str], frozen=True):
     size: _Size
     leaf_bytes: _Size
     held_by: Name | None  # The node that must also hold all of it, as its sender.
-    days: Annotated[tuple[Day, ...], Meta(max_length=400)]
-    key: _Key  # This and the rest are as in a `Segment`.
-    head: _Digest
-    start: _Digest
-    end: _Size
+    census: Annotated[bytes, Meta(max_length=2**21)]  # Its `PieceCensus` and its `Parent`, encoded.
+    separate: bool = False
 
 
 class Tap(Struct, frozen=True):
