@@ -36,7 +36,7 @@ def test_a_deletion_counts_each_file_though_all_begin_with_one_filler(cluster, d
             traffic.packets = [(second + 3 * 3600 * number, frame) for second, frame in traffic.packets]
             traffic.packets[0] = 0, files[0].packets[0][1]
             for count in 20, None:  # An early copy is no other file.
-                client.upload("east", str(number), traffic.pcap(count), separate=True)
+                client.upload("east", str(number), traffic.pcap(count))
         client.publish(day)
         client.call(api.Delete(day), busy_s=60)
         with pytest.raises(NotFound, match="hasn't sent again"):

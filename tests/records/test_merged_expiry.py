@@ -84,6 +84,11 @@ def test_an_archive_that_was_given_up_after_they_parted_stays_given_up():
     assert [day.off_site for day in merged(gone, gone, replace(gone, off_site=""))] == [""] * 2
 
 
+def test_the_sign_offs_of_a_day_that_was_given_up_do_not_come_back_from_the_other_history():
+    gone = replace(KEPT, signed_off=("east",)).after_expiry(5, "v1")
+    assert [day.signed_off for day in merged(gone, gone, gone.after_deletion(gone.deleted, 0))] == [()] * 2
+
+
 @pytest.mark.parametrize("both_expire", [False, True])
 def test_an_expiry_takes_neither_a_sign_off_nor_a_doubt_of_the_other_history(both_expire):
     told = replace(KEPT, signed_off=("east",), doubtful=True)

@@ -8,7 +8,7 @@ import pytest
 from hypersum.archive.reading import Archive
 from hypersum.errors import HypersumError, NotFound
 from hypersum.protocol import api
-from tests.client.commands import cells_of, run
+from tests.client.commands import Traffic, cells_of, run
 from tests.site.archives import Site, view
 
 NUMBERS = itertools.count(1)
@@ -142,6 +142,21 @@ def test_a_life_that_took_itself_back_still_stands(site, day, tmp_path):
     site.call(api.SignOff("tap1", day))
     site.archive(day, place)
     assert cells_of(place, day) == cells
+
+
+def test_a_file_hides_no_other_that_begins_with_the_same_packet(site, day, tmp_path):
+    def archive_with(seed):
+        traffic = Traffic(day, seed=seed)
+        traffic.packets[0] = Traffic(day).packets[0]
+        site.client.upload("east", "file", traffic.pcap())
+        site.publish(day)
+        site.archive(day, place)
+
+    place, go_back = tmp_path / "archive", site.image(tmp_path / "image")
+    archive_with(1)
+    go_back()
+    archive_with(2)
+    assert manifest(place, day).other_lives
 
 
 def test_a_site_that_went_back_is_told_of_the_life_that_it_has_forgotten(site, day, tmp_path):

@@ -5,6 +5,7 @@ bare mount point. Any other takes the operator's word. See journal/archive-home.
 """
 
 from collections.abc import Iterable
+from functools import cached_property
 
 from hypersum.archive.objects import ArchiveFailure
 from hypersum.archive.reading import UNSURE, Archive, Entry, last_of_its_life
@@ -36,12 +37,13 @@ class Expiry:
         if not archive.ids():
             archive.make_id()
         new = api.Home(min(archive.ids(), default=UNSURE), place, lacking)
-        if here or (not (home or lacking or new.id.startswith(UNSURE)) and self._is_admin()):
+        if here or (not (home or lacking or new.id.startswith(UNSURE)) and self._is_admin):
             home = cluster.call(api.SetHome(new, replaces=here), busy_s=120)
         self._chosen, self._home = home, home if home and home.place == place else None
         # Those that expired into this very archive, and are gone from it.
         self.lost = [day for day in lacking if self._home and day not in self._home.elsewhere]
 
+    @cached_property
     def _is_admin(self) -> bool:
         try:
             self._cluster.call(api.ListTokens())
@@ -58,7 +60,7 @@ class Expiry:
 
     def obstacle(self, snapshot: Snapshot) -> str:
         """Return why a day stays, though the cluster would let it go."""
-        if not self._is_admin():
+        if not self._is_admin:
             return "only an admin's token removes it"
         if self._chosen and not self._home:
             return f"days expire only into {self._chosen.place}. To change that, {_CHOOSE}"

@@ -173,8 +173,8 @@ def _copies(status: api.ClusterStatus) -> Iterator[Reason]:
         remedy = f"send them again, or run `hypersum salvage {usage.day}`"
         if usage.needs_archive:
             remedy = (
-                f"or if an archive has the day's last version, run `hypersum delete {usage.day}` "
-                f"and then `hypersum archive {usage.day} --from ARCHIVE`"
+                "or if an archive has the day's last version, "
+                f"run `hypersum archive {usage.day} --from ARCHIVE`"
             )
         if usage.only_bytes:
             remedy += (

@@ -84,7 +84,9 @@ class _Version:
         )
 
     def has_erased(self, other: "_Version") -> bool:
-        """The same, but an expiry into an archive doesn't count."""
+        """The same, but an expiry into an archive doesn't count, until that archive is given up."""
+        if self.shares_deletion(other):
+            return self.day.last_deletion > other.day.last_deletion
         parted = self.parted_from(other)
         since = other.day.deleted if parted is None else parted
         return self.has_deleted(other) and since < self.day.last_deletion != other.day.last_deletion
