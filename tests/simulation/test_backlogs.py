@@ -3,7 +3,8 @@
 import asyncio
 import os
 from collections import Counter
-from itertools import cycle
+from contextlib import suppress
+from itertools import cycle, islice
 from unittest.mock import PropertyMock, patch
 
 import pytest
@@ -67,6 +68,37 @@ def test_only_relays_call_the_coordinator_and_a_crowd_shares_its_calls():
         assert batches.total() < BACKLOG_LEASES / 3
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.slow
+def test_more_senders_than_the_coordinator_can_answer_in_time_all_get_their_leases():
+    senders, each_s, placed = 2000, 0.006, []
+
+    async def slowly(self, call):
+        async with core:
+            await asyncio.sleep(each_s)
+        placed.append(call)
+        return await place(self, call)
+
+    async def keep_asking(host):
+        call = OpenUpload("tap", (4,), nonce=os.urandom(16))
+        while True:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(api.CALL_S):
+                    return await host.node.ingest.open(call, b"")
+
+    async def scenario():
+        site = await Site().start()
+        await site.crowd()
+        hosts = islice(cycle(site.workers), senders)
+        async with asyncio.timeout(3 * senders * each_s):
+            leases = await asyncio.gather(*(host.process.spawn(keep_asking(host)) for host in hosts))
+        assert len({lease.upload for lease in leases}) == senders and len(placed) < 2 * senders
+
+    core, place = asyncio.Lock(), Coordinator._place
+    # Three relays may have as much under way as the 63 of 2,000 nodes.
+    with patch.object(Coordinator, "_place", slowly), patch("hypersum.node.funnel.BATCHES_AT_ONCE", 63):
+        simulate(scenario(), 0)
 
 
 @pytest.mark.slow

@@ -2,7 +2,8 @@
 
 So the coordinator has one peer for each team, however many nodes take uploads. In a backlog it also has
 the relays pause between batches, which bounds its requests a second. Calls that it has no time for wait
-their turn. Every call may be repeated, so a relay can fail at any point.
+their turn, and a request for a lease keeps its place if its caller gives up and asks again. Every call may be
+repeated, so a relay can fail at any point.
 """
 
 import asyncio
@@ -20,7 +21,7 @@ from hypersum.node.follower import Follower
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
 from hypersum.protocol.api import Call
-from hypersum.protocol.messages import AskAll, Forward, Heartbeat
+from hypersum.protocol.messages import AskAll, Forward, Heartbeat, Place
 from hypersum.protocol.uploads import unwrap
 
 T = TypeVar("T")
@@ -30,6 +31,7 @@ BATCHES_AT_ONCE = 3  # Of one kind. Each takes a connection.
 SLOW_RELAY_S = 0.5  # Then a node tries some other team's too, unless there is a backlog.
 RETRY_S = 0.1
 QUEUE_S = 15.0  # In a backlog, heartbeats may be nearly so far apart.
+KEEP_PLACE_S = 5.0  # For a caller that has given up.
 
 
 @dataclass
@@ -49,10 +51,19 @@ class _Queue:
         return batch
 
 
+@dataclass
+class _Kept:
+    """A request for a lease, which outlasts its callers for a while."""
+
+    reply: asyncio.Task[bytes]
+    callers: int = 0  # Also those that have only just gone.
+
+
 class Funnel:
     def __init__(self, follower: Follower) -> None:
         self._follower = follower
         self._queues: dict[str, _Queue] = defaultdict(_Queue)
+        self._kept: dict[tuple[Forward, str, str], _Kept] = {}
 
     async def ask(self, call: Call[T], patience_s: float, *, awaits_room: bool = True) -> T:
         """Return the coordinator's answer, waiting up to `patience_s` for a new coordinator, or for room."""
@@ -79,6 +90,39 @@ class Funnel:
         return self._follower.heartbeat
 
     async def on_forward(self, call: Forward) -> bytes:
+        """Only a lease promises nothing, so no other call may get the answer to an earlier one."""
+        if call.kind != Place.__name__ or not self.has_queue:
+            return await self._forward(call)
+        if not ((place := records.decode(call.body, Place)).upload or place.request.nonce):
+            return await self._forward(call)  # An equal call may be another sender's.
+        return await self._keep_place(call)
+
+    async def _keep_place(self, call: Forward) -> bytes:
+        """Were a repeat to go last in a long queue, each answer would come just after its caller had gone."""
+
+        def drop() -> None:
+            kept.reply.cancel()
+            if self._kept.get(key) is kept:
+                del self._kept[key]
+
+        def leave() -> None:
+            kept.callers -= 1
+            if not kept.callers:
+                drop()
+
+        heartbeat = self._heartbeat()
+        if (key := (call, heartbeat.coordinator, heartbeat.via)) not in self._kept:
+            self._kept[key] = _Kept(asyncio.create_task(self._forward(call)))
+        (kept := self._kept[key]).callers += 1
+        try:
+            await asyncio.wait([kept.reply])
+        except asyncio.CancelledError:
+            asyncio.get_running_loop().call_later(KEEP_PLACE_S, leave)
+            raise
+        drop()
+        return kept.reply.result()
+
+    async def _forward(self, call: Forward) -> bytes:
         follower, heartbeat = self._follower, self._heartbeat()
         if call.relayed or follower.me.control or heartbeat.via in (heartbeat.coordinator, call.slow_relay):
             return await self._enqueue(call)
