@@ -9,7 +9,7 @@ import pytest
 from aiohttp import ClientPayloadError, web
 from aiohttp.test_utils import TestClient, TestServer
 
-from bench.node_memory import BLOB, Reader, fresh_node, peak_mib, random_tile, requests, scan_of
+from bench.node_memory import BLOB, Reader, fresh_node, peak_mib, random_tile, request, requests, scan_of
 from hypersum.analysis.job import unpack
 from hypersum.analysis.reductions import Piece
 from hypersum.analysis.sites import ask
@@ -59,6 +59,20 @@ def test_stalled_readers_hold_little_memory_and_nobody_up(node, tile, kind):
         assert peak_mib(node.pid) < 400 < READERS * len(tile) / 2**20 / 2
         for reader in readers[0], readers[-1]:  # Held in memory, and spooled.
             assert tile in b"".join([piece async for piece in reader.body()])
+        for reader in readers:
+            reader.close()
+
+    asyncio.run(scenario())
+
+
+def test_stalled_readers_of_a_whole_blob_hold_little_memory(node):
+    async def scenario():
+        ask = request(f"/v1/whole-blobs/{BLOB}", node.cluster.config.admin_token)
+        readers = await asyncio.gather(*(Reader().connect(node.cluster) for _ in range(READERS)))
+        before_mib = peak_mib(node.pid)
+        assert all(await asyncio.gather(*(reader.ask(ask) for reader in readers)))
+        assert b"".join([piece async for piece in readers[-1].body()]) == node.blobs.path(BLOB).read_bytes()
+        assert peak_mib(node.pid) - before_mib < READERS * 0.6
         for reader in readers:
             reader.close()
 

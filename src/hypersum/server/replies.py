@@ -99,6 +99,16 @@ class Replies:
                 await self._send(reply, response, payload.at, at, size)
             return response
 
+    async def whole(self, request: web.Request, blob: str) -> web.StreamResponse:
+        """Send a blob with the checksum that it was stored with."""
+        with self._storage.blobs.open(blob) as payload, self._place(reply := _Reply(request)):
+            trailer, size = payload.recorded_trailer(), max(0, payload.size)
+            response = web.StreamResponse(headers={"Content-Length": str(size + len(trailer))})
+            await reply.start(response, b"")
+            await self._send(reply, response, payload.at, 0, size)
+            await reply.write(response, trailer)
+            return response
+
     def _locate(self, call: Read) -> tuple[bytes, list[tuple[int, int]]]:
         """Return how a reply starts, and the offset and size in `call.ref` of each further part."""
         ref = call.ref

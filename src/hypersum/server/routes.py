@@ -269,7 +269,7 @@ class Routes:
 
     async def _get_days_blob(self, request: web.Request) -> web.StreamResponse:
         parse_day(request.match_info["day"])
-        return await self._get_blob(request)
+        return await self._replies.whole(request, _blob(request))
 
     async def _take_blob_back(self, request: web.Request) -> web.Response:
         """Store a blob from an archive, which comes with its checksum, in all its copies."""
