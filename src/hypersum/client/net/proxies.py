@@ -1,9 +1,10 @@
 """Reaches nodes through stock HTTP proxies, by CONNECT. TLS ends at the node, so a proxy sees no token."""
 
 import random
+import socket
 import ssl
 from collections.abc import Sequence
-from http.client import HTTPException, HTTPSConnection
+from http.client import HTTPException, HTTPResponse, HTTPSConnection
 from time import monotonic
 
 from hypersum.errors import HypersumError
@@ -11,6 +12,25 @@ from hypersum.protocol.config import host_of
 
 FAILOVER_S = 5.0  # The longest wait for one proxy while there is another to try.
 SUSPECT_S = 60.0  # One that has failed is tried last for so long.
+
+
+class _Tunnel(HTTPSConnection):
+    """Python 3.11's `set_tunnel` drops the brackets of an IPv6 address."""
+
+    def __init__(self, address: str, proxy: str, timeout_s: float, context: ssl.SSLContext) -> None:
+        super().__init__(address, timeout=timeout_s, context=context)
+        self._request, self._tls = f"CONNECT {address} HTTP/1.0\r\n\r\n".encode(), context
+        self._proxy = host_of(proxy).strip("[]"), int(proxy.rpartition(":")[2])
+
+    def connect(self) -> None:
+        self.sock = socket.create_connection(self._proxy, self.timeout)
+        self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.sock.sendall(self._request)
+        with HTTPResponse(self.sock, method="CONNECT") as reply:
+            reply.begin()
+        if reply.status != 200:
+            raise OSError(f"Tunnel connection failed: {reply.status} {reply.reason}")
+        self.sock = self._tls.wrap_socket(self.sock, server_hostname=self.host)
 
 
 class Proxies:
@@ -26,28 +46,32 @@ class Proxies:
 
     def connect(self, address: str, timeout_s: float, context: ssl.SSLContext) -> HTTPSConnection:
         """Return a connection to a node, through the first proxy that gives one."""
-        now_s, causes = monotonic(), []
+        now_s, causes, untrusted = monotonic(), [], []
 
         def rank(proxy: str) -> tuple[float, int]:
             return max(self._suspect_until_s.get(proxy, 0), now_s), self._waited_for.count(proxy)
 
         for proxy in (order := sorted(self._addresses, key=rank)):
             wait_s = timeout_s if proxy == order[-1] else min(timeout_s, FAILOVER_S)
-            connection = HTTPSConnection(proxy, timeout=wait_s, context=context)
-            connection.set_tunnel(address)
+            connection = _Tunnel(address, proxy, wait_s, context)
             self._waited_for.append(proxy)
             try:
                 connection.connect()
-            except ssl.SSLCertVerificationError:
-                raise
             except (OSError, HTTPException) as error:
                 connection.close()
                 self._suspect_until_s[proxy] = monotonic() + SUSPECT_S
-                causes.append(f"through the proxy {proxy}: {getattr(error, 'strerror', None) or error}")
+                cause = getattr(error, "verify_message", None) or getattr(error, "strerror", None) or error
+                causes.append(f"through the proxy {proxy}: {cause}")
+                if isinstance(error, ssl.SSLCertVerificationError):
+                    untrusted.append(error)
             else:
                 self._suspect_until_s.pop(proxy, None)
                 connection.sock.settimeout(timeout_s)
                 return connection
             finally:
                 self._waited_for.remove(proxy)
-        raise OSError(", and ".join(sorted(causes)))
+        message = ", and ".join(sorted(causes))
+        if len(untrusted) < len(order):  # One that inspects TLS says nothing of those that may come back.
+            raise OSError(message)
+        untrusted[0].verify_message = message
+        raise untrusted[0]
