@@ -22,14 +22,14 @@ from hypersum.analysis.kept.spans import MeasureSpan
 from hypersum.analysis.recent import Recent
 from hypersum.analysis.scan import Check, JoinSummaries, Scans
 from hypersum.analysis.sweep import Sweep
-from hypersum.analysis.teams import Fetch, Forget, ReadParts, ShareOut
+from hypersum.analysis.teams import Fetch, Forget, ReadParts, Renew, ShareOut
 from hypersum.errors import HypersumError
 from hypersum.protocol.jobs import JobSite
 
 Collectors = Group | Copy | KeepKeys | Recount
 Request = (
     (Sweep | Scans | Check | JoinSummaries)
-    | (ShareOut | Fetch | ReadParts | Forget)
+    | (ShareOut | Fetch | ReadParts | Forget | Renew)
     | (Plan | ReadPlans[Collectors] | Probe | ReadPieces[Collectors])
     | (Merge | Rank)
     | (SortSlice | MeasureSpan | AddBlock | AddTiles)

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from itertools import chain
+from time import monotonic
 from typing import TYPE_CHECKING, Any, BinaryIO, Protocol, TypeGuard, TypeVar, runtime_checkable
 
 from msgspec.structs import replace
@@ -21,6 +22,7 @@ from hypersum.analysis.teams import (
     Fetch,
     Forget,
     ReadParts,
+    Renew,
     ShareOut,
     try_errands,
     unless_failed,
@@ -33,7 +35,7 @@ from hypersum.plan import records
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Segment
 from hypersum.plan.stored import Ref
-from hypersum.protocol.jobs import Queue, Runnable, result_of
+from hypersum.protocol.jobs import RENEW_S, Queue, Runnable, result_of
 from hypersum.store.source import Source
 
 if TYPE_CHECKING:
@@ -161,6 +163,9 @@ class Here:
     def forget(self) -> None:
         self._spill.__exit__()
 
+    def renew(self) -> None:
+        pass
+
     def stand_back(self) -> None:
         pass
 
@@ -191,7 +196,7 @@ class Nodes(Here):
             raise Unavailable("no node that keeps captures is up: see `hypersum health`")
         super().__init__(cluster, teams)
         self._cluster, self._query, self._pid = cluster, os.urandom(8).hex(), os.getpid()
-        self._asked = False
+        self._asked, self._renewed_s = False, monotonic()
 
     def _free_cores(self) -> None:
         super()._free_cores()
@@ -225,23 +230,37 @@ class Nodes(Here):
                 self.forget()
             return result_of(job, reply)
 
+        def check() -> None:
+            require_caller()
+            self.renew()
+
+        require_caller = cancel_check()
         try:
             with self._requests:
                 self.pause()
                 self._asked = True
-                return self._cluster.run_job(self._query, job.encoded(), take, cancel_check())
+                return self._cluster.run_job(self._query, job.encoded(), take, check)
         except Unavailable as error:  # Others have been asked too, so this isn't one node's silence.
             return error
 
-    def forget(self) -> None:
+    def _tell(self, notice: Forget | Renew) -> threading.Thread:
         def tell() -> None:
             with suppress(HypersumError):
-                self._cluster.run_job(self._query, Forget().encoded(), len)
+                self._cluster.run_job(self._query, notice.encoded(), len)
 
+        (thread := threading.Thread(target=tell, daemon=True)).start()
+        return thread
+
+    def renew(self) -> None:
+        """It is done only during a request, since a program may fork between its calls."""
+        if monotonic() > self._renewed_s + RENEW_S:
+            self._renewed_s = monotonic()
+            self._tell(Renew())
+
+    def forget(self) -> None:
         super().forget()
         if self._asked and os.getpid() == self._pid:  # A forked child leaves the scratch to its owner.
-            (thread := threading.Thread(target=tell, daemon=True)).start()
-            thread.join(FORGET_S)
+            self._tell(Forget()).join(FORGET_S)
 
 
 def open_site(source: Source) -> Here:

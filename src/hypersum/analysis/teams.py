@@ -240,14 +240,29 @@ def _require_small(size: int) -> None:
         raise HypersumError(f"a reader may fetch {MAX_FETCHED_BYTES >> 20} MiB at a time")
 
 
-class Forget(Job[None], frozen=True):
-    """End a query on this node, and in these teams. A node that doesn't hear it deletes its scratch later."""
+class _Notice(Job[None], frozen=True):
+    """What a reader tells this node of its query, and these teams."""
 
     queue: ClassVar[None] = None
     # Or else all that are up now, since jobs also go to nodes that came up after the query began.
     teams: tuple[tuple[str, ...], ...] | None = None
 
+    def _pass_on(self, site: JobSite) -> None:
+        teams, kind = tuple(map(tuple, site.teams)) if self.teams is None else self.teams, type(self)
+        try_errands(site, [Errand(kind(tuple(zip(team)) if len(team) > 1 else ()), team) for team in teams])
+
+
+class Forget(_Notice, frozen=True):
+    """End a query. A node that doesn't hear it deletes its scratch later."""
+
     def run(self, site: JobSite) -> None:
         site.forget()
-        teams = tuple(map(tuple, site.teams)) if self.teams is None else self.teams
-        try_errands(site, [Errand(Forget(tuple(zip(team)) if len(team) > 1 else ()), team) for team in teams])
+        self._pass_on(site)
+
+
+class Renew(_Notice, frozen=True):
+    """Keep a query's scratch from being taken for abandoned, when another needs the room."""
+
+    def run(self, site: JobSite) -> None:
+        site.renew()
+        self._pass_on(site)

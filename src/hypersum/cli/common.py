@@ -2,7 +2,6 @@
 
 import json
 import math
-import signal
 import sys
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime
@@ -51,11 +50,10 @@ def require_folder_for(path: Path) -> None:
 
 
 def output_path(out: str) -> Path | None:
-    """Return None for standard output. From now on SIGTERM unwinds, so that an unfinished file is removed."""
+    """Return None for standard output."""
     if out in ("-", "/dev/stdout"):
         return None
     require_folder_for(Path(out))
-    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     return Path(out)
 
 

@@ -1,7 +1,5 @@
 """`hypersum demo`: the whole job on a small cluster that lives only as long as the command."""
 
-import signal
-import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -87,9 +85,6 @@ def demo(
     nodes: Annotated[int, typer.Option(min=1)] = 3,
 ) -> None:
     """Start a cluster here, send it a day, publish, check every cell, and clean up."""
-    # The nodes are separate processes, which only unwinding will stop.
-    for number in signal.SIGTERM, signal.SIGHUP:
-        signal.signal(number, lambda number, _: sys.exit(128 + number))
     with tempfile.TemporaryDirectory(prefix="hypersum-demo-") as folder:
         _run(Path(folder), parse_count(packets), nodes)
     print("The cluster has been removed. To keep one: hypersum cluster up --dir DIR")

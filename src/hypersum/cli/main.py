@@ -4,6 +4,7 @@ import atexit
 import gc
 import io
 import os
+import signal
 import sys
 from importlib import import_module
 from pathlib import Path
@@ -31,6 +32,8 @@ COMMANDS = {
     "cluster": "cluster",
     "node": "node",
 }
+# Their commands have scratch, an unfinished file or nodes, which only unwinding removes.
+UNWINDING = "demo", "reading", "hunting", "drilling", "export", "console"
 
 
 class _Command(TyperCommand):
@@ -112,6 +115,20 @@ def _buffer_output() -> None:
         sys.stdout = os.fdopen(old.fileno(), "w", 1, old.encoding, old.errors, closefd=False)
 
 
+def _unwind_at_signals() -> None:
+    """Have SIGTERM and SIGHUP end the command as Ctrl-C does, unless they are ignored, as under `nohup`."""
+
+    def unwind(number: int, _: object) -> None:
+        for one in numbers:  # `timeout` and a closing terminal each send theirs twice.
+            signal.signal(one, lambda *_: None)
+        os.dup2(os.open(os.devnull, os.O_WRONLY), 1)  # Or the last flush could wait for a full pipe.
+        sys.exit(128 + number)
+
+    numbers = [one for one in (signal.SIGTERM, signal.SIGHUP) if signal.getsignal(one) is not signal.SIG_IGN]
+    for number in numbers:
+        signal.signal(number, unwind)
+
+
 def main() -> None:
     _fill_closed_streams()
     _buffer_output()
@@ -123,9 +140,12 @@ def main() -> None:
     # The last collection would walk every imported object: a quarter of a small query's time.
     atexit.register(gc.freeze)
     words = sys.argv[3:] if sys.argv[1:2] == ["--store"] else sys.argv[1:]
+    command = next((word for word in words if not word.startswith("-")), None)
+    if any(command in COMMANDS[module].split() for module in UNWINDING):
+        _unwind_at_signals()
     try:
         try:
-            make_app(next((word for word in words if not word.startswith("-")), None))(prog_name="hypersum")
+            make_app(command)(prog_name="hypersum")
         finally:
             sys.stdout.flush()  # Here a full disk can still change the exit status.
     except (HypersumError, OSError) as error:

@@ -30,7 +30,8 @@ R_co = TypeVar("R_co", covariant=True)
 
 JOBS_PER_CORE = 2  # One computes while the other waits for the disk, a peer or the reader.
 TOKEN_DIGITS = 4  # A node replaces so many of a query's first digits by a hash of the reader's token.
-_FORGET = re.compile(rb"\x82\xa4type.Forget-[0-9]+\xa5teams\xc0")  # As MessagePack encodes it.
+RENEW_S = 30.0  # How often a reader that is asking tells all nodes that it still needs its scratch.
+_NOTICE = re.compile(rb"\x82\xa4type.(Forget|Renew)-[0-9]+\xa5teams\xc0")  # As MessagePack encodes it.
 
 # A job that waits in one queue may wait for jobs in those before it, and never for one in its own.
 Queue = Literal["core", "rows", "lead", "lead of rows", "root", "root of rows"]
@@ -81,6 +82,9 @@ class JobSite(Protocol):
     def forget(self) -> None:
         """End the query's other jobs, and delete its scratch."""
 
+    def renew(self) -> None:
+        """Note that the query's scratch is still needed."""
+
     def stand_back(self) -> None:
         """Wait for a close to end, before a wide sweep is handed out."""
 
@@ -99,9 +103,9 @@ class JobSite(Protocol):
 JobRunner = Callable[[bytes, JobSite], bytes]
 
 
-def ends_query(job: bytes) -> bool:
-    """Whether it is a reader's `Forget`, which must never wait behind the jobs that it ends."""
-    return bool(_FORGET.fullmatch(job))
+def is_notice(job: bytes) -> bool:
+    """Whether it is a reader's `Forget` or `Renew`, which must never wait behind its jobs."""
+    return bool(_NOTICE.fullmatch(job))
 
 
 def result_of(job: Runnable[R], reply: bytes) -> R | HypersumError:

@@ -21,8 +21,9 @@ from hypersum.plan import records
 from hypersum.plan.manifest import Part
 from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Member
-from hypersum.protocol.jobs import JOBS_PER_CORE, JobRunner, Queue, Runnable, ends_query, result_of
+from hypersum.protocol.jobs import JOBS_PER_CORE, JobRunner, Queue, Runnable, is_notice, result_of
 from hypersum.protocol.messages import PieceSource, Read, ReadAll
+from hypersum.server import scratch
 from hypersum.server.node import Node
 from hypersum.server.turns import Turns
 from hypersum.server.waiting_room import WaitingRoom
@@ -61,7 +62,7 @@ class Jobs:
         self._close_seen_s = -inf
 
     async def run_for_reader(self, query: str, job: bytes, is_steady: bool = False) -> bytes:
-        async with nullcontext() if ends_query(job) else self._room.place(query):
+        async with nullcontext() if is_notice(job) else self._room.place(query):
             return await self.run(query, job, is_steady)
 
     async def run(self, query: str, job: bytes, is_steady: bool = False) -> bytes:
@@ -89,6 +90,7 @@ class _Site:
         self._prefix = f"{SCRATCH}/0-{query}.{PARTIAL}-"  # A node deletes partials when it starts.
         self._turn_ends_s, self._is_steady = 0.0, is_steady
         self._room_bytes: int | None = None
+        self._found: dict[str, int] = {}  # The scratch that was there when the room was reckoned.
         self.resting = AsyncExitStack()
         self.abandoned = self._forgets = False
         self._kept: list[str] = []
@@ -263,8 +265,12 @@ class _Site:
     def keep(self, data: bytes) -> Ref:
         blobs, me = self._storage.blobs, self._node.me.id
         if self._room_bytes is None:  # Scratch leaves at least as much for uploads as it takes.
-            self._room_bytes = (self._storage.scratch_room() - sum(blobs.inventory(SCRATCH).values())) // 2
+            self._found = blobs.inventory(SCRATCH)
+            self._room_bytes = (self._storage.scratch_room() - sum(self._found.values())) // 2
         self._room_bytes -= len(data)
+        if self._room_bytes < 0:
+            scratch.drop_abandoned(blobs, self._prefix)
+            self._room_bytes += sum(map(self._found.pop, self._found.keys() - blobs.inventory(SCRATCH)))
         if self._room_bytes < 0:
             raise DiskFull(f"node {me} has no room for so large a result: select less, or free some space")
         blobs.put(blob := self._prefix + os.urandom(8).hex(), data, synced=False)
@@ -273,6 +279,9 @@ class _Site:
             self._loop.call_later, SCRATCH_S, self._loop.run_in_executor, None, blobs.delete, blob
         )
         return Ref(blob, (me,), 0, len(data))
+
+    def renew(self) -> None:
+        scratch.renew(self._storage.blobs, self._prefix)
 
     def forget(self) -> None:
         self._forgets = True
