@@ -31,7 +31,7 @@ from hypersum.plan.sharing import MayRepeat
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.store import durable, layout
-from hypersum.store.blob_names import new_owner
+from hypersum.store.blob_names import NAME, new_owner
 from hypersum.store.blobs import DRAFT_SUFFIX, Blobs
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits, Deposed
@@ -139,10 +139,11 @@ def _is_a_clusters(out: Path) -> bool:
 
 
 def _is_stored_in(path: Path, out: Path) -> bool:
-    """`build . --out store` must not read its own files."""
+    """`build . --out store` must not read its own files. The user's may lie in the same folders."""
     path, out = real_path(path), real_path(out)
     in_own_folder = any(path.is_relative_to(out / folder) for folder in ("blobs", "drafts"))
-    return in_own_folder or (path.parent == out and path.name.startswith(CATALOG_FILE))
+    has_own_name = path.suffix == DRAFT_SUFFIX or bool(NAME.fullmatch(f"{path.parent.name}/{path.name}"))
+    return (in_own_folder and has_own_name) or (path.parent == out and path.name.startswith(CATALOG_FILE))
 
 
 def _is_small(captures: Sequence[Path], out: Path) -> bool:
