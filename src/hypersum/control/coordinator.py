@@ -29,6 +29,7 @@ from hypersum.control.state.incomplete_days import DOUBT, Doubts
 from hypersum.control.state.machine import LINEAGE, MIGRATING
 from hypersum.control.state.term import Term
 from hypersum.control.upkeep.janitor import Janitor
+from hypersum.control.uploads.expired_files import ExpiredFiles
 from hypersum.control.uploads.stripe_placement import Slots
 from hypersum.errors import Busy, HypersumError, NotFound, Refused, Stale
 from hypersum.node.follower import first_digest
@@ -142,7 +143,7 @@ class Coordinator:
         self._restoring = Restoring(term, self.heartbeats, self._opening, orphans, admin_token)
         self._starting = {kind: asyncio.Semaphore(CALLS_A_TURN) for kind in BATCHED}
         self._begun = {kind: asyncio.Semaphore(CALLS_AT_ONCE) for kind in BATCHED}
-        self._judging = Stints()
+        self._judging, self._expired = Stints(), ExpiredFiles(index, self.rounds, self.janitor.redundancy)
         self.restored = self._restoring.restored
         self._handlers: dict[type[api.Call[Any]], Handler] = {
             Join: self._join,
@@ -334,6 +335,7 @@ class Coordinator:
 
         self._admin.heard(segment.tap)
         try:
+            await self._expired.require_packets(segment)
             verdict = await self.index.offer(
                 call.offer, check, self.term.now_s(), self.state.listed_taps, self._judging
             )

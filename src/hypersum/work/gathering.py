@@ -24,11 +24,16 @@ BATCHES, LEAST_BATCH = 6, 400  # The second is in receipts.
 
 
 class CapturesMissing(Unavailable):
-    def __init__(self, receipts: Sequence[Receipt], obstacle: str = "") -> None:
+    def __init__(self, receipts: Sequence[Receipt], obstacle: str = "", *, has_expired: bool = False) -> None:
         self.keys = frozenset(receipt.segment.key for receipt in receipts)
         names = [f"{r.tap}/{r.name} (receipt {r.id})" for r in receipts[:NAMED_CAPTURES]]
         more = f" and {len(receipts) - len(names)} more" if len(receipts) > len(names) else ""
         files, advice = ", ".join(names) + more, "bring their nodes back, or have the taps send them again"
+        if has_expired:
+            advice = (
+                "only the matrix had the packets of expired captures, so bring its nodes back, "
+                "or mend it with `hypersum archive DAY --from ARCHIVE`"
+            )
         self.files = files
         super().__init__(
             f"{files} can't be counted again, since {obstacle}"
@@ -132,7 +137,8 @@ async def gather(
         else []
     )
     if missing - ledger.with_appends(gone, day.receipts):  # Those may only be on silent nodes.
-        raise CapturesMissing([receipts[at] for at in sorted(missing)], obstacle)
+        named = [receipts[at] for at in sorted(missing)]
+        raise CapturesMissing(named, obstacle, has_expired=min(missing) < day.expired)
     added, leaves, sources = dict[int, Receipt](), list[LeafEntry](), list[tuple[Recount, Piece]]()
     async for at, receipt in paced(receipts.items(), stride=RECEIPTS_A_TURN):
         own = [] if at in missing else [piece for key in wanted[at] if (piece := counted[key])]

@@ -100,6 +100,7 @@ class Redundancy:
         # By manifest, the blobs of the packets of the damaged days that can't be made again.
         self.packet_blobs: dict[Part, frozenset[str]] = {}
         self._sizes: dict[str, Mapping[Days, int]] = {}  # By section.
+        self._lost_in: dict[str, dict[str, Roots]] = {}  # By group and day, the snapshot that lacked a blob.
 
     @cached_property
     def _totals(self) -> _Totals:
@@ -108,8 +109,12 @@ class Redundancy:
     def record_group(self, group: str, trouble: Trouble | None) -> None:
         self.groups_to_audit.discard(group)
         self.suspect_groups.discard(group)
+        self._lost_in.pop(group, None)
         if trouble:
             self.troubles[group] = trouble
+            for day in {kept.days[0] for kept in trouble.lost if kept.kind == "matrix"}:
+                if audited := next(iter(self._holdings.snapshots(day)), None):
+                    self._lost_in.setdefault(group, {})[day] = audited
             for day in {day for lost in trouble.lost for day in lost.days} & self._reader.settled.keys():
                 self.hurry(day)
         else:
@@ -167,6 +172,15 @@ class Redundancy:
         """Return those whose blobs can't be listed, since a record that names them is lost."""
         return sorted(self._reader.unread & self._totals.lost.keys())
 
+    def remade_days(self) -> set[str]:
+        """Return those that have a newer snapshot than the one whose loss was found. It may be whole."""
+        return set(filter(self._is_remade, self._totals.lost))
+
+    def _is_remade(self, day: str) -> bool:
+        newest = self._index.day(day).newest
+        found = (days[day] for days in self._lost_in.values() if day in days)
+        return day in self._totals.lost and any(newest and roots != newest.roots for roots in found)
+
     def could_lose(self, nodes: Iterable[str]) -> bool:
         """Whether a change to one of these may have cost a copy that is needed."""
         return any(node in self.holders and not self._state.members[node].drained for node in nodes)
@@ -177,6 +191,8 @@ class Redundancy:
             return "this coordinator has not yet counted the copies"
         if self.could_lose(self._term.disturbed_nodes) or self.suspect_groups:
             return "the copies have not been counted since a node came or went"
+        if remade := self.remade_days():
+            return f"the copies of {min(remade)} have not been counted since it was made again"
         if unread := sorted(self._reader.unread - self._totals.lost.keys()):
             return f"the records of {unread[0]} can't be read, so its copies can't be counted"
         return ""
@@ -283,6 +299,8 @@ class Redundancy:
 
     def usage(self, day: Day) -> DayUsage:
         name, totals, gone = day.day, self._totals, self.lost(day.day)
+        if is_remade := self._is_remade(name):
+            gone = {kept: copies for kept, copies in gone.items() if kept.kind != "matrix"}
         lost = {f"{k.origin} (receipt {k.receipt})" if k.receipt else k.stripe.blob for k in gone}
         capture_bytes, matrix_bytes = self.stored_bytes(name)
         seen = bool(capture_bytes or matrix_bytes or lost or not day.receipts)
@@ -295,7 +313,7 @@ class Redundancy:
             lost_count=len(lost),
             needs_archive=any(kept.kind == "matrix" for kept in gone) and not day.can_be_remade,
             only_bytes=self.has_lost_only_bytes(day),
-            audited=seen and self.is_current and name not in self._reader.unread,
+            audited=seen and self.is_current and not is_remade and name not in self._reader.unread,
         )
 
     def loss(self, name: str) -> Loss | None:

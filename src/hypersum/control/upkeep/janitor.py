@@ -189,7 +189,7 @@ class Janitor:
         state, redundancy, started_s = self._state, self.redundancy, time.process_time()
         await self._take_disturbances()
         redundancy.follow_reading()
-        urgent, redundancy.urgent = redundancy.urgent, set()
+        urgent, redundancy.urgent = redundancy.urgent | redundancy.remade_days(), set()
         self._is_urgent = bool(urgent)
         routine = monotonic() > min(self._routine_s, self._swept_s + 1 if self.room.is_short else inf)
         due = [group for group, waiting in self._waiting.items() if self._is_due(group, waiting)]
