@@ -12,6 +12,7 @@ from hypersum.capture import records
 from hypersum.errors import HypersumError
 from hypersum.periods import day_of
 from tests.analysis.test_commands import read
+from tests.capture import forms
 from tests.capture.forms import COMPRESSORS
 from tests.capture.test_endings import FRAME, NOON, agreed, outcome, pcap
 
@@ -59,3 +60,27 @@ def test_one_that_was_stored_is_still_read_as_it_was(tmp_path, monkeypatch):
     assert [(row["src"], row["packets"]) for row in read(store, f"drill {day} --by src")] == [
         ("unaddressed", 3)
     ]
+
+
+def with_a_sliced_packet_of_no_wire_length(source, place):
+    packet = forms.ip(source, source, bytes(1000))
+    frame, sound = forms.ethernet(packet)[:70], [(NOON, forms.ethernet(forms.ip("10.0.0.1", "10.0.0.2")))]
+    record = struct.pack("<4I", NOON, 0, len(frame), 0) + frame
+    return forms.pcap(sound * place) + record + forms.pcap(sound * (2 - place))[24:]
+
+
+@pytest.mark.parametrize("place", range(3))
+@pytest.mark.parametrize("source", ["10.0.0.9", "2001:db8::9"])
+def test_a_sliced_packet_without_a_wire_length_is_no_filler(cluster, source, place):
+    with open_source(cluster.client_file) as client, pytest.raises(HypersumError, match="wire length of 0"):
+        client.upload("east", "a.pcap", with_a_sliced_packet_of_no_wire_length(source, place))
+
+
+def test_a_stored_file_with_such_a_packet_is_still_read_as_it_was(tmp_path, monkeypatch):
+    (path := tmp_path / "a.pcap").write_bytes(with_a_sliced_packet_of_no_wire_length("10.0.0.9", 1))
+    with monkeypatch.context() as earlier_release:
+        earlier_release.setattr(records, "_NO_WIRE_LENGTH", "")
+        build([path], store := tmp_path / "store", jobs=1)
+    day = day_of(NOON // 3600)
+    assert read(store, f"verify {day} --deep")["recounted"] == 1
+    assert [(row["src"], row["packets"]) for row in read(store, f"drill {day} --by src")] == [("10.0.0.1", 2)]

@@ -5,6 +5,7 @@
 import gzip
 import os
 import random
+import struct
 import threading
 from contextlib import ExitStack
 
@@ -14,6 +15,7 @@ from hypersum.client.spool import appends
 from hypersum.client.spool.files import IDLE_S
 from hypersum.errors import Unavailable
 from hypersum.periods import DAY_S, start_s
+from tests.capture import forms
 from tests.client.test_live import Capture, tap  # noqa: F401
 from tests.client.test_lost_files import capture_at, signs_monday_off, spool  # noqa: F401
 from tests.client.test_watch import MONDAY, TUESDAY
@@ -210,3 +212,13 @@ def test_a_short_file_that_is_moved_away_is_sent_to_its_end(spool, tmp_path, cou
         file.write(capture.data(count)[file.tell() :])
     spool.wait(0)
     assert signs_monday_off(spool) and ("b.pcap", count) in spool.sent
+
+
+@pytest.mark.usefixtures("as_if_rotated")
+def test_a_followed_file_that_ends_with_a_packet_of_no_wire_length_is_refused_and_kept(tap):
+    tap.follow(Capture(tap.noon_s), [200])
+    frame = forms.ethernet(forms.ip("10.0.0.1", "10.0.0.2", b"x" * 1000))[:70]
+    tap.file.write(struct.pack("<4I", tap.noon_s + 30, 0, len(frame), 0) + frame)
+    tap.close()
+    tap.wait(10, steps=10)
+    assert tap.names() == ["a.pcap"] and "wire length of 0" in str(tap.lines[-1])

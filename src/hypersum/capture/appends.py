@@ -9,6 +9,7 @@ from hypersum.capture.carry import open_carry
 from hypersum.capture.census import SHARED_START, WINDOW_PACKETS
 from hypersum.capture.records import Records
 from hypersum.capture.window import Position, Window
+from hypersum.errors import Refused
 
 
 class WholeRecords:
@@ -52,6 +53,8 @@ class WholeRecords:
             records.fill(window, min([*marks, WINDOW_PACKETS]))
             if window.packets in (1, SHARED_START):
                 self.identities[window.packets] = window.position.identity
+        if records.misread_form:  # What follows the last packet is in no append, so the cluster can't say so.
+            raise Refused(f"it is {records.misread_form}")
 
     def take(self) -> Iterator[memoryview]:
         """Yield the bytes of the records that have become whole since the last call."""

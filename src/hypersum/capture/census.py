@@ -58,7 +58,7 @@ class PieceCensus(Struct, frozen=True, gc=False):
     cut_short: bool
     tunnelled: dict[str, int]  # Packets by kind of mirror tunnel.
     rule: int = COUNTING_RULE
-    misread_form: str = ""  # See `formats.misread_form`. Only the piece with the file's header has it.
+    misread_form: str = ""  # Why a new upload with this piece is refused: see `formats.misread_form`.
     left_over: int = 0  # The bytes at the end of a file that is cut short, which gave no packet.
     # If the last packet's payload may have been overwritten, the identity before that packet.
     sure: bytes = b""

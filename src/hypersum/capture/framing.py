@@ -41,6 +41,7 @@ class Stop(IntEnum):
     BAD_LINK = auto()
     BAD_ERF_TYPE = auto()
     DEEP = auto()
+    NO_WIRE_LENGTH = auto()
 
 
 class Trust(IntEnum):

@@ -54,6 +54,9 @@ NO_DETAILS = bytearray()
 _NOTHING = memoryview(b"")
 _PCAP_HEADER_BYTES, _LINK_TYPE_AT = 24, 20
 
+# Releases up to 0.7.0 stored such files, and those must still be read as they were.
+_NO_WIRE_LENGTH = "damaged: a record holds a packet's headers, but has the wire length of 0 that marks filler"
+
 _LINK_NAMES = {
     6: "Token Ring",
     8: "SLIP",
@@ -134,7 +137,7 @@ class Records:
         self._fed_all = False
         self.ready = False  # Whether `walk` can go on without another chunk.
         self.ended = False
-        self.misread_form = ""  # Known only where the file's header is read.
+        self.misread_form = ""  # Why it is refused if it is new, though a stored one is read.
         self.left_over = 0  # The bytes at the file's end that are no whole record.
         self.sure = b""  # The identity before the last packet, if that one's payload may be overwritten.
         self.before_last = Position()  # Before the last record.
@@ -201,6 +204,9 @@ class Records:
             self._settle(window)
         elif stop == _HEADER:
             self._read_block(self.data[self.at : self.at + size])
+            self.at += size
+        elif stop == Stop.NO_WIRE_LENGTH:
+            self.misread_form = self.misread_form or _NO_WIRE_LENGTH
             self.at += size
         elif stop > _HEADER:
             if judged or len(tail := self.data[self.at :]) > MAX_TEXT_BYTES or not is_text(bytes(tail[:12])):
