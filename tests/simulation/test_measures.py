@@ -205,10 +205,11 @@ def test_a_pass_waits_while_rounds_have_over_a_step_to_add_unless_a_reader_asks(
 
 def test_a_pass_that_has_begun_stands_still_for_a_close():
     async def scenario():
-        cluster, stored, write = await published(), [], adding._write
+        cluster, begun, stored, write = await published(), [], [], adding._write
 
         async def write_as_a_close_begins(*given):
-            stands_back.return_value = not stored
+            stands_back.return_value |= not begun
+            begun.append(given)
             stored.append(await write(*given))
             return stored[-1]
 
