@@ -24,16 +24,18 @@ class Unreadable(Unavailable):
     """Too few copies of a part of a snapshot are on nodes that answer."""
 
 
-async def require_copies(follower: Follower, day: str, refs: Iterable[Ref], copies: int = 1) -> None:
+async def require_copies(
+    follower: Follower, day: str, refs: Iterable[Ref], copies: int = 1, *, apart: bool = False
+) -> None:
     """Ask as few nodes as may do, and return as soon as enough of each blob have been seen.
 
-    Several copies are enough only if they would also outlast the loss of a zone.
+    Several copies are enough only if they would outlast a zone, and with `apart`, any two machines.
     """
     layout, wanted = follower.layout, dict[str, Ref]()
     for ref in refs:
         if (known := wanted.get(ref.blob)) is None or known.offset + known.size < ref.offset + ref.size:
             wanted[ref.blob] = ref
-    seen = defaultdict[str, list[Member]](list)
+    seen, is_enough = defaultdict[str, list[Member]](list), layout.is_solid if apart else layout.is_safe
     asked, running = set(follower.down), set[asyncio.Future[None]]()
 
     nodes = {
@@ -48,7 +50,7 @@ async def require_copies(follower: Follower, day: str, refs: Iterable[Ref], copi
             for blob in wanted.keys() & sizes.keys():
                 if sizes[blob] >= wanted[blob].offset + wanted[blob].size + TRAILER_BYTES:
                     seen[blob].append(member)
-                    if copies == 1 or (len(seen[blob]) >= copies and layout.is_safe(seen[blob])):
+                    if copies == 1 or (len(seen[blob]) >= copies and is_enough(seen[blob])):
                         del wanted[blob]
 
     def first_holders(ref: Ref) -> list[Member]:
@@ -106,4 +108,4 @@ async def on_inventory(blobs: Blobs, call: Inventory) -> dict[str, int]:
 async def on_show_copies(storage: Storage, call: ShowCopies) -> None:
     tiles = await read_tiles(storage, call.tile_lists)
     refs = [*call.refs, *(ref for tile in tiles for ref in tile.refs)]
-    await require_copies(storage.follower, call.day, refs, call.copies)
+    await require_copies(storage.follower, call.day, refs, call.copies, apart=call.apart)

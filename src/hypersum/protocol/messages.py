@@ -276,6 +276,7 @@ class ShowCopies(Call[None], frozen=True):
     tile_lists: tuple[Part, ...]
     refs: tuple[Ref, ...]
     copies: int
+    apart: bool = False  # They mustn't share a machine either.
 
 
 class Add(Call[list[Result]], frozen=True):

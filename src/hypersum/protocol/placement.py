@@ -155,13 +155,18 @@ class Layout:
         zones = [member.zone for member in members]
         return max(map(zones.count, set(zones))) <= self.zone_limit(len(members), striped=striped)
 
-    def were_safe(self, blobs: Iterable[Sequence[str]], before: "Layout") -> bool:
-        """Whether blobs that were written to these holders since `before` got copies that are safe.
+    def is_solid(self, members: Collection[Member]) -> bool:
+        """Whether copies on these are safe, and on as many machines as the cluster would have for them."""
+        machines = {member.machine for member in members}
+        return self.is_safe(members) and len(machines) >= min(self.copies, len(self.machines))
+
+    def were_solid(self, blobs: Iterable[Sequence[str]], before: "Layout") -> bool:
+        """Whether blobs that were written to these holders since `before` got solid copies.
 
         A slot that has moved meanwhile may have its copy on either node.
         """
         return all(
-            self.is_safe([member for one in holders if (member := layout.member(one) or self.member(one))])
+            self.is_solid([member for one in holders if (member := layout.member(one) or self.member(one))])
             for holders in blobs
             for layout in {self, before}
         )

@@ -20,7 +20,13 @@ SLOW_LEAD_S = 0.5  # Then another holder of its pages is asked too.
 
 
 async def require_whole(
-    term: Term, day: str, contents: Contents, copies: int = 1, root: Part | None = None
+    term: Term,
+    day: str,
+    contents: Contents,
+    copies: int = 1,
+    root: Part | None = None,
+    *,
+    apart: bool = False,
 ) -> None:
     """Raise unless each blob of a snapshot has so many copies. Each band's lead asks for those of its tiles.
 
@@ -37,7 +43,7 @@ async def require_whole(
         refs.setdefault(ref.holders, []).append(ref)
 
     async def show(holders: Holders) -> None:
-        call = ShowCopies(day, tuple(lists[holders]), tuple(refs[holders]), copies)
+        call = ShowCopies(day, tuple(lists[holders]), tuple(refs[holders]), copies, apart)
         leads = layout.candidates(call.refs[0], term.state.down | term.follower.quiet)[: len(holders)]
         try:
             await first_answer(
@@ -48,7 +54,7 @@ async def require_whole(
             NotFound,
             Unavailable,
         ):  # Their views or links may be at fault, so this node decides.
-            await require_copies(term.follower, day, call.refs, copies)
+            await require_copies(term.follower, day, call.refs, copies, apart=apart)
             await on_show_copies(term.storage, call)
 
     await all_of(map(show, refs))

@@ -295,7 +295,7 @@ class Measurer:
         await check(self._term.storage, name, outcome.measured, receipts)
         # Once captures have gone, its new blobs may replace all that is left of their bytes.
         if not (
-            self._index.day(name).keeps_all or self._term.state.layout.were_safe(outcome.holders, layout)
+            self._index.day(name).keeps_all or self._term.state.layout.were_solid(outcome.holders, layout)
         ):
             raise self._term.state.lack_of_copies()
         return outcome.measured

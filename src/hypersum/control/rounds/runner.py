@@ -226,11 +226,11 @@ class Runner:
         (pointer, written), _ = await all_of(both)
         refs = (part.ref for part in (pointer.manifest, *written.parts()))
         holders = {ref.holders for ref in refs if owner_of(ref.blob) == round_.id}
-        weak = not state.layout.were_safe(holders.union(*(band.holders for band in round_.bands)), layout)
+        weak = not state.layout.were_solid(holders.union(*(band.holders for band in round_.bands)), layout)
         # It takes over the blobs of what it has added to.
         if not weak and (running.draft or (not afresh and day.newest and day.newest.weak)):
             try:
-                await require_whole(self._term, name, written, state.layout.copies)
+                await require_whole(self._term, name, written, state.layout.copies, apart=True)
             except Unreadable:
                 weak = True
         pointer = replace(pointer, weak=weak)
@@ -251,9 +251,9 @@ class Runner:
                 raise Unavailable("its last snapshot has a capture that is lost, and may still be readable")
         # It would be the only place of something. Receipts that are archived already have an older snapshot.
         is_alone = not (index.day(name).keeps_all or index.day(name).footing) or running.compactions
+        self.compactor.take(name, running.compactions)  # If it is refused, the next round does without them.
         if pointer.weak and (is_alone or index.archives(name, pointer, round_.listed)):
             raise state.lack_of_copies()
-        self.compactor.take(name, running.compactions)
         if not state.clock.agreed:  # One slow clock would cut short the time of the snapshot before.
             pointer = replace(pointer, committed_s=inf)
         index.point(name, pointer, round_.listed, running.compactions, self._term.now_s())

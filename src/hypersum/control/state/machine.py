@@ -183,9 +183,9 @@ class State:
             raise self.lack_of_copies()
 
     def lack_of_copies(self) -> Unavailable:
-        zones = " in two zones" * self.layout.zoned
+        apart = " that are kept apart" * (self.layout.zoned or self.layout.by_node is not self.layout)
         return Unavailable(
-            f"too few nodes are up for {self.layout.copies} copies{zones}: see `hypersum health`"
+            f"too few nodes are up for {self.layout.copies} copies{apart}: see `hypersum health`"
         )
 
     def apply(self, event: Event, steady_s: float) -> list[Effect]:

@@ -383,9 +383,17 @@ class Janitor:
                 reader.leave_to_workers(day)
 
     def _let_go(self) -> None:
-        state, index, is_redundant = self._state, self._index, self.redundancy.is_redundant
+        state, index = self._state, self._index
         if not self._term.may_expire:
             return
+        has_machines = state.layout.is_solid(state.layout.ring)
+
+        def is_redundant(day: Day) -> bool:
+            """An audit is content with the machines that are left, once one has been given up on."""
+            return self.redundancy.is_redundant(day) and (
+                has_machines or not (day.newest and day.newest.weak)
+            )
+
         now_s, days = self._term.now_s(), index.unsettled_days.values()
         for day in expiry.strengthened(days, is_redundant):
             index.put(day)

@@ -1,0 +1,70 @@
+"""A snapshot that is made while one of three machines is away is never the only place of anything."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.node.storage import Storage
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from tests.simulation.captures import file_of
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.test_lost_data import failing_rounds
+from tests.simulation.test_present_state import is_readable
+from tests.simulation.whole_nodes import Cluster
+
+FILES = [file_of(hour, start_s=3600 * hour, packets=5) for hour in range(3)]
+
+
+async def published_without_a_machine(give_up_node_s=300):
+    kept = {"keep_snapshots_s": 0, "keep_versions_s": 0, "keep_captures_s": 0}
+    cluster = Cluster(FILES, "a" * 6, Settings(audit_every_s=1, give_up_node_s=give_up_node_s, **kept))
+    cluster.disks = {replace(m, machine=f"m{int(m.id) % 3}"): disk for m, disk in cluster.disks.items()}
+    cluster.members = list(cluster.disks)
+    await cluster.start_all()
+    await asyncio.sleep(10)
+    await cluster.send(FILES[0])
+    await cluster.publish(api.Publish, DAY)
+    await asyncio.sleep(25)
+    assert cluster.judge.day(DAY).expired
+    with failing_rounds():
+        await cluster.send(FILES[1])
+        for member in cluster.members[2::3]:
+            cluster.host(member).kill(silent=False)
+        await asyncio.sleep(15)
+    await asyncio.wait_for(cluster.publish(api.Publish, DAY), 30)
+    await asyncio.sleep(20)
+    return cluster
+
+
+@pytest.mark.parametrize("give_up_node_s", [5, 300])
+def test_the_day_outlasts_the_loss_of_the_other_two(give_up_node_s):
+    async def scenario():
+        cluster = await published_without_a_machine(give_up_node_s)
+        for member in (member for member in cluster.members if member.machine != "m2"):
+            cluster.host(member).kill(silent=False)
+            cluster.disks[member].lose(DAY, "captures")
+        for member in cluster.members:
+            cluster.start(member)
+        await asyncio.wait_for(cluster.publish(api.Publish, DAY), 90)
+        assert is_readable(cluster) and cluster.judge.covered(DAY) == FILES[:2] and not cluster.judge.broken
+
+    simulate(scenario(), 0)
+
+
+def test_a_later_snapshot_is_weak_too_until_the_older_blobs_have_moved_apart():
+    async def scenario():
+        cluster = await published_without_a_machine()
+        with patch.object(Storage, "fetch", lambda *_: asyncio.sleep(1)):
+            for member in cluster.members[2::3]:
+                cluster.start(member)
+            await asyncio.sleep(10)
+            await cluster.send(FILES[2])
+            await cluster.publish(api.Publish, DAY)
+            assert cluster.judge.day(DAY).newest.weak
+        await asyncio.sleep(40)
+        assert not cluster.judge.day(DAY).newest.weak and cluster.judge.day(DAY).expired == len(FILES)
+
+    simulate(scenario(), 0)
