@@ -328,6 +328,8 @@ class Coordinator:
             began, refusal = (epoch_of(segment.upload), Busy) if call.began is None else (call.began, Stale)
             if any(self.index.day(day).was_deleted_after(began) for day in segment.days):
                 raise refusal("one of its days was deleted during the upload: send the file again")
+            if any((member := self.state.members.get(node)) and member.drained for node, _ in call.boots):
+                raise Busy("one of its nodes has been drained during the upload: send the file again")
             # The audit that a later restart causes will know of the receipt.
             boots = ((node, old, self.state.reports.get(node)) for node, old in call.boots)
             if restarted := frozenset((node, r.boot) for node, old, r in boots if r and r.boot != old):

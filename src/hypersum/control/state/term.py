@@ -108,6 +108,10 @@ class Term:
     def disturbed_nodes(self) -> frozenset[str]:
         return frozenset(self._nodes)
 
+    def has_moved(self, group: str) -> bool:
+        """Whether it is among the groups that `take_disturbed` has yet to return."""
+        return group in self._groups
+
     def take_disturbed(self) -> tuple[set[str], set[str]]:
         """Return the nodes and the groups whose copies may have changed since the last call."""
         found, self._nodes, self._groups = (self._nodes, self._groups), set(), set()

@@ -257,7 +257,8 @@ class Janitor:
         self._moved_at |= dict.fromkeys(groups, self._term.commits.head.commit)
 
     def _is_settled(self, group: str, watermark: Watermark) -> bool:
-        return watermark.oldest_open > self._moved_at.get(group, 0)
+        """Whether every writer has ended that knew another placement than its present one."""
+        return not self._term.has_moved(group) and watermark.oldest_open > self._moved_at.get(group, 0)
 
     def _is_done(self, group: str) -> bool:
         """Whether its nodes have reported, since its last audit, that they have no repairs left."""
