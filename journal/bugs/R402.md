@@ -4,6 +4,6 @@
 - **How it showed:** A MaxMind-format database leads 2002::/16 to its IPv4 tree. `top --labels` names 2002:c633:6407::1 as AS64500. `top --group-src FILE:asn` counts its packets under `other`. By reading, it is so for every prefix that a database leads there, such as ::ffff:0:0/96.
 - **Promise:** docs/lists.md says that `--group` adds up by the names of `--labels`, and that only addresses without a name form `other`.
 - **Cause:** `_Database.entries` in `analysis/labels.py` iterates over the reader, which leaves out every second way into the IPv4 tree. `_Database.find` follows those ways.
-- **Suggested fix:** Find which of the usual IPv6 prefixes lead to the IPv4 tree, and group their addresses by the IPv4 address inside them. Copying the IPv4 table for each would multiply its size.
-- **Fix:** None yet.
-- **Test:** `tests/finds/clients/r402_groups_miss_what_a_database_labels.py`.
+- **Fix:** A look-up of one named IPv4 network shows which of four usual prefixes lead to the IPv4 tree. The nodes group such an address by the IPv4 one inside it.
+- **Cost:** Questions about IPv6 carry the IPv4 table too. Any other prefix that a database leads there is still `other`.
+- **Test:** `tests/analysis/test_labels_and_groups.py`.

@@ -10,16 +10,6 @@ VICTIM = "10.1.1.80"
 BOTS = (40 << 24) + 65537 * np.arange(10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J307: a host's two scans are one finding")
-def test_scans_that_lie_fifteen_hours_apart_are_two():
-    sizes = {3: 5000, 18: 700}
-    talks = {
-        hour: [cells("10.2.0.1", (40 + hour << 24) + 4099 * np.arange(n), 1)] for hour, n in sizes.items()
-    }
-    found = news(on_the_last_day(talks, DAYS[-1:]), site=HOME)
-    assert sorted((f.kind, f.hours, f.value) for f in found) == [("scan", [3], 5000), ("scan", [18], 700)]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="J307: these floods are listed as transfers")
 @pytest.mark.parametrize("more", [cells(BOTS[:1], VICTIM, 30_000), cells(VICTIM, BOTS, 40_000)])
 def test_a_flood_with_one_large_source_or_with_long_replies_is_a_flood(more):

@@ -8,7 +8,8 @@ import zstandard
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from hypersum.analysis.addresses import MAX_SENT_BYTES, Words, comparable
+from hypersum.analysis.addresses import MAX_SENT_BYTES, Words, comparable, words_of
+from hypersum.analysis.notation import EMBEDDINGS, V4, Embedding
 from hypersum.analysis.reductions import TILE_BYTES, Piece, Reduction
 from hypersum.analysis.rows import column_of, join, rekeyed, row_of, run_starts
 from hypersum.errors import HypersumError
@@ -28,6 +29,9 @@ class GroupTable(Struct, frozen=True, array_like=True, dict=True):
     data: (
         bytes  # Compressed rows of words: where a run of addresses begins, and its group. The first is at 0.
     )
+    # IPv6 addresses of these forms have the group of the IPv4 address inside them.
+    embeddings: tuple[Embedding, ...] = ()
+    ipv4_data: bytes = b""
 
     @classmethod
     def of(cls, count: int, starts: Words, numbers: Sequence[int]) -> "GroupTable":
@@ -41,7 +45,16 @@ class GroupTable(Struct, frozen=True, array_like=True, dict=True):
         at = comparable(rows[:, :-1]).searchsorted(comparable(addresses[firsts]), "right") - 1
         found = np.zeros_like(addresses)
         found[:, -1] = np.repeat(rows[at, -1], np.diff(firsts, append=len(addresses)))
+        for start in (EMBEDDINGS[name] for name in set(self.embeddings)):
+            octets = addresses.astype(">u8", order="C").view(np.uint8)
+            if (own := (octets[:, : len(start)] == list(start)).all(axis=1)).any():
+                inside = words_of(octets[own, len(start) : len(start) + V4].tobytes(), V4)
+                found[own, -1] = self._ipv4.numbers(inside)[:, -1]
         return found
+
+    @cached
+    def _ipv4(self) -> "GroupTable":
+        return GroupTable(self.count, self.ipv4_data)
 
     @cached
     def _words(self) -> NDArray[Any]:

@@ -10,7 +10,10 @@ import msgspec
 from hypersum.analysis.lists.reader import Table, split_choice
 from hypersum.analysis.lists.text import SPACES
 from hypersum.analysis.notation import (
+    EMBEDDINGS,
     V4,
+    V6,
+    Embedding,
     Unreadable,
     address_text,
     parse_range,
@@ -24,6 +27,8 @@ from hypersum.errors import HypersumError
 LABEL_FIELDS = {"address": "label", "src": "src_label", "dst": "dst_label", "peer": "peer_label"}
 
 NamedPrefix = tuple[int, int, int, str]  # Its family's width, its first address, its length and its name.
+_Entry = tuple[int, tuple[str, ...]]  # How many addresses it has, and its names.
+_Pieces = dict[tuple[int, int], dict[int, _Entry]]  # By width and length, and then by prefix.
 
 _FIELDS = {None: slice(None), "asn": slice(2), "country": slice(3, None)}  # Of what `_describe` knows.
 _NAME_HEADING = re.compile(r"(?:name|label|descr?|description|org|organi[sz]ation|owner)\Z", re.IGNORECASE)
@@ -32,7 +37,7 @@ _MAXMIND_TAIL_BYTES = 128 << 10  # The format puts its mark within this much of 
 
 
 class Labels:
-    """In each file the longest prefix wins. What several files say is joined."""
+    """In each file the narrowest entry wins. What several files say is joined."""
 
     def __init__(self, paths: Iterable[Path]) -> None:
         self.paths = list(paths)
@@ -81,14 +86,18 @@ class Labels:
         return walk(plain) if self else plain
 
 
-def named_prefixes(file: str) -> Iterator[NamedPrefix]:
-    """Yield all that a file names. After a database's name, `:asn` or `:country` keeps only that."""
+def named_prefixes(file: str) -> tuple[list[NamedPrefix], tuple[Embedding, ...]]:
+    """Return all that a file names, and the IPv6 addresses that it names by the IPv4 one inside them.
+
+    After a database's name, `:asn` or `:country` keeps only that.
+    """
     name, field = split_choice(file)
     if not _is_database(path := Path(name).expanduser()):
-        return _Prefixes(Path(file).expanduser()).entries()
+        return sorted(_Prefixes(Path(file).expanduser()).entries()), ()
     if field not in _FIELDS:
         raise HypersumError(f"{file}: a database is grouped by :asn, by :country, or by its whole labels")
-    return _Database(path).entries(field)
+    named = sorted((database := _Database(path)).entries(field))
+    return named, database.embeddings(named[0])
 
 
 class _Prefixes:
@@ -96,7 +105,7 @@ class _Prefixes:
         table = Table.open(str(path), of_labels=True)
         headings = [] if table.grid.form == SPACES else table.grid.headings
         named = _name_column(headings, table.choice.places)
-        names: dict[tuple[int, int], dict[int, str]] = {}
+        names: _Pieces = {}
         has_entries = False
         for (first, last), cells in table:
             has_entries = True
@@ -107,15 +116,16 @@ class _Prefixes:
                 )
             words = cells if named is None else cells[named : named + 1]
             name = " ".join(filter(None, map(str.strip, words)))
+            entry = int.from_bytes(last) - int.from_bytes(first) + 1, (name,)
             for address, bits in prefixes(first, last) if name else ():
                 known = names.setdefault((len(address), bits), {})
                 number = int.from_bytes(address) >> 8 * len(address) - bits
-                known[number] = name if known.get(number, name) == name else f"{known[number]}; {name}"
+                known[number] = _narrowest([known[number], entry]) if number in known else entry
         if has_entries and not names:
             raise HypersumError(
                 f"{path}: labels need a prefix and a name on each line, as in 10.1.0.0/16,lab"
             )
-        self._names = sorted(names.items(), reverse=True)
+        self._names = [(key, _winners(names, *key)) for key in sorted(names, reverse=True)]
 
     def entries(self) -> Iterator[NamedPrefix]:
         for (width, bits), known in self._names:
@@ -127,6 +137,26 @@ class _Prefixes:
             if width == size and length <= bits and (name := known.get(number >> 8 * size - length)):
                 return name
         return None
+
+
+def _narrowest(entries: Sequence[_Entry]) -> _Entry:
+    """Those of one size share the place."""
+    least = min(size for size, _ in entries)
+    return least, tuple(dict.fromkeys(name for size, own in entries if size == least for name in own))
+
+
+def _winners(pieces: _Pieces, width: int, bits: int) -> dict[int, str]:
+    """Name the pieces of one length. A range is cut into prefixes, which may lie inside a narrower entry."""
+    wider = [
+        (bits - length, known) for (own, length), known in pieces.items() if own == width and length < bits
+    ]
+    names = {}
+    for number, entry in pieces[width, bits].items():
+        is_piece = entry[0] > 1 << 8 * width - bits
+        around = [known[number >> by] for by, known in wider if number >> by in known] if is_piece else []
+        tied = _narrowest([*around, entry])[1]
+        names[number] = "; ".join(sorted(tied) if is_piece else tied)
+    return names
 
 
 def _name_column(headings: list[str], taken: Sequence[int]) -> int | None:
@@ -160,6 +190,19 @@ class _Database:
             raise HypersumError(f"{self._path}: {error}: download it again") from None
         if not is_named:
             raise HypersumError(f"{self._path} gives no address {f'its {field}' if field else 'a name'}")
+
+    def embeddings(self, sample: NamedPrefix) -> tuple[Embedding, ...]:
+        """Return the prefixes that lead to its IPv4 tree, which `entries` walks only once."""
+        width, first, bits, _ = sample
+        if self._only_ipv4 or width != V4:
+            return ()
+        look_up, record = self._reader.get_with_prefix_len, self._reader.get(address_text(first.to_bytes(V4)))
+        return tuple(
+            name
+            for name, start in EMBEDDINGS.items()
+            if look_up(address_text((start + first.to_bytes(V4)).ljust(V6, b"\0")))
+            == (record, 8 * len(start) + bits)
+        )
 
     def find(self, address: bytes, bits: int) -> str | None:
         if self._only_ipv4 and len(address) != V4:

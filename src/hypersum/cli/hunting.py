@@ -232,7 +232,12 @@ def hunt(
         taps = [word for tap in choice.tap or () for word in ("--tap", tap)]
         identity = [str(real_path(choice.store)), choice.days, choice.hour, options + taps, days, webhook]
         identity += [watch] if watch else []  # A snapshot that was hunted without it is hunted again.
-        _follow(choice, findings, state or _state_file(identity), webhook)
+        _follow(
+            choice,
+            findings,
+            state or _state_file(identity, [home, known and str(known), everything]),
+            webhook,
+        )
         return
     view = choice.open(narrow=lambda whole, taps: search.of_taps(whole, taps, days))
     (print_json if as_json else _print_findings)(findings(view))
@@ -263,12 +268,21 @@ def _print_findings(findings: list[dict[str, Any]]) -> None:
         note("nothing stands out")
 
 
-def _state_file(identity: object) -> Path:
+def _state_file(identity: object, more: object) -> Path:
+    """Release 0.7.0 named it without `more`. Its file is copied, so that an upgrade repeats nothing."""
     from hashlib import sha256
 
     from hypersum.client.spool.notes_file import state_folder
+    from hypersum.store import durable
 
-    return state_folder() / f"hunt-{sha256(repr(identity).encode()).hexdigest()[:16]}.sqlite"
+    old, path = (
+        state_folder() / f"hunt-{sha256(repr(own).encode()).hexdigest()[:16]}.sqlite"
+        for own in (identity, (identity, more))
+    )
+    if old.exists() and not path.exists():
+        with durable.writing(path, 0o600) as file:
+            file.write(old.read_bytes())
+    return path
 
 
 def _follow(choice: Choice, findings: "Search", state: Path, webhook: str | None) -> None:

@@ -20,8 +20,9 @@ import pyarrow.parquet
 
 from hypersum.analysis.addresses import Words, words_of
 from hypersum.analysis.algebra.assoc import Assoc
+from hypersum.analysis.algebra.tars import matrices_of_tar
 from hypersum.analysis.algebra.terms import Held, Values, check_size, collected, in_range, valued
-from hypersum.analysis.export.notes import read_notes
+from hypersum.analysis.export.notes import notes_of, parse_notes, read_notes
 from hypersum.analysis.export.pairs import digest_of, find_rest, is_leftover, rest_of
 from hypersum.analysis.export.provenance import (
     BYTES_NOTE,
@@ -77,12 +78,16 @@ def _matrices_in(folder: Path, root: Path) -> Iterator[Path]:
 
 
 def _distinct_matrices(folder: Path) -> list[Path]:
-    """A link names its matrix only if nothing else does, since a rest file lies beside the real name."""
-    names = dict[Path, Path]()
-    for path in sorted(_matrices_in(folder, folder), key=lambda path: (path.is_symlink(), path)):
+    """Return one name for each: the one that has its rest file and its caveats beside it."""
+
+    def rank(path: Path) -> tuple[object, ...]:
+        return *(not os.path.lexists(find(path)) for find in (rest_of, notes_of)), path.is_symlink(), path
+
+    names = dict[tuple[int, int], Path]()
+    for path in sorted(_matrices_in(folder, folder), key=rank):
         if any(part.startswith(".") for part in path.relative_to(folder).parts):
             raise HypersumError(f"{path} is hidden, and may be a copy: name the folders that are meant")
-        names.setdefault(real_path(path), path)
+        names.setdefault(((status := path.stat()).st_dev, status.st_ino), path)
     return sorted(names.values())
 
 
@@ -234,22 +239,16 @@ class _Reader:
             )
 
     def _add_tar(self, path: Path) -> None:
-        with tarfile.open(path) as archive:
-            if not (members := [member for member in archive if member.name.endswith(".grb")]):
-                raise HypersumError("this archive has no .grb file")
-            rests = {member.name: member for member in archive if member.name.endswith(REST_SUFFIX)}
-            for member in members:
-                if file := archive.extractfile(member):
-                    rest = rests.get(member.name + REST_SUFFIX)
-                    may_be_own = self._add_serialized(data := file.read(), foreign=not rest)
-                    if noted_rest(notes := data[-_HEAD_BYTES:]):
-                        packed = archive.extractfile(rest) if rest else None
-                        self._add_packed_rest(Path(member.name).name, packed, notes)
-                    elif may_be_own and not is_own(notes):
-                        raise HypersumError(
-                            f"{member.name} doesn't say whether its {REST_SUFFIX} file is a part of it: "
-                            "unpack them, and name both in a list if 0.4.0 exported them together"
-                        )
+        for name, data, rest, caveats in matrices_of_tar(path):
+            self._caveats += parse_notes(caveats.read()) if caveats else []
+            may_be_own = self._add_serialized(data, foreign=not rest)
+            if noted_rest(notes := data[-_HEAD_BYTES:]):
+                self._add_packed_rest(Path(name).name, rest, notes)
+            elif may_be_own and not is_own(notes):
+                raise HypersumError(
+                    f"{name} doesn't say whether its {REST_SUFFIX} file is a part of it: "
+                    "unpack them, and name both in a list if 0.4.0 exported them together"
+                )
 
     def _add_packed_rest(self, name: str, packed: IO[bytes] | None, notes: bytes) -> None:
         with tempfile.TemporaryDirectory() as folder:

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from hypersum.analysis.caveats import Caveat, spans_text
-from hypersum.analysis.export.output import is_stream, writing
+from hypersum.analysis.export.output import beside, is_stream, move_beside_real_file, writing
 from hypersum.errors import HypersumError
 
 SUFFIX = ".caveats.txt"
@@ -16,7 +16,7 @@ _DETAIL = "  "  # Begins a line that only spells out the caveat above it.
 
 
 def notes_of(export: Path) -> Path:
-    return export.with_name(export.name + SUFFIX)
+    return beside(export, SUFFIX)
 
 
 @contextmanager
@@ -28,6 +28,7 @@ def noting(out: Path | None, caveats: Sequence[Caveat]) -> Iterator[None]:
     if out is None or is_stream(out):
         yield
         return
+    move_beside_real_file(out, SUFFIX)
     path = notes_of(out)
     if not caveats:
         yield
@@ -59,7 +60,9 @@ def _lines(caveat: Caveat) -> Iterator[str]:
 
 def read_notes(export: Path) -> list[str]:
     """Return the caveats that lie beside an export, if any."""
-    if not os.path.isfile(path := notes_of(export)):
-        return []
-    lines = path.read_text("utf-8", "replace").splitlines()
+    return parse_notes(path.read_bytes()) if os.path.isfile(path := notes_of(export)) else []
+
+
+def parse_notes(data: bytes) -> list[str]:
+    lines = data.decode("utf-8", "replace").splitlines()
     return [line for line in lines if line and not line.startswith(_DETAIL)]

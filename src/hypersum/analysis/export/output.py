@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import sys
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -70,6 +71,23 @@ def _if_there_is_an_acl() -> Iterator[None]:
     except OSError as error:
         if error.errno not in (errno.ENODATA, errno.ENOTSUP):
             raise
+
+
+def beside(export: Path, suffix: str) -> Path:
+    """Name a file that goes with an export. Through a link it lies beside the real file.
+
+    Earlier releases put it beside the link, and one that lies there is still found.
+    """
+    own = export.with_name(export.name + suffix)
+    real = Path(f"{real_path(export)}{suffix}") if export.is_symlink() else own
+    return own if os.path.lexists(own) and not os.path.lexists(real) else real
+
+
+def move_beside_real_file(export: Path, suffix: str) -> None:
+    """Before an export through a link, put what an earlier release left where the new one belongs."""
+    if export.is_symlink() and os.path.lexists(own := export.with_name(export.name + suffix)):
+        real = f"{real_path(export)}{suffix}"
+        own.unlink() if os.path.lexists(real) else shutil.move(own, real)
 
 
 def is_stream(path: Path) -> bool:

@@ -14,7 +14,7 @@ from hashlib import file_digest
 from pathlib import Path
 from typing import BinaryIO
 
-from hypersum.analysis.export.output import is_stream, writing
+from hypersum.analysis.export.output import beside, is_stream, move_beside_real_file, writing
 from hypersum.analysis.export.provenance import REST_SUFFIX
 from hypersum.errors import HypersumError
 from hypersum.paths import real_path
@@ -24,7 +24,7 @@ _TOKEN_BYTES = 4
 
 
 def rest_of(matrix: Path) -> Path:
-    return matrix.with_name(matrix.name + REST_SUFFIX)
+    return beside(matrix, REST_SUFFIX)
 
 
 @contextmanager
@@ -34,6 +34,7 @@ def writing_pair(out: Path | None, *, has_rest: bool) -> Iterator[tuple[BinaryIO
         with writing(out) as file:
             yield file, None
         return
+    move_beside_real_file(out, REST_SUFFIX)
     rest = real_path(rest_of(out)) if has_rest else rest_of(out)
     if is_stream(rest):
         raise HypersumError(f"{rest_of(out)} is not a file, so it can't be replaced: export to another name")

@@ -1,6 +1,6 @@
 """What the nodes are told of a hunt, and the events that they answer with.
 
-An event is one rule that fired for one address on one day. Several events may be one incident.
+An event is one rule that fired for one address in one stretch of a day. Several events may be one incident.
 """
 
 from collections import defaultdict
@@ -29,6 +29,7 @@ MAX_EVENTS = 20_000  # On the hunted day, if they may be listed,
 MAX_COMMON_EVENTS = 200  # or if they will only be counted.
 MAX_EARLIER_EVENTS = 40  # On each earlier day. They only show what is common.
 HOUR_RATIO = 8  # A day's ordinary swing between night and afternoon is 2 to 4 times.
+PAUSE_HOURS = 3  # So many hours without it end an incident.
 MIN_DAYS = 3  # With fewer earlier days, their strongest event may well be an incident.
 ONGOING_DAYS = 3  # What began on one of so many days before is still news.
 
@@ -174,6 +175,15 @@ def with_busiest_peer(event: Event, row: Cells, frame: Frame) -> Event:
     peer = column_of(row.keys[top : top + 1])
     is_inside = bool(frame.inside.holds(peer)[0])
     return replace(event, peer=packed(peer), packets=int(row.counts[top]), has_inside_peers=is_inside)
+
+
+def episodes(hours: Iterable[int]) -> list[tuple[int, ...]]:
+    """Cut sorted hours at each pause."""
+    found = list[tuple[int, ...]]()
+    for hour in hours:
+        goes_on = found and hour - found[-1][-1] <= PAUSE_HOURS
+        found.append((*found.pop(), hour) if goes_on else (hour,))
+    return found
 
 
 def hours_of(marks: Marks) -> tuple[int, ...]:

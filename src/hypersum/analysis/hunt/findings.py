@@ -69,6 +69,15 @@ def finding_id(*names: str) -> str:
     return sha256("\0".join(names).encode(errors="replace")).hexdigest()[:16]
 
 
+def numbered(first_id: str, number: int) -> str:
+    """Return the id of an address's so-manieth incident of a kind in a day."""
+    return first_id if number == 1 else f"{first_id}-{number}"
+
+
+def first_id_of(name: str) -> str:
+    return name.partition("-")[0]
+
+
 def command(*words: str) -> str:
     return shlex.join(["hypersum", *words])
 

@@ -14,6 +14,7 @@ from concurrent.futures import Future, wait
 from contextlib import ExitStack, closing
 from functools import cache
 from http.client import HTTPException
+from itertools import count
 from pathlib import Path
 from typing import Any, NoReturn
 from urllib.error import HTTPError
@@ -22,6 +23,7 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import replace
 
+from hypersum.analysis.hunt.findings import first_id_of, numbered
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.threads import helpers
 from hypersum.analysis.view import View
@@ -38,12 +40,14 @@ PAUSE_S = 3.0
 PATIENCE_S = 5.0  # A whole hunt is waited for so long, unless its day's last was slow.
 SLOW_S, REST_TIMES, MAX_REST_S = 2.0, 9, 900.0  # After a slow one, the next waits so many times as long.
 WEBHOOK_TIMEOUT_S = 10.0
+EPISODIC = ("scan", "flood", "transfer", "change")  # An address may have several of each in a day.
 SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;
 BEGIN EXCLUSIVE;
 CREATE TABLE IF NOT EXISTS findings (id TEXT PRIMARY KEY, unposted BLOB);
 CREATE TABLE IF NOT EXISTS hunted (day TEXT PRIMARY KEY, version INTEGER, created_s REAL);
 CREATE TABLE IF NOT EXISTS lives (day TEXT PRIMARY KEY, began_s REAL);
+CREATE TABLE IF NOT EXISTS spans (first_id TEXT, id TEXT, lo INTEGER, hi INTEGER, PRIMARY KEY (first_id, id));
 COMMIT;
 """
 
@@ -76,6 +80,13 @@ class Webhook:
         with self._opener.open(request, timeout=WEBHOOK_TIMEOUT_S) as reply:
             if reply.status // 100 != 2:
                 raise HTTPError(self._url, reply.status, reply.reason, reply.headers, None)
+
+
+def _span(finding: dict[str, Any]) -> tuple[int, int] | None:
+    """Return its first and last hour, if those set it apart from others with its addresses."""
+    if finding.get("kind") not in EPISODIC or finding["since"]:
+        return None
+    return finding["hours"][0], finding["hours"][-1]
 
 
 class Follower:
@@ -232,12 +243,37 @@ class Follower:
         return True
 
     def _report(self, findings: Findings) -> None:
-        for finding in findings:
-            if not self._db.execute("SELECT 1 FROM findings WHERE id = ?", [finding["id"]]).fetchone():
-                self._on_finding(finding)
+        for found in findings:
+            if name := self._new_id(found):
+                self._on_finding(finding := found | {"id": name})
                 with self._db:
                     body = msgspec.json.encode(finding) if self._webhook else None
-                    self._db.execute("INSERT INTO findings VALUES (?, ?)", [finding["id"], body])
+                    self._db.execute("INSERT INTO findings VALUES (?, ?)", [name, body])
+                    if span := _span(finding):
+                        self._db.execute(
+                            "INSERT INTO spans VALUES (?, ?, ?, ?)", [first_id_of(name), name, *span]
+                        )
+
+    def _new_id(self, finding: dict[str, Any]) -> str | None:
+        """Return the id to report it under, unless it has been reported.
+
+        Incidents are numbered in order of time, which a late file can change. So their hours tell them apart.
+        """
+
+        def is_taken(name: str) -> bool:
+            return bool(self._db.execute("SELECT 1 FROM findings WHERE id = ?", [name]).fetchone())
+
+        own: str = finding["id"]
+        spans = self._db.execute(
+            "SELECT id, lo, hi FROM spans WHERE first_id = ?", [first_id_of(own)]
+        ).fetchall()
+        if (span := _span(finding)) and any(lo <= span[1] and span[0] <= hi for _, lo, hi in spans):
+            return None
+        if not is_taken(own):
+            return own
+        if not span or all(name != own for name, _, _ in spans):  # An earlier release kept no hours.
+            return None
+        return next(name for n in count(2) if not is_taken(name := numbered(first_id_of(own), n)))
 
     def _post(self) -> None:
         if self._webhook is None:

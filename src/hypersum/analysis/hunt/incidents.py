@@ -30,7 +30,7 @@ _RULES = ("peers", "new-neighbours", "new-peers", "thin", "packets", "silence", 
 
 
 def one_each(events: Iterable[Event], bars: Mapping[Hashable, float]) -> list[tuple[Event, bool]]:
-    """Return an event for each address and kind of incident, and whether any of its events is news.
+    """Return an event for each incident of each address, and whether any of its events is news.
 
     The score of news is then how far it tops what is common.
     """
@@ -39,7 +39,7 @@ def one_each(events: Iterable[Event], bars: Mapping[Hashable, float]) -> list[tu
         apart = event.peer and (event.peer, event.rule), event.rule == "silence"
         alike[event.address, event.bits, event.by_destination, apart].append(event)
     found = []
-    for own in (side for both in alike.values() for side in _sides(both)):
+    for own in (one for both in alike.values() for side in _sides(both) for one in _by_time(side)):
         news = [event for event in own if not event.is_recurring and event.score >= bars.get(event.group, 0)]
         # A rule may describe news although it is common by itself, if it is of the same hours.
         hours = {hour for event in news for hour in event.hours}
@@ -48,6 +48,28 @@ def one_each(events: Iterable[Event], bars: Mapping[Hashable, float]) -> list[tu
         scores = [event.score / max(bars.get(event.group, 0), UNHEARD_OF) for event in news] or [best.score]
         found.append((replace(best, score=max(scores)), bool(news)))
     return found
+
+
+def _by_time(events: Sequence[Event]) -> list[list[Event]]:
+    """Put each event with the most telling one that accounts for it. One that none does is an incident."""
+
+    def accounts_for(lead: Event, event: Event) -> bool:
+        if event.peak == WHOLE_DAY:
+            return not set(lead.hours).isdisjoint(event.hours)
+        if (
+            lead.peak == WHOLE_DAY
+            and lead.rule in PEER_RULES
+            and event.rule == "packets"
+            and lead.by_destination
+        ):
+            return event.peak in lead.hours and event.excess <= REPLY_TIMES * lead.value
+        return event.peak in lead.hours
+
+    incidents = list[list[Event]]()
+    for event in sorted(events, key=lambda event: (_telling(event), -event.score)):
+        own = next((own for own in incidents if accounts_for(own[0], event)), None)
+        incidents.append([event]) if own is None else own.append(event)
+    return incidents
 
 
 def _sides(events: Sequence[Event]) -> Iterable[list[Event]]:
@@ -126,14 +148,18 @@ def _both_ends(links: Sequence[Event]) -> list[Event]:
 
 def _without_strays(scans: Sequence[Event]) -> list[Event]:
     """Drop the sweeps that are only the inside addresses which a scan of the whole internet came upon."""
-    outward = {(scan.address, scan.bits): scan for scan in scans if not scan.is_sweep}
+    outward = defaultdict[Hashable, list[Event]](list)
+    for scan in scans:
+        outward[scan.range] += [scan] * (not scan.is_sweep)
 
     def targets(scan: Event) -> float:
         return scan.excess / scan.days * (1 if scan.peak == WHOLE_DAY else len(scan.hours))
 
     def is_stray(sweep: Event) -> bool:
-        scan = outward.get((sweep.address, sweep.bits), sweep)
-        return set(sweep.hours) <= set(scan.hours) and targets(sweep) < CHANCE_SHARE * targets(scan)
+        return sweep.is_sweep and any(
+            set(sweep.hours) <= set(scan.hours) and targets(sweep) < CHANCE_SHARE * targets(scan)
+            for scan in outward[sweep.range]
+        )
 
     return [scan for scan in scans if not is_stray(scan)]
 

@@ -5,6 +5,7 @@ on this network. The nodes apply the rules, and so does the reader, to the rows 
 """
 
 from collections.abc import Iterator, Sequence
+from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -20,12 +21,15 @@ from hypersum.analysis.hunt.events import (
     Manner,
     Marks,
     Rule,
+    episodes,
     hours_of,
 )
 from hypersum.analysis.hunt.tables import PROBE_PACKETS, TOTALS, Measure, New, Table
 from hypersum.analysis.selection import Lengths
 from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY
+
+Counts = NDArray[np.int64]
 
 HOST, SUBNET = Lengths(), Lengths(24, 48)
 WIDER = (Lengths(20, 40), Lengths(16, 32))  # Only for destinations, since a flood may be spread over one.
@@ -206,16 +210,34 @@ class _Rows:
         counts, others = self._table.counts, self._frame.others(day)
         is_steady = columns.get("is_steady", np.zeros(len(self._table), bool))
         measure, top = _MEASURES[rule]
-        for at in np.flatnonzero(found.marks.any(axis=0)).tolist():
+
+        def stretches(at: int) -> Iterator[tuple[int, tuple[int, ...], int, Counts, Counts, Marks]]:
+            """Yield each episode of a row. The hours of a host's transfers are apart from its others."""
             own = counts[:, day, :, at].astype(np.int64)
-            hours = hours_of(found.marks[:, at])
-            sizes = own[measure] - own[top] * (self._lengths != HOST)
-            peak = hours[sizes[list(hours)].argmax()] if hours else WHOLE_DAY
-            value, usual = int(own[measure, peak]), int(found.usual[peak, at])
             # Its part that is largest now may be all that was there before.
-            before = counts[:, others, peak, at].min(axis=1) if others else own[:, :WHOLE_DAY].min(axis=1)
-            grown = own[:, peak] - before.astype(np.int64)
-            is_one_part = 2 * grown[top] > value - usual
+            lowest = (
+                counts[..., at][:, others].min(axis=1) if others else own[:, :WHOLE_DAY].min(axis=1)[:, None]
+            )
+            gains = own - lowest.astype(np.int64)
+            is_one = 2 * gains[top] > own[measure] - found.usual[:, at].astype(np.int64)
+            sizes = own[measure] - own[top] * (self._lengths != HOST)
+            apart = is_one & (rule == "packets" and self._lengths == HOST)
+            parts = [run for sort in (apart, ~apart) for run in episodes(hours_of(found.marks[:, at] & sort))]
+            for hours in parts or [()]:
+                yield (
+                    at,
+                    hours,
+                    hours[sizes[list(hours)].argmax()] if hours else WHOLE_DAY,
+                    own,
+                    gains,
+                    is_one,
+                )
+
+        rows = np.flatnonzero(found.marks.any(axis=0)).tolist()
+        for at, hours, peak, own, gains, is_one in chain.from_iterable(map(stretches, rows)):
+            value, usual = int(own[measure, peak]), int(found.usual[peak, at])
+            grown, is_one_part = gains[:, peak], is_one[peak]
+            before = own[:, peak] - grown
             manner: Manner = "one-link" if is_one_part and rule == "packets" else ""
             if self._lengths != HOST:
                 hosts, usual = own[Measure.HOSTS, peak], usual + int(before[top])
@@ -232,13 +254,16 @@ class _Rows:
                     continue  # A host, a subnet or a scanner speaks for itself.
             elif manner and value < (MIN_PACKETS if is_steady[at] else MIN_TRANSFER):
                 continue
+            scores = found.score[:, at]
+            if (score := scores[list(hours)].max(initial=0)) == scores[:WHOLE_DAY].max():
+                score = scores.max()  # The whole day's goes to its strongest episode.
+            more = {
+                name: column[at].item() for name, column in columns.items() if name != "run" or 0 in hours
+            }
             hours = hours or hours_of(own[measure] > 0)
-            more = {name: column[at].item() for name, column in columns.items()}
             if self._lengths != HOST and not manner:
                 more["busiest"] = int(own[top, peak]), int(before[top])
-            yield self._event(
-                rule, day, at, hours, peak, value, usual, found.score[:, at].max(), manner, **more
-            )
+            yield self._event(rule, day, at, hours, peak, value, usual, score, manner, **more)
 
     def new_peers(self, rule: Rule) -> Iterator[Event]:
         """More peers that it has on no other day than other days have. A slow scan adds up over days."""
@@ -298,13 +323,14 @@ class _Rows:
             swept = self._table.new[[New.INSIDE_PEERS, New.PROBED], 0].min(axis=0)
             marks[WHOLE_DAY] |= self._is_inside & (swept >= MIN_PEERS) & (2 * swept > all_day)
         for at in np.flatnonzero(marks.any(axis=0) & (all_day >= MIN_PEERS // 5)).tolist():
-            own, hours = peers[0, :, at], hours_of(marks[:, at])
-            peak = hours[own[list(hours)].argmax()] if hours else WHOLE_DAY
-            usual = int(peers[1:, peak, at].max(initial=0))
-            value, hours = int(own[peak]), hours or hours_of(own > 0)
-            yield self._event(
-                "thin", 0, at, hours, peak, value, usual, value / MIN_PEERS, is_recurring=has_history
-            )
+            own = peers[0, :, at]
+            for marked in episodes(hours_of(marks[:, at])) or [()]:
+                peak = marked[own[list(marked)].argmax()] if marked else WHOLE_DAY
+                usual = int(peers[1:, peak, at].max(initial=0))
+                value, hours = int(own[peak]), marked or hours_of(own > 0)
+                yield self._event(
+                    "thin", 0, at, hours, peak, value, usual, value / MIN_PEERS, is_recurring=has_history
+                )
 
     def silences(self) -> Iterator[Event]:
         """An eighth of the lowest that the same hours of like days had, or else of the day's median hour."""

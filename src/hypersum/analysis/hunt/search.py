@@ -22,7 +22,7 @@ from hypersum.analysis.hunt.events import (
     Event,
     Frame,
 )
-from hypersum.analysis.hunt.findings import Finding, Writer, kind_of
+from hypersum.analysis.hunt.findings import Finding, Writer, first_id_of, kind_of, numbered
 from hypersum.analysis.hunt.glance import URGENT, Lookout
 from hypersum.analysis.hunt.history import History, Note, calendar, is_weekend, weekday
 from hypersum.analysis.hunt.incidents import causes, one_each
@@ -117,15 +117,19 @@ def hunt(
         opened = opened.beside(Selection(tuple(earlier), filter=chosen.filter, taps=chosen.taps))
         for caveat in opened.caveats():
             on_note(caveat)
+        # Of an address's incidents, the last is the one that may go on past midnight.
+        ended = sorted((one for _, one in found.values()), key=lambda one: one.hours[-1:])
+        lasting = {first_id_of(one.id): one.id for one in ended}
         own = view.where(days=(day,))  # A command fails if it names a tap that its day lacks.
         taps = [word for tap in view.selection.taps if tap in own.known_taps for word in ("--tap", tap)]
         for tier, finding in search.day(
             own, opened, [*narrowed, *taps], MAX_EVENTS if is_glance else FIRST_EVENTS
         ):
-            if (first := found.get(finding.id)) and first[1].day != day:
+            name = lasting.get(finding.id, finding.id)
+            if (first := found.get(name)) and first[1].day != day:
                 why = f"{first[1].why}; it went on in hours {hours_text(finding.hours)} of {day}"
                 score = max(first[1].score, finding.score)  # Most of it may have come after midnight.
-                found[finding.id] = first[0], replace(first[1], why=why, score=score)
+                found[name] = first[0], replace(first[1], why=why, score=score)
             else:
                 found[finding.id if not first else f"{finding.id} {len(found)}"] = tier, finding
     for name, listed in ("--home", site.home), ("--watch", site.watch):
@@ -246,9 +250,11 @@ class _Search:
             self._say_unlike(day, frame)
         history = History([view, *(past.where(days=(old,)) for old in earlier)], frame)
         writer = Writer(history, [*options, *narrowed], has_home=self.site.home is not None)
-        yield from self._incidents(
-            writer, {hour for found in quiet for hour in found.hours if not found.recurring}
-        )
+        unheard = {hour for found in quiet for hour in found.hours if not found.recurring}
+        counts = Counter[str]()
+        for tier, one in sorted(self._incidents(writer, unheard), key=lambda r: (r[1].recurring, r[1].hours)):
+            counts[one.id] += 1
+            yield tier, replace(one, id=numbered(one.id, counts[one.id]))
         if self.site.watch and not self.is_glance:
             for finding, is_called in contacts(writer, self.site.watch, self.on_note):
                 yield CALLED if is_called else KNOCKING, finding

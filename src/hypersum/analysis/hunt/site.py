@@ -10,6 +10,7 @@ from typing import NamedTuple, get_args
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.findings import Direction, Finding, Kind
+from hypersum.analysis.lists.cells import is_entries
 from hypersum.analysis.notation import Range, parse_range
 from hypersum.errors import HypersumError
 
@@ -76,7 +77,10 @@ class Site:
     @classmethod
     def read(cls, home: Iterable[str] | None, known: Path | None, watch: Iterable[str] | None) -> "Site":
         """Read the options as a command gives them. A feed may be a file's name without its `@`."""
-        feeds = [f"@{item}" if Path(item[:255]).is_file() else item for item in watch or ()]
+        feeds = [
+            f"@{item}" if Path(item[:255]).is_file() and not is_entries(item) else item
+            for item in watch or ()
+        ]
         return cls(
             Addresses.parse(home, files=True) if home else None,
             Known.read(known) if known else Known(),

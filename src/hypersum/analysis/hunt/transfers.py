@@ -17,23 +17,40 @@ CHECKED, CHECKED_EARLIER = 50, 4  # The strongest of each class and day, whose r
 
 
 def transfers(history: History, events: Iterable[Event]) -> Iterator[Event]:
-    """Return one event for each link and day, with the sender as its address."""
-    links = defaultdict[Hashable, list[Event]](list)
-    for event in events:
-        links[event.day, frozenset((event.address, event.peer))].append(event)
-    found = (_one([event for event in own if not event.is_recurring] or own) for own in links.values())
-    unsure, counts = [], Counter[Hashable]()
+    """Return one event for each transfer on a link, with the sender as its address."""
+    links = defaultdict[Hashable, list[list[Event]]](list)
+    for event in sorted(events, key=lambda e: (e.is_recurring, e.peak == WHOLE_DAY, -e.score)):
+        own = next((own for own in links[_link(event)] if _is_part(event, own[0])), None)
+        links[_link(event)].append([event]) if own is None else own.append(event)
+    found = (_one([e for e in own if not e.is_recurring] or own) for link in links.values() for own in link)
+    sure, unsure, unchecked, counts = [], [], [], Counter[Hashable]()
     for event, is_sure in sorted(found, key=lambda pair: -pair[0].score):
         counts[key := (event.day, event.group)] += 1
-        if (
-            not is_sure
-            and not event.is_recurring
-            and counts[key] <= (CHECKED_EARLIER if event.day else CHECKED)
-        ):
+        if is_sure:
+            sure.append(event)
+        elif not event.is_recurring and counts[key] <= (CHECKED_EARLIER if event.day else CHECKED):
             unsure.append(event)
-        elif is_sure or event.day == 0:
+        elif event.day == 0:
+            unchecked.append(event)
+    sure += in_batches(partial(_with_replies, history), unsure, lambda e: (e.day, e.peak, e.bits))
+    # Beside a larger one of the same hours, it must be known to be more than that one's replies.
+    one_way, told = {e for e in sure if e.manner == "one-link"}, defaultdict[Hashable, set[int]](set)
+    for event in sorted([*sure, *unchecked], key=lambda event: (event.is_recurring, -event.packets)):
+        if event in one_way or told[_link(event)].isdisjoint(event.hours):
+            told[_link(event)].update(event.hours)
             yield event
-    yield from in_batches(partial(_with_replies, history), unsure, lambda e: (e.day, e.peak, e.bits))
+
+
+def _link(event: Event) -> Hashable:
+    return event.day, frozenset((event.address, event.peer))
+
+
+def _is_part(event: Event, lead: Event) -> bool:
+    """Whether two events of a link are one transfer, as its two ends or its replies show it."""
+    if event.peak == WHOLE_DAY:
+        return not set(event.hours).isdisjoint(lead.hours)
+    is_same_way = _from_sender(event).address == _from_sender(lead).address
+    return event.peak in lead.hours if is_same_way else event.peak == lead.peak
 
 
 def _one(events: Sequence[Event]) -> tuple[Event, bool]:

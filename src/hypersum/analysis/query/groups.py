@@ -8,6 +8,8 @@ from dataclasses import dataclass
 from itertools import chain
 from typing import Literal, TypeVar
 
+from msgspec.structs import replace
+
 from hypersum.analysis.addresses import Words, words_of
 from hypersum.analysis.export import text
 from hypersum.analysis.grouping import GroupTable, Regroup
@@ -42,10 +44,10 @@ _BATCH = 1 << 14
 
 
 class Groups:
-    """Every address's group, by the longest prefix in a file of labels. They are numbered by name."""
+    """Every address's group, by the narrowest entry in a file of labels. They are numbered by name."""
 
     def __init__(self, file: str) -> None:
-        prefixes = sorted(named_prefixes(file))
+        prefixes, embeddings = named_prefixes(file)
         self.names = [*sorted({name for *_, name in prefixes} - {OTHER}), OTHER]
         numbers, self.tables = {name: number for number, name in enumerate(self.names)}, {}
         for width in V4, V6:
@@ -56,6 +58,8 @@ class Groups:
             self.tables[width] = GroupTable.of(
                 len(numbers), starts, [numbers[name] for name in runs.values()]
             )
+        if embeddings:
+            self.tables[V6] = replace(self.tables[V6], embeddings=embeddings, ipv4_data=self.tables[V4].data)
 
 
 def _runs(width: int, prefixes: Iterator[tuple[int, int, str]]) -> dict[int, str]:

@@ -1,0 +1,79 @@
+"""An address's incident hides none that it has at another time of the day."""
+
+from contextlib import closing
+
+import numpy as np
+import pytest
+from msgspec import to_builtins
+from msgspec.structs import replace
+
+from hypersum.analysis.hunt.follow import Follower
+from hypersum.analysis.selection import Selection
+from tests.analysis.test_hunt_news import DAYS, HOME, cells, news
+from tests.analysis.test_hunt_overlaps import on_the_last_day
+
+HOST, PEER = "10.1.1.80", "198.51.100.7"
+FEW_DAYS = DAYS[-4:]
+
+
+def many(count, first=40):
+    return (first << 24) + 65537 * np.arange(count)
+
+
+CROWD = [cells(many(300), HOST, 1)], ("flood", HOST, 300)
+HEAVY = [cells(many(60, 130), HOST, 1500)], ("flood", HOST, 90_000)
+LIGHT = [cells(many(20, 140), HOST, 1000)], ("flood", HOST, 20_000)
+DOWNLOAD = [cells(PEER, HOST, 60_000), cells(HOST, PEER, 9000)], ("transfer", PEER, 60_000)
+UPLOAD = [cells(HOST, PEER, 30_000), cells(PEER, HOST, 6000)], ("transfer", HOST, 30_000)
+WIDE = [cells(HOST, many(5000), 1)], ("scan", HOST, 5000)
+NARROW = [cells(HOST, many(700, 130), 1)], ("scan", HOST, 700)
+
+
+@pytest.mark.parametrize("days", [DAYS[-1:], FEW_DAYS], ids=len)
+@pytest.mark.parametrize(
+    ("first", "second", "hour"),
+    [
+        (CROWD, HEAVY, 15),
+        (CROWD, HEAVY, 4),
+        (HEAVY, LIGHT, 15),
+        (DOWNLOAD, UPLOAD, 15),
+        (DOWNLOAD, LIGHT, 15),
+        (DOWNLOAD, LIGHT, 4),
+        (WIDE, NARROW, 18),
+    ],
+)
+def test_each_has_its_own_hours_size_and_id(days, first, second, hour):
+    found = news(on_the_last_day({3: first[0], hour: second[0]}, days), site=HOME)
+    assert sorted((f.hours, (f.kind, f.address, f.value)) for f in found) == [
+        ([3], first[1]),
+        ([hour], second[1]),
+    ]
+    assert len({f.id for f in found}) == 2
+
+
+@pytest.mark.parametrize("days", [DAYS[-1:], FEW_DAYS], ids=len)
+def test_an_upload_right_after_a_download_is_no_reply_to_it(days):
+    found = news(on_the_last_day({3: DOWNLOAD[0], 4: UPLOAD[0]}, days), site=HOME)
+    assert sorted((f.kind, f.address, f.value) for f in found) == [UPLOAD[1], DOWNLOAD[1]]
+
+
+def test_a_short_pause_ends_no_incident():
+    (found,) = news(on_the_last_day({3: WIDE[0], 6: NARROW[0]}, DAYS[-1:]), site=HOME)
+    assert found.hours == [3, 6]
+
+
+@pytest.mark.parametrize("order", [(3, 18), (18, 3)])
+def test_a_follower_reports_each_once_in_whichever_order_their_files_come(tmp_path, order):
+    told = []
+    for hours in order[:1], order, (*order, 2, 19):
+        store = on_the_last_day(dict.fromkeys(hours, NARROW[0]), DAYS[-1:])
+        store.published[DAYS[-1]] = replace(store.published[DAYS[-1]], created_s=2.0**31)
+        options = {"webhook": None, "on_finding": told.append, "on_note": lambda _: None}
+        search = lambda *_, store=store: to_builtins(news(store, site=HOME))  # noqa: E731
+        with closing(
+            Follower(store, Selection((DAYS[-1],)), search, tmp_path / "state", **options)
+        ) as follower:
+            follower.turn()
+            follower._collect(60)
+    assert [finding["hours"] for finding in told] == [[hour] for hour in order]
+    assert len({finding["id"] for finding in told}) == 2

@@ -1,0 +1,66 @@
+"""An export is read once, whole and with its caveats, through any link and from a tar."""
+
+import tarfile
+
+import pytest
+
+import hypersum
+from tests.analysis.stores import publish
+from tests.analysis.test_commands import run
+
+DAY = "2026-03-02"
+
+
+@pytest.fixture(scope="module")
+def export(tmp_path_factory):
+    cells = {("10.0.0.1", "10.9.0.1"): 90, ("2001:db8::1", "2001:db8::2"): 10}
+    store = publish(tmp_path_factory.mktemp("day"), {(DAY, 1): cells})
+
+    def export(out, days=f"2d..{DAY}"):
+        out.parent.mkdir(exist_ok=True)
+        assert run(store, f"export {days} --skip-missing --out {out}").exit_code == 0
+        return out
+
+    return export
+
+
+def tar_of(folder, times=1):
+    with tarfile.open(path := folder.with_suffix(".tar"), "w", format=tarfile.USTAR_FORMAT) as archive:
+        for _ in range(times):
+            archive.inodes.clear()  # As in another run of `tar -r`.
+            archive.add(folder, f"./{folder.name}")
+    return path
+
+
+def seen(path):
+    return (array := hypersum.read(path)).sum(), len(array.caveats)
+
+
+@pytest.mark.parametrize("name", ["a.grb", "z.grb"])
+@pytest.mark.parametrize("is_hard", [False, True])
+def test_a_linked_matrix_counts_once_and_keeps_its_caveats(export, tmp_path, name, is_hard):
+    link = (real := export(tmp_path / "days/m.grb")).with_name(name)
+    link.hardlink_to(real) if is_hard else link.symlink_to(real.name)
+    assert seen(real.parent) == seen(tar_of(real.parent)) == seen(tar_of(real.parent, 2)) == (100, 1)
+
+
+@pytest.mark.parametrize("ending", ["grb", "csv", "mtx"])
+def test_what_lies_beside_an_export_goes_with_the_real_file(export, tmp_path, ending):
+    real, link = export(tmp_path / f"days/m.{ending}"), tmp_path / f"latest.{ending}"
+    link.symlink_to(real)
+    assert seen(link) == (100, 1)
+    assert seen(export(link, DAY)) == seen(real) == (100, 0)
+    assert seen(export(link)) == seen(real) == (100, 1)
+
+
+def test_a_tar_that_ends_early_is_refused(export, tmp_path):
+    for name in "ab":
+        export(tmp_path / f"days/{name}.grb")
+    with tarfile.open(path := tar_of(tmp_path / "days")) as archive:
+        at, whole = archive.getmember("./days/b.grb").offset, path.read_bytes()
+    assert seen(path) == (200, 1)
+    damaged = (whole[:at] + wrong + whole[at + len(wrong) :] for wrong in (b"9", bytes(512), bytes(1024)))
+    for data in whole[:at], whole[: at + 100], whole + whole, *damaged:
+        path.write_bytes(data)
+        with pytest.raises(hypersum.HypersumError, match="cut short or damaged"):
+            hypersum.read(path)
