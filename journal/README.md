@@ -82,6 +82,7 @@ The testers, reviewers and developers that it names were language models.
 | [shared-packets](shared-packets.md) | A file that repeats another's packets is refused. A sample of 64 packets in each receipt decides, and the files are read only if it can't |
 | [late-binding](late-binding.md) | A shard goes to the first node of its group that is ready, and small buffers let a walk stop the network. A slow tap's core and the nodes' still hold equal files above the target |
 | [last-second](last-second.md) | The hour and the day share their new cells, teams are smaller, and workers keep their tiles. Answers come 0.7 to 1.0 s after the last acknowledgement on 36 machines, 1.2 to 1.8 s on 120, and 4 s with ten times the cells |
+| [hunt-episodes](hunt-episodes.md) | An address may have several incidents in a day, and a follower tells them apart by their hours |
 | [one-look-up](one-look-up.md) | A question looks each day up once, and its other sides, its panels and its link are derived from that |
 | [list-grammar](list-grammar.md) | Lists are read by a grammar, and a table with two readings is refused with what to type. It replaces a reader that weighed headings and values |
 | [lists](lists.md) | A list's columns are judged by every row and by whole headings, since guesses from a sample lost entries without a word |
