@@ -60,7 +60,7 @@ A round that opens a hundred new connections from a node is projected to cost th
 
 ## What is left open
 
-Workers store and add the data, so one that is taken can read and falsify it until it is shut out. It can also halt the cluster by claiming a lost commit, and `cluster revoke` waits for the restore.
+Workers store and add the data, so one that is taken can read and falsify it until it is shut out. It can also halt the cluster by claiming a lost commit, though it can be [revoked during that halt](bugs/J309.md).
 
 ## A relay's word about its team
 

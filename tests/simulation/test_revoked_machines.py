@@ -1,10 +1,16 @@
 """A machine that has been shut out stays so while the catalog is lost, and after any restore."""
 
 import asyncio
+from unittest.mock import patch
 
+import pytest
+from msgspec.structs import replace
+
+from hypersum.control.calls.admin import Admin
 from hypersum.control.state import events
 from hypersum.protocol import api
 from hypersum.protocol.view import Grant
+from hypersum.protocol.witness import Witness
 from hypersum.store.blob_names import JOURNAL
 from tests.simulation.loop import simulate
 from tests.simulation.test_absent_witnesses import lose_catalog, override, start
@@ -61,3 +67,32 @@ def test_an_old_catalogs_revocation_stands_though_its_tokens_are_dropped():
         assert await is_shut_out(cluster)
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("cause", ["a false claim", "a lost catalog"])
+def test_a_machine_is_shut_out_during_a_halt_and_stays_so_after_the_restore(cause):
+    async def record(admin, call):
+        admin._make_token(api.Token.revoking(call.host, 7), bytes(32))
+        return []
+
+    async def scenario():
+        cluster = await started("abcabc")
+        await create(cluster, "ana")
+        if cause == "a lost catalog":
+            await stop(cluster, cluster.members, 5)
+            lose_catalog(cluster)
+            await start(cluster, cluster.members)
+        else:
+            follower = cluster.host(cluster.members[-1]).node.follower
+            follower.disk = replace(follower.disk, witness=Witness("made-up", 10**6))
+            await asyncio.sleep(3)
+        await asyncio.wait_for(cluster.ask(api.RevokeMachine("stolen")), 30)
+        assert await is_shut_out(cluster) and (await cluster.ask(api.GetStatus())).halted
+        await (cluster.ask(api.Restore({})) if cause == "a lost catalog" else override(cluster))
+        await stop(cluster, cluster.members, 5)
+        await start(cluster, cluster.members)
+        assert "ana" in [token.name for token in await cluster.ask(api.ListTokens())]
+        assert await is_shut_out(cluster)
+
+    with patch.object(Admin, "revoke_machine", record):
+        simulate(scenario(), 0)

@@ -46,6 +46,6 @@ def test_a_worker_that_claims_a_commit_which_nobody_made_halts_nothing():
         follower = cluster.host(cluster.members[3]).node.follower
         follower.disk = replace(follower.disk, witness=Witness("made-up", 10**6))
         await asyncio.sleep(5)
-        assert not (await cluster.ask(api.GetStatus())).halted  # A halt also refuses `cluster revoke`.
+        assert not (await cluster.ask(api.GetStatus())).halted
 
     simulate(scenario(), 0)

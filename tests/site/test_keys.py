@@ -232,6 +232,7 @@ def test_a_revoked_machine_is_shut_out_until_it_has_a_new_key(site):
     for host in CONTROL, *WORKERS[1:]:
         with pytest.raises(Unwelcome, match="revoked"):
             as_worker(site, host, messages.Ping())
+    assert "No node has the address" in run("cluster", "revoke", "replaced.example", *site.store).err
     run("cluster", "restore", *site.store)
     site.start(WORKERS[0])
     site.wait()

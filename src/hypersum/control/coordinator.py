@@ -171,7 +171,7 @@ class Coordinator:
             api.CreateToken: admin.create_token,
             api.ListTokens: admin.list_tokens,
             api.RevokeToken: admin.revoke_token,
-            api.RevokeMachine: admin.revoke_machine,
+            api.RevokeMachine: self._revoke_machine,
             api.ListVersions: archiving.list_versions,
             api.GetHome: archiving.get_home,
             api.SetHome: archiving.set_home,
@@ -257,7 +257,10 @@ class Coordinator:
         finally:
             # Even a refusal may rest on memory that is stale or not yet committed.
             if not isinstance(call, (*ADVISORY, Admit, api.GetStamp)):
-                await (self.term.commits.flush() if call.in_halt == "any" else self.journal.secure())
+                is_journalled = call.in_halt != "any" or (
+                    isinstance(call, api.RevokeMachine) and not (self.state.halted or self.state.unproven)
+                )
+                await (self.journal.secure() if is_journalled else self.term.commits.flush())
 
     async def _change(self, call: api.Change[T]) -> T:
         async def carry_out() -> T:
@@ -291,6 +294,13 @@ class Coordinator:
         if is_new and not refusal and self.journal.written:
             self.journal.mend()
         return refusal
+
+    async def _revoke_machine(self, call: api.RevokeMachine) -> list[str]:
+        """A restore carries over those that were made before its plan."""
+        await self._opening.wait()
+        if self.restored.done():
+            raise Busy(RESTORING)
+        return await self._admin.revoke_machine(call)
 
     async def _drain(self, call: api.Drain) -> bool:
         return await (self._migration.give_up if self.state.halted else self.janitor.drain)(call)

@@ -4,12 +4,15 @@ The disks are half full. A token of another tap, which has never sent a byte, as
 --control   it asks for room for a small file.
 """
 
+import base64
 import json
 import ssl
 import tomllib
 import urllib.request
 
 from lib import CONTROL, MB, Cluster, run, say, sized_capture, until
+
+from hypersum.client.upload.room_request import request_for
 
 DAYS = "2026-03-01", "2026-03-02", "2026-03-03"
 
@@ -21,7 +24,9 @@ def case(folder):
         cluster.ok("publish", day)
     cluster.ok("token", "create", "west", "--role", "tap", "--tap", "west", "--out", folder / "west.toml")
     fields = {"tap": "west", "name": "none.pcap", "size": (1 if CONTROL else 78) * MB, "leaf_bytes": 0}
-    fields |= {"held_by": None, "days": ["2026-03-04"], "key": "00", "head": "", "start": "", "end": 1}
+    small = sized_capture(folder / "small.pcap", "2026-03-04", MB, 9).read_bytes()
+    census = request_for("west", "none.pcap", iter([small])).census
+    fields |= {"held_by": None, "census": base64.b64encode(census).decode()}
     request = urllib.request.Request(
         f"https://{cluster.addresses[0]}/v1/ask-for-room",
         json.dumps(fields).encode(),

@@ -22,7 +22,7 @@ from hypersum.control.restore.restored_tokens import interim_tokens, remembered_
 from hypersum.control.state.catalog_proof import names_text, newest
 from hypersum.control.state.incomplete_days import DOUBT, Doubt
 from hypersum.control.state.machine import HALTED, LINEAGE, WATERMARK, speaks_truly
-from hypersum.control.state.tables import MEMBERS, REVOKED, TAPS, TOKENS, under
+from hypersum.control.state.tables import MEMBERS, REVOKED, TAPS, TOKENS, token_key, under
 from hypersum.control.state.term import Term
 from hypersum.control.state.unexplained_blobs import UNEXPLAINED, unexplained_entries
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
@@ -256,6 +256,8 @@ def _restored(term: Term, findings: _Findings, admin_token: str) -> Restored:
         )
         remembered = remembered_tokens(found[0], findings.last, gap=findings.gap)
     entries |= restored_tokens(found, remembered, admin_token, term.now_s())
+    revocations = (grant for grant in term.state.grants.values() if grant.token.role == "node")
+    entries |= {token_key(one.token.name): records.encode(one) for one in revocations}  # Also the halt's.
     entries |= interim_tokens(term.state.honoured)
     ends = (Witness(*end) for history in reversed(found) for end in history.past.ends.items())
     reached = findings.reached if findings.is_whole else commit

@@ -78,7 +78,8 @@ class Tables:
         if not self._remembered_admins:
             return tuple(self.grants.values())
         # All that an emptied catalog has is the token of cluster.toml, which can always restore it.
-        kept = (g for g in self.grants.values() if g.token.role != "admin" or len(self.grants) == 1)
+        is_emptied = sum(grant.token.role != "node" for grant in self.grants.values()) == 1
+        kept = (g for g in self.grants.values() if g.token.role != "admin" or is_emptied)
         return *kept, *self._remembered_admins
 
     def honour_admins(self, admins: tuple[Grant, ...]) -> None:

@@ -57,6 +57,7 @@ class RevokeToken(_NamedToken[None], frozen=True):
 class RevokeMachine(Change[list[str]], frozen=True):
     """Refuse every key that a worker's machine has been given so far. Returns the ids of its nodes."""
 
+    in_halt = "any"  # A stolen worker may be what halts the cluster, again after each restore.
     host: Name
     now_s: Annotated[int, Meta(ge=0, le=2**40)] = 0  # By the clock that issues keys, which may be ahead.
 
