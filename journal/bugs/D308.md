@@ -5,4 +5,4 @@
 - **Cause:** A file was known by its first packet.
 - **Fix:** It is known by its first 100 packets. For deletions and archives, a shorter one is known by all of its packets, unless it was shown to begin a longer one (`plan/deleted_files.py`).
 - **Cost:** After a deletion, a day with several files of under 100 packets and one filler may need `send --done`.
-- **Test:** `test_a_deletion_counts_each_file_though_all_begin_with_one_filler` in `tests/calls/test_watchers_sign_off.py`, and `test_a_file_hides_no_other_that_begins_with_the_same_packet` in `tests/site/test_expired_days.py`.
+- **Test:** `test_a_deletion_counts_each_file_though_all_begin_with_one_filler` in `tests/calls/test_watchers_sign_off.py`, and `test_a_file_hides_no_other_that_begins_with_the_same_packet` in `tests/site/test_expired_days.py`. `tests/client/test_stray_beginnings.py` has the watcher's side.

@@ -31,6 +31,7 @@ READ = {
     *("GET /v1/blobs/x/x", "GET /v1/whole-blobs/x/x", "GET /v1/metrics", "POST /v1/list-versions"),
     *(f"POST /v1/{name}" for name in ("get-roster", "get-status", "list-days", "get-day", "find-manifest")),
     "POST /v1/get-roots",
+    "POST /v1/get-home",
     "POST /v1/get-stamp",
     *(f"POST /v1/{name}" for name in ("list-receipts", "list-taps", "recount", "captures", "jobs/x")),
 }
