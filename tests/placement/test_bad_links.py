@@ -1,12 +1,16 @@
 """A node that is given a whole file, and can't reach a node that it needs, says so."""
 
 import asyncio
+from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
 from hypersum.errors import Unavailable
+from hypersum.node.reach import Voice
 from hypersum.protocol.messages import ListFolders
 from tests.placement.site import capture, day_after, run
+from tests.simulation.loop import simulate
 
 
 @pytest.mark.parametrize("packets", [20, 6000])
@@ -59,3 +63,19 @@ def test_a_node_that_was_off_is_not_taken_for_a_bad_link(tmp_path):
             assert "bad-link" not in await site.health()
 
     run(scenario, tmp_path)
+
+
+def test_a_node_with_one_bad_link_never_takes_itself_for_mute():
+    async def scenario():
+        async def call(endpoint, _):
+            await asyncio.sleep(1000 * (endpoint == "cut"))
+
+        voice = Voice(peers := SimpleNamespace(call=call), lambda: ["cut", "sound"])
+        for _ in range(60):
+            peers.has_failed = True
+            voice.on_heartbeat()
+            assert not voice.is_mute
+            await asyncio.sleep(0.5)
+
+    with patch("random.choice", min):  # The worst luck.
+        simulate(scenario(), 0)

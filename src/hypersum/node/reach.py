@@ -70,15 +70,17 @@ class Voice:
 
     async def _try(self) -> None:
         try:
-            await first_answer(itertools.repeat(self._ping_one), PING_EVERY_S)
+            await first_answer(itertools.repeat(partial(self._ping_one, set())), PING_EVERY_S)
         finally:
             self._trying, self.is_mute, self._peers.has_failed = None, False, False
 
-    async def _ping_one(self) -> None:
+    async def _ping_one(self, tried: set[str]) -> None:
+        """Each gets a turn, or by chance one bad link would pass for all."""
         if len(listeners := self._listeners()) < 2:  # Of two nodes, either may be at fault.
             return
+        tried.add(listener := random.choice([one for one in listeners if one not in tried] or listeners))
         try:
-            await self._peers.call(random.choice(listeners), Ping())
+            await self._peers.call(listener, Ping())
         except HypersumError as error:
             await asyncio.sleep(2 * PING_EVERY_S)
             raise Unavailable(str(error)) from error
