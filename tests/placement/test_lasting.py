@@ -67,6 +67,7 @@ def test_it_is_placed_anew_when_one_of_its_nodes_is_away(nodes):
 async def filled(site):
     """Return nine machines that hold twenty days, and their coordinator's term."""
     machines = await site.found("abc" * 3)
+    await asyncio.sleep(5)  # Nodes that join as the first data comes count as added, and are evened out.
     await site.fill(range(-20, 0))
     await asyncio.sleep(30)
     return machines, (await site.coordinator()).host.node.election.coordinator.term

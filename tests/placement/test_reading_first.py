@@ -55,7 +55,7 @@ def test_health_names_the_archive_for_a_lost_tile_whose_captures_have_gone(tmp_p
         await rot_a_tile(site, 0)
         await asyncio.sleep(60)
         advice = (await site.health())["lost-data"]
-        assert f"`hypersum delete {DAY}` and then `hypersum archive {DAY} --from" in advice
+        assert f"run `hypersum archive {DAY} --from" in advice
         await site.ask(api.Delete(DAY))
         await asyncio.sleep(30)
         assert "lost-data" not in await site.health()

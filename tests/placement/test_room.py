@@ -58,6 +58,7 @@ def test_one_machine_costs_no_capture(tmp_path, fault):
         machines = await stocked(
             site, "aaaaaa" if fault == "lone zone" else "abcabc", range(-6, 0), [STRIPED]
         )
+        await fill_evenly(site, machines)  # Or the repairs may fill only one disk.
         fill_to(0.78, machines)
         if fault == "read-only":
             machines[5].read_only = True
