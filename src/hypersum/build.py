@@ -289,7 +289,7 @@ class _Builder:
         # The largest go first, so that no core is left alone with one at the end.
         largest_first, all_bytes = sorted(captures, key=_size, reverse=True), sum(map(_size, captures))
 
-        async def count_file(path: Path, tap: str, name: str, *, lasts: bool) -> Ack:
+        async def count_file(path: Path, tap: str, name: str, *, lasts: bool, insists: bool = False) -> Ack:
             # A file that is much of the input gets as much of the cores.
             threads = max(1, min(self.jobs, self.jobs * _size(path) // max(1, all_bytes)))
             job = FileCount(absolute(path), tap, name, self.shape.sample_stride, threads, self.kinds)
@@ -297,7 +297,9 @@ class _Builder:
                 segment = await self.crew.take(job)
                 for day in segment.days:
                     await self._require_receipts(day)
-                ack = await take_in(segment, self.crew, self.index, lasts=lasts, separate=self.separate)
+                ack = await take_in(
+                    segment, self.crew, self.index, lasts=lasts, separate=self.separate, insists=insists
+                )
             except Deposed:
                 raise
             except (NotFound, Unavailable) as error:
@@ -305,9 +307,11 @@ class _Builder:
             await self.index.commits.flush()
             return ack
 
-        async def count(path: Path) -> Ack:
+        async def count(path: Path, *, insists: bool) -> Ack:
             if _is_file(path):
-                return await count_file(path, tap or names.tap_of(path), names.name_of(path), lasts=True)
+                return await count_file(
+                    path, tap or names.tap_of(path), names.name_of(path), lasts=True, insists=insists
+                )
             # Settling a capture's identity may take a second reading, which a pipe can't give.
             with NamedTemporaryFile(dir=self.out / "drafts", suffix=DRAFT_SUFFIX) as spool:
                 await _copy(path, spool)
@@ -316,7 +320,7 @@ class _Builder:
         async def take_turns(waiting: Iterator[Path], later: list[Path] | None) -> None:
             for path in waiting:
                 try:
-                    ack = await count(path)
+                    ack = await count(path, insists=later is not None)
                 except Refused as error:
                     # The file that it must be compared with may have moved, and be among the others.
                     is_uncompared = isinstance(error.__cause__, NotFound)

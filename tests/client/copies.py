@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
 from hypersum.capture.cursor import read_packets
+from hypersum.capture.holes import within
 from hypersum.capture.pieces import count_piece, identities
 from hypersum.capture.searching import search
 from hypersum.errors import NotFound
@@ -55,9 +56,9 @@ class Days(World):
             raise NotFound("gone")
         return io.BytesIO(self.files[segment.upload]), first_carry(segment.parent, segment.census.rule)
 
-    def _piece(self, stream, carry, skip=0):
-        census = count_piece(stream, carry, last=True, on_leaf=id, skip=skip, sample_stride=1000)
-        return Piece(0, 0, census, (), skip=skip)
+    def _piece(self, stream, carry, skip=0, holes=()):
+        census = count_piece(stream, carry, last=True, on_leaf=id, skip=skip, holes=holes, sample_stride=1000)
+        return Piece(0, 0, census, (), skip=skip, holes=holes)
 
     async def send(self, data, parent=None, rule=COUNTING_RULE, tap="a", separate=False):
         """Under the trusting rule, it is taken as release 0.5.0 took it. Returns the next append's parent."""
@@ -90,6 +91,11 @@ class Days(World):
             for index, first in ledger.share_out(0, len(ledger.receipts), last, adds_last=True).items():
                 segment = ledger.receipts[index].segment
                 frames += numbers(self.files[segment.upload], first, name, segment.parent)
+                for hole in within(segment.holes, first, segment.end):
+                    rest, after = (
+                        numbers(self.files[segment.upload], at, name, segment.parent) for at in hole
+                    )
+                    frames -= rest - after
         return frames
 
 
@@ -98,7 +104,7 @@ class Pieces:
         self._days = days
 
     async def count(self, jobs, prefix):
-        return [self._days._piece(*self._days._open(job.segment), job.skip) for job in jobs]
+        return [self._days._piece(*self._days._open(job.segment), job.skip, job.holes) for job in jobs]
 
     async def identities(self, segment, index, after):
         return identities(*self._days._open(segment), last=True, after=after)

@@ -2,6 +2,7 @@
 
 import random
 import ssl
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import cache
@@ -60,6 +61,23 @@ COPIES = {
     "sorted otherwise": lambda: sorted(link(), key=lambda packet: packet.frame),
     "a microsecond later": lambda: [packet._replace(time_us=packet.time_us + 1) for packet in link()],
 }
+RUNS = [
+    name for name in COPIES if any(words in name for words in ("part", "and more", "joined", "its first"))
+]
+
+
+@either_rule
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("name", RUNS)
+def test_a_run_of_its_own_taps_file_counts_once(name, order, rule):
+    async def scenario(days):
+        first, second = [link(), COPIES[name]()][::order]
+        await days.send(wire.pcap(first), rule=rule)
+        await days.send(wire.pcap(second))
+        assert days.total == len(packets := {*first, *second})
+        assert await days.packets() == Counter(packet.frame for packet in packets)
+
+    with_days(scenario)
 
 
 @either_rule
@@ -69,7 +87,7 @@ def test_a_copy_is_refused_in_either_order_unless_it_is_separate(name, order, ru
     async def scenario(days):
         first, second = [link(), COPIES[name]()][::order]
         await days.send(wire.pcap(first), rule=rule)
-        for tap in "a" if "seconds" in name else "ab":
+        for tap in "a" * (name not in RUNS) + "b" * ("seconds" not in name):
             with pytest.raises(Refused, match=r"shares packets with a/1-0 .*--separate"):
                 await days.send(wire.pcap(second), tap=tap)
         assert days.total == len(first)
@@ -137,9 +155,9 @@ def test_only_two_listed_taps_may_see_the_same_packets():
     async def scenario(days):
         days.listed_taps = "a", "b"
         await days.send(wire.pcap(link()))
-        for tap in "ac":
+        for tap, step in ("a", 2), ("c", 1):
             with pytest.raises(Refused):
-                await days.send(wire.pcap(link()[10:]), tap=tap)
+                await days.send(wire.pcap(link()[10::step]), tap=tap)
         await days.send(wire.pcap(link()[10:]), tap="b")
         assert days.total == 2 * len(link()) - 10
 
@@ -266,8 +284,22 @@ THREADS = {
     "snapped at 14 bytes": lambda: dealt(snapped(link(), 14)),
     "snapped at 34 bytes": lambda: dealt(snapped(at_random(link()[:50]), 34)),
     "each packet twice": lambda: [merged(own, own) for own in dealt(link())],
-    "some packets in two threads": lambda: with_duplicates(dealt(link()), 4),
 }
+
+
+def test_threads_with_many_of_the_same_packets_need_the_senders_word():
+    """They are byte for byte what two filters of one capture are."""
+
+    async def scenario(days):
+        files = with_duplicates(dealt(link()), 4)
+        await days.send(wire.pcap(files[0]))
+        with pytest.raises(Refused, match="--separate"):
+            await days.send(wire.pcap(files[1]))
+        for own in files:
+            await days.send(wire.pcap(own), separate=True)
+        assert days.total == sum(map(len, files))
+
+    with_days(scenario)
 
 
 @pytest.mark.parametrize("as_appends", [False, True])
@@ -346,7 +378,7 @@ def test_a_followed_file_is_refused_at_its_first_append_that_repeats_another(own
         copied = [packet for packet in link(48_000) if packet.time_us > beginning[-1].time_us]
         parent = await days.send(wire.pcap(beginning))
         with pytest.raises(Refused, match="shares packets"):
-            await days.send(wire.pcap(copied[:50]), parent)
+            await days.send(wire.pcap(copied[:100:2]), parent)
         assert days.total == 48_000 + own
 
     with_days(scenario)
@@ -368,7 +400,7 @@ def test_a_followed_file_is_refused_once_it_goes_back_to_repeat_another(own):
     async def scenario(days):
         await days.send(wire.pcap(link(48_000)))
         with pytest.raises(Refused, match="shares packets"):
-            await follow(days, link(4000, seed=1)[:own] + link(48_000)[10:], 100)
+            await follow(days, link(4000, seed=1)[:own] + link(48_000)[10::2], 100)
         assert days.total <= 48_000 + own + 10  # One append has the last of its own, and ten of the others.
 
     with_days(scenario)
@@ -395,7 +427,8 @@ def test_rotations_are_taken_in_any_order_without_a_reading(frames, rule):
         days.gone |= set(days.files)
         for own in files[1::2]:
             await days.send(wire.pcap(own))
-        assert (days.total, days.searches) == (8000, 0)
+        assert days.total == 8000
+        assert not days.searches or rule == TRUSTING_RULE  # Whose receipts know only whole seconds.
 
     with_days(scenario)
 
@@ -413,15 +446,19 @@ def test_a_merge_beside_its_parts_is_refused_until_it_is_called_separate(way, da
     assert way.cells(day) == wire.cells(packets + packets[1000:] + packets[1500:1503])
 
 
-def test_of_copies_that_arrive_together_one_counts(cluster, day):
+@pytest.mark.parametrize("taps", [1, 8])
+def test_of_copies_that_arrive_together_one_counts(cluster, day, taps):
     def send(first):
         with suppress(Refused):
-            return client.upload("east", f"{first}.pcap", wire.pcap(packets[first:])).new_packets
+            return client.upload(
+                f"copy{first % taps}", f"{first}.pcap", wire.pcap(packets[first:])
+            ).new_packets
 
     client, packets = Cluster(cluster.client_file), link(start_us=start_s(day) * 10**6)
     with ThreadPoolExecutor(8) as pool:
-        [counted] = filter(None, pool.map(send, range(8)))
-    assert client.publish(day, 60).included_packets == counted
+        counted = list(filter(None, pool.map(send, range(8))))
+    assert client.publish(day, 60).included_packets == sum(counted)
+    assert len(counted) == 1 if taps > 1 else sum(counted) == len(packets)
 
 
 def test_a_plain_put_can_be_called_separate(cluster, day):
@@ -429,7 +466,9 @@ def test_a_plain_put_can_be_called_separate(cluster, day):
         trusted = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
         with closing(HTTPSConnection(cluster.nodes[0].address, context=trusted, timeout=60)) as connection:
             headers = {"Authorization": f"Bearer {client.config.token}"}
-            connection.request("PUT", f"/v1/captures/east/part.pcap{query}", wire.pcap(packets[10:]), headers)
+            connection.request(
+                "PUT", f"/v1/captures/east/part.pcap{query}", wire.pcap(packets[10::2]), headers
+            )
             return connection.getresponse().status
 
     client, packets = Cluster(cluster.client_file), link(100, start_us=start_s(day) * 10**6)
@@ -441,7 +480,7 @@ def test_a_plain_put_can_be_called_separate(cluster, day):
 def test_a_refused_copy_stays_on_its_tap_and_holds_the_sign_off(cluster, day, tmp_path):
     packets, store = link(start_us=start_s(day) * 10**6), ("--store", cluster.client_file)
     run("send", write(tmp_path / "east/whole.pcap", wire.pcap(packets)), "--remove-sent", *store)
-    part = write(tmp_path / "east/part.pcap", wire.pcap(packets[50:60]))
+    part = write(tmp_path / "east/part.pcap", wire.pcap(packets[50:70:2]))
     told = run("send", part.parent, "--remove-sent", "--done", day, *store, code=1).err
     assert "has not signed off" in told and "--separate" in told and part.exists()
 

@@ -70,6 +70,10 @@ def gaps_of(files):
     return found
 
 
+def test_the_last_day_of_9999_needs_no_next_day():
+    assert Coverage().adding("9999-12-31", []).gaps == {}
+
+
 def hours(count=120):
     return [link(count, hour, MIDNIGHT_US + hour * HOUR_US, 3600) for hour in range(24)]
 

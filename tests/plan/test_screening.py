@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hypersum.capture.census import HourCount, PieceCensus
 from hypersum.capture.sample import US, Mark, Sample, lowest, packed_marks
 from hypersum.errors import Refused
-from hypersum.plan import admission
+from hypersum.plan import admission, inquiry
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Segment
@@ -70,7 +70,7 @@ def test_screening_changes_no_decision():
 
 def test_like_appends_of_many_unlisted_taps_are_not_compared_one_by_one():
     rng, ledger = random.Random(0), Ledger()
-    with patch.object(admission, "searches", wraps=admission.searches) as searches:
+    with patch.object(inquiry, "searches", wraps=inquiry.searches) as searches:
         for tap in range(100):
             offer = admission.Offer(segment(f"tap{tap}", packets(rng, 200, 0, 3)))
             ledger.append(decision(offer, ledger).receipts[DAY])

@@ -92,4 +92,5 @@ class Receipts:
                 self._listed_s = monotonic()
                 self._now = self._source.receipts(self._day)
                 self._known = {other.segment.key: other for other in self._now}
-            return replace(receipt, segment=self._known.get(key, receipt).segment)
+            moved = self._known.get(key, receipt).segment
+            return replace(receipt, segment=replace(moved, holes=receipt.segment.holes))

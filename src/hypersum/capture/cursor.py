@@ -13,6 +13,7 @@ import numpy.typing as npt
 from hypersum.capture.carry import open_carry
 from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.capture.compression import Buffers, Chunk, Content, Stream
+from hypersum.capture.holes import Holes, stretch_at
 from hypersum.capture.records import DETAIL, NO_DETAILS, Records
 from hypersum.capture.streams import CHUNK_BYTES
 from hypersum.capture.window import UNTIMED, Sampler, Window
@@ -77,9 +78,19 @@ class Packets:
 
 
 def read_packets(
-    stream: Stream, carry: bytes | None, *, last: bool, skip: int, end: int, chunk_bytes: int = CHUNK_BYTES
+    stream: Stream,
+    carry: bytes | None,
+    *,
+    last: bool,
+    skip: int,
+    end: int,
+    holes: Holes = (),
+    chunk_bytes: int = CHUNK_BYTES,
 ) -> Iterator[Packets]:
-    """A piece's packets with indexes from `skip` up to `end`. Each has the second by which it was counted."""
+    """A piece's packets with indexes from `skip` up to `end`. Each has the second by which it was counted.
+
+    Those in `holes` come too, for their identity, but never together with others.
+    """
     buffers = Buffers(np.empty(chunk_bytes, np.uint8).data)
     cursor, room = Cursor(stream, carry, last=last, buffers=buffers), np.empty(WINDOW_PACKETS, DETAIL)
     window = cursor.window
@@ -87,7 +98,11 @@ def read_packets(
     with SpooledTemporaryFile(_SPOOL_BYTES) as spool:
         waiting = 0
         while (first := window.packets) < end or waiting:
-            stop = min(edge for edge in (skip, end, first + WINDOW_PACKETS) if edge > first)
+            stop = min(
+                edge
+                for edge in (skip, end, first + WINDOW_PACKETS, stretch_at(holes, first)[1])
+                if edge > first
+            )
             if not cursor.step(stop - first, room):
                 return
             details, wanted, identity = room[: len(window)], skip <= first < end, window.position.identity

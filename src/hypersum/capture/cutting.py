@@ -7,6 +7,7 @@ from dataclasses import replace
 from hypersum.capture.carry import Carry
 from hypersum.capture.census import SHARED_START, WINDOW_PACKETS
 from hypersum.capture.compression import Chunk, NoHandOver
+from hypersum.capture.holes import Holes, is_in, stretch_at
 from hypersum.capture.records import Records
 from hypersum.capture.window import UNTIMED, HourKeys, Position, Window
 
@@ -16,14 +17,14 @@ MAX_UNTIMED = 1_000_000  # Packets before the first timestamp. They wait in memo
 
 
 class Cutter:
-    """Goes on from `start`. Windows are numbered, and `skip` is counted, from the capture's beginning."""
+    """Goes on from `start`. Windows are numbered, and `holes` are placed, from the capture's beginning."""
 
-    def __init__(self, start: Carry, skip: int, *, keep_keys: bool, noted: bool = False) -> None:
+    def __init__(self, start: Carry, holes: Holes, *, keep_keys: bool, noted: bool = False) -> None:
         """Without `keep_keys`, a window's keys last only until the next are asked for."""
         self._keep_keys = keep_keys
         self.records = Records(start.bookmark, start.rule)
         self._rule = start.rule
-        self._skip = skip
+        self._holes = holes
         self.window = Window(start.position, noted=noted)
         self._waiting: list[HourKeys] = []
         self._hours = set(start.hours)
@@ -44,9 +45,7 @@ class Cutter:
         records.feed(chunk)
         while records.ready:
             first = window.packets - len(window)
-            end = first - first % WINDOW_PACKETS + WINDOW_PACKETS
-            if first < self._skip:
-                end = min(end, self._skip)
+            end = min(first - first % WINDOW_PACKETS + WINDOW_PACKETS, stretch_at(self._holes, first)[1])
             records.fill(window, min([end, *marks]) - first)
             if marks and window.packets == marks[0]:
                 self.identities[marks.pop(0)] = window.position.identity
@@ -58,11 +57,12 @@ class Cutter:
         window, waiting = self.window, self._waiting
         first = window.packets - len(window)
         self._find_start()
+        is_counted = not is_in(self._holes, first)
         for part in window.by_hour(first // WINDOW_PACKETS) if len(window) else ():
             self._admit(part.epoch_hour)
-            if first >= self._skip:
+            if is_counted:
                 waiting.append(part)
-        if first >= self._skip:
+        if is_counted:
             self.tunnelled.update(window.tunnelled)
         if (first_s := self.first_s) is not None:
             for part in waiting:

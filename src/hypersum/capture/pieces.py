@@ -35,6 +35,7 @@ from hypersum.capture.compression import Chunk, Content, NoHandOver, Stream
 from hypersum.capture.cursor import Cursor
 from hypersum.capture.cutting import Cutter
 from hypersum.capture.formats import NotACapture
+from hypersum.capture.holes import Holes, joined
 from hypersum.capture.parallel import ParallelContent
 from hypersum.capture.records import Bookmark
 from hypersum.capture.tally import Tally
@@ -68,6 +69,7 @@ def count_piece(
     on_leaf: Callable[[Leaf], None],
     on_carry: Callable[[bytes], None] | None = None,
     skip: int = 0,
+    holes: Holes = (),
     sample_stride: int,
     threads: int = 1,
     kinds: tuple[Kind, ...] = ONLY_PACKETS,
@@ -75,11 +77,12 @@ def count_piece(
     """Read `stream` to its end, and pass each leaf to `on_leaf`. Both callbacks run in the caller's thread.
 
     Unless the piece is the `last`, `on_carry` gets the next one's carry, before any leaf is made if memory
-    allows. The capture's first `skip` packets are in no hour or leaf. Raises `Refused` with the offset and
-    the cause, or `NoHandOver` if the file has to be counted as one piece.
+    allows. The capture's first `skip` packets, and those in `holes`, are in no hour or leaf. Raises
+    `Refused` with the offset and the cause, or `NoHandOver` if the file has to be counted as one piece.
     """
     start = open_carry(carry)
-    cutter, tally = Cutter(start, skip, keep_keys=threads > 1, noted=kinds != ONLY_PACKETS), Tally()
+    left_out = joined([(0, skip), *holes])
+    cutter, tally = Cutter(start, left_out, keep_keys=threads > 1, noted=kinds != ONLY_PACKETS), Tally()
 
     def cut(chunk: Chunk) -> list[HourKeys] | None:
         return None if cutter.records.ended else list(cutter.cut(chunk))

@@ -62,6 +62,9 @@ class Query(Struct, frozen=True):
     last_us: int = 0
     first: int = 0
     probes: bytes = b""  # It also asks for the packets, of any time, that may be the same as these.
+    # In place of marks, it may ask for so many of `prints.py`: those within the time, and strays near them.
+    prints: int = 0
+    own_us: tuple[int, int] = 0, NEVER_US  # Packets outside this time are strays.
 
     def covers(self, mark: Mark) -> bool:
         return mark.number >= self.first and self.first_us <= mark.time_us <= self.last_us

@@ -7,16 +7,16 @@ import numpy as np
 from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.capture.compression import Stream
 from hypersum.capture.cursor import Cursor
-from hypersum.capture.sample import MARK, SAMPLE_MARKS, US, Mark, Query, packed_marks, read_marks
-from hypersum.capture.window import Sampler
-
-_MARK = np.dtype([("rank", "<u4"), ("content", "<u4"), ("number", "<u4"), ("time_us", "<u8")])
-assert _MARK.itemsize == MARK.size
+from hypersum.capture.prints import read_prints
+from hypersum.capture.sample import SAMPLE_MARKS, US, Mark, Query, packed_marks, read_marks
+from hypersum.capture.window import MARK_FIELDS, Sampler
 
 
 def search(stream: Stream, carry: bytes | None, query: Query, *, last: bool, is_ordered: bool) -> bytes:
     """Return the marks that the query asks for. A piece that `is_ordered` is read only up to its time."""
-    probes = np.frombuffer(query.probes, _MARK)
+    if query.prints:
+        return read_prints(stream, carry, query, last=last, is_ordered=is_ordered)
+    probes = np.frombuffer(query.probes, MARK_FIELDS)
     most_rank, seconds = int(probes["rank"].max(initial=0)), (probes["time_us"] // US).tolist()
     first_us = min([query.first_us, *(second * US for second in seconds)])
     last_us = max([query.last_us, *((second + 1) * US - 1 for second in seconds)])
@@ -29,7 +29,7 @@ def search(stream: Stream, carry: bytes | None, query: Query, *, last: bool, is_
     for probe in read_marks(query.probes):
         missing[probe.order].append(probe)
     while cursor.step(WINDOW_PACKETS):
-        marks = np.frombuffer(sampler.marks, _MARK)
+        marks = np.frombuffer(sampler.marks, MARK_FIELDS)
         sampler.clear()
         if few:
             is_within = (query.first_us <= marks["time_us"]) & (marks["time_us"] <= query.last_us)

@@ -17,6 +17,7 @@ from hypersum.matrix.keys import Section
 
 SECTIONS = (Section.UNADDRESSED, Section.SRC4, Section.SRC6)
 UNTIMED = -1  # The second, and the hour, of packets that come before the file's first timestamp.
+MARK_FIELDS = np.dtype([("rank", "<u4"), ("content", "<u4"), ("number", "<u4"), ("time_us", "<u8")])
 
 
 class Sums(NamedTuple):

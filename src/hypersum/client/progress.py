@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from hypersum.capture.census import WINDOW_PACKETS
+from hypersum.capture.holes import within
 from hypersum.client.cluster import Cluster
 from hypersum.plan.receipt import VOID, Receipt
 from hypersum.protocol import api
@@ -32,6 +33,7 @@ class ReceiptWindows(Struct, frozen=True):
     other_days: tuple[str, ...]
     packet_range: tuple[int, int]  # Half-open. It adds those of these packets that fall in the day.
     append: bool  # It continues an earlier receipt of its file.
+    holes: Runs = ()  # Ranges of `packet_range` that it leaves out, since another file of its tap has them.
 
 
 class Progress(Struct, frozen=True):
@@ -122,6 +124,7 @@ def _describe(
         other_days=receipt.other_days,
         packet_range=(receipt.first, receipt.segment.end),
         append=bool(receipt.segment.parent),
+        holes=within(receipt.segment.holes, receipt.first, receipt.segment.end),
     )
 
 

@@ -11,6 +11,7 @@ from time import monotonic, sleep
 from typing import Any, BinaryIO, TypeVar
 
 from hypersum.capture.census import ONLY_PACKETS, Kind, PieceCensus
+from hypersum.capture.holes import Holes
 from hypersum.capture.pieces import count_piece
 from hypersum.node.storage import Storage
 from hypersum.plan.stored import LeafEntry, Ref
@@ -128,6 +129,7 @@ class Counting:
         *,
         last: bool,
         skip: int = 0,
+        holes: Holes = (),
         on_carry: Callable[[bytes], object] | None = None,
         walk: Walk | None = None,
         idly: bool = False,
@@ -158,6 +160,7 @@ class Counting:
                     on_leaf=packer.on_leaf if prefix else lambda _: None,
                     on_carry=hand_over if on_carry else None,
                     skip=skip,
+                    holes=holes,
                     sample_stride=self._sample_stride,
                     kinds=kinds,
                 )

@@ -171,6 +171,7 @@ class NodePieces:
                     call.prefix,
                     last=source.last,
                     skip=call.skip,
+                    holes=call.holes,
                     idly=call.gives_way,
                     kinds=call.kinds,
                 )
@@ -274,7 +275,12 @@ class NodePieces:
                         obstacles[at] = piece
                 elif piece and _same_packets(piece, old := job.segment.pieces[job.index]):
                     results[at] = replace(
-                        piece, offset=old.offset, size=old.size, carry=old.carry, skip=job.skip
+                        piece,
+                        offset=old.offset,
+                        size=old.size,
+                        carry=old.carry,
+                        skip=job.skip,
+                        holes=job.holes,
                     )
                 elif attempt:  # The first try lacked what a lost carry needs.
                     gone.add(at)
@@ -297,7 +303,8 @@ class NodePieces:
             if attempt or not node:
                 nodes = self.nodes_for(source := source_of(jobs[at].segment, jobs[at].index))
                 node = nodes[max(0, attempt - 1) % len(nodes)]
-            shares[node.id][at] = CountStored(source, prefix, jobs[at].skip, jobs[at].kinds, were_absent)
+            job = jobs[at]
+            shares[node.id][at] = CountStored(source, prefix, job.skip, job.kinds, were_absent, job.holes)
         calls = {name: CountPieces(tuple(share.values())) for name, share in shares.items()}
         replies, found = await ask_each(self._follower, calls), dict[int, Counted]()
         async for name in paced(list(replies), stride=DECODED_A_TURN):  # Freeing a day's jobs takes long too.

@@ -4,56 +4,28 @@ Each day decides from its own ledger alone, once an append has shown its parent.
 happen with nothing in between, so two files are compared even when they arrive together.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.capture.census import TRUSTING_RULE
 from hypersum.capture.cutting import MAX_DAYS
+from hypersum.capture.holes import Holes
 from hypersum.errors import ChainEnded, Refused
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.day import Day
+from hypersum.plan.inquiry import Inquiry
 from hypersum.plan.ledger import Ledger
+from hypersum.plan.offers import Around, Offer, Verdict, as_kept, left_elsewhere
+from hypersum.plan.overlaps import holes_of, inherited, one_for_each
 from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
-from hypersum.plan.scattered import Lookup, Sighting, Tracing, are_one_file
-from hypersum.plan.screening import are_plainly_distinct
-from hypersum.plan.sharing import Search, searches
-from hypersum.plan.stored import Piece
+
+__all__ = ["Around", "Decision", "Offer", "Verdict", "judge", "require_modest", "require_parent"]
 
 _AFRESH = "send the file again from its beginning"
 MAX_DIGEST_BYTES = 32
 MAX_FRAMING_BYTES = 2**22  # Enough for as many interfaces as a pcapng file may have.
-
-Around = Mapping[str, tuple[Day, Ledger]]  # The days that a decision looks at, by name.
-
-
-class Offer(Struct, frozen=True):
-    segment: Segment
-    whole: Mapping[str, bool] = {}  # By upload: whether an equal segment was seen with all its copies.
-    old_head: bytes | None = None  # If asked: see `old_digest.read_head`.
-    restored: bool = False  # It was acknowledged once, so what has become of its other days is no matter.
-    separate: bool = False  # Its sender says that any packets which it shares with others were seen twice.
-    distinct: frozenset[str] = frozenset()  # The keys of those that a search has shown to have other packets.
-    sightings: tuple[Sighting, ...] = ()
-
-    @property
-    def chain_days(self) -> list[str]:
-        """The days that must hold the packets before an append."""
-        days = dict(self.segment.parent.days if self.segment.parent else ())
-        return [day for day in self.segment.days if day in days] if self.restored else [*days]
-
-
-class Verdict(Struct, frozen=True):
-    """The acknowledgement, or what to do before offering again."""
-
-    ack: Ack | None = None
-    relatives: tuple[Segment, ...] = ()  # Compare it with these.
-    equals: tuple[Segment, ...] = ()  # See whether these are whole.
-    recounts: tuple[tuple[int, int], ...] = ()  # Count these pieces with these skips.
-    wants_old_head: bool = False
-    searches: tuple[Search, ...] = ()  # Read whether it shares packets with these.
-    lookups: tuple[Lookup, ...] = ()
 
 
 class Decision(Struct, frozen=True):
@@ -188,99 +160,58 @@ def _uncompared(offer: Offer, ledger: Ledger) -> list[int]:
     return [index for index in alike if ledger.receipts[index].segment.key not in compared]
 
 
-def _as_kept(day: Day, ledger: Ledger, index: int) -> Segment:
-    segment = ledger.receipts[index].segment
-    return segment if index >= day.expired else segment.expired()
-
-
 def _best_kept(segments: Iterable[Segment]) -> tuple[Segment, ...]:
     """Return each capture once, as a day has it that still keeps its bytes."""
     return tuple({one.key: one for one in sorted(segments, key=lambda one: one.is_readable)}.values())
 
 
-def _others(segment: Segment, name: str, around: Around) -> Iterator[tuple[Day, Ledger, list[int]]]:
-    """Yield the receipts elsewhere of files that a deletion took from a day, unless it is one of those files.
-
-    Another form of such a file may date some packets otherwise, so it would not fit with what is left.
-    """
-    for day, ledger in (around[other] for other in around[name][0].neighbours if other in around):
-        if ledger.index_of(segment.key) is None:
-            yield day, ledger, [at for at in ledger.crossing if name in ledger.receipts[at].other_days]
+def _counted(new: Receipt, recounts: set[tuple[int, int, Holes]]) -> Receipt:
+    """Return it with the hours that it adds, and note the pieces that have yet to be counted so."""
+    own = new.segment
+    pieces = {wanted: own.counted(*wanted) for wanted in own.added_from(new.first)}
+    recounts.update((*wanted, own.holes_in(*wanted)) for wanted, piece in pieces.items() if piece is None)
+    return new.adding(new.first, [piece for piece in pieces.values() if piece])
 
 
-def _other_observers(tap: str, listed_taps: Collection[str]) -> set[str]:
-    """To list two taps is the operator's word that they are two observers."""
-    return set(listed_taps) - {tap} if tap in listed_taps else set()
+def _counted_parts(segment: Segment, receipts: Mapping[str, Receipt], around: Around) -> dict[str, Receipt]:
+    """Return its receipts in the days that have it, if only those can show what its strays belong to."""
+    found = ((name, ledger, ledger.index_of(segment.key)) for name, (_, ledger) in around.items())
+    equals = {name: ledger.receipts[at] for name, ledger, at in found if at is not None}
+    if not (equals and any(new.is_stray for new in receipts.values())):
+        return {}
+    return {name: replace(equal, hours=equal.segment.census.hours) for name, equal in equals.items()}
 
 
-def _may_read(new: Receipt, other: Segment) -> bool:
-    """Samples alone judge an append against other taps, or each second would cost a reading of every tap."""
-    return not new.segment.parent or other.tap == new.tap
-
-
-def _doubtful(offer: Offer, new: Receipt, ledger: Ledger, listed_taps: Collection[str]) -> list[int]:
-    """Return the indexes of the receipts of a new one's time, less those that plainly have other packets."""
-    indexes = ledger.at_same_time(new, _other_observers(new.tap, listed_taps))
-    # More is known of these, and of those in `ledger.repeats`, than their samples show.
-    known = {fact.other for fact in offer.segment.comparisons}
-    known.update(one.sought for one in offer.sightings if one.found)
-
-    def is_known(one: Receipt) -> bool:
-        return bool(known or ledger.repeats) and ((key := one.segment.key) in known or key in ledger.repeats)
-
-    if is_known(new):
-        return indexes
-    others = [ledger.receipts[index] for index in indexes]
-    screened = zip(indexes, others, are_plainly_distinct(new, others), strict=True)
-    return [index for index, other, is_plain in screened if not is_plain or is_known(other)]
-
-
-def _lookups(
-    tracing: Tracing,
-    new: Receipt,
-    doubtful: list[int],
-    day: Day,
-    ledger: Ledger,
-    listed_taps: Collection[str],
-) -> Iterator[Lookup]:
-    """Yield the readings of kept captures that a tracing needs. Raises Refused as that does."""
-
-    def other_files(one: Receipt, indexes: list[int]) -> list[Receipt]:
-        return [
-            other for at in indexes if not are_one_file(one.segment, (other := ledger.receipts[at]).segment)
-        ]
-
-    def beside_of(one: Receipt) -> list[Receipt]:
-        return other_files(one, ledger.at_same_time(one, _other_observers(one.tap, listed_taps)))
-
-    for lookup in tracing.lookups(beside, beside_of) if (beside := other_files(new, doubtful)) else ():
-        index = ledger.index_of(lookup.holder.key)
-        sought = new if (at := ledger.index_of(lookup.sought)) is None else ledger.receipts[at]
-        is_allowed = _may_read(new, lookup.holder) and _may_read(new, sought.segment)
-        if is_allowed and (index is None or _as_kept(day, ledger, index).is_readable):
-            yield lookup
-
-
-def _searches(
-    offer: Offer, name: str, new: Receipt, doubtful: list[int], around: Around, listed_taps: Collection[str]
-) -> Iterator[Search]:
-    """Yield what must be read before a day adds a receipt. Raises Refused if it would count packets again."""
-    own, shared = new.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
-    observers = _other_observers(own.tap, listed_taps)
-    for day, ledger, indexes in (*around[name], doubtful), *_others(own, name, around):
-        for index in indexes:
-            other = ledger.receipts[index]
-            if (key := other.segment.key) not in offer.distinct and other.tap not in observers:
-                for search in searches(new, other, shared.get(key, 0)):
-                    if _may_read(new, other.segment):
-                        yield replace(search, other=_as_kept(day, ledger, index))
-
-
-def _counted(own: Segment, first: int, recounts: set[tuple[int, int]]) -> list[Piece]:
-    """Return the pieces with a day's packets from `first` on, and note those yet to be counted so."""
-    pieces = {wanted: own.counted(*wanted) for wanted in own.added_from(first)}
-    recounts.update(wanted for wanted, piece in pieces.items() if piece is None)
-    return [piece for piece in pieces.values() if piece]
+def _settle(
+    offer: Offer, receipts: dict[str, Receipt], around: Around, listed_taps: Collection[str]
+) -> Verdict | None:
+    """Give new receipts their holes, or say what must be read first. Raises Refused if they repeat others."""
+    segment = offer.segment
+    # A restore repeats what was done at first, and an earlier release left nothing out.
+    if offer.separate or (offer.restored and segment.separate is not False):
+        return None
+    recorded = (one for _, ledger in around.values() for one in ledger.commons.get(segment.key, ()))
+    commons = list({one.other: one for one in (*recorded, *segment.commons)}.values())
+    inquiry, verdict, recounts = (
+        Inquiry(offer, commons, around, listed_taps),
+        Verdict(),
+        set[tuple[int, int, Holes]](),
+    )
+    asking = {**_counted_parts(segment, receipts, around), **receipts}
+    if jobs := [job for name, new in asking.items() for job in inquiry.collations(name, new)]:
+        return Verdict(collations=one_for_each(jobs))
+    with_new_holes = []
+    for name, new in receipts.items():
+        if (holes := holes_of(new, commons, around[name][1])) != new.segment.holes:
+            receipts[name] = replace(new, segment=replace(new.segment, holes=holes))
+            with_new_holes.append(name)
+        if not offer.restored:
+            receipts[name], searches, lookups = inquiry.readings(name, receipts[name])
+            verdict = Verdict(searches=(*verdict.searches, *searches), lookups=(*verdict.lookups, *lookups))
+    if verdict.searches or verdict.lookups:
+        return verdict
+    receipts.update({name: _counted(receipts[name], recounts) for name in with_new_holes})
+    return Verdict(recounts=tuple(sorted(recounts))) if recounts else None
 
 
 def judge(
@@ -301,7 +232,7 @@ def judge(
     segment, shared = offer.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
     if offer.old_head is None and not segment.parent and any(one.olds for _, one, _ in days.values()):
         return Decision(Verdict(wants_old_head=True))
-    unseen, equals, recounts = list[Segment](), dict[str, Segment](), set[tuple[int, int]]()
+    unseen, equals, recounts = list[Segment](), dict[str, Segment](), set[tuple[int, int, Holes]]()
     receipts, relocations, added = dict[str, Receipt](), dict[str, tuple[int, Segment]](), list[Receipt]()
     indexes = [_equal(offer, day, ledger, shared) for day, ledger, _ in days.values()]
     ledgers = {name: ledger for name, (_, ledger, _) in days.items()}
@@ -329,31 +260,26 @@ def judge(
             continue
         if is_counted:
             continue
-        uncompared = [_as_kept(day, ledger, index) for index in _uncompared(offer, ledger)]
-        for other_day, other, crossing in _others(segment, name, around):
+        uncompared = [as_kept(day, ledger, index) for index in _uncompared(offer, ledger)]
+        for other_day, other, crossing in left_elsewhere(segment, name, around):
             uncompared += (
-                _as_kept(other_day, other, at) for at in _uncompared(offer, other) if at in crossing
+                as_kept(other_day, other, at) for at in _uncompared(offer, other) if at in crossing
             )
         if uncompared:
             unseen += uncompared
             continue
         first = ledger.first_new(segment)
         other_days = tuple(other for other in days if other != name)
-        receipt = Receipt(own, max(epoch, day.deleted), first, own.census.hours, own.packed.rules, other_days)
-        if first > own.first or own.old:  # Otherwise it adds all, and its pieces stay packed.
-            receipt = receipt.adding(first, _counted(own, first, recounts))
-        added.append(receipts.setdefault(name, replace(receipt, overlaps=ledger.overlaps(receipt))))
-    to_search, lookups = list[Search](), list[Lookup]()
-    if not (unseen or recounts or offer.separate or offer.restored):
-        for name, receipt in receipts.items():
-            doubtful = _doubtful(offer, receipt, ledgers[name], listed_taps)
-            to_search += _searches(offer, name, receipt, doubtful, around, listed_taps)
-            tracing = Tracing(receipt, ledgers[name].repeats, offer.sightings)
-            lookups += _lookups(tracing, receipt, doubtful, *around[name], listed_taps)
-            receipts[name] = replace(receipt, repeats=tracing.repeats)
-    if unseen or equals or recounts or to_search or lookups:
-        verdict = Verdict(None, _best_kept(unseen), tuple(equals.values()), tuple(sorted(recounts)))
-        return Decision(replace(verdict, searches=tuple(to_search), lookups=tuple(lookups)))
+        part = replace(own, holes=inherited(segment, first, ledger))
+        new = Receipt(part, max(epoch, day.deleted), first, own.census.hours, own.packed.rules, other_days)
+        # One that adds all keeps its pieces packed.
+        receipts[name] = _counted(new, recounts) if first > own.first or own.old else new
+    if unseen or equals or recounts:
+        return Decision(Verdict(None, _best_kept(unseen), tuple(equals.values()), tuple(sorted(recounts))))
+    if verdict := _settle(offer, receipts, around, listed_taps):
+        return Decision(verdict)
+    receipts = {name: replace(new, overlaps=ledgers[name].overlaps(new)) for name, new in receipts.items()}
+    added += receipts.values()
     if not offer.restored:
         _require_same_dating(offer, receipts, around)
     overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)

@@ -84,7 +84,12 @@ def compaction(ledger: Ledger, day: Day, indexes: Sequence[int], segment: Segmen
         shared[key] = max(packets, shared.get(key, 0))
     facts = tuple(Comparison(*fact) for fact in sorted(shared.items()))
     labelled = replace(
-        segment, tap=last.tap, name=last.name, received_s=last.segment.received_s, comparisons=facts
+        segment,
+        tap=last.tap,
+        name=last.name,
+        received_s=last.segment.received_s,
+        comparisons=facts,
+        separate=last.segment.separate,
     )
     receipt = Receipt(
         labelled,

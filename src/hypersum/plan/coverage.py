@@ -18,10 +18,10 @@ from typing import TypeVar
 from msgspec import Struct
 
 from hypersum.capture.census import SHARED_START
-from hypersum.periods import DAY_S, day_of, start_s
+from hypersum.periods import DAY_S, start_s
 from hypersum.plan.manifest import Gap
 from hypersum.plan.receipt import Receipt
-from hypersum.plan.strays import ELSEWHERE
+from hypersum.plan.strays import ELSEWHERE, number_of
 from hypersum.plan.stretches import BEGINS, Edge, File, Habits, Pace, Run, Sweep, edges_of, mirrored
 
 WRITERS_S = 3 * 3600  # More than a restart, or a clock that is set back by an hour, makes files overlap.
@@ -147,7 +147,7 @@ class Coverage:
 
     def adding(self, day: str, receipts: Iterable[Receipt]) -> "Coverage":
         midnight = start_s(day)
-        before, after = day_of(midnight // 3600 - 24), day_of(midnight // 3600 + 24)
+        before, after = number_of(day) - 1, number_of(day) + 1
         arrived: dict[str, list[tuple[bytes, File]]] = defaultdict(list)
         grown = dict(self.grown)
         for receipt in receipts:
@@ -159,7 +159,8 @@ class Coverage:
                 days += tuple(earlier)
             hours = [(h.first_s - midnight, h.last_s - midnight, h.packets) for h in main]
             hours.sort()
-            times_s = 0 if before in days else hours[0][0], DAY_S - 1 if after in days else hours[-1][1]
+            others = set(map(number_of, days))
+            times_s = 0 if before in others else hours[0][0], DAY_S - 1 if after in others else hours[-1][1]
             file = File(*times_s, sum([run[2] for run in hours]), tuple(hours))
             arrived[segment.tap].append((_file_of(receipt, grown), file))
         changed = {tap: self.taps.get(tap, _Tap()).adding(files) for tap, files in arrived.items()}

@@ -5,6 +5,7 @@
 
 Whatever order captures are taken in, each adds its packets from some first one on, and the sum is the
 rule's. So nothing is ever subtracted, and a round may choose the order that needs no lost capture.
+A run that two of a tap's files have in common is a hole in the later one, in any order: see `overlaps.py`.
 A capture that shares packets in any other way gets no receipt without its sender's word: see `sharing.py`.
 """
 
@@ -15,7 +16,7 @@ from itertools import product, takewhile
 from typing import NamedTuple
 
 from hypersum.capture.census import SHARED_START
-from hypersum.plan.receipt import VOID, Receipt, Segment
+from hypersum.plan.receipt import VOID, Common, Receipt, Segment
 
 ROTATION_S = 2  # A tap's consecutive files may share this much time.
 MAX_OVERLAPS = 3  # Named in one receipt.
@@ -40,6 +41,8 @@ class Ledger:
         self.crossing: list[int] = []  # The indexes of those that have packets in other days too.
         self.chains: set[bytes] = set()  # The heads of captures whose appends may yet be compacted.
         self.repeats: dict[str, set[int]] = {}  # Those of all the receipts, by capture: see `scattered.py`.
+        self.commons: dict[str, list[Common]] = {}  # By key, and both ways round: see `overlaps.py`.
+        self.shifts: dict[tuple[bytes, bytes], set[int]] = {}  # Those of the same, by the two files.
         self._indexes: dict[str, int] = {}
         self._families: dict[bytes, list[int]] = defaultdict(list)
         # By hour and whether it is stray, and by tap.
@@ -77,6 +80,13 @@ class Ledger:
             self.crossing.append(index)
         for sought, numbers in receipt.repeats:
             self.repeats.setdefault(sought, set()).update(numbers)
+        for one in segment.commons:
+            for own_key, own_file, common in (
+                (key, segment.file, one),
+                (one.other, one.file, one.seen_from(segment)),
+            ):
+                self.commons.setdefault(own_key, []).append(common)
+                self.shifts.setdefault((own_file, common.file), set()).update(common.shifts)
         for fact in segment.comparisons:
             if fact.shared and fact.other != key:
                 self._shared.setdefault(key, {})[fact.other] = fact.shared
@@ -140,14 +150,16 @@ class Ledger:
             if other.end > segment.first and other.first < segment.end and segment.begins_like(other)
         ]
 
-    def at_same_time(self, receipt: Receipt, except_taps: Container[str]) -> list[int]:
+    def at_same_time(
+        self, receipt: Receipt, except_taps: Container[str] = (), only_tap: str = ""
+    ) -> list[int]:
         """Return the indexes of those whose time meets a receipt's, in an hour that isn't stray in both."""
         found, strays = set[int](), receipt.strays
         for hour, is_stray in product(receipt.segment.census.hours, (False, True)):
             if is_stray and hour.epoch_hour in strays:
                 continue
             for tap, times in self._times.get((hour.epoch_hour, is_stray), {}).items():
-                if tap not in except_taps:
+                if tap == only_tap if only_tap else tap not in except_taps:
                     later = times[bisect_left(times, (hour.first_s,)) :]
                     found.update(index for _, first_s, index in later if first_s <= hour.last_s)
         return sorted(index for index in found if self.receipts[index] is not VOID)

@@ -11,6 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.capture.census import ONLY_PACKETS, WINDOW_PACKETS, HourCount, Kind, PieceCensus
+from hypersum.capture.holes import Holes, within
 from hypersum.capture.sample import NEVER_US, US
 from hypersum.periods import day_of
 from hypersum.plan.stored import PackedPieces, Piece, Stored, join_hours, pack, unpack
@@ -23,6 +24,25 @@ class Comparison(Struct, frozen=True, array_like=True, gc=False):
     other: str  # The key of the segment that this one was compared with.
     shared: int  # Their first so many packets are the same. 0 if they part before their ranges meet.
     rewritten: bool = False  # From release 0.6.0: they are the same packets, but with other identities.
+
+
+Run = tuple[int, int, int]  # Its first index in one capture, that in another, and its packets.
+
+
+class Common(Struct, frozen=True, array_like=True, gc=False):
+    """Another such fact: the packets that it has in common with a file of its tap. See `overlaps.py`."""
+
+    other: str  # That segment's key,
+    file: bytes  # and its `file`.
+    runs: tuple[Run, ...]  # There are several only if strays part them.
+
+    @property
+    def shifts(self) -> set[int]:
+        return {its - first for first, its, _ in self.runs}
+
+    def seen_from(self, own: "Segment") -> "Common":
+        """Return it as a fact about the other, given the segment that has it."""
+        return Common(own.key, own.file, tuple((its, first, packets) for first, its, packets in self.runs))
 
 
 class Parent(Struct, frozen=True, gc=False):
@@ -47,7 +67,7 @@ class OldDigest(Struct, frozen=True, gc=False):
 
 
 class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
-    """A file, or one live append. Tap and name are labels, on which no count depends."""
+    """A file, or one live append. Its name is a label, on which no count depends."""
 
     upload: str  # The owner of its blobs.
     tap: str
@@ -62,6 +82,9 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     old: OldDigest | None = None
     refusal: str = ""  # Why today's parser can't read a capture of format 1. Its old leaves stand for it.
     in_longer: bool = False  # Its `path` is that of a longer capture, in any form, that begins with it.
+    separate: bool | None = None  # Whether it came with `--separate`. Releases before 0.8.0 didn't note that.
+    commons: tuple[Common, ...] = ()
+    holes: Holes = ()  # Only in a day's own copy: the packets that the day has from other files.
 
     @property
     def is_readable(self) -> bool:
@@ -151,17 +174,27 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         return bisect_left(self.pieces, packets, key=lambda piece: piece.census.end)
 
     def added_from(self, first: int) -> list[tuple[int, int]]:
-        """Return the index and the skip of each piece that has hours, and packets from `first` on."""
+        """Return the index and the skip of each piece that has hours, and adds packets from `first` on."""
         return [
             (index, first if first > piece.census.first else 0)
             for index, piece in enumerate(self.pieces)
-            if piece.census.hours and piece.census.end > first
+            if piece.census.hours and self.adds_any(max(first, piece.census.first), piece.census.end)
         ]
 
+    def adds_any(self, first: int, end: int) -> bool:
+        """Whether some packet of a range is in no hole."""
+        return first < end and within(self.holes, first, end) != ((first, end),)
+
+    def holes_in(self, index: int, skip: int) -> Holes:
+        if not self.holes:
+            return ()
+        census = self.pieces[index].census
+        return within(self.holes, max(skip, census.first), census.end)
+
     def counted(self, index: int, skip: int) -> Piece | None:
-        """Return a piece as it counts with this skip, if it has been counted so."""
-        piece = self.pieces[index]
-        return next((p for p in (piece, *self.trimmed) if (p.offset, p.skip) == (piece.offset, skip)), None)
+        """Return a piece as it counts with this skip and the holes, if it has been counted so."""
+        wanted = (piece := self.pieces[index]).offset, skip, self.holes_in(index, skip)
+        return next((p for p in (piece, *self.trimmed) if (p.offset, p.skip, p.holes) == wanted), None)
 
     def expired(self) -> "Segment":
         """Return what is remembered of a capture that is no longer kept."""
@@ -191,12 +224,16 @@ def files_of(segments: Sequence[Segment]) -> list[bytes]:
 
 
 class Recount(Struct, frozen=True, gc=False):
-    """The job of counting one piece again, without the capture's packets before `skip`."""
+    """The job of counting one piece again, without the capture's packets before `skip` or in its holes."""
 
     segment: Segment
     index: int
     skip: int = 0
     kinds: tuple[Kind, ...] = ONLY_PACKETS  # Of the leaves that it makes.
+
+    @property
+    def holes(self) -> Holes:
+        return self.segment.holes_in(self.index, self.skip)
 
 
 Repeats = tuple[tuple[str, tuple[int, ...]], ...]  # Captures' keys, each with the indexes of some packets.
@@ -272,7 +309,8 @@ class Receipt(Struct, frozen=True, gc=False):
         labels = {"tap": own.tap, "name": own.name, "received_s": own.received_s, "old": own.old}
         # An equal capture is never counted with a skip, and a folder may have no bytes to do that later.
         trimmed = copy.trimmed if copy.stored else own.trimmed
-        segment = replace(copy, comparisons=own.comparisons, trimmed=trimmed, **labels)
+        facts = {name: getattr(own, name) for name in ("comparisons", "separate", "commons", "holes")}
+        segment = replace(copy, trimmed=trimmed, **labels, **facts)
         return replace(self, segment=segment, resent=True)
 
 

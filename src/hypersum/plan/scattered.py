@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 from msgspec import Struct
 
 from hypersum.capture.census import SHARED_START
+from hypersum.capture.holes import is_in
 from hypersum.capture.sample import MARK, US, Mark, packed_marks, read_marks
 from hypersum.plan.receipt import Receipt, Repeats, Segment
 from hypersum.plan.sharing import ENOUGH_MARKS, SEPARATE, MayRepeat, share_ranks
@@ -38,6 +39,7 @@ class Sighting(Struct, frozen=True):
     holder: str
     asked: tuple[int, ...]
     found: tuple[int, ...]
+    is_copy: bool = False  # So many were found that the two share packets.
 
 
 def _marks(receipt: Receipt) -> bytes:
@@ -45,11 +47,15 @@ def _marks(receipt: Receipt) -> bytes:
     return sample.marks or b"" if sample else b""
 
 
+def _adds(receipt: Receipt, mark: Mark) -> bool:
+    return mark.number >= receipt.first and not is_in(receipt.segment.holes, mark.number)
+
+
 def _tracers(receipt: Receipt, most: int = TRACERS) -> list[Mark]:
     """Return the lowest marks of the packets that a receipt adds to its day. Repeated frames come last."""
     hours, by_rank, repeated = {hour.epoch_hour for hour in receipt.main_hours}, dict[int, Mark](), []
     for mark in read_marks(_marks(receipt)):
-        is_added = mark.number >= receipt.first and mark.time_us // (3600 * US) in hours
+        is_added = _adds(receipt, mark) and mark.time_us // (3600 * US) in hours
         if is_added and by_rank.setdefault(mark.rank, mark) is not mark:
             repeated.append(mark)
         if len(by_rank) == most:
@@ -138,7 +144,7 @@ class Tracing:
             self._found_in[key, holder].update(found)
 
     def _compare(self, sought: Receipt, holder: Receipt) -> None:
-        theirs = [mark for mark in read_marks(_marks(holder)) if mark.number >= holder.first]
+        theirs = [mark for mark in read_marks(_marks(holder)) if _adds(holder, mark)]
         orders = {mark.order for mark in theirs}
         alike = (mark for mark in _tracers(sought) if mark.order in orders)
         found = [mark.number for mark in alike if any(map(mark.is_same_as, theirs))]

@@ -5,7 +5,8 @@
 
 So it is with any part, merge, filtered copy or conversion, and not with two threads or two links, even if
 those have some frames in common. Their samples nearly always decide. What they leave open is a `Search`,
-for which a node reads the captures. See journal/shared-packets.md.
+for which a node reads the captures. Within a tap, `overlaps.py` comes first, and asks for far less.
+See journal/shared-packets.md.
 """
 
 from collections.abc import Iterator, Sequence

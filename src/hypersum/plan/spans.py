@@ -3,13 +3,14 @@
 A span is a first and a last microsecond. Hours have only whole seconds, so a sample narrows it where it can.
 """
 
+from collections import Counter
 from collections.abc import Set
 
-from hypersum.capture.census import PieceCensus
+from hypersum.capture.census import HourCount, PieceCensus
 from hypersum.capture.sample import US, read_marks
 from hypersum.periods import DAY_S
 from hypersum.plan.receipt import Receipt
-from hypersum.plan.strays import ELSEWHERE, number_of
+from hypersum.plan.strays import ELSEWHERE, number_of, stray_hours
 
 Span = tuple[int, int]
 NO_TIME: Span = 1, 0
@@ -50,20 +51,25 @@ def _past_midnights(span: Span, days: Set[int]) -> Span:
     return first_us, last_us
 
 
-def own_span(receipt: Receipt) -> Span:
-    """Return its file's time. In a day that has only its strays, just its marks tell of that."""
+def own_span(receipt: Receipt, margin_us: int = 0) -> Span:
+    """Return its file's time. In a day that has only its strays, its marks tell that, with a margin."""
     census, strays = receipt.segment.census, receipt.strays
     if not (hours := [hour for hour in census.hours if hour.epoch_hour not in strays]):
         marks = read_marks(census.sample.marks or b"" if census.sample else b"")
-        elsewhere = [mark.time_us for mark in marks if mark.time_us // HOUR_US not in strays]
-        return (min(elsewhere), max(elsewhere)) if elsewhere else times_us(census)
+        elsewhere = sorted(mark.time_us for mark in marks if mark.time_us // HOUR_US not in strays)
+        counts = Counter(time_us // HOUR_US for time_us in elsewhere)
+        more = stray_hours([HourCount(hour, packets, 0, (), 0, 0) for hour, packets in counts.items()])
+        elsewhere = [time_us for time_us in elsewhere if time_us // HOUR_US not in more]
+        if not elsewhere:
+            return times_us(census)
+        return meet((min(elsewhere) - margin_us, max(elsewhere) + margin_us), times_us(census))
     span = of_seconds(hours[0].first_s, hours[-1].last_s)
     if receipt.other_days and ELSEWHERE not in strays:
         span = _past_midnights(span, days_of(receipt))
     return meet(span, times_us(census))
 
 
-def common_in_day(one: Receipt, other: Receipt) -> Span:
+def _common_hours(one: Receipt, other: Receipt) -> Span:
     """Return the time of their day in which two may have the same packets.
 
     An hour is passed over only if it is stray in both. A whole small file may be a stray run of a merge.
@@ -78,7 +84,7 @@ def common_in_day(one: Receipt, other: Receipt) -> Span:
 
 
 def common_span(one: Receipt, other: Receipt) -> Span:
-    """The same, with the adjoining days that both go on into.
+    """Return the time that both cover, with any in which the strays of one meet the other.
 
     The `other` may also be what is left, in another day, of a file that was deleted from this one.
     """
@@ -86,7 +92,9 @@ def common_span(one: Receipt, other: Receipt) -> Span:
         if not other.segment.census.sample:  # Its strays may be all that is known of it.
             return meet(times_us(one.segment.census), times_us(other.segment.census))
         return NO_TIME if one.is_stray and other.is_stray else meet(own_span(one), own_span(other))
-    first_us, last_us = span = common_in_day(one, other)
-    if first_us <= last_us and one.other_days and ELSEWHERE not in one.strays & other.strays:
-        span = _past_midnights(span, days_of(one) & days_of(other))
-    return meet(span, times_us(one.segment.census), times_us(other.segment.census))
+    spans = (
+        _common_hours(one, other),
+        NO_TIME if one.is_stray or other.is_stray else meet(own_span(one), own_span(other)),
+    )
+    times = [time_us for span in spans if span[0] <= span[1] for time_us in span]
+    return (min(times), max(times)) if times else NO_TIME

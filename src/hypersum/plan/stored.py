@@ -12,6 +12,7 @@ from msgspec import DecodeError, Meta, Raw, Struct, msgpack
 from msgspec.structs import replace
 
 from hypersum.capture.census import HourCount, Kind, PieceCensus
+from hypersum.capture.holes import Holes
 from hypersum.capture.sample import Sample, joined
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.periods import DAY_S, WHOLE_DAY, start_s
@@ -99,6 +100,7 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
     skip: int = 0  # Its hours and leaves leave out the capture's packets before this one.
     # Its leaves of bytes and services. Only `build` and a pass over them (`work/measuring.py`) make any.
     measures: tuple[LeafEntry, ...] = ()
+    holes: Holes = ()  # Its hours and leaves leave these out too.
 
     def with_leaves(self, leaves: Sequence[LeafEntry]) -> "Piece":
         """Return it with these, which may be of any kinds."""
@@ -139,7 +141,7 @@ def pack(pieces: Sequence[Piece], sample: Sample | None = None) -> PackedPieces:
         unaddressed=dict(sum((Counter(one.unaddressed) for one in each), Counter())),
         cut_short=each[-1].cut_short,
         tunnelled=dict(sum((Counter(one.tunnelled) for one in each), Counter())),
-        misread_form="".join(one.misread_form for one in each),
+        misread_form=max(one.misread_form for one in each),
         rule=each[-1].rule,
         left_over=each[-1].left_over,
         sure=each[-1].sure,

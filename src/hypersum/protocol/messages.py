@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from hypersum.capture.census import COUNTING_RULE, ONLY_PACKETS, Kind
+from hypersum.capture.holes import Holes
 from hypersum.capture.sample import Query
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.bands import Worker
@@ -371,6 +372,7 @@ class CountStored(Call[Counted], frozen=True):
     skip: int
     kinds: tuple[Kind, ...] = ONLY_PACKETS
     holders_were_absent: bool = False  # So one that is back by the job's turn gets it after all.
+    holes: Holes = ()
 
     @property
     def gives_way(self) -> bool:

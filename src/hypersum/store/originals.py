@@ -155,9 +155,12 @@ def count_again(
             last=True,
             on_leaf=on_leaf,
             skip=job.skip,
+            holes=job.holes,
             sample_stride=sample_stride,
             kinds=job.kinds,
         )
     if census.identity != job.segment.identity and not job.segment.old:
         raise _changed(job.segment)
-    return replace(job.segment.pieces[0], census=census, leaves=(), measures=(), skip=job.skip)
+    return replace(
+        job.segment.pieces[0], census=census, leaves=(), measures=(), skip=job.skip, holes=job.holes
+    )

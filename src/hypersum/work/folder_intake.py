@@ -19,9 +19,13 @@ from hypersum.work.intake import admit
 T = TypeVar("T")
 
 
-async def take_in(segment: Segment, crew: Crew, index: DayIndex, *, lasts: bool, separate: bool) -> Ack:
+async def take_in(
+    segment: Segment, crew: Crew, index: DayIndex, *, lasts: bool, separate: bool, insists: bool = False
+) -> Ack:
     """A pipe's copy doesn't last, so it never takes the place of an earlier reading."""
-    ack = await admit(segment, _Reading(segment, crew, lasts), index.offer, separate=separate)
+    ack = await admit(
+        segment, _Reading(segment, crew, lasts), index.offer, separate=separate, insists=insists
+    )
     for day in ack.days if lasts else ():
         await _adopt_beginnings(segment, day, crew, index)
     return ack

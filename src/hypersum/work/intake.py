@@ -7,12 +7,14 @@ from msgspec.structs import replace
 from hypersum.capture.old_digest import read_head
 from hypersum.errors import Refused, Unavailable
 from hypersum.plan.admission import Offer, Verdict
+from hypersum.plan.overlaps import Collated
 from hypersum.plan.receipt import Ack, Segment
 from hypersum.plan.scattered import Sighting
 from hypersum.plan.stored import CAPTURES
+from hypersum.work.collating import collate
 from hypersum.work.comparing import compare
 from hypersum.work.pieces import Pieces, Recount
-from hypersum.work.searching import require_distinct
+from hypersum.work.searching import sight
 from hypersum.work.site import all_of
 
 
@@ -24,21 +26,25 @@ async def admit(
     *,
     restored: bool = False,
     separate: bool = False,
+    insists: bool = False,
 ) -> Ack:
     """Offer a segment, and find out whatever its days ask, until they have taken it.
 
     `is_kept` asks the nodes that took a new upload. With a zone away, those aren't its shards' homes.
     One that is `restored` has been acknowledged already, so it isn't refused for sharing packets.
     Nor is one whose sender says that it is a `separate` observation.
+    A caller that can try again later `insists` on reading even a file that it only touches in time.
     """
     if segment.census.misread_form and not restored:
         raise Refused(f"offset 0: it is {segment.census.misread_form}")
     whole, old_head, distinct = dict[str, bool](), None, frozenset[str]()
     unreadable: object = None
     seen: tuple[Sighting, ...] = ()
+    collated: tuple[Collated, ...] = ()
+    segment = segment if restored else replace(segment, separate=separate)
     lost = Unavailable("the upload has lost some of its pieces: send it again")
     while not (
-        verdict := await offer(Offer(segment, whole, old_head, restored, separate, distinct, seen))
+        verdict := await offer(Offer(segment, whole, old_head, restored, separate, distinct, seen, collated))
     ).ack:
         if verdict.wants_old_head:
             old_head = await pieces.read(segment, read_head)
@@ -49,20 +55,30 @@ async def admit(
             raise lost
         try:
             facts = await compare(pieces, segment, verdict.relatives, separate=separate)
-            seen += tuple(await require_distinct(pieces, segment, verdict.searches, verdict.lookups))
+            seen += tuple(await sight(pieces, segment, verdict.searches, verdict.lookups))
+            read = await collate(pieces, segment, verdict.collations, insists=insists, restored=restored)
         except Refused as error:
             # A relative's bytes also go when a re-send replaces them, it is compacted, or its day is deleted.
-            if not error.__cause__ or (verdict.relatives, verdict.searches) == unreadable:
+            if (
+                not error.__cause__
+                or (asked := (verdict.relatives, verdict.searches, verdict.collations)) == unreadable
+            ):
                 raise
-            unreadable = verdict.relatives, verdict.searches
+            unreadable = asked
             continue
-        jobs = [Recount(segment, index, skip) for index, skip in verdict.recounts]
+        jobs = [
+            Recount(replace(segment, holes=holes), index, skip) for index, skip, holes in verdict.recounts
+        ]
         trimmed = await pieces.count(jobs, f"{CAPTURES}/{segment.upload}") if jobs else []
         if None in trimmed:
             raise lost
         distinct |= {search.other.key for search in verdict.searches}
-        comparisons = *segment.comparisons, *facts
+        comparisons, collated = (*segment.comparisons, *facts), (*collated, *read)
+        commons = *segment.commons, *(one.common for one in read if one.common)
         segment = replace(
-            segment, comparisons=comparisons, trimmed=(*segment.trimmed, *filter(None, trimmed))
+            segment,
+            comparisons=comparisons,
+            commons=commons,
+            trimmed=(*segment.trimmed, *filter(None, trimmed)),
         )
     return verdict.ack

@@ -6,11 +6,12 @@ from itertools import groupby
 
 from msgspec.structs import replace
 
+from hypersum.capture.holes import is_in
 from hypersum.capture.sample import SAMPLE_MARKS, US, Mark, Query, packed_marks, read_marks
 from hypersum.errors import NotFound, Refused
 from hypersum.plan.receipt import Segment
 from hypersum.plan.scattered import Lookup, Sighting
-from hypersum.plan.sharing import ENOUGH_MARKS, Search, are_found, refusal, uncomparable
+from hypersum.plan.sharing import ENOUGH_MARKS, Search, are_found, uncomparable
 from hypersum.plan.spans import times_us
 from hypersum.work.pieces import Pieces
 from hypersum.work.site import all_of
@@ -18,13 +19,10 @@ from hypersum.work.site import all_of
 SCOUTS = 2  # The earliest probes go first. A copy has them, and anything else is read only that far.
 
 
-async def require_distinct(
+async def sight(
     pieces: Pieces, segment: Segment, searches: Sequence[Search], lookups: Sequence[Lookup]
 ) -> list[Sighting]:
-    """Return what the lookups found, and what the searches did, which was too little to show a copy.
-
-    Raises Refused if the upload shares packets with one of the others, or that one can't be read.
-    """
+    """Return what the searches and the lookups found. Raises Refused if a search's capture can't be read."""
     scouting, sightings = _Scouting(pieces, segment), []
     for one in lookups:
         scouting.want(one.holder, read_marks(one.tracers))
@@ -37,11 +35,11 @@ async def require_distinct(
         if any(mark.rank in scouting.ranks[outer.key] for mark in probes[:SCOUTS]):
             first = search.other_first if search.is_of_upload else search.own_first
             found = [mark for mark in await _find(pieces, outer, probes, segment) if mark.number >= first]
-            if are_found(search, probes, probes, found):
-                raise refusal(search.other)
-            sightings.append(_sighting(inner.key, outer, probes, found))
+            is_copy = are_found(search, probes, probes, found)
+            sightings.append(replace(_sighting(inner.key, outer, probes, found), is_copy=is_copy))
     for one in lookups:
         added = [mark for mark in scouting.seen[one.holder.key] if mark.number >= one.first]
+        added = [mark for mark in added if not is_in(one.holder.holes, mark.number)]
         sightings.append(_sighting(one.sought, one.holder, list(read_marks(one.tracers)), added))
     return sightings
 
@@ -105,7 +103,7 @@ class _Scouting:
         return probes
 
     async def _ask(self, holder: Segment, index: int, query: Query) -> list[Mark]:
-        found = await _read(self._pieces, holder, index, query, self._upload)
+        found = list(read_marks(await ask(self._pieces, holder, index, query, self._upload)))
         self.seen[holder.key] += found
         self.ranks[holder.key].update(mark.rank for mark in found)
         return found
@@ -129,8 +127,8 @@ def _sighting(sought: str, holder: Segment, probes: Sequence[Mark], found: Seque
 async def _find(pieces: Pieces, holder: Segment, probes: Sequence[Mark], upload: Segment) -> list[Mark]:
     """Return a capture's packets that are like these."""
     queries = ((index, Query(probes=packed_marks(own))) for index, own in _by_piece(holder, probes).items())
-    found = await all_of(_read(pieces, holder, index, query, upload) for index, query in queries)
-    return [mark for marks in found for mark in marks]
+    found = await all_of(ask(pieces, holder, index, query, upload) for index, query in queries)
+    return [mark for marks in found for mark in read_marks(marks)]
 
 
 def _by_piece(segment: Segment, marks: Iterable[Mark]) -> dict[int, list[Mark]]:
@@ -148,11 +146,12 @@ def _pieces_within(segment: Segment, first_us: int, last_us: int) -> list[int]:
     return [index for index, span in enumerate(spans) if max(first_us, span[0]) <= min(last_us, span[1])]
 
 
-async def _read(pieces: Pieces, segment: Segment, index: int, query: Query, upload: Segment) -> list[Mark]:
+async def ask(pieces: Pieces, segment: Segment, index: int, query: Query, upload: Segment) -> bytes:
+    """Read a piece of an upload or of another capture. Raises `MayRepeat` if the other is gone."""
     try:
         if not (segment.stored or segment.path):
             raise NotFound(f"{segment.origin} is no longer kept")
-        return list(read_marks(await pieces.search(segment, index, query)))
+        return await pieces.search(segment, index, query)
     except (NotFound, Refused) as error:  # This release may refuse a file that format 1 took.
         if segment is upload:
             raise

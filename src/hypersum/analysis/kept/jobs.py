@@ -22,6 +22,7 @@ from hypersum.analysis.selection import Count, Filter
 from hypersum.analysis.threads import each
 from hypersum.capture.compression import Chunk
 from hypersum.capture.cursor import Column, Packets, read_packets
+from hypersum.capture.holes import Holes, is_in
 from hypersum.capture.streams import CHUNK_BYTES
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.matrix.keys import Section, addressed_sections
@@ -142,6 +143,7 @@ class Share(Struct, frozen=True, array_like=True, order=True, gc=False):
     capture: Count  # The reader's number for its receipt.
     skip: Count
     end: Count
+    holes: Holes = ()  # Those of them that another capture adds.
 
 
 class Stretch(Struct, frozen=True, array_like=True, gc=False):
@@ -261,10 +263,17 @@ def _packets(site: JobSite, stretch: Stretch, chunk_bytes: int) -> Iterator[Pack
     last, share, identity = isinstance(stretch.source, bytes) or stretch.source.last, stretch.share, b""
     with site.open(stretch.source) as (stream, carry), suppress(Refused):
         for packets in read_packets(
-            stream, carry, last=last, skip=share.skip, end=share.end, chunk_bytes=chunk_bytes
+            stream,
+            carry,
+            last=last,
+            skip=share.skip,
+            end=share.end,
+            holes=share.holes,
+            chunk_bytes=chunk_bytes,
         ):
             identity = packets.identity
-            yield packets
+            if not is_in(share.holes, packets.first):
+                yield packets
     if stretch.identity not in (b"", identity):
         raise NotFound("it has changed since it was counted")
 

@@ -29,6 +29,7 @@ from hypersum.analysis.kept.order import Capture
 from hypersum.analysis.selection import Count, Filter
 from hypersum.analysis.teams import Cores, Errand, try_errands
 from hypersum.capture.census import COUNTING_RULE
+from hypersum.capture.holes import within
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.plan import records
 from hypersum.plan.manifest import ReceiptList
@@ -71,7 +72,10 @@ class Scope(Struct, frozen=True, array_like=True):
             if not (counts := [count for count in census.hours if count.epoch_hour in self.hours]):
                 continue
             skip = share.skip if share.skip > census.first else 0
-            counted = piece if piece.skip == skip else segment.counted(index, skip)
+            first, end = skip or census.first, min(share.end, census.end)
+            if (holes := within(share.holes, first, end)) == ((first, end),):
+                continue
+            counted = segment.counted(index, skip) if holes or piece.skip != skip else piece
             leaves, packets = tuple[LeafEntry, ...](), None
             if counted and census.end <= share.end and census.rule == COUNTING_RULE:
                 leaves = tuple(leaf for leaf in counted.leaves if leaf.epoch_hour in self.hours)
@@ -79,7 +83,7 @@ class Scope(Struct, frozen=True, array_like=True):
             source, holders = _located(segment, index, alone=alone)
             nodes = list(map(node_of, holders)) or [""]
             stretch = Stretch(
-                Share(share.capture, skip or census.first, min(share.end, census.end)),
+                Share(share.capture, first, end, holes),
                 self.taps[tap],
                 source,
                 census.identity if census.end <= share.end and not segment.old else b"",
@@ -138,7 +142,7 @@ class Plan(Job[Plans], frozen=True):
                     packets + count.packets,
                     (fingerprint + count.fingerprint) % 2**64,
                 )
-            whole = Share(number, receipt.first, segment.end)
+            whole = Share(number, receipt.first, segment.end, segment.holes)
             for piece in self.scope.pieces(whole, receipt.tap, segment, site.node_of):
                 if not self.samples:
                     piece = replace(piece, leaves=tuple(replace(leaf, samples=()) for leaf in piece.leaves))

@@ -282,7 +282,8 @@ class Redundancy:
             unkept = (index for index, receipt in enumerate(receipts) if not receipt.segment.is_readable)
             expired = *range(self._index.day(day).expired), *unkept
             firsts = ledger.share_out(0, len(receipts), {*gone, *expired}, adds_last=False)
-            needed = (receipts[index].stored for index in gone if firsts[index] < receipts[index].segment.end)
+            segments = {index: receipts[index].segment for index in gone}
+            needed = (one.stored for index, one in segments.items() if one.adds_any(firsts[index], one.end))
             loss = Loss(frozenset(stripe for stored in needed if stored for stripe in stored.stripes))
         return {
             kept: copies for kept, copies in lost.items() if not kept.receipt or kept.stripe in loss.captures

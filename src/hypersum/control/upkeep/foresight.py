@@ -15,6 +15,7 @@ from hypersum.capture.sample import MARK, SAMPLE_MARKS
 from hypersum.errors import HypersumError
 from hypersum.plan import records
 from hypersum.plan.admission import Around, Offer, judge, require_modest
+from hypersum.plan.overlaps import Collated
 from hypersum.plan.receipt import Comparison, Parent, Segment
 from hypersum.plan.sharing import SEPARATE, MayRepeat, share_ranks, uncomparable
 from hypersum.plan.stored import Piece, pack
@@ -39,6 +40,10 @@ def described(file: AskForRoom) -> Segment:
     return segment
 
 
+def _seeming(other: Segment) -> MayRepeat:
+    return MayRepeat(f"it seems to share packets with {other.origin} (receipt {other.id}). {SEPARATE}")
+
+
 def days_to_keep(offer: Offer, around: Around, listed_taps: Collection[str]) -> frozenset[str]:
     """Return those whose captures it must be read against. Raises Refused if it would be, or well might."""
     segment, others = offer.segment, list[Segment]()
@@ -46,10 +51,16 @@ def days_to_keep(offer: Offer, around: Around, listed_taps: Collection[str]) -> 
         days = {name: (*around[name], own) for name, own in segment.by_day()}
         verdict = judge(replace(offer, segment=segment), days, 0, listed_taps, around).verdict
         others += (*verdict.relatives, *(lookup.holder for lookup in verdict.lookups))
-        if not (verdict.relatives or verdict.recounts):
+        if not (verdict.relatives or verdict.recounts or verdict.collations):
             break
+        for job in verdict.collations:
+            if job.sign_us is not None and not job.shifts:
+                raise _seeming(job.other)
+            others.append(job.other)
+            found = Collated(job.other.upload, job.shifts, is_apart=bool(job.shifts))
+            offer = replace(offer, collated=(*offer.collated, found))
         grown = (Comparison(other.key, min(segment.end, other.end)) for other in verdict.relatives)
-        rests = (replace(segment.pieces[0], skip=skip) for _, skip in verdict.recounts)
+        rests = (replace(segment.pieces[0], skip=skip, holes=holes) for _, skip, holes in verdict.recounts)
         segment = replace(
             segment, comparisons=(*segment.comparisons, *grown), trimmed=(*segment.trimmed, *rests)
         )
@@ -57,7 +68,7 @@ def days_to_keep(offer: Offer, around: Around, listed_taps: Collection[str]) -> 
         if not other.is_readable:
             raise uncomparable(other, "covers the same time as")
         if share_ranks(_marks(segment), _marks(other)):
-            raise MayRepeat(f"it seems to share packets with {other.origin} (receipt {other.id}). {SEPARATE}")
+            raise _seeming(other)
         others.append(other)
     keys = {other.key for other in others}
     return frozenset(

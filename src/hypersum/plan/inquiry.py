@@ -1,0 +1,145 @@
+"""What must be read before a day adds a receipt beside the others of its time.
+
+`overlaps.py` comes first, and settles the files with which it has a run in common. `sharing.py` and
+`scattered.py` judge it against the rest.
+"""
+
+from collections.abc import Collection, Iterator, Sequence
+
+from msgspec.structs import replace
+
+from hypersum.errors import Refused
+from hypersum.plan.ledger import Ledger
+from hypersum.plan.offers import Around, Offer, as_kept, left_elsewhere
+from hypersum.plan.overlaps import Collation, collation, shifts_between
+from hypersum.plan.receipt import Common, Receipt, Segment
+from hypersum.plan.scattered import Lookup, Tracing, are_one_file
+from hypersum.plan.screening import are_plainly_distinct
+from hypersum.plan.sharing import Search, refusal, searches
+
+
+def _other_observers(tap: str, listed_taps: Collection[str]) -> set[str]:
+    """To list two taps is the operator's word that they are two observers."""
+    return set(listed_taps) - {tap} if tap in listed_taps else set()
+
+
+def _may_read(new: Receipt, other: Segment) -> bool:
+    """Samples alone judge an append against other taps, or each second would cost a reading of every tap."""
+    return not new.segment.parent or other.tap == new.tap
+
+
+def _doubtful(offer: Offer, new: Receipt, ledger: Ledger, listed_taps: Collection[str]) -> list[int]:
+    """Return the indexes of the receipts of a new one's time, less those that plainly have other packets."""
+    indexes = ledger.at_same_time(new, _other_observers(new.tap, listed_taps))
+    # More is known of these, and of those in `ledger.repeats`, than their samples show.
+    known = {fact.other for fact in offer.segment.comparisons}
+    known.update(one.sought for one in offer.sightings if one.found)
+
+    def is_known(one: Receipt) -> bool:
+        return bool(known or ledger.repeats) and ((key := one.segment.key) in known or key in ledger.repeats)
+
+    if is_known(new):
+        return indexes
+    others = [ledger.receipts[index] for index in indexes]
+    screened = zip(indexes, others, are_plainly_distinct(new, others), strict=True)
+    return [index for index, other, is_plain in screened if not is_plain or is_known(other)]
+
+
+class Inquiry:
+    """The questions about one offer, which has the runs of `commons` in common with other captures."""
+
+    def __init__(
+        self, offer: Offer, commons: Sequence[Common], around: Around, listed_taps: Collection[str]
+    ) -> None:
+        self._offer, self._commons, self._around, self._listed_taps = offer, commons, around, listed_taps
+        self._shared = {fact.other: fact.shared for fact in offer.segment.comparisons}
+        self._settled = {one.other for one in commons}
+        self._collated = {one.upload: one for one in offer.collated}
+        key = offer.segment.key
+        pairs = [(one, {one.sought, one.holder}) for one in offer.sightings]
+        self._suspects = {
+            at for one, keys in pairs if (one.found or one.is_copy) and key in keys for at in keys
+        }
+        self._copies = {at for one, keys in pairs if one.is_copy for at in keys}
+        self._sightings = [one for one, keys in pairs if key not in keys or self._settled.isdisjoint(keys)]
+
+    def collations(self, name: str, new: Receipt) -> Iterator[Collation]:
+        (day, ledger), own = self._around[name], new.segment
+        beside = [(day, ledger, ledger.at_same_time(new, only_tap=own.tap))]
+        beside += left_elsewhere(own, name, self._around) if day.neighbours and not new.is_stray else ()
+        each = ((day, ledger, index) for day, ledger, indexes in beside for index in indexes)
+        for day, ledger, index in each if new.hours else ():
+            key = (other := (earlier := ledger.receipts[index]).segment).key
+            if (
+                other.tap != own.tap
+                or key in self._settled
+                or self._shared.get(key)
+                or are_one_file(own, other)
+            ):
+                continue
+            shifts = shifts_between(own, other, self._commons, (one for _, one in self._around.values()))
+            job = collation(new, earlier, shifts, is_suspect=key in self._suspects)
+            if job and not ((done := self._collated.get(other.upload)) and done.answers(job)):
+                yield replace(job, other=as_kept(day, ledger, index))
+
+    def readings(self, name: str, new: Receipt) -> tuple[Receipt, list[Search], list[Lookup]]:
+        """Also return it with its `repeats`. Raises Refused if it would count packets again."""
+        if new.segment.holes and not new.segment.added_from(new.first):
+            return new, [], []
+        ledger = self._around[name][1]
+        doubtful = _doubtful(self._offer, new, ledger, self._listed_taps)
+        wanted, tracing = list[Search](), Tracing(new, ledger.repeats, self._sightings)
+        try:
+            self._add_searches(name, new, doubtful, wanted)
+            lookups = list(self._lookups(name, new, doubtful, tracing))
+        except Refused:
+            # A search may yet lead to a run with one append, which goes on in the one that would refuse it.
+            if not (wanted := [one for one in wanted if one.other.tap == new.tap and one.other.parent]):
+                raise
+            return new, wanted, []
+        return replace(new, repeats=tracing.repeats), wanted, lookups
+
+    def _add_searches(self, name: str, new: Receipt, doubtful: list[int], wanted: list[Search]) -> None:
+        observers, refusals = _other_observers(new.tap, self._listed_taps), list[Refused]()
+        for day, ledger, indexes in (
+            (*self._around[name], doubtful),
+            *left_elsewhere(new.segment, name, self._around),
+        ):
+            for index in (at for at in indexes if ledger.receipts[at].tap not in observers):
+                try:
+                    own = self._searches(new, ledger.receipts[index])
+                except Refused as error:
+                    refusals.append(error)
+                else:
+                    wanted += (replace(one, other=as_kept(day, ledger, index)) for one in own)
+        if refusals:
+            raise refusals[0]
+
+    def _searches(self, new: Receipt, earlier: Receipt) -> list[Search]:
+        key, done = (other := earlier.segment).key, self._collated.get(earlier.segment.upload)
+        if key in self._settled:
+            return []
+        if key in self._copies or (done and done.is_shared):
+            raise refusal(other)
+        if key in self._offer.distinct or (done and done.is_apart):
+            return []
+        return [one for one in searches(new, earlier, self._shared.get(key, 0)) if _may_read(new, other)]
+
+    def _lookups(self, name: str, new: Receipt, doubtful: list[int], tracing: Tracing) -> Iterator[Lookup]:
+        """Yield the readings of kept captures that a tracing needs. Raises Refused as that does."""
+        day, ledger = self._around[name]
+
+        def other_files(one: Receipt, indexes: list[int]) -> list[Receipt]:
+            settled = self._settled if one is new else set()
+            others = (other for at in indexes if (other := ledger.receipts[at]).segment.key not in settled)
+            return [other for other in others if not are_one_file(one.segment, other.segment)]
+
+        def beside_of(one: Receipt) -> list[Receipt]:
+            return other_files(one, ledger.at_same_time(one, _other_observers(one.tap, self._listed_taps)))
+
+        for lookup in tracing.lookups(beside, beside_of) if (beside := other_files(new, doubtful)) else ():
+            index = ledger.index_of(lookup.holder.key)
+            sought = new if (at := ledger.index_of(lookup.sought)) is None else ledger.receipts[at]
+            is_allowed = _may_read(new, lookup.holder) and _may_read(new, sought.segment)
+            if is_allowed and (index is None or as_kept(day, ledger, index).is_readable):
+                yield lookup

@@ -1,0 +1,60 @@
+"""What an uploader offers to its days, what they ask in return, and which receipts they show it."""
+
+from collections.abc import Iterator, Mapping
+
+from msgspec import Struct
+
+from hypersum.capture.holes import Holes
+from hypersum.plan.day import Day
+from hypersum.plan.ledger import Ledger
+from hypersum.plan.overlaps import Collated, Collation
+from hypersum.plan.receipt import Ack, Segment
+from hypersum.plan.scattered import Lookup, Sighting
+from hypersum.plan.sharing import Search
+
+Around = Mapping[str, tuple[Day, Ledger]]  # The days that a decision looks at, by name.
+
+
+class Offer(Struct, frozen=True):
+    segment: Segment
+    whole: Mapping[str, bool] = {}  # By upload: whether an equal segment was seen with all its copies.
+    old_head: bytes | None = None  # If asked: see `old_digest.read_head`.
+    restored: bool = False  # It was acknowledged once, so what has become of its other days is no matter.
+    separate: bool = False  # Its sender says that any packets which it shares with others were seen twice.
+    distinct: frozenset[str] = frozenset()  # The keys of those that a search has shown to have other packets.
+    sightings: tuple[Sighting, ...] = ()
+    collated: tuple[Collated, ...] = ()
+
+    @property
+    def chain_days(self) -> list[str]:
+        """The days that must hold the packets before an append."""
+        days = dict(self.segment.parent.days if self.segment.parent else ())
+        return [day for day in self.segment.days if day in days] if self.restored else [*days]
+
+
+class Verdict(Struct, frozen=True):
+    """The acknowledgement, or what to do before offering again."""
+
+    ack: Ack | None = None
+    relatives: tuple[Segment, ...] = ()  # Compare it with these.
+    equals: tuple[Segment, ...] = ()  # See whether these are whole.
+    recounts: tuple[tuple[int, int, Holes], ...] = ()  # Count these pieces with these skips and holes.
+    wants_old_head: bool = False
+    searches: tuple[Search, ...] = ()  # Read whether it shares packets with these.
+    lookups: tuple[Lookup, ...] = ()
+    collations: tuple[Collation, ...] = ()
+
+
+def as_kept(day: Day, ledger: Ledger, index: int) -> Segment:
+    segment = ledger.receipts[index].segment
+    return segment if index >= day.expired else segment.expired()
+
+
+def left_elsewhere(segment: Segment, name: str, around: Around) -> Iterator[tuple[Day, Ledger, list[int]]]:
+    """Yield the receipts elsewhere of files that a deletion took from a day, unless it is one of those files.
+
+    Another form of such a file may date some packets otherwise, so it would not fit with what is left.
+    """
+    for day, ledger in (around[other] for other in around[name][0].neighbours if other in around):
+        if ledger.index_of(segment.key) is None:
+            yield day, ledger, [at for at in ledger.crossing if name in ledger.receipts[at].other_days]

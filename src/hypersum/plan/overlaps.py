@@ -1,0 +1,152 @@
+"""The packets that two files of one tap both have, as after a writer's restart or with time slices.
+
+    A run of the same packets, from the beginning of one of two files to the end of one, is left out of the
+    file that comes later. Any other packets that they are shown to have in common refuse it.
+
+A false match would lose packets, so only a reading shows a run (`work/collating.py`). Samples merely choose
+what to read. What a receipt leaves out are its *holes*. They never change, and earlier receipts of the same
+day have their packets. See journal/overlapping-files.md.
+"""
+
+from collections.abc import Iterable, Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from hypersum.capture import holes
+from hypersum.capture.census import SHARED_START
+from hypersum.capture.holes import Holes
+from hypersum.capture.sample import SAMPLE_MARKS, US, Mark, read_marks
+from hypersum.plan.ledger import ROTATION_S, Ledger
+from hypersum.plan.receipt import Common, Receipt, Segment
+from hypersum.plan.spans import HOUR_US, NO_TIME, Span, common_span, meet, own_span
+
+EDGE_MARKS = 4  # A file may seem to reach further than so many of its marks, by one packet with a wrong time.
+
+
+class Collation(Struct, frozen=True):
+    """The job of matching an upload's packets with another capture's, in the time that both cover."""
+
+    other: Segment
+    common_us: Span
+    own_us: Span  # The time of each, outside which its packets are strays.
+    other_us: Span
+    sign_us: int | None  # The time of a packet that both samples have.
+    shifts: frozenset[int]  # Those of the runs that the two files are known to have in common.
+
+
+class Collated(Struct, frozen=True):
+    upload: str  # The other's. If its bytes were gone, a re-send may bring new ones.
+    shifts: frozenset[int]
+    common: Common | None = None
+    is_shared: bool = False  # They have packets in common that can't be left out.
+    is_apart: bool = False  # All their common time was read, and no header is in both.
+
+    def answers(self, collation: Collation) -> bool:
+        return self.is_apart or collation.shifts <= self.shifts
+
+
+class _Marks(NamedTuple):
+    by_order: dict[tuple[int, int], Mark]  # Without strays.
+    limit: tuple[int, int]  # It has every packet below this order.
+    amid_us: Span  # The time in which its capture surely was being written.
+
+    def lack_one_of(self, other: "_Marks") -> bool:
+        first_us, last_us = self.amid_us
+        own = (order for order in other.by_order if order < self.limit and first_us < order[1] < last_us)
+        return any(order not in self.by_order or not self.has(other.by_order[order]) for order in own)
+
+    def has(self, mark: Mark) -> bool:
+        return self.by_order[mark.order].is_same_as(mark)
+
+
+@lru_cache(1024)  # An append meets a receipt or two of each of its tap's threads.
+def _marks(data: bytes, own_us: Span) -> _Marks:
+    marks = list(read_marks(data))
+    by_order = {mark.order: mark for mark in reversed(marks) if own_us[0] <= mark.time_us <= own_us[1]}
+    amid = sorted({time_us for _, time_us in by_order})[EDGE_MARKS - 1 : 1 - EDGE_MARKS]
+    limit = marks[-1].order if len(marks) == SAMPLE_MARKS else (2**32, 0)
+    return _Marks(by_order, limit, (amid[0], amid[-1]) if amid else NO_TIME)
+
+
+def _lies_in(inner: Span, outer: Span, margin_us: int = 0) -> bool:
+    return outer[0] + margin_us <= inner[0] and inner[1] <= outer[1] - margin_us
+
+
+def collation(
+    new: Receipt, earlier: Receipt, shifts: frozenset[int], *, is_suspect: bool
+) -> Collation | None:
+    """Return the reading that two of a tap's files need, unless their samples rule out a common run."""
+    own, other = new.segment, earlier.segment
+    own_us, other_us = own_span(new, HOUR_US), own_span(earlier, HOUR_US)
+    common_us = common_span(new, earlier) if own.days == other.days else meet(own_us, other_us)
+    first_us, last_us = common_us
+    if first_us > last_us or last_us < new.hours[0].first_s * US:  # A file that has grown adds only its end.
+        return None
+    if first_us == last_us and not shifts:  # A rotation may part a mirror's two copies of a packet.
+        return None
+    ours, theirs = (
+        _marks(one.census.sample.marks or b"" if one.census.sample else b"", span)
+        for one, span in ((own, own_us), (other, other_us))
+    )
+    alike = ((ours.by_order[at], theirs.by_order[at]) for at in ours.by_order.keys() & theirs.by_order.keys())
+    signs = [
+        mark.time_us
+        for mark, its in alike
+        if mark.is_same_as(its) and not (own.head == other.head and mark.number == its.number < SHARED_START)
+    ]
+    # One that lies well within the other is wholly common or not at all, which `sharing.py` finds sooner.
+    is_within = any(
+        _lies_in(span, marks.amid_us) or (one.parent and _lies_in(span, outer, ROTATION_S * US))
+        for one, span, marks, outer in ((own, own_us, theirs, other_us), (other, other_us, ours, own_us))
+    )
+    if (
+        signs
+        or shifts
+        or is_suspect
+        or not (is_within or ours.lack_one_of(theirs) or theirs.lack_one_of(ours))
+    ):
+        return Collation(other, common_us, own_us, other_us, min(signs, default=None), shifts)
+    return None
+
+
+def _narrowed(span: Span, other: Span) -> Span:
+    """Of a file that crosses midnight, each day knows one end."""
+    return both if (both := meet(span, other))[0] <= both[1] else span
+
+
+def one_for_each(jobs: Iterable[Collation]) -> tuple[Collation, ...]:
+    """Join those that several days ask for with one capture, since a run may go through them all."""
+    joined: dict[str, Collation] = {}
+    for job in sorted(jobs, key=lambda one: one.other.is_readable):
+        before = joined.get(job.other.key, job)
+        times_us = *before.common_us, *job.common_us
+        own_us, other_us = _narrowed(job.own_us, before.own_us), _narrowed(job.other_us, before.other_us)
+        joined[job.other.key] = replace(
+            job, common_us=(min(times_us), max(times_us)), own_us=own_us, other_us=other_us
+        )
+    return tuple(joined.values())
+
+
+def shifts_between(
+    own: Segment, other: Segment, commons: Iterable[Common], ledgers: Iterable[Ledger]
+) -> frozenset[int]:
+    """Return by how much the other file's indexes exceed this one's, in the runs that are known."""
+    known = [shift for ledger in ledgers for shift in ledger.shifts.get((own.file, other.file), ())]
+    return frozenset(known).union(*(one.shifts for one in commons if one.file == other.file))
+
+
+def inherited(segment: Segment, first: int, ledger: Ledger) -> Holes:
+    """Return the holes of the beginning that others add. If those are lost, it is added in their place."""
+    found = ((ledger.index_of(fact.other), min(fact.shared, first)) for fact in segment.comparisons)
+    own = ((ledger.receipts[at].segment.holes, end) for at, end in found if at is not None)
+    return holes.joined(hole for theirs, end in own for hole in holes.within(theirs, segment.first, end))
+
+
+def holes_of(new: Receipt, commons: Sequence[Common], ledger: Ledger) -> Holes:
+    """Return those that it has inherited, and the runs that it has in common with a day's receipts."""
+    runs = (run for one in commons if ledger.index_of(one.other) is not None for run in one.runs)
+    own = holes.joined((first, first + packets) for first, _, packets in runs)
+    return holes.joined((*new.segment.holes, *holes.within(own, new.first, new.segment.end)))

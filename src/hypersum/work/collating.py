@@ -1,0 +1,139 @@
+"""Reads two of a tap's captures side by side, in bounded memory, for what they have in common.
+
+`plan/overlaps.py` asks for that, and `plan/matching.py` judges what is read.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from hypersum.capture.prints import PRINT
+from hypersum.capture.sample import US, Query
+from hypersum.errors import NotFound
+from hypersum.plan.matching import Matching, Side, alignment, are_shared, is_redated
+from hypersum.plan.overlaps import Collated, Collation
+from hypersum.plan.receipt import Common, Segment
+from hypersum.plan.sharing import MayRepeat, refusal
+from hypersum.plan.spans import DAY_US, HOUR_US, Span, meet, of_seconds, times_us
+from hypersum.work.pieces import Pieces
+from hypersum.work.searching import ask
+from hypersum.work.site import all_of
+
+BATCH = 2**20  # Prints of 32 bytes, from one reading.
+
+
+async def collate(
+    pieces: Pieces, segment: Segment, jobs: Sequence[Collation], *, insists: bool, restored: bool
+) -> list[Collated]:
+    """If the other is gone, raises Refused only if there is a sign of common packets, or if it `insists`."""
+    found = []
+    for job in jobs:
+        try:
+            found.append(await _collate(pieces, segment, job))
+        except (MayRepeat, NotFound) as error:  # The second is for its own bytes, which a restore may lack.
+            if insists or not (restored or isinstance(error, MayRepeat)):
+                raise
+            if job.sign_us is not None and not restored:
+                raise refusal(job.other) from error.__cause__
+            found.append(Collated(job.other.upload, job.shifts))
+    return found
+
+
+class _Reader(Side):
+    def __init__(
+        self, pieces: Pieces, segment: Segment, upload: Segment, common_us: Span, own_us: Span
+    ) -> None:
+        super().__init__(segment.first, segment.end, common_us, own_us)
+        self._pieces, self._segment, self._upload = pieces, segment, upload
+        # A receipt can't tell which packets beyond midnight are strays, so all that are far off are read.
+        near_us = meet(own_us, (common_us[0] - HOUR_US, common_us[1] + HOUR_US))
+        self._query = Query(*common_us, prints=BATCH, own_us=near_us)
+        self.unread = _pieces_for(segment, common_us, near_us)
+
+    async def fill(self) -> None:
+        """Read on, unless half a batch is at hand."""
+        while self.unread and len(self.timely) < BATCH // 2:
+            data = await ask(self._pieces, self._segment, self.unread[0], self._query, self._upload)
+            self.take(prints := np.frombuffer(data, PRINT))
+            if len(prints) < BATCH:
+                del self.unread[0]
+            else:
+                self._query = replace(self._query, first=int(prints["number"][-1]) + 1)
+
+    async def reach(self, other: "_Reader") -> None:
+        """Read on until the other's first packets are amid those at hand, even if a few are out of order."""
+        first_us = np.median(other.timely["time_us"][: BATCH // 16])
+        while self.unread and (early := np.count_nonzero(self.timely["time_us"] < first_us) - BATCH // 4) > 0:
+            self.drop(int(early))
+            await self.fill()
+
+
+def _pieces_for(segment: Segment, common_us: Span, own_us: Span) -> list[int]:
+    """Return the pieces that may have packets in some time, and those beside them that have strays."""
+    pieces = {
+        at: piece.census for at, piece in enumerate(segment.pieces) if piece.census.end > piece.census.first
+    }
+    # Strays stretch a piece's sample, but a receipt has only its own day's hours.
+    days = {hour.epoch_hour // 24 for hour in segment.census.hours}
+    by_hours = all(day in days for day in range(common_us[0] // DAY_US, common_us[1] // DAY_US + 1))
+
+    def is_timely(at: int) -> bool:
+        hours = (of_seconds(hour.first_s, hour.last_s) for hour in pieces[at].hours)
+        spans = (meet(span, common_us) for span in (hours if by_hours else [times_us(pieces[at])]))
+        return any(first_us <= last_us for first_us, last_us in spans)
+
+    timely = [False, *map(is_timely, pieces), False]
+    return [
+        at
+        for place, (at, census) in enumerate(pieces.items())
+        if timely[place + 1]
+        or (any(timely[place : place + 3]) and meet(own_us, span := times_us(census)) != span)
+    ]
+
+
+async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated:
+    async def begin(common_us: Span) -> tuple[_Reader, _Reader] | None:
+        own = _Reader(pieces, segment, segment, common_us, job.own_us)
+        other = _Reader(pieces, job.other, segment, common_us, job.other_us)
+        # The later one has that time at its beginning, which is the cheaper to read.
+        for reader in (own, other) if job.own_us > job.other_us else (other, own):
+            await reader.fill()
+            if not len(reader.timely):
+                return None
+        await own.reach(other)
+        await other.reach(own)
+        return own, other
+
+    nothing, begin_alike = Collated(job.other.upload, job.shifts), segment.head == job.other.head
+    if not (readers := await begin(job.common_us)):
+        return replace(nothing, is_apart=True)
+    own, other = readers
+    ours, theirs, is_all = own.timely, other.timely, not (own.unread or other.unread)
+    if places := alignment(own, other, job.shifts):
+        if is_redated(own, other, places):
+            return replace(nothing, is_shared=True)
+        matching = Matching(own, other, places, job.shifts)
+        if await _holds(matching, readers):
+            if matching.is_proven and not job.other.separate:
+                return replace(nothing, common=Common(job.other.key, job.other.file, tuple(matching.runs)))
+            if matching.is_proven or matching.is_long:
+                return replace(nothing, is_shared=True)
+    if are_shared(ours, theirs, begin_alike=begin_alike):
+        return replace(nothing, is_shared=True)
+    if is_all:
+        return replace(nothing, is_apart=not np.isin(ours["rank"], theirs["rank"]).any())
+    if job.sign_us is not None and (readers := await begin((job.sign_us // US * US, job.common_us[1]))):
+        return replace(
+            nothing, is_shared=are_shared(readers[0].timely, readers[1].timely, begin_alike=begin_alike)
+        )
+    return nothing
+
+
+async def _holds(matching: Matching, readers: Sequence[_Reader]) -> bool:
+    """Follow a run until one of the two has no more packets in the common time."""
+    while matching.goes_on():
+        await all_of(reader.fill() for reader in readers)
+        if any(len(reader.timely) == 1 for reader in readers):
+            return matching.reaches_an_end()
+    return False

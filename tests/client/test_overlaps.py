@@ -1,0 +1,240 @@
+"""Packets that two files of a tap have in common count once, and those that were repeated count each time."""
+
+import random
+from collections import Counter
+from itertools import pairwise, permutations
+
+import pytest
+
+from hypersum.errors import Refused
+from hypersum.periods import day_of
+from hypersum.work import collating
+from hypersum.work.intake import admit
+from tests.capture import wire
+from tests.client.copies import Days, Pieces, with_days
+from tests.client.test_shared_packets import ARP, KEEPALIVES, NOON_US, link, merged, snapped, steadily
+
+US, HOUR_US = 10**6, 3600 * 10**6
+either_order = pytest.mark.parametrize("order", [1, -1])
+
+
+def frames(packets):
+    return Counter(packet.frame for packet in packets)
+
+
+async def require(days, packets):
+    """A rebuild may take the receipts in another order."""
+    assert days.total == len(packets)
+    assert await days.packets() == await days.packets(backwards=True) == frames(packets)
+
+
+def count_as(files, packets):
+    async def scenario(days):
+        for own in files:
+            await days.send(wire.pcap(own))
+        await require(days, packets)
+
+    with_days(scenario)
+
+
+def need_separate(first, second):
+    async def scenario(days):
+        await days.send(wire.pcap(first))
+        with pytest.raises(Refused, match=r"shares packets with a/1-0 .*--separate"):
+            await days.send(wire.pcap(second))
+        await days.send(wire.pcap(second), separate=True)
+        await require(days, first + second)
+
+    with_days(scenario)
+
+
+@either_order
+@pytest.mark.parametrize("common", [2, 10, 150, 400, 5000])
+def test_a_restarted_writers_overlap_counts_once(common, order):
+    count_as([link()[:6000], link()[6000 - common :]][::order], link())
+
+
+@pytest.mark.parametrize("ranges", list(permutations([(0, 400), (390, 800), (500, 520), (795, 1200)]))[::3])
+def test_slices_count_once_in_any_order(ranges):
+    count_as([link()[first:end] for first, end in ranges], link()[:1200])
+
+
+@either_order
+def test_each_writer_keeps_its_own_fillers(order):
+    first, second = link()[:600], link()[550:1200]
+    first, second = [ARP, *first[:570], ARP, *first[570:], ARP], [ARP, *second[:30], ARP, ARP, *second[30:]]
+    count_as([first, second][::order], link()[:1200] + [ARP] * 6)
+
+
+@either_order
+@pytest.mark.parametrize("off_s", [-1200, 1200])
+def test_a_wrong_time_within_the_hour_hides_no_overlap(off_s, order):
+    packets = list(link(start_us=NOON_US + 1800 * US))
+    for at in 100, 11_000:
+        packets[at] = packets[at]._replace(time_us=packets[at].time_us + off_s * US)
+    count_as([packets[:6000], packets[5990:]][::order], packets)
+
+
+@either_order
+def test_a_mirrors_duplicates_within_an_overlap_still_count_twice(order):
+    packets = merged(link(600), link(600))
+    count_as([packets[:601], packets[589:]][::order], packets)
+
+
+def cycling(count, each_tick):
+    """A flood that goes round some frames, under a clock of whole milliseconds."""
+    return [link()[n % 21]._replace(time_us=NOON_US + n // each_tick * 1000) for n in range(count)]
+
+
+REPEATED = {
+    "a rotation between a mirror's two copies": lambda: [link()[:600], link()[599:1200]],
+    "a rotation within one tick of a flood": lambda: [cycling(2000, 400)[:1000], cycling(2000, 400)[1000:]],
+    "a rotation between fillers": lambda: [link()[:600] + [ARP] * 20, [ARP] * 20 + link()[600:1200]],
+    "threads that end and begin with a few duplicates": lambda: [
+        link()[:600],
+        merged(link()[595:600], link(seed=1)[596:1200]),
+    ],
+}
+
+
+@either_order
+@pytest.mark.parametrize("name", REPEATED)
+def test_packets_that_were_repeated_count_each_time(name, order):
+    first, second = REPEATED[name]()[::order]
+    count_as([first, second], first + second)
+
+
+def test_an_append_of_a_few_broadcasts_is_not_left_out():
+    async def scenario(days):
+        await days.send(wire.pcap(link()))
+        parent = await days.send(wire.pcap(link(seed=1)[:200]))
+        with pytest.raises(Refused, match="--separate"):
+            await days.send(wire.pcap(link()[4000:4003]), parent)
+
+    with_days(scenario)
+
+
+def later(packets):
+    return [packet._replace(time_us=packet.time_us + 3) for packet in packets]
+
+
+INEXACT = {
+    "a quiet thread that has only two broadcasts beside a busy one": lambda: [
+        link()[3000:6000],
+        [*link(seed=1)[:5], *link()[4000:4002], *link(seed=1)[-5:]],
+    ],
+    "two filters": lambda: [link()[::2], link()[1::3]],
+    "a restart with another snap length": lambda: [link()[:6000], snapped(link()[5980:], 64)],
+    "a restart with another filter": lambda: [link()[:6000], link()[5960::2]],
+    "a restart with other timestamps": lambda: [link()[:6000], later(link()[5980:])],
+    "a restart that dropped a packet": lambda: [link()[:6000], link()[5980:5990] + link()[5991:]],
+    "one frame at the same times": lambda: [(own := steadily(KEEPALIVES[1:2], 9973))[:6000], own[5980:]],
+}
+
+
+@either_order
+@pytest.mark.parametrize("name", INEXACT)
+def test_any_other_overlap_is_refused(name, order):
+    need_separate(*INEXACT[name]()[::order])
+
+
+def test_nothing_is_left_to_a_file_that_was_called_separate():
+    async def scenario(days):
+        await days.send(wire.pcap(link()[:600]), separate=True)
+        with pytest.raises(Refused, match="--separate"):
+            await days.send(wire.pcap(link()[597:1200]))
+
+    with_days(scenario)
+
+
+def test_a_file_that_has_gone_refuses_only_an_overlap_that_the_samples_show():
+    async def scenario(days):
+        await days.send(wire.pcap(link()[:6000]))
+        days.gone |= set(days.files)
+        with pytest.raises(Refused, match="shares packets"):
+            await days.send(wire.pcap(link()[5000:]))
+        await days.send(wire.pcap(link(seed=1)[5990:]))
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("separate", [False, True])
+def test_a_restore_leaves_out_what_the_other_history_took(separate):
+    async def scenario(days):
+        await (lost := Days()).take_over()
+        lost.files = days.files
+        await lost.send(wire.pcap(link()[900:1200]))
+        await lost.send(wire.pcap(link()[590:910]), separate=separate)
+        await days.send(wire.pcap(link()[:600]))
+        for receipt in reversed((await lost.index.ledger(day_of(NOON_US // HOUR_US))).receipts):
+            ack = await admit(receipt.segment, Pieces(days), days.index.offer, restored=True)
+            days.total += ack.new_packets
+        await require(days, link()[:1200] + (link()[590:600] + link()[900:910]) * separate)
+
+    with_days(scenario)
+
+
+def stream_of(rng, count):
+    """It may cross midnight, have a mirror's duplicates, or be a little out of order. It has strays."""
+    step_us = rng.choice([100, 20_000, 700_000])
+    start_us = NOON_US + rng.choice([600 * US, 12 * HOUR_US - count // 2 * step_us])
+    packets = wire.traffic(count, seed=rng.random(), start_us=start_us, step_us=step_us)
+    kind = rng.choice(["plain", "mirrored", "unordered"])
+    for at in range(0, count, 2) if kind != "plain" else ():
+        packets[at : at + 2] = packets[at + (kind == "unordered")], packets[at]
+    for at in range(rng.randrange(60), count, rng.choice([37, 61, 301])):
+        wrong_us = [0, rng.randrange(US), (2**32 - 1) * US, packets[at].time_us - 5 * HOUR_US]
+        packets[at] = packets[at]._replace(time_us=rng.choice(wrong_us))
+    return packets
+
+
+def slices_of(rng, count, files):
+    """They cover the stream. No two have just one time in common, which a mirror may give twice."""
+    cuts = [0, *sorted(rng.sample(range(30, count, 30), files - 1)), count]
+    reaches = (0, 5, 10, 40, 400)
+    ranges = [(max(0, lo - rng.choice(reaches)), hi + rng.choice(reaches)) for lo, hi in pairwise(cuts)]
+    ranges += rng.choices(ranges, k=3)
+    return rng.sample(ranges, len(ranges))
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_random_slices_of_a_stream_with_strays_count_as_the_stream(seed, monkeypatch):
+    async def send_all(days):
+        for first, end in ranges:
+            await days.send(wire.pcap(packets[first:end]))
+            if rng.random() < 0.2:
+                await days.commits.flush()
+                await days.take_over()
+        await require(days, packets)
+
+    async def scenario(days):
+        await send_all(days)
+        await days.forget(rng.choice(sorted(days.index.days)))
+        rng.shuffle(ranges)
+        await send_all(days)
+
+    packets = stream_of(rng := random.Random(seed), 900)
+    ranges = slices_of(rng, len(packets), 6)
+    monkeypatch.setattr(collating, "BATCH", rng.choice([128, 2**20]))
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_two_followed_writers_leave_no_packet_to_each_other(seed):
+    async def scenario(days):
+        files, parents = [packets[:end], packets[first:]], [None, None]
+        while left := [at for at in (0, 1) if not parents[at] or parents[at].packets < len(files[at])]:
+            sent = parents[at].packets if parents[at := rng.choice(left)] else 0
+            more = files[at][sent : sent + (rng.choice([1, 1, 3, 20, 90]) if sent else 120)]
+            parents[at] = await days.send(wire.pcap(more), parents[at])
+        for own in files:
+            await days.send(wire.pcap(own))
+        await require(days, packets)
+
+    rng = random.Random(seed)
+    packets, first, end = (
+        link(700, span_s=rng.choice([1, 60, 900])),
+        rng.randrange(1, 118),
+        rng.randrange(120, 600),
+    )
+    with_days(scenario)
