@@ -92,3 +92,15 @@ Each blob's machines were read from the disks. The stated number was never above
 | The same refusal follows if two such machines without control nodes are destroyed, and the catalog is lost as well | Stays. It is a third fault, and the safe side. With `--without`, every capture came back and verified in both cases |
 | While the catalog is halted, `status` says "at most 2 machines (still being counted)" although nothing is being counted | Stays. It is true as a bound, and `health` is critical then |
 | A file that is sent again while its stripes wait for room counts as not whole, so the new upload replaces the old one, and may take twice the room | Stays. It was read in the code and not run. Nothing is counted twice |
+
+## A full machine is not an absent one
+
+Copies used to share a machine whenever no other set could be written. That suits an outage, after which an audit moves them apart. But a machine that is full stays full, since uploads that go on let no capture go early.
+With machines of one, one and four disks, every new capture then lay on the largest alone ([C403](bugs/C403.md)).
+
+| Option | Outcome |
+| --- | --- |
+| Never let a capture's copies share a machine | Not built. It is the simplest rule, but three machines would take no upload while one restarts. A capture from that time is lost only if the other two fail before the audit, which is a third fault |
+| Refuse only a capture that lies on one machine | Not built. With one small machine full, captures would outlast one machine and not two, for good |
+| Share only for a machine that is away or out of reach | Chosen. Full machines stop the uploads as full nodes do, and the oldest published captures go |
+| Always judge the lack of room by machine | Not built. Two machines of three nodes stop with two full nodes each, and neither machine is then full, so nothing would ever go. Machines are judged only when enough nodes have room |

@@ -146,23 +146,6 @@ def test_repairs_and_drains_keep_copies_on_different_machines(tmp_path):
     run(scenario, tmp_path)
 
 
-def test_a_machine_without_room_stops_no_upload_and_is_warned_of(tmp_path):
-    async def scenario(site):
-        machines = await found(site, "aaa aaa a")
-        await site.fill([-3])
-        (small,) = machines[2]
-        small.foreign_bytes = small.capacity - small.used_bytes() - 2**20
-        await asyncio.sleep(5)
-        await site.fill([-2, -1])
-        await asyncio.sleep(120)
-        assert await stated(site) == await on_disks(site, machines) == 1
-        assert {"shared-machine", "missing-copies"} & (await site.health()).keys()
-        small.foreign_bytes = 0
-        await until_both_are(site, machines, 2)
-
-    run(scenario, tmp_path)
-
-
 def test_a_sender_is_offered_no_spare_on_a_machine_that_has_a_shard_or_another_spare(tmp_path):
     async def scenario(site):
         await found(site, f"{SIX} aa")

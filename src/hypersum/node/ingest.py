@@ -166,6 +166,9 @@ class Ingest:
                 break
             await holders.confirm(admitted.restarted)
         await self.follower.remember(admitted.witness)
+        equals = admitted.verdict.equals
+        if staying := {one.upload: True for one in equals if await holders.are_no_safer_than(one)}:
+            return await self._offer(replace(offer, whole={**offer.whole, **staying}), ticket, holders)
         return admitted.verdict
 
     async def upload(

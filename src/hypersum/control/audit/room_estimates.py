@@ -109,11 +109,11 @@ def would_make_room(
         for n, r in ring_reports(state).items()
         if r.free_bytes and then[n].spare_bytes > 0 and n not in away
     }
-    return can_upload(state.layout, roomy) and (not file or _fits(state, roomy, file))
+    return can_upload(state.layout, roomy, away) and (not file or _fits(state, roomy, file, away))
 
 
-def _fits(state: State, roomy: dict[str, NodeReport], file: AskForRoom) -> bool:
-    """A node takes one copy or shard of each piece at most, so a large disk can't stand in for small ones."""
+def _fits(state: State, roomy: dict[str, NodeReport], file: AskForRoom, away: Collection[str]) -> bool:
+    """Copies and shards are kept apart, so a large disk or machine can't stand in for small ones."""
     layout, reports = state.layout, state.reports
     if file.size > MAX_FILE_BYTES:
         return False
@@ -129,12 +129,16 @@ def _fits(state: State, roomy: dict[str, NodeReport], file: AskForRoom) -> bool:
     )
 
     needs = {form: _shard_bytes(state, file, *form) for form in _forms(state, file.size)}
+    present = len({layout.machine_of(member.id) for member in layout.ring if member.id not in away})
 
     def fits_as(pieces: int, shards: int, some: Mapping[str, float]) -> bool:
-        zones: dict[str, float] = defaultdict(float)
+        zones, machines = defaultdict[str, float](float), defaultdict[str, float](float)
         for node, size in some.items():
-            zones[layout.members[node].zone] += min(1, size / max(1, needs[pieces, shards]))
-        return sum(min(layout.zone_limit(shards, striped=pieces > 1), n) for n in zones.values()) >= shards
+            zones[layout.members[node].zone] += (share := min(1, size / max(1, needs[pieces, shards])))
+            machines[layout.machine_of(node)] += share
+        on_machine = 1 if pieces > 1 else max(1, shards + 1 - present)
+        limits = (zones, layout.zone_limit(shards, striped=pieces > 1)), (machines, on_machine)
+        return all(sum(min(most, n) for n in places.values()) >= shards for places, most in limits)
 
     # A stripe lies in one group, so room that is scattered over a few nodes of many is of no use.
     usual = median_low(spares.get(member.id, 0) for member in layout.ring)

@@ -94,7 +94,10 @@ class Compactor:
                 if state.halted or state.stands_back or self._term.is_crowded:
                     continue
                 if monotonic() >= looked_s + TICK_S:  # A look passes over every append that is left.
-                    queues, looked_s = self._queues(self._due()), monotonic()
+                    can_spread = state.layout.is_solid(
+                        [m for m in state.layout.ring if m.id not in state.down]
+                    )
+                    queues, looked_s = self._queues(self._due() if can_spread else []), monotonic()
                 for node, queue in queues.items():
                     if queue and node not in self._storing and (member := state.members.get(node)):
                         owed = sum(job.owed for job in queue)
@@ -162,6 +165,11 @@ class Compactor:
         finally:
             self._busy.discard((name, head))
 
+    def _is_apart(self, segment: Segment) -> bool:
+        """Whether its copies are on as many machines as they should be. Shards always are."""
+        layout, stripes = self._state.layout, segment.stored.stripes if segment.stored else ()
+        return layout.were_solid((one.holders for one in stripes if len(one.sizes) == 1), layout)
+
     async def _store(self, job: _Job, member: Member, bytes_per_s: float) -> Segment:
         name, run, segments, _ = job
         call = Compact(segments[-1].name, job.stripes, segments[0].parent, bytes_per_s)
@@ -170,6 +178,9 @@ class Compactor:
             if not compaction(await self._index.ledger(name), self._index.day(name), run, segment):
                 self._term.leases.end(segment.upload)
                 raise Refused("joined, they are not the same packets")
+            if not self._is_apart(segment):
+                self._term.leases.end(segment.upload)
+                raise Unavailable("the new copies share a machine, so they may be less safe than the appends")
         except HypersumError as error:
             if not isinstance(error, Unavailable):
                 # A file's beginning may be another sender's copy of it, in any form.

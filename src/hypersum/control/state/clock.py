@@ -1,4 +1,4 @@
-"""The time that most nodes agree on, so that no one machine's clock can delete data or end a day. No I/O."""
+"""The time that most machines agree on, so that no one clock can delete data or end a day. No I/O."""
 
 from collections.abc import Collection
 from statistics import median_low
@@ -10,7 +10,7 @@ class Clock:
     """Each node's clock is kept as its offset from the coordinator's steady clock, which never steps."""
 
     def __init__(self, wall_s: float, steady_s: float) -> None:
-        self.agreed = False  # Whether, at some time in this term, most nodes have told the same time.
+        self.agreed = False  # Whether, at some time in this term, most voters have told the same time.
         self._offset_s = wall_s - steady_s
         self._offsets_s: dict[str, float] = {}
 
@@ -20,9 +20,13 @@ class Clock:
     def heard(self, node: str, wall_s: float, steady_s: float) -> None:
         self._offsets_s[node] = wall_s - steady_s
 
-    def settle(self, voters: Collection[str]) -> None:
-        """Take the time of most voters. Without such a majority, time runs on from the last one."""
-        if not (offsets_s := [self._offsets_s[node] for node in voters if node in self._offsets_s]):
+    def settle(self, voters: Collection[Collection[str]]) -> None:
+        """Take the time of most voters. Without such a majority, time runs on from the last one.
+
+        A voter is a machine's nodes, since they all read one clock.
+        """
+        heard_s = ([self._offsets_s[node] for node in nodes if node in self._offsets_s] for nodes in voters)
+        if not (offsets_s := [median_low(own_s) for own_s in heard_s if own_s]):
             return
         middle_s = median_low(offsets_s)
         majority = 2 * sum(abs(offset_s - middle_s) <= AGREE_S for offset_s in offsets_s) > len(voters)

@@ -4,7 +4,7 @@ Anyone may read it. Only `apply` changes it, and only `term.py` calls that and p
 An event that is refused raises before anything has changed. The days are not here: see `store/index.py`.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Set
 from random import Random
 from typing import assert_never
@@ -296,7 +296,7 @@ class State:
             self._grown = self.layout
 
     def _on_beat_end(self, beat: events.BeatEnded, steady_s: float) -> Iterator[Effect]:
-        """Take the time and the room from most nodes in service, and the settings from most control nodes."""
+        """Take the time and the room from most of the cluster, and the settings from most control nodes."""
         if self.ahead and self.is_trusted:
             commit, node = max((echo.ahead, node) for node, echo in self.ahead.items())
             self.halted = (
@@ -308,7 +308,10 @@ class State:
             self._tables.honour_admins(last.tokens.admins)
         self.fullness = fullness(self.layout, self.reports)
         self.short_of_room, self.crowded = self.fullness.short, self.fullness.crowded
-        self.clock.settle([node for node, member in self.members.items() if member.state == "in"])
+        machines, layout = defaultdict[str, list[str]](list), self.layout
+        for node in (node for node, member in self.members.items() if member.state == "in"):
+            machines[layout.machine_of(node)].append(node)
+        self.clock.settle(machines.values())
         self._liveness.on_beat_end(self.members.values(), steady_s)
         yield from self.slowness.on_beat_end(self.down, steady_s, is_busy=beat.is_busy)
         yield from self._silences.save(self.settings.give_up_node_s)

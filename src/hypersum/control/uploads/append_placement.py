@@ -32,6 +32,9 @@ class Lasting:
     def forget(self) -> None:
         self._taps.clear()
 
+    def end(self, tap: str) -> None:
+        del self._taps[tap]
+
     def load(self, member: Member) -> float:
         report = self._state.reports[member.id]
         fullness = report.used_bytes / max(1, report.used_bytes + max(0, report.spare_bytes))

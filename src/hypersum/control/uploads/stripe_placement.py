@@ -11,6 +11,7 @@ from time import monotonic
 from typing import NamedTuple
 
 from hypersum.control.audit.room_estimates import least_stored, ring_reports
+from hypersum.control.state.fullness import are_crowded_together
 from hypersum.control.state.loads import Loads
 from hypersum.control.state.term import Term
 from hypersum.control.uploads.append_placement import Lasting
@@ -92,11 +93,14 @@ class Slots:
         return tuple(tuple(place(pieces, due, request.avoid)) for pieces, due in runs)
 
     def _place_small(self, tap: str, step: int) -> Placement:
-        return self.lasting.place(
+        placement = self.lasting.place(
             tap,
             lambda member: self._is_usable(member) and not self._state.is_asked_last(member.id),
             lambda: next(self._place(1, step, (), self._lasting_load)),
         )
+        if not self._state.layout.is_solid([self._state.members[one.node] for one in placement.targets]):
+            self.lasting.end(tap)  # The machine that is away may be back for the next append.
+        return placement
 
     def _place_compaction(self, pieces: int, step: int, avoid: Collection[str]) -> Iterator[Placement]:
         for placement in self._place(pieces, step, avoid, self._lasting_load):
@@ -174,6 +178,24 @@ class Slots:
         absent = member.state != "in" or member.id in state.down or member.id not in state.reports
         return not absent and member.id not in state.full and member.zone not in self._absent_zones
 
+    def _lacks_room(self, node: str, *, has_refused: bool) -> bool:
+        """A node that was nearly full at its last report, and has failed a sender, may be full by now."""
+        if not (report := self._state.reports.get(node)):
+            return False
+        margin = max(cutting.PIECE_BYTES, report.free_bytes - report.spare_bytes)
+        return report.full or (has_refused and report.spare_bytes < margin)
+
+    def _best_of(
+        self, slots: list[str], count: int, avoid: Collection[str], *, striped: bool
+    ) -> list[str] | None:
+        """Return a safe set of these slots of the group whose turn it is, if there is one."""
+        chosen, members = self._state.layout.choose(slots, count, striped=striped), self._turns[-1]
+        if not chosen or not (avoid or self._state.full):
+            return chosen
+        group = [member for member in members.values() if member.state == "in"]
+        full = [one.id for one in group if self._lacks_room(one.id, has_refused=one.id in avoid)]
+        return None if are_crowded_together(map(members.__getitem__, chosen), group, full) else chosen
+
     def _choose(self, pieces: int, step: int, avoid: Collection[str], load: Load | None = None) -> _Choice:
         state, layout, choices = self._state, self._state.layout, list[_Choice]()
         # Even before the others have joined, the control nodes say how large the cluster is at least.
@@ -191,8 +213,8 @@ class Slots:
             for shards, striped in shapes:
                 # Copies had better share a machine than go to nodes that the sender can't reach.
                 reached = [slot for slot in usable if not ranks[slot][0]] if avoid else []
-                chosen = layout.choose(reached, shards, striped=striped) if reached else None
-                chosen = chosen or layout.choose(usable, shards, striped=striped)
+                chosen = self._best_of(reached, shards, avoid, striped=striped) if reached else None
+                chosen = chosen or self._best_of(usable, shards, (), striped=striped)
                 if not chosen and striped and self._absent_zones:
                     chosen = layout.choose(usable, shards, striped=True, crowded=True)
                 if chosen:

@@ -1,0 +1,179 @@
+"""Machines run several nodes each. A capture's copies share one only for as long as another is away."""
+
+import asyncio
+from contextlib import closing
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.capture.writers import Past
+from hypersum.client.spool.appends import Chain
+from hypersum.control.audit.compare import Audit
+from hypersum.control.audit.room_estimates import would_make_room
+from hypersum.errors import DiskFull
+from hypersum.protocol import api
+from hypersum.protocol.uploads import OpenUpload, PutFile
+from tests.placement.disks import kept_captures, sound_copies
+from tests.placement.site import capture, day_after, run
+from tests.placement.test_room import expired, leave_spare
+from tests.placement.test_shared_machines import found, on_disks, stated
+
+DAY = day_after(0)
+
+
+async def coordinator(site):
+    return (await site.coordinator()).host.node.election.coordinator
+
+
+def machines_offered(slots, **details):
+    ((placement,),) = slots._place_runs(OpenUpload("tap", (1,), **details))
+    slots.lasting.on_append("tap")
+    return len({slots._state.members[target.node].machine for target in placement.targets})
+
+
+async def machines_holding(site):
+    """Return for each of the day's captures how many machines' disks have it, whether or not they run."""
+    receipts, copies = (await coordinator(site)).index.loaded(DAY).receipts, sound_copies(site.machines)
+    blobs = [stripe.shard(0) for one in receipts if one.stored for stripe in one.stored.stripes]
+    return [len({node.runs_on for node in copies[blob]}) for blob in blobs]
+
+
+async def stop_one(site, machines):
+    leader = await site.coordinator()
+    site.stop(*(away := next(nodes for nodes in machines if leader not in nodes)))
+    return away
+
+
+def test_a_live_tap_uses_a_machine_again_once_it_is_back(tmp_path):
+    async def scenario(site):
+        away = await stop_one(site, await found(site, "aa aa aa"))
+        slots = (await coordinator(site)).slots
+        await asyncio.sleep(10)
+        assert machines_offered(slots) == 2
+        await site.start(*away)
+        assert machines_offered(slots) == 3
+
+    run(scenario, tmp_path, give_up_node_s=600)
+
+
+@pytest.mark.parametrize("after_s", [0, 10])
+def test_a_file_that_is_sent_again_with_a_machine_away_keeps_its_copy_there(tmp_path, after_s):
+    async def scenario(site):
+        machines = await found(site, "aa aa aa")
+        await site.send(capture(DAY, 0))
+        await stop_one(site, machines)
+        await asyncio.sleep(after_s)
+        await site.send(capture(DAY, 0))
+        assert await machines_holding(site) == [3]
+
+    run(scenario, tmp_path, give_up_node_s=600)
+
+
+def test_a_file_that_is_sent_again_with_a_machine_away_still_replaces_missing_copies(tmp_path):
+    async def scenario(site):
+        machines = await found(site, "aa aa aa")
+        await site.send(capture(DAY, 0))
+        await stop_one(site, machines)
+        (blob,) = kept_captures(site)
+        for node in sound_copies(site.running)[blob]:
+            node.blobs()[blob].unlink()
+        await site.send(capture(DAY, 0))
+        assert await machines_holding(site) == [2]
+
+    run(scenario, tmp_path, give_up_node_s=600)
+
+
+def test_appends_are_compacted_only_once_the_machine_is_back(tmp_path):
+    async def append(site, chain):
+        part, node = chain.cut(closed=True), site.machines[0]
+        chunks = [b"", part.body]
+
+        async def read():
+            return chunks.pop()
+
+        head = PutFile("tap", "live", len(part.body), parent=part.parent)
+        chain.advance(part, await site.on(node, node.host.node.ingest.upload_small(head, read, b"")))
+
+    async def scenario(site):
+        machines = await found(site, "aa aa aa")
+        (path := tmp_path / "live").touch()
+        with closing(Chain(path, Past.GROWING)) as chain:
+            for packets in 100, 110, 120:
+                path.write_bytes(capture(DAY, 0, packets))
+                await append(site, chain)
+        away = await stop_one(site, machines)
+        await asyncio.sleep(90)
+        assert await machines_holding(site) == [3, 3, 3]
+        await site.start(*away)
+        await asyncio.sleep(60)
+        assert await machines_holding(site) == [3]
+
+    run(scenario, tmp_path, give_up_node_s=600)
+
+
+@pytest.mark.parametrize("full", [1, 2])
+def test_full_machines_have_old_captures_go_though_a_larger_one_has_room(tmp_path, full):
+    async def scenario(site):
+        (first,), (second,), _ = await found(site, "a a aaaa")
+        await site.fill([-2, -1], [5000])
+        await asyncio.sleep(15)
+        leave_spare(100_000, [first, second])
+        leave_spare(-10_000, [first, second][:full])
+        for node in site.machines[2:]:
+            node.capacity = first.capacity
+        await asyncio.sleep(60)
+        assert await expired(site) == [day_after(-2)]
+        with patch.object(Audit, "_mend", lambda *given, **named: None):
+            await site.send(capture(DAY, 0))
+            assert await machines_holding(site) == [3]
+
+    run(scenario, tmp_path)
+
+
+def test_one_machine_without_room_stops_the_uploads_and_costs_no_capture(tmp_path):
+    async def scenario(site):
+        machines = await found(site, "aaa aaa a")
+        await site.fill([-2])
+        (small,) = machines[2]
+        small.foreign_bytes = small.capacity - small.used_bytes() - 2**20
+        await asyncio.sleep(60)
+        with pytest.raises(DiskFull):
+            machines_offered((await coordinator(site)).slots)
+        assert (await site.ask(api.GetStatus())).upkeep.uploads_stopped
+        assert "full-disk" in await site.health() and not await expired(site)
+        small.foreign_bytes = 0
+        await site.fill([-1])
+        await asyncio.sleep(30)
+        assert await stated(site) == await on_disks(site, machines) == 2
+
+    run(scenario, tmp_path)
+
+
+def test_a_file_needs_room_on_three_machines_even_before_they_are_known_to_be_full(tmp_path):
+    async def scenario(site):
+        (first,), (second,), _ = await found(site, "a a aaaa")
+        await site.fill([-1], [5000])
+        leave_spare(100_000, [first, second])
+        await asyncio.sleep(3)
+        leader = await coordinator(site)
+        assert machines_offered(leader.slots, avoid=frozenset([first.id, second.id])) == 3
+        for size, fits in (10_000, True), (500_000, False):
+            file = api.AskForRoom("tap", "file", size, 0, None, b"")
+            assert would_make_room(leader.state, {}, file) == fits
+
+    run(scenario, tmp_path)
+
+
+def test_the_clock_of_a_machine_with_most_of_the_nodes_deletes_nothing_and_ends_no_day(tmp_path):
+    async def scenario(site):
+        machines = await found(site, "a a aaaa")
+        await site.fill([-1])
+        await site.send(capture(DAY, 0))
+        await asyncio.sleep(15)
+        for nodes, is_due in (machines[2], False), (machines[1], True):
+            for node in nodes:
+                node.host.process.skew_s = 8 * 86400
+            await asyncio.sleep(40)
+            assert (bool(await expired(site)), (await site.ask(api.GetDay(DAY))).version) == (is_due, is_due)
+
+    run(scenario, tmp_path)
