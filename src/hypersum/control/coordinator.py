@@ -15,6 +15,7 @@ from hypersum.control.calls.admin import Admin
 from hypersum.control.calls.archiving import HOME, Archiving
 from hypersum.control.calls.days import Days
 from hypersum.control.calls.delete_and_salvage import Losses
+from hypersum.control.calls.expired_files import ExpiredFiles
 from hypersum.control.nodes.heartbeat import Heartbeats
 from hypersum.control.restore.calls import Restoring
 from hypersum.control.restore.first_token import settle_first_token
@@ -29,7 +30,6 @@ from hypersum.control.state.incomplete_days import DOUBT, Doubts
 from hypersum.control.state.machine import LINEAGE, MIGRATING
 from hypersum.control.state.term import Term
 from hypersum.control.upkeep.janitor import Janitor
-from hypersum.control.uploads.expired_files import ExpiredFiles
 from hypersum.control.uploads.stripe_placement import Slots
 from hypersum.errors import Busy, HypersumError, NotFound, Refused, Stale
 from hypersum.node.follower import first_digest
