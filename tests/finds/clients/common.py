@@ -12,6 +12,7 @@ from lib import CLEANUP, CONTROL, HYPERSUM, Cluster, command, last_line, need, r
 __all__ = ["CLEANUP", "CONTROL", "HYPERSUM", "Cluster", "command", "last_line", "need", "run", "until"]
 
 DAY = "2027-01-05"
+USUAL = [(3600 * hour + 50 * n, f"10.0.1.{n + 1}", "10.0.0.5") for hour in range(24) for n in range(60)] * 9
 
 
 def pcap(path, packets, day=DAY):
@@ -26,6 +27,12 @@ def pcap(path, packets, day=DAY):
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(b"".join(parts))
     return path
+
+
+def scan(hour, count):
+    return [
+        (3600 * hour + n % 3600, "10.0.1.7", f"{100 + hour}.{n % 250}.{n // 250}.9") for n in range(count)
+    ]
 
 
 def ok(*words):
