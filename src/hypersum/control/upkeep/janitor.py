@@ -91,6 +91,7 @@ class Janitor:
         self._sections_due: list[str] = []
         self._inherits_uploads = bool(len(term.leases))
         self._is_urgent = False  # Somebody waits for the pass that is under way.
+        self._is_mending = False  # Lost copies are being made, so audits give way to nothing.
         self._batch_sections, self._has_seen_own = 1, False  # Those that aren't left to workers.
         self._routine_s = self._swept_s = self._passed_s = monotonic()
         self._epoch = self._term.commits.head.commit
@@ -135,19 +136,22 @@ class Janitor:
             while True:
                 await asyncio.sleep(TICK_S)
                 yielding = self._term.leases.backlog and monotonic() < self._passed_s + YIELD_S
-                if not (yielding or self._stands_back() or self._state.halted):
+                if not ((yielding and not self._is_mending) or self._stands_back() or self._state.halted):
                     started_s = monotonic()
                     try:
                         await self._pass()
                     except Exception as error:
                         log.warning("housekeeping failed: %s", as_error(error))
                     self._passed_s, self._is_urgent = monotonic(), False
+                    self._is_mending = any(t.repairs.total() for t in self.redundancy.troubles.values())
                     # Slow surveys mean busy nodes, which also miss heartbeats and so owe more surveys.
                     if not any(trouble.orders for trouble in self.redundancy.troubles.values()):
                         await asyncio.sleep(min(MAX_BACKOFF_S, self._passed_s - started_s))
 
     def _stands_back(self) -> bool:
         """Uploads may be waiting for room, and a loss mustn't wait for what only looks like a close."""
+        if self._is_mending:
+            return False
         # To a new coordinator every node is news, which is no reason to hold up the uploads that it inherits.
         is_taking_over = self._inherits_uploads and not self.redundancy.has_begun
         may_have_lost = not (self.redundancy.is_current or is_taking_over)
