@@ -27,3 +27,11 @@ Status: open in part. Overload has been tried only on one machine, with up to 64
 - **What is left:** The senders shared the nodes' cores, so they slowed down with them. This code has not run on 1,000 machines.
 - **Test:** The benchmark fails if the coordinator changes or a file is missing. It is too large for CI, which has `test_only_some_connections_are_kept_with_the_buffers_of_a_shard` in `tests/cluster/test_limits.py`.
 - **In 0.7.0:** 459 nodes took a full day twice, and kept their coordinator. 2,000 nodes on the same cores did not take all their files. On half as many cores, a later commit took 99.6% in the 305 s that it ran. See [the runs on separate machines](../thousand-machines.md).
+
+## After 0.7.0
+
+- **Traced:** 40 nodes and their senders on two cores took 480 files in 183 s, and closed in 9 s. Every answer was right, the term stayed, and no node was called down. Twice an upload was given up because its lease had run out while its sender was alive. On one core, no file had been acknowledged when the run was ended, about three minutes after its nodes were up. That was not traced.
+- **One cause, shown in a simulation:** A renewal waited behind all new senders' requests. Once that queue outlasted the lease, the upload began again, and so added to the load. Whether that is why those two leases ran out is not known.
+- **Fix:** Uploads that have begun have their own queue, on the relays and the coordinator (`PlaceMore`). It costs one more kind of batch.
+- **Still open:** An upload counts as aborted a few seconds after it is recorded. A sender that has missed the acknowledgement is then told to send the whole file again. That is shown only in a simulation. Long rounds and leaves that are made again were not traced, and nothing was run on 2,000 nodes.
+- **Test:** `tests/simulation/test_wasted_work.py`, whose second test is an expected failure.

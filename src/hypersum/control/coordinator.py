@@ -46,6 +46,7 @@ from hypersum.protocol.messages import (
     FoundCatalog,
     Join,
     Place,
+    PlaceMore,
     Refusal,
     Release,
     ReserveFrom,
@@ -67,7 +68,7 @@ CALLS_A_TURN = 16  # The loop accepts only one connection in each turn, so turns
 
 ADVISORY = (ReserveFrom, Place, Release, FindStandIns, api.AskForRoom)  # Their answers promise nothing.
 BATCHED: dict[str, type[api.Call[Any]]] = {
-    kind.__name__: kind for kind in (Place, Release, Admit, api.GetStamp, api.SignOff)
+    kind.__name__: kind for kind in (Place, PlaceMore, Release, Admit, api.GetStamp, api.SignOff)
 }
 CALLS: tuple[type[api.Call[Any]], ...] = (
     *(Join, FoundCatalog, api.GetStatus, api.GetStamp, api.Restore),
@@ -151,6 +152,7 @@ class Coordinator:
             Admit: self._admit,
             ReserveFrom: self._reserve,
             Place: self._place,
+            PlaceMore: self._place,
             Release: self._release,
             FindStandIns: self.rounds.runner.find_stand_ins,
             api.AskForRoom: self.janitor.room.requests.ask,

@@ -21,7 +21,7 @@ from hypersum.node.follower import Follower
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
 from hypersum.protocol.api import Call
-from hypersum.protocol.messages import AskAll, Forward, Heartbeat, Place
+from hypersum.protocol.messages import AskAll, Forward, Heartbeat, Place, PlaceMore
 from hypersum.protocol.uploads import unwrap
 
 T = TypeVar("T")
@@ -91,7 +91,7 @@ class Funnel:
 
     async def on_forward(self, call: Forward) -> bytes:
         """Only a lease promises nothing, so no other call may get the answer to an earlier one."""
-        if call.kind != Place.__name__ or not self.has_queue:
+        if call.kind not in (Place.__name__, PlaceMore.__name__) or not self.has_queue:
             return await self._forward(call)
         if not ((place := records.decode(call.body, Place)).upload or place.request.nonce):
             return await self._forward(call)  # An equal call may be another sender's.

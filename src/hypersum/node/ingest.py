@@ -34,7 +34,7 @@ from hypersum.plan.admission import Offer, Verdict, require_modest
 from hypersum.plan.receipt import Ack, Parent, Segment
 from hypersum.plan.stored import CAPTURES, Piece, Stored, pack
 from hypersum.protocol import api, uploads
-from hypersum.protocol.messages import Admit, Boots, Compact, Place, Release
+from hypersum.protocol.messages import Admit, Boots, Compact, Place, PlaceMore, Release
 from hypersum.protocol.placement import COPIES, SPARE_CONTROL_FROM
 from hypersum.protocol.stripes import Bytes
 from hypersum.store.blob_names import epoch_of
@@ -80,7 +80,7 @@ class Ingest:
     ) -> uploads.Lease:
         known = self.seals.open(call.ticket, Ticket) if call.ticket else None
         upload = known.upload if known and known.tap == call.tap else ""
-        place = Place(upload, replace(call, ticket=b""))
+        place = (PlaceMore if upload else Place)(upload, replace(call, ticket=b""))
         lease = await self.funnel.ask(place, patience_s, awaits_room=awaits_room)
         return replace(lease, ticket=self.seals.seal(Ticket(lease.upload, call.tap, grant, began)))
 

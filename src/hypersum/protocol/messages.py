@@ -181,6 +181,10 @@ class Place(Call[Lease], frozen=True):
     request: OpenUpload
 
 
+class PlaceMore(Place, frozen=True):
+    """For an upload that has begun. It has a queue of its own, or its lease could run out behind new ones."""
+
+
 class Release(Call[None], frozen=True):
     upload: str
 

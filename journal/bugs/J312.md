@@ -1,0 +1,14 @@
+# J312: redundancy was not shown to return within 180 s
+
+Status: open in part.
+
+- **Found by** a review of the project's own records.
+- **How it showed:** In `crowds`, seed 4703, a zone came back with old disks, and the first audit came after 140 s.
+- **Rerun:** The same seed, load and limits, on six cores of a machine whose load was 60 to 150. Nodes that restarted also logged their audits' times. Its first three recoveries took 84, 33 and 140 s, the last being that zone's. **The fourth failed:** it was seen to be clear after 234 s. The last look began at 147 s, and itself took 87 s.
+  A second run, on ten cores and with the fix below, was stopped after one recovery. That took 82 s, where it had taken 84, and was not traced. So a lack of cores is not shown to be the whole cause.
+- **Cause:** Waits that each have a limit add up. In the failed recovery the coordinator lost its term twice with no fault, and each new one began afresh. The last waited 17 s, read the catalog for 30 s, partly standing back, and audited for 23 s.
+  In a backlog, each audit also waited 30 s for the last. In a simulation of 36 nodes, where computing takes no time, an emptied zone was whole after 2 s when idle, 26 s under endless closes, 51 s in a backlog, and 62 s under both.
+- **Fix, in part:** Once an audit has ordered repairs, the next ones give way to nothing until the copies are back (`Janitor._is_mending`).
+- **Still open:** The audit that first finds a loss gives way for up to 30 s, and afresh in each term. If no coordinator lasts that long in a backlog, nothing is repaired. Dropping that wait was not tried: to a new coordinator every node is news, so it would add a whole audit to the load that ended the last term.
+- **Cost:** Closes and backlogs share the coordinator with audits during a repair. That wasn't timed.
+- **Test:** `tests/placement/test_repair_under_load.py`, whose second test is an expected failure.
