@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from hypersum.analysis.hunt.follow import Follower
 from hypersum.analysis.selection import Selection
-from tests.analysis.test_hunt_news import DAYS, HOME, cells, news
+from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, news, store_of
 from tests.analysis.test_hunt_overlaps import on_the_last_day
 
 HOST, PEER = "10.1.1.80", "198.51.100.7"
@@ -77,3 +77,66 @@ def test_a_follower_reports_each_once_in_whichever_order_their_files_come(tmp_pa
             follower._collect(60)
     assert [finding["hours"] for finding in told] == [[hour] for hour in order]
     assert len({finding["id"] for finding in told}) == 2
+
+
+def carpet(subnet, packets, first=40):
+    return [cells(many(3000, first), ip(subnet) + 1 + np.arange(3000) % 200, packets)]
+
+
+@pytest.mark.parametrize(
+    ("subnet", "hours", "hour"),
+    [("10.5.200.0", [3], 15), ("10.5.200.0", [3], 4), ("10.5.1.0", [3], 15), ("10.5.2.0", [3, 4], 6)],
+)
+@pytest.mark.parametrize("sizes", [(1, 10), (10, 1)])
+def test_a_carpet_hides_no_other_in_its_16(subnet, hours, hour, sizes):
+    talks = dict.fromkeys(hours, carpet("10.5.1.0", sizes[0])) | {hour: carpet(subnet, sizes[1], 130)}
+    found = news(on_the_last_day(talks, DAYS[-2:]), site=HOME)
+    assert sorted((f.hours, f.address, f.value) for f in found) == [
+        (hours, "10.5.1.0/24", 3000 * sizes[0]),
+        ([hour], f"{subnet}/24", 3000 * sizes[1]),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("first", "count", "is_told"),
+    [("10.7.0.0", 39, True), ("10.7.0.0", 5, False), ("40.0.0.0", 80, True), ("40.0.0.0", 39, False)],
+)
+def test_a_burst_hides_no_scan_that_only_the_whole_day_shows(first, count, is_told):
+    talks = {
+        3: [cells(HOST, ip(first) + np.arange(199), 1)],
+        15: [cells(HOST, ip(first) + 512 + np.arange(count), 1)],
+    }
+    found = news(on_the_last_day(talks, FEW_DAYS), site=HOME)
+    assert sorted((f.hours, f.value) for f in found) == [([3], 199), *[([15], count)] * is_told]
+
+
+@pytest.fixture(params=[5000, 700])
+def past_midnight(request):
+    talks = {
+        (DAYS[-2], 3): many(request.param),
+        (DAYS[-2], 23): many(700, 130),
+        (DAYS[-1], 0): many(700, 140),
+    }
+    return store_of(lambda *when: [cells(HOST, talks[when], 1)] if when in talks else [], DAYS[-3:])
+
+
+def test_a_second_incident_keeps_its_id_past_midnight(past_midnight):
+    ids = {f.hours[0]: f.id for day in DAYS[-2:] for f in news(past_midnight, day, site=HOME)}
+    assert ids[0] == ids[23] == f"{ids[3]}-2"
+    both = news(past_midnight, f"{DAYS[-2]}..{DAYS[-1]}", site=HOME)
+    assert {f.id: "went on" in f.why for f in both} == {ids[3]: False, ids[23]: True}
+
+
+@pytest.mark.parametrize("days", [DAYS[-2:], DAYS[:-3:-1]])
+def test_a_follower_reports_it_once_and_the_first_too(tmp_path, past_midnight, days):
+    told = []
+    options = {"webhook": None, "on_finding": told.append, "on_note": lambda _: None}
+    for day in days:
+        past_midnight.published[day] = replace(past_midnight.published[day], created_s=2.0**31)
+        search = lambda *_, day=day: to_builtins(news(past_midnight, day, site=HOME))  # noqa: E731
+        with closing(
+            Follower(past_midnight, Selection((day,)), search, tmp_path / "state", **options)
+        ) as follower:
+            follower.turn()
+            follower._collect(60)
+    assert sorted(finding["hours"] == [3] for finding in told) == [False, True]

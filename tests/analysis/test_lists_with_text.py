@@ -16,6 +16,9 @@ INSIDE = {
     "https://user@192.0.2.2:8443/24": "192.0.2.2",
     "http://192.0.2.2/24": "192.0.2.2",
     "hxxp[:]//192[.]0[.]2[.]2/a": "192.0.2.2",
+    "192.0.2.2/2/login.php": "192.0.2.2",
+    "192.0.2.4/30?a=b": "192.0.2.4",
+    "hxxp[://]192[.]0[.]2[.]2/2": "192.0.2.2",
     "192.0.2.2/gate.php": "192.0.2.2",
     "http://[2001:db8::2]:80/": "2001:db8::2",
     "bad.example|192.0.2.2": "192.0.2.2",
@@ -33,7 +36,6 @@ INSIDE = {
     ("form", "choice"),
     [
         ("type,value\nip,192.0.2.1\nname,bad.example\nother,%s\n", "all"),
-        ("type,value\nip,192.0.2.1\nname,bad.example\nother,%s\n", "value=skip"),
         ('\n\n\n["192.0.2.1", "bad.example", "%s"]', "all"),
     ],
     ids=short,
@@ -46,10 +48,41 @@ def test_an_address_inside_text_is_taken_or_passed_over_only_at_the_users_word(t
 
 
 @pytest.mark.parametrize("text", INSIDE)
-@pytest.mark.parametrize("choice", [":all", ":1=skip"])
-def test_nor_is_it_lost_in_a_file_of_one_column(tmp_path, text, choice):
-    found = advised(tmp_path, f"192.0.2.1\nbad.example\n{text}\n", choice)
+def test_nor_is_it_lost_in_a_file_of_one_column(tmp_path, text):
+    found = advised(tmp_path, f"192.0.2.1\nbad.example\n{text}\n", ":all")
     assert found == Addresses.parse(["192.0.2.1", INSIDE[text]])
+
+
+@pytest.mark.parametrize("text", INSIDE)
+@pytest.mark.parametrize(
+    ("form", "column"),
+    [("type,value\nip,192.0.2.1\nother,%s\n", "value"), ("192.0.2.1\nbad.example\n%s\n", "1")],
+)
+def test_skip_passes_it_over_and_says_where(tmp_path, caplog, text, form, column):
+    assert read(tmp_path, form % text, f":{column}=inside") == Addresses.parse(["192.0.2.1", INSIDE[text]])
+    for word in "plain", "skip":
+        assert not caplog.messages
+        assert read(tmp_path, form % text, f":{column}={word}") == Addresses.parse(["192.0.2.1"])
+    assert f"line 3: passed over the address in {text!r}" in caplog.text
+
+
+@pytest.mark.parametrize(
+    "feed", ["bad.example\nworse.example\n", "ioc\nbad[.]example\n", "http://192.0.2.7/a\n", "ab" * 16]
+)
+def test_a_feed_may_have_only_what_is_skipped(tmp_path, feed):
+    assert read(tmp_path, feed, ":1=skip") == Addresses()
+
+
+def test_a_length_inside_text_that_may_be_a_path_is_asked_about(tmp_path):
+    with pytest.raises(AmbiguousList, match="one host or its network"):
+        read(tmp_path, "url=192.0.2.8/2\n", ":all=inside")
+
+
+@pytest.mark.parametrize("remark", ["  # was", " #was", "# was", " // was", " ; was", ": #"])
+def test_a_remark_after_a_name_selects_nothing(tmp_path, remark):
+    assert read(tmp_path, f"10.0.0.1\nscanner.example{remark} 10.0.0.9\n", ":all") == Addresses.parse(
+        ["10.0.0.1"]
+    )
 
 
 def advised(tmp_path, data, choice):

@@ -125,9 +125,12 @@ def test_a_snapshot_is_not_compared_with_itself(store):
         run(store, f"diff {DAY} --so-far --against {DAY}")
 
 
-def test_a_tap_that_the_other_side_lacks_is_refused(store):
-    with pytest.raises(NotFound, match=f"{BEFORE} has no tap 'west'"):
-        run(store, f"diff {DAY} --tap west --against {BEFORE}")
+@pytest.mark.parametrize("other", [f"--against {BEFORE}", "--against-version 1"])
+def test_a_tap_that_the_other_side_lacks_is_named(store, other):
+    rows = read(store, f"diff {DAY} --tap west {other}")
+    own = read(store, f"query {DAY} --tap west")
+    assert [(row["src"], row["change"]) for row in rows] == [(row["src"], row["packets"]) for row in own]
+    assert [(one["kind"], one["taps"]) for one in rows[0]["caveats"]] == [("no_tap", ["west"])]
 
 
 @pytest.mark.parametrize("line", [f"query {DAY} --new-since 1d", f"diff {DAY} --against 1d"])

@@ -218,3 +218,22 @@ def test_an_address_says_why_it_has_no_bytes_and_gains_them(browser, live):
     wait_for(browser, ".content", "still being counted")
     assert running.get("bytes", day=day, version="so-far")[1]["bytes"] == 180 * 34
     wait_for(browser, ".figures", "Bytes sent6,120")
+
+
+def test_the_other_side_reads_an_unpublished_day_only_if_asked(live):
+    admin, running = live
+    for day in "2020-02-20", "2020-02-21":
+        send(admin, day, "south", 0, 3)
+        eventually(lambda day=day: running.get("pin", day=day, version="so-far")[0] == 200, "a snapshot")
+
+    def status(**other):
+        return running.get("changes", day="2020-02-21T02", version="so-far", **other)[0]
+
+    assert status(against_day="2020-02-20") == 404
+    assert status(against_day="2020-02-20", against_version="so-far") == 200
+    assert status(against_day="2020-02-21T01") == 200
+
+
+def test_a_pin_says_what_a_pasted_list_passed_over(running):
+    (note,) = running.get("pin", day=DAY, src=":1=skip\n10.0.0.1\nhttp://10.0.0.2/a")[1]["caveats"]
+    assert "line 3: passed over the address in 'http://10.0.0.2/a'" in note

@@ -64,3 +64,26 @@ def test_a_tar_that_ends_early_is_refused(export, tmp_path):
         path.write_bytes(data)
         with pytest.raises(hypersum.HypersumError, match="cut short or damaged"):
             hypersum.read(path)
+
+
+@pytest.mark.parametrize("suffix", [".caveats.txt", ".rest.csv"])
+@pytest.mark.parametrize("before", ["nothing", "link", "file"])
+def test_it_is_found_under_the_name_that_was_given_too(export, tmp_path, suffix, before):
+    (link := tmp_path / "latest.grb").symlink_to(real := export(tmp_path / "days/m.grb"))
+    own, beside = (path.with_name(path.name + suffix) for path in (link, real))
+    if before != "nothing":
+        own.symlink_to(beside) if before == "link" else beside.rename(own)
+    assert seen(export(link)) == seen(real) == (100, 1)
+    assert own.samefile(beside)
+    export(link, DAY)
+    assert not list(tmp_path.rglob("*.caveats.txt"))
+
+
+def test_a_link_that_is_turned_elsewhere_leaves_the_old_caveats_behind(export, tmp_path):
+    (link := tmp_path / "days/latest.grb").parent.mkdir()
+    link.symlink_to((old := tmp_path / "days/old.grb").name)
+    assert seen(export(link).parent) == seen(tar_of(link.parent)) == (100, 1)
+    link.unlink()
+    link.symlink_to(export(tmp_path / "new.grb", DAY))
+    assert seen(link) == seen(export(link, DAY)) == (100, 0)
+    assert seen(old) == (100, 1)

@@ -31,6 +31,7 @@ Kind = Literal[
     "older_rule",
     "missing",
     "scaled",
+    "no_tap",
 ]
 
 NAMES_SHOWN = 10

@@ -22,7 +22,7 @@ EMBEDDINGS: dict[Embedding, bytes] = {
 }
 
 _LONGEST_WORD = 200  # No entry is longer, and the time to match a word grows with its square.
-_DEFANGED = re.compile(r"[\[({](?:([.:])|dot)[\])}]")
+_DEFANGED = re.compile(r"[\[({](?:([.:/]|://)|dot)[\])}]")
 _PORT = re.compile(r"(?:([0-9.]+)|\[([^]]+)\]):[0-9]{1,5}")
 _COLON_RANGE = re.compile(r"\A([0-9]+(?:\.[0-9]+){3}):(?=[0-9]+\.)")  # As in the Graph Challenge's zones.
 _STARS = re.compile(r"((?:[0-9]+\.){1,3})\*(?:\.\*){0,2}")

@@ -108,16 +108,15 @@ def diff(
     as_json: Json = False,
 ) -> None:
     """List the links whose packets differ between two days, in order of source."""
-    from hypersum.analysis.caveats import Caveat
     from hypersum.analysis.query import listing
-    from hypersum.analysis.query.diff import changes, largest_changes, open_against, scaling_note
+    from hypersum.analysis.query.diff import changes, largest_changes, open_against, unlike_sides
 
     if against is None and against_hour is None and against_version is None:
         raise typer.BadParameter("give --against, --against-hour or --against-version")
     days, hours = (",".join(words) if words else None for words in (against, against_hour))
     other = open_against(view, days, hours, against_version, announced)
-    if text := scaling_note(view, other):
-        announce(Caveat(other.selection.days[0], "scaled", text))
+    for caveat in unlike_sides(view, other):
+        announce(caveat)
     columns, names = ("packets", "against", "change"), open_labels(labels)
     if n is None:
         batches = listing.compared(changes(view, other, new=new, gone=gone))

@@ -7,8 +7,6 @@ from collections import defaultdict
 from collections.abc import Sequence
 from hashlib import sha256
 
-from msgspec.structs import replace
-
 from hypersum.analysis.caveats import Caveat
 from hypersum.analysis.query.diff import has_same_hours
 from hypersum.analysis.selection import Selection
@@ -40,7 +38,6 @@ class Pins:
         chosen = selection_of(query, "against_")
         ours, theirs = query.get("version", ""), query.get("against_version", "")
         if ours == theirs in ("", SO_FAR) or not (theirs or has_same_hours(own.asked, chosen)):
-            chosen = replace(chosen, so_far=own.selection.so_far)
             return self._open(own.source, query, "against_", chosen, own.found)
         return self._open(own.source, query, "against_", chosen, {})
 
@@ -72,7 +69,7 @@ class Pins:
         self._snapshots.get(name := view_id(view), lambda: view.manifests)
         return name
 
-    def pin(self, view: View) -> dict[str, object]:
+    def pin(self, view: View, of_lists: list[str]) -> dict[str, object]:
         """Keep a view's snapshots for its page's panels, and describe it."""
         chosen, notes = view.asked, view.notes()
         is_range = len(chosen.days) > 1 or chosen.cut
@@ -88,9 +85,9 @@ class Pins:
             "each": ("hour" if len(view.manifests) <= HOURLY_DAYS else "day") if is_range else None,
             "files": sum(manifest.files for manifest in view.manifests.values()),
             "skipped": [caveat.day for caveat in view.skipped],
-            "caveats": _lines(notes),
+            "caveats": _lines(notes) + of_lists,
             # Those that don't name the snapshot, and so hold for the day's earlier ones too.
-            "doubts": _lines([note for note in notes if note.kind != "so_far"]),
+            "doubts": _lines([note for note in notes if note.kind != "so_far"]) + of_lists,
             "other_hours": _lines([note for note in all_hours(view).notes() if note not in notes]),
         }
 

@@ -8,7 +8,7 @@ from ipaddress import IPv4Network, IPv6Network, ip_address, summarize_address_ra
 from typing import TypeVar
 
 from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.lists.reader import AmbiguousList
+from hypersum.analysis.lists.reader import AmbiguousList, passed_over
 from hypersum.analysis.notation import ONLY_IPV6, meanings, parse_range, range_text
 from hypersum.analysis.selection import Filter, Selection
 from hypersum.analysis.times import MAX_DAYS, parse_hours, parse_since, parse_time
@@ -19,6 +19,7 @@ T = TypeVar("T")
 Query = Mapping[str, str]
 Prefix = IPv4Network | IPv6Network
 
+_ENDS = "src", "dst", "either", "exclude", "not_src", "not_dst"
 SO_FAR = "so-far"
 _FIELDS = {f"--{name}": name.capitalize() for name in ("from", "to", "hour", "proto", "port", "by")}
 _FIELDS |= {"--so-far": f"version={SO_FAR}", "--skip-missing": "skip_missing=true"}
@@ -55,11 +56,15 @@ def in_a_pages_words(error: Exception | str) -> str:
     return re.sub(r"`[^`]*`|(?<!\S)--[a-z-]+", lambda found: _FIELDS.get(found[0], found[0]), message)
 
 
+def list_notes(query: Query) -> list[str]:
+    return [note for end in _ENDS for note in passed_over(query.get(end, ""))]
+
+
 def selection_of(query: Query, side: str = "") -> Selection:
     """`side` starts the names of the day and the version, for a page that shows two."""
     version = query.get(f"{side}version", "")
-    ends, so_far = ("src", "dst", "either", "exclude", "not_src", "not_dst"), version == SO_FAR
-    sets = [read(query, end, lambda text: Addresses.parse([text])) for end in ends]
+    so_far = version == SO_FAR
+    sets = [read(query, end, lambda text: Addresses.parse([text])) for end in _ENDS]
     before = selection_of(query).start if side else None  # As in `diff --against 7d`.
     days = parse_time(query.get(f"{side}day", ""), so_far=so_far, before=before)
     read(query, "hour", lambda text: Selection((), parse_hours(text)).during(days))

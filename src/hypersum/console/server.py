@@ -29,7 +29,7 @@ from hypersum.console.days import Day, days
 from hypersum.console.filling import FollowedCluster, filling
 from hypersum.console.panels import PANELS, changes, findings, labelled, quantities, ranking
 from hypersum.console.pins import Pins, all_hours, identity, view_id
-from hypersum.console.query import FieldError, Query, in_a_pages_words, is_set, read, taps_of
+from hypersum.console.query import FieldError, Query, in_a_pages_words, is_set, list_notes, read, taps_of
 from hypersum.console.recent import Recent
 from hypersum.errors import Denied, HypersumError
 from hypersum.periods import parse_day
@@ -88,7 +88,7 @@ class Console:
         views = [self._narrowed(each, query) for each in wholes]
         if name == "pin":  # A snapshot and its caveats are those of all taps, as a page's findings are.
             groups = [path.name for path in self._labels.paths]
-            return msgspec.json.encode(self._pins.pin(whole) | {"groups": groups})
+            return msgspec.json.encode(self._pins.pin(whole, list_notes(query)) | {"groups": groups})
 
         def work_out() -> bytes:
             found = (

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from hypersum.analysis.caveats import Caveat, spans_text
-from hypersum.analysis.export.output import beside, is_stream, move_beside_real_file, writing
+from hypersum.analysis.export.output import beside, is_stream, under_both_names, writing
 from hypersum.errors import HypersumError
 
 SUFFIX = ".caveats.txt"
@@ -28,7 +28,12 @@ def noting(out: Path | None, caveats: Sequence[Caveat]) -> Iterator[None]:
     if out is None or is_stream(out):
         yield
         return
-    move_beside_real_file(out, SUFFIX)
+    with under_both_names(out, SUFFIX, is_wanted=bool(caveats)), _replacing(out, caveats):
+        yield
+
+
+@contextmanager
+def _replacing(out: Path, caveats: Sequence[Caveat]) -> Iterator[None]:
     path = notes_of(out)
     if not caveats:
         yield

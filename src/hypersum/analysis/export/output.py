@@ -78,16 +78,40 @@ def beside(export: Path, suffix: str) -> Path:
 
     Earlier releases put it beside the link, and one that lies there is still found.
     """
+    own, real = _names(export, suffix)
+    return own if not os.path.lexists(real) and _is_only_the_links(own, suffix) else real
+
+
+@contextmanager
+def under_both_names(export: Path, suffix: str, *, is_wanted: bool) -> Iterator[None]:
+    """Let the block replace the file beside a link's real file, and give it the link's name too."""
+    own, real = _names(export, suffix)
+    if own == real:
+        yield
+        return
+    if _is_only_the_links(own, suffix) and not os.path.lexists(real):
+        real.symlink_to(real_path(own)) if own.is_symlink() else shutil.move(own, real)
+    if is_wanted and real_path(own) != real_path(real):
+        own.unlink(missing_ok=True)
+        own.symlink_to(os.path.relpath(real, real_path(own.parent)))
+    try:
+        yield
+    finally:
+        if os.path.lexists(own) and not real.exists():
+            own.unlink()
+
+
+def _names(export: Path, suffix: str) -> tuple[Path, Path]:
     own = export.with_name(export.name + suffix)
-    real = Path(f"{real_path(export)}{suffix}") if export.is_symlink() else own
-    return own if os.path.lexists(own) and not os.path.lexists(real) else real
+    return own, Path(f"{real_path(export)}{suffix}") if export.is_symlink() else own
 
 
-def move_beside_real_file(export: Path, suffix: str) -> None:
-    """Before an export through a link, put what an earlier release left where the new one belongs."""
-    if export.is_symlink() and os.path.lexists(own := export.with_name(export.name + suffix)):
-        real = f"{real_path(export)}{suffix}"
-        own.unlink() if os.path.lexists(real) else shutil.move(own, real)
+def _is_only_the_links(own: Path, suffix: str) -> bool:
+    """Whether it is there, and isn't the file of an export to which the link once led."""
+    if not os.path.lexists(own):
+        return False
+    target = str(own.parent / own.readlink()) if own.is_symlink() else ""
+    return not (target.endswith(suffix) and (Path(target.removesuffix(suffix)).exists() or not own.exists()))
 
 
 def is_stream(path: Path) -> bool:

@@ -14,7 +14,7 @@ from hashlib import file_digest
 from pathlib import Path
 from typing import BinaryIO
 
-from hypersum.analysis.export.output import beside, is_stream, move_beside_real_file, writing
+from hypersum.analysis.export.output import beside, is_stream, under_both_names, writing
 from hypersum.analysis.export.provenance import REST_SUFFIX
 from hypersum.errors import HypersumError
 from hypersum.paths import real_path
@@ -34,7 +34,12 @@ def writing_pair(out: Path | None, *, has_rest: bool) -> Iterator[tuple[BinaryIO
         with writing(out) as file:
             yield file, None
         return
-    move_beside_real_file(out, REST_SUFFIX)
+    with under_both_names(out, REST_SUFFIX, is_wanted=has_rest), _replacing(out, has_rest=has_rest) as files:
+        yield files
+
+
+@contextmanager
+def _replacing(out: Path, *, has_rest: bool) -> Iterator[tuple[BinaryIO, BinaryIO | None]]:
     rest = real_path(rest_of(out)) if has_rest else rest_of(out)
     if is_stream(rest):
         raise HypersumError(f"{rest_of(out)} is not a file, so it can't be replaced: export to another name")

@@ -23,6 +23,7 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import replace
 
+from hypersum.analysis.hunt.events import PAUSE_HOURS
 from hypersum.analysis.hunt.findings import first_id_of, numbered
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.threads import helpers
@@ -31,7 +32,7 @@ from hypersum.client.cluster import Cluster
 from hypersum.client.send.watch import DENIED_S
 from hypersum.errors import Denied, HypersumError
 from hypersum.paths import for_sqlite
-from hypersum.periods import parse_day
+from hypersum.periods import HOURS, parse_day
 from hypersum.protocol import api
 from hypersum.store.folder import Folder
 from hypersum.store.source import Source
@@ -47,7 +48,7 @@ BEGIN EXCLUSIVE;
 CREATE TABLE IF NOT EXISTS findings (id TEXT PRIMARY KEY, unposted BLOB);
 CREATE TABLE IF NOT EXISTS hunted (day TEXT PRIMARY KEY, version INTEGER, created_s REAL);
 CREATE TABLE IF NOT EXISTS lives (day TEXT PRIMARY KEY, began_s REAL);
-CREATE TABLE IF NOT EXISTS spans (first_id TEXT, id TEXT, lo INTEGER, hi INTEGER, PRIMARY KEY (first_id, id));
+CREATE TABLE IF NOT EXISTS hours (first_id TEXT, id TEXT, hour INTEGER, PRIMARY KEY (first_id, id, hour));
 COMMIT;
 """
 
@@ -82,11 +83,13 @@ class Webhook:
                 raise HTTPError(self._url, reply.status, reply.reason, reply.headers, None)
 
 
-def _span(finding: dict[str, Any]) -> tuple[int, int] | None:
-    """Return its first and last hour, if those set it apart from others with its addresses."""
-    if finding.get("kind") not in EPISODIC or finding["since"]:
-        return None
-    return finding["hours"][0], finding["hours"][-1]
+def _first_hours(finding: dict[str, Any]) -> set[int]:
+    """Return the hours of its first day that set it apart from others with its addresses, if any do."""
+    if finding.get("kind") not in EPISODIC:
+        return set()
+    if finding["since"]:
+        return set(HOURS[-PAUSE_HOURS:] if 0 in finding["hours"] else ())
+    return set(finding["hours"])
 
 
 class Follower:
@@ -249,10 +252,8 @@ class Follower:
                 with self._db:
                     body = msgspec.json.encode(finding) if self._webhook else None
                     self._db.execute("INSERT INTO findings VALUES (?, ?)", [name, body])
-                    if span := _span(finding):
-                        self._db.execute(
-                            "INSERT INTO spans VALUES (?, ?, ?, ?)", [first_id_of(name), name, *span]
-                        )
+                    hours = [(first_id_of(name), name, hour) for hour in _first_hours(finding)]
+                    self._db.executemany("INSERT INTO hours VALUES (?, ?, ?)", hours)
 
     def _new_id(self, finding: dict[str, Any]) -> str | None:
         """Return the id to report it under, unless it has been reported.
@@ -264,14 +265,14 @@ class Follower:
             return bool(self._db.execute("SELECT 1 FROM findings WHERE id = ?", [name]).fetchone())
 
         own: str = finding["id"]
-        spans = self._db.execute(
-            "SELECT id, lo, hi FROM spans WHERE first_id = ?", [first_id_of(own)]
+        told = self._db.execute(
+            "SELECT id, hour FROM hours WHERE first_id = ?", [first_id_of(own)]
         ).fetchall()
-        if (span := _span(finding)) and any(lo <= span[1] and span[0] <= hi for _, lo, hi in spans):
+        if (hours := _first_hours(finding)).intersection(hour for _, hour in told):
             return None
         if not is_taken(own):
             return own
-        if not span or all(name != own for name, _, _ in spans):  # An earlier release kept no hours.
+        if not hours or finding["since"] or own not in dict(told):  # An earlier release kept no hours.
             return None
         return next(name for n in count(2) if not is_taken(name := numbered(first_id_of(own), n)))
 

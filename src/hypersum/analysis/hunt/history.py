@@ -90,6 +90,12 @@ class History:
         manifests = {day: manifest for view in self.views[1:] for day, manifest in view.manifests.items()}
         return View(self.views[1].source, replace(self.views[1].selection, days=(*manifests,)), manifests)
 
+    def as_of(self, day: int) -> "History":
+        """Return that of one of the earlier days."""
+        first, *_ = days = self.frame.days[day:]
+        days = tuple(replace(own, age=own.age - first.age) for own in days)
+        return History(self.views[day:], replace(self.frame, days=days, full_hours=first.heard or (*HOURS,)))
+
     def survey(self, layers: Sequence[View] = (), rows: Addresses | None = None) -> list[Event]:
         """Return the strongest events of all rows, or of some. `layers` replace the days' hours."""
         layers = layers or [self.period(n, day) for day in range(len(self.views)) for n in HOURS]

@@ -18,7 +18,7 @@ from hypersum.analysis.rows import Rows, column_of, concatenate, distinct, joine
 from hypersum.analysis.selection import Lengths
 from hypersum.analysis.threads import each
 from hypersum.matrix.keys import Section
-from hypersum.periods import WHOLE_DAY
+from hypersum.periods import HOURS, WHOLE_DAY
 
 UNHEARD_OF = 0.25  # Stands for the bar of a class that earlier days lack, so such an event ranks high.
 STRAY_SHARE = 0.03  # Of a carpet's packets, at each side, that the named prefix may leave out.
@@ -27,6 +27,10 @@ REPLY_TIMES = 100  # A victim's replies on one link have at most so many times w
 CHANCE_SHARE = 0.01  # Of random addresses, fewer than this lie inside.
 MAX_NEIGHBOURS = 1000  # So many new ones are enough to tell the hours.
 _RULES = ("peers", "new-neighbours", "new-peers", "thin", "packets", "silence", "beacon")
+
+
+def is_news(event: Event, bars: Mapping[Hashable, float]) -> bool:
+    return not event.is_recurring and event.score >= bars.get(event.group, 0)
 
 
 def one_each(events: Iterable[Event], bars: Mapping[Hashable, float]) -> list[tuple[Event, bool]]:
@@ -40,7 +44,7 @@ def one_each(events: Iterable[Event], bars: Mapping[Hashable, float]) -> list[tu
         alike[event.address, event.bits, event.by_destination, apart].append(event)
     found = []
     for own in (one for both in alike.values() for side in _sides(both) for one in _by_time(side)):
-        news = [event for event in own if not event.is_recurring and event.score >= bars.get(event.group, 0)]
+        news = [event for event in own if is_news(event, bars)]
         # A rule may describe news although it is common by itself, if it is of the same hours.
         hours = {hour for event in news for hour in event.hours}
         able = [event for event in own if not event.is_recurring and hours.intersection(event.hours)] or own
@@ -225,7 +229,8 @@ def _unexplained(
 def _carpets(history: History, events: Sequence[Event], most: int) -> list[Event]:
     """Return one event for the prefixes of a /16 that are hit together, named by the hosts that were hit."""
     targets = defaultdict[str, list[list[Event]]](list)
-    for event in events:
+    # A wide prefix or a whole day may hold several carpets, so those come last.
+    for event in sorted(events, key=lambda event: (event.peak == WHOLE_DAY, -event.bits, -event.score)):
         near = targets[WIDER[-1].text(event.address)]
         together = next((own for own in near if _is_together(own[0], event)), None)
         near.append([event]) if together is None else together.append(event)
@@ -268,8 +273,14 @@ def _carpets(history: History, events: Sequence[Event], most: int) -> list[Event
         hours = tuple(sorted({hour for part in own if part.peak != WHOLE_DAY for hour in part.hours}))
         return replace(event, rule="packets", value=value, usual=usual, hours=hours or event.hours)
 
-    groups = sorted((own for near in targets.values() for own in near), key=lambda own: -own[0].score)
-    return in_batches(all_named, map(_narrowest, groups[: most + 1]), to_read)
+    groups = [own for near in targets.values() for own in near]
+    groups.sort(key=lambda own: -max(part.score for part in own))
+    found = in_batches(all_named, map(_narrowest, groups[: most + 1]), to_read)
+    kept = defaultdict[str, list[Event]](list)  # A faint carpet's subnets stand out in different hours.
+    for event in sorted(found, key=lambda event: (event.bits, -event.score)):
+        wider = kept[WIDER[-1].text(event.address)]
+        wider += [event] * (not any(_is_within(event, whole) for whole in wider))
+    return [event for own in kept.values() for event in own]
 
 
 def _narrowest(parts: Sequence[Event]) -> list[Event]:
@@ -282,11 +293,17 @@ def _narrowest(parts: Sequence[Event]) -> list[Event]:
     return [part for part in parts if part.bits == longest]
 
 
-def _is_together(first: Event, other: Event) -> bool:
-    """Whether two carpets of a /16 are one: they are of the same hours, or of the same addresses."""
-    bits = min(first.bits, other.bits)
-    is_within = prefix_range(first.address, bits) == prefix_range(other.address, bits)
-    return is_within or not set(first.hours).isdisjoint(other.hours)
+def _is_together(lead: Event, other: Event) -> bool:
+    """Whether two carpets of a /16 are one. The lead's peak is the period whose hosts will name both."""
+    periods = (WHOLE_DAY,) if other.peak == WHOLE_DAY else other.hours
+    return lead.peak in periods or _is_within(other, lead)
+
+
+def _is_within(event: Event, lead: Event) -> bool:
+    """Whether their prefixes nest, and the event has its peak in the lead's hours."""
+    bits = min(lead.bits, event.bits)
+    is_nested = prefix_range(lead.address, bits) == prefix_range(event.address, bits)
+    return is_nested and event.peak in (WHOLE_DAY, *lead.hours * (lead.peak != WHOLE_DAY))
 
 
 def _transfers(events: Sequence[Event], floods: Sequence[Event], beacons: Sequence[Event]) -> Iterator[Event]:
@@ -322,7 +339,7 @@ def _among_neighbours(history: History, event: Event) -> Event | None:
     """
     if event.rule != "new-neighbours":
         return event
-    section, day = section_of(event.address, False), history.views[0]
+    section, day = section_of(event.address, False), history.views[0].where(hours=event.hours)
     view = between(day, section, Addresses.of([event.range]), history.frame.inside)
     found = view.reduce(section, Compare(new=True, top=MAX_NEIGHBOURS), [day, history.earlier])
     new = distinct(
@@ -335,7 +352,7 @@ def _among_neighbours(history: History, event: Event) -> Event | None:
             return None
     peers = Addresses.covering([(new, new)])
     met = look_up(history.hours, section, words_of(event.address, len(event.address)), Lengths(), peers)
-    return replace(event, hours=hours_of(met.degree[0] > 0) or event.hours)
+    return replace(event, hours=hours_of((met.degree[0] > 0) & np.isin(HOURS, event.hours)) or event.hours)
 
 
 def _silences(history: History, events: Sequence[Event]) -> list[Event]:

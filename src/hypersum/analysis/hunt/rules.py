@@ -69,6 +69,12 @@ def rise(values: Floats, high: Floats, low: Floats, least: Floats | float) -> Ri
     return Rise(marks, high, np.where(marks, excess / np.maximum(spread, least), 0))
 
 
+def least_new(rule: Rule, by_destination: bool) -> int:
+    if rule == "new-neighbours":
+        return MIN_NEW_NEIGHBOURS
+    return DAY_TIMES * MIN_PEERS if by_destination else MIN_NEW_PEERS
+
+
 def may_stand_out(days: Table, frame: Frame, section: Section, lengths: Lengths) -> Marks:
     """Say which rows need their hours looked at, given a table of only their whole days."""
     packets, peers = days.counts[TOTALS, :, 0].max(axis=1)
@@ -77,7 +83,7 @@ def may_stand_out(days: Table, frame: Frame, section: Section, lengths: Lengths)
     marks = (packets >= SILENT_TOTAL) | (peers >= MIN_PEERS)
     if len(frame.days) > 1:
         # A scan of all the days has hardly any other peers.
-        new, least = days.new[New.PROBED], DAY_TIMES * MIN_PEERS if section.by_destination else MIN_NEW_PEERS
+        new, least = days.new[New.PROBED], least_new("new-peers", section.by_destination)
         is_roaming = new[0] >= ROAMING_SHARE * days.counts[Measure.PEERS, 0, 0]
         marks |= _may_be_new(new, least) | (is_roaming & (new.sum(axis=0) >= least))
         marks |= days.new[New.INSIDE_PEERS].sum(axis=0) >= MIN_NEW_NEIGHBOURS
@@ -267,12 +273,10 @@ class _Rows:
 
     def new_peers(self, rule: Rule) -> Iterator[Event]:
         """More peers that it has on no other day than other days have. A slow scan adds up over days."""
-        least = MIN_NEW_PEERS if rule == "new-peers" else MIN_NEW_NEIGHBOURS
+        least = least_new(rule, self._section.by_destination)
         new = self._table.new[New.PROBED if rule == "new-peers" else New.INSIDE_PEERS].astype(float)
         counts, whole = self._table.counts, new * self._to_whole
         is_slow = (counts[Measure.PEERS, :, :WHOLE_DAY] > 0).sum(axis=1) > BURST_HOURS
-        if rule == "new-peers" and self._section.by_destination:
-            least = DAY_TIMES * MIN_PEERS
         for day in self._days if len(self._days) > 1 and len(self._table) else ():
             runs = np.full(len(self._table), -1)
             usual, score = np.zeros((2, len(runs)))

@@ -5,13 +5,14 @@ journal/hunt-rules.md states each rule.
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
 from functools import cache
 
 from msgspec.structs import replace
 
+from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.beacons import with_habits
 from hypersum.analysis.hunt.common import bars, without_replies
 from hypersum.analysis.hunt.contacts import contacts
@@ -25,8 +26,9 @@ from hypersum.analysis.hunt.events import (
 from hypersum.analysis.hunt.findings import Finding, Writer, first_id_of, kind_of, numbered
 from hypersum.analysis.hunt.glance import URGENT, Lookout
 from hypersum.analysis.hunt.history import History, Note, calendar, is_weekend, weekday
-from hypersum.analysis.hunt.incidents import causes, one_each
+from hypersum.analysis.hunt.incidents import causes, is_news, one_each
 from hypersum.analysis.hunt.ordinary import FULL_SHARE, day_growth, ordinary_hours
+from hypersum.analysis.hunt.remainders import remainders
 from hypersum.analysis.hunt.site import Site
 from hypersum.analysis.hunt.taps import quiet_taps
 from hypersum.analysis.hunt.transfers import transfers
@@ -117,15 +119,13 @@ def hunt(
         opened = opened.beside(Selection(tuple(earlier), filter=chosen.filter, taps=chosen.taps))
         for caveat in opened.caveats():
             on_note(caveat)
-        # Of an address's incidents, the last is the one that may go on past midnight.
-        ended = sorted((one for _, one in found.values()), key=lambda one: one.hours[-1:])
-        lasting = {first_id_of(one.id): one.id for one in ended}
+        lasting = _last_ids(found.values())
         own = view.where(days=(day,))  # A command fails if it names a tap that its day lacks.
         taps = [word for tap in view.selection.taps if tap in own.known_taps for word in ("--tap", tap)]
         for tier, finding in search.day(
             own, opened, [*narrowed, *taps], MAX_EVENTS if is_glance else FIRST_EVENTS
         ):
-            name = lasting.get(finding.id, finding.id)
+            name = lasting.get(first_id_of(finding.id), finding.id)
             if (first := found.get(name)) and first[1].day != day:
                 why = f"{first[1].why}; it went on in hours {hours_text(finding.hours)} of {day}"
                 score = max(first[1].score, finding.score)  # Most of it may have come after midnight.
@@ -155,6 +155,32 @@ def _options_of(by: Filter, on_note: Note) -> list[str]:
 
 def _rank(ranked: Ranked) -> tuple[int, float, str]:
     return ranked[0], -ranked[1].score, ranked[1].id
+
+
+def _in_order(found: Iterable[Ranked]) -> Iterator[Ranked]:
+    """Number a day's findings that have one id."""
+    counts = Counter[str]()
+    for tier, one in sorted(found, key=lambda ranked: (ranked[1].recurring, ranked[1].hours)):
+        counts[one.id] += 1
+        yield tier, replace(one, id=numbered(one.id, counts[one.id]))
+
+
+def _last_ids(found: Iterable[Ranked]) -> dict[str, str]:
+    """Of an address's incidents, the last is the one that may go on past midnight."""
+    ended = sorted((one for _, one in found), key=lambda one: one.hours[-1:])
+    return {first_id_of(one.id): one.id for one in ended}
+
+
+def _with_peers(history: History, events: Sequence[Event]) -> list[Event]:
+    divided = each(history.with_peer, [event for event in events if event.lacks_peer])
+    return [*divided, *(event for event in events if not event.lacks_peer)]
+
+
+def _without_echoes(writer: Writer, events: Sequence[Event]) -> list[Event]:
+    """Keep one end of each transfer and no replies, and mark the habits."""
+    links = transfers(writer.history, (event for event in events if event.is_transfer))
+    others = without_replies([event for event in events if not event.is_transfer], writer.has_home)
+    return with_habits([*links, *others], writer.history.frame)
 
 
 @dataclass
@@ -251,10 +277,7 @@ class _Search:
         history = History([view, *(past.where(days=(old,)) for old in earlier)], frame)
         writer = Writer(history, [*options, *narrowed], has_home=self.site.home is not None)
         unheard = {hour for found in quiet for hour in found.hours if not found.recurring}
-        counts = Counter[str]()
-        for tier, one in sorted(self._incidents(writer, unheard), key=lambda r: (r[1].recurring, r[1].hours)):
-            counts[one.id] += 1
-            yield tier, replace(one, id=numbered(one.id, counts[one.id]))
+        yield from _in_order(self._incidents(writer, unheard))
         if self.site.watch and not self.is_glance:
             for finding, is_called in contacts(writer, self.site.watch, self.on_note):
                 yield CALLED if is_called else KNOCKING, finding
@@ -263,13 +286,10 @@ class _Search:
         """`unheard` are the hours of a quiet tap, which explains whatever fell silent with it."""
         history, frame, lookout = writer.history, writer.history.frame, self.lookout
         events = lookout.glance(history) if self.is_glance else history.survey()
-        divided = each(history.with_peer, [event for event in events if event.lacks_peer])
-        events = [*divided, *(event for event in events if not event.lacks_peer)]
+        events = _with_peers(history, events)
         sizes = Counter((len(e.address), e.group) for e in events if e.day == 0 and not e.is_recurring)
         self.has_more = max(sizes.values(), default=0) > frame.most_events
-        links = transfers(history, (event for event in events if event.is_transfer))
-        events = [*links, *without_replies([e for e in events if not e.is_transfer], writer.has_home)]
-        events = with_habits(events, frame)
+        events = _without_echoes(writer, events)
         if not self.is_glance:
             lookout.learn(history, bars(events, frame, writer.has_home))
 
@@ -279,21 +299,44 @@ class _Search:
             return event.rule != "silence" or (not is_unheard and (event.is_inside or not writer.has_home))
 
         today = [event for event in events if event.day == 0 and counts(event)]
-        judged = one_each(today, lookout.bars(history))
-        news, rest = ([event for event, is_news in judged if is_news == wanted] for wanted in (True, False))
+        common = lookout.bars(history)
+        if not self.is_glance:
+            today += remainders(history, [event for event in today if is_news(event, common)], self.most)
+        judged = one_each(today, common)
+        news, rest = ([event for event, is_new in judged if is_new == wanted] for wanted in (True, False))
         scanners = [event for event in rest if kind_of(event) == "scan"]
         told = causes(history, news, scanners, self.most)
+        # A follower tells incidents apart by their hours, so a glance needs no numbers.
+        ids = {} if self.is_glance else self._ids_at_first(writer, told, common)
         for event in told:
             kind, tier = kind_of(event), NEW
             if writer.has_home and kind == "scan" and not (event.is_inside or event.is_prefix):
                 tier = KNOCKING
             elif len(frame.days) == 1 and kind in ("beacon", "change"):  # Most are pollers and office hours.
                 tier = MAY_BE_HABIT
-            yield tier, writer.finding(event, is_news=True)
+            finding = writer.finding(event, is_news=True)
+            yield tier, replace(finding, id=ids.get(finding.id, finding.id))
         named = {end for event in told for end in (event.address, event.peer)}
         rest = [event for event in rest if event.address not in named or event.rule == "beacon"]
         for event in causes(history, rest, (), self.most) if self.lists_recurring else rest:
             yield RECURRING, writer.finding(event, is_news=False)
+
+    def _ids_at_first(
+        self, writer: Writer, told: Sequence[Event], common: Mapping[Hashable, float]
+    ) -> dict[str, str]:
+        """Hunt the addresses of what has lasted on its first day, and map each id to its last incident's."""
+        ids: dict[str, str] = {}
+        for run in {event.run for event in told if event.rule != "beacon"} - {0}:
+            lasting = [event for event in told if event.run == run]
+            ends = [*(e.range for e in lasting), *((e.peer, e.peer) for e in lasting if e.peer)]
+            then = Writer(history := writer.history.as_of(run), (), writer.has_home)
+            events = _without_echoes(then, _with_peers(history, history.survey(rows=Addresses.of(ends))))
+            events = [event for event in events if event.day == 0]
+            events += remainders(history, [event for event in events if is_news(event, common)], self.most)
+            news = causes(history, [e for e, is_new in one_each(events, common) if is_new], (), self.most)
+            found = _in_order((NEW, then.finding(event, is_news=True)) for event in news if not event.run)
+            ids |= _last_ids(found)
+        return ids
 
     def _say_baseline(self, day: str, earlier: Sequence[str], small: Sequence[str]) -> None:
         compared = days_text(sorted(earlier)) if earlier else "no earlier day"

@@ -26,6 +26,8 @@ _SPACED_LENGTH = re.compile(r"(?<=[0-9a-fA-F:]) */ *(?=[0-9])")
 _DOTTED = re.compile(r"(?<![0-9])[0-9]{1,3}(?:\.[0-9xXO?*]{1,4}){3}")
 _SHORT_PREFIX = re.compile(r"[0-9]{1,3}(?:\.[0-9]{1,3})?/[0-9]{1,2}")
 _HOST_NAME = re.compile(r"[\w.-]+\.[a-zA-Z]{2,}\.?")
+# What a feed lists beside addresses: a host name, a URL or a hash.
+is_indicator = re.compile(rf"{_HOST_NAME.pattern}|\w+://\S+|[0-9a-fA-F]{{32,}}").fullmatch
 _MASK = re.compile(r"(?:0+|255)(?:\.[0-9]+){3}|(?:128|192|224|240|248|252|254)\.0\.0\.0")
 _STIX_TEST = r"ipv[46]-addr:value\s*(?:=|ISSUBSET)\s*'([^']+)'"
 _STIX_PATTERN = re.compile(rf"\[\s*{_STIX_TEST}(?:[\s\]]+OR[\s\[]+{_STIX_TEST})*\s*\]")
@@ -76,14 +78,15 @@ def mentions_address(cell: str) -> bool:
 
 
 def addresses_in(text: str) -> list[str]:
-    """Return the entries that stand anywhere in a text. After a URL's host, a slash begins a path."""
+    """Return the entries that stand anywhere in a text. A URL's path is no length."""
     found = []
 
     def take(match: re.Match[str]) -> str:
         if ":" in match[1] and not (is_entries(match[1]) and any(map(str.isdigit, match[1]))):
             return match[0]
         is_host = _BEFORE_HOST(match.string[max(match.start() - 3, 0) : match.start()])
-        found.append(match[1] if is_host else match[0])
+        has_path = "/" in match[0] and match.string.startswith(("/", "?"), match.end())
+        found.append(match[1] if is_host or has_path else match[0])
         return " "
 
     if "." in text or ":" in text:

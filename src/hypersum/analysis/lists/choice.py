@@ -13,7 +13,7 @@ from hypersum.analysis.notation import Unreadable
 
 ALL = "all"
 HOST, NETWORK, ALONE = "host", "network", "alone"
-# Each passes over text. An address inside text is refused by the first, and taken by the second.
+# Each passes over text. An address inside text gets a note from the first, and taken by the second.
 SKIP, INSIDE, PLAIN = "skip", "inside", "plain"
 MAX_LISTED = 24  # Columns in one message.
 MAX_OFFERED = 3  # Columns of one kind that the advice spells out.

@@ -1,8 +1,10 @@
 """The entries of a list. It selects what its grammar says, or is refused with the line and the way on."""
 
+import logging
 import re
 import shlex
-from collections.abc import Iterable, Iterator, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from itertools import chain, islice
@@ -12,10 +14,12 @@ from pathlib import Path
 from hypersum.analysis.lists.cells import (
     UNADDRESSED,
     Grid,
+    Row,
     addresses_in,
     holds_address,
     is_blank,
     is_entries,
+    is_indicator,
     is_number,
     mentions_address,
     words_of,
@@ -47,6 +51,8 @@ from hypersum.errors import HypersumError
 
 MAX_LIST_BYTES = 128 << 20  # A feed of a million rows.
 
+_warn: Callable[[str], None] = logging.getLogger(__name__).warning
+
 _BATCH_ROWS = 128
 _INVISIBLE = re.compile("[\u200b-\u200f\u202a-\u202e\u2060\ufeff]")
 _CHOICE_LINE = re.compile(r":(?!:)([^\r\n]+)")
@@ -71,20 +77,36 @@ def entries(items: Iterable[str], *, files: bool = False) -> Iterator[Range]:
         elif _ONE_WORD(item):
             yield from meanings(item)
         elif re.search(r"[\t\r\n]", item) and item.strip():
-            yield from map(itemgetter(0), Table.pasted(item))
+            yield from map(itemgetter(0), Table.pasted(item, _warn if files else lambda _: None))
         else:  # An unset shell variable must not quietly select nothing.
             for word in words_of(_TYPED_REMARK.sub("", _INVISIBLE.sub("", item)), typed=True) or [item]:
                 yield from meanings(word)
+
+
+def passed_over(text: str) -> list[str]:
+    """Return the note on pasted lines, which `entries` gives only to a caller with `files`."""
+    notes: list[str] = []
+    if (line := _CHOICE_LINE.match(text)) and f"={SKIP}" in line[1]:
+        deque(Table.pasted(text, notes.append), maxlen=0)
+    return notes
 
 
 class Table:
     """A list. Iterate for each entry and the other cells of its row."""
 
     def __init__(
-        self, text: str, name: str, choice: str | None, typed_as: str, *, of_labels: bool = False
+        self,
+        text: str,
+        name: str,
+        choice: str | None,
+        typed_as: str,
+        *,
+        of_labels: bool = False,
+        on_note: Callable[[str], None] = _warn,
     ) -> None:
         """`typed_as` is what the user writes before `:CHOICE`. It is empty for pasted lines."""
         self._name, self._typed_as, self._of_labels = name, typed_as, of_labels
+        self._on_note, self._passed, self._first_passed = on_note, 0, ""  # Addresses inside skipped text.
         self._line, self._is_chosen = 0, choice is not None
         text = text if text.isascii() else _INVISIBLE.sub("", text)
         text = text.replace("\r\n", "\n").replace("\r", "\n")
@@ -109,10 +131,10 @@ class Table:
         return cls(read_text(path), str(path), choice, typed_as, of_labels=of_labels)
 
     @classmethod
-    def pasted(cls, text: str) -> "Table":
+    def pasted(cls, text: str, on_note: Callable[[str], None] = _warn) -> "Table":
         """Read lines, of which the first may be `:CHOICE`."""
         if line := _CHOICE_LINE.match(text):
-            return cls(text[line.end() :], "the list", line[1].strip(), "")
+            return cls(text[line.end() :], "the list", line[1].strip(), "", on_note=on_note)
         return cls(text, "the list", None, "")
 
     def __iter__(self) -> Iterator[tuple[Range, Sequence[str]]]:
@@ -120,9 +142,15 @@ class Table:
         with self._explaining():
             if first := next(found := self._all_entries(), None):
                 yield from chain([first], found)
-            elif (row := next(self.grid.rows(), None)) and not self.choice.is_named:
+            elif (row := next(self.grid.rows(), None)) and not _is_a_list(self.grid.rows(), self.choice):
                 self._line = 0
                 raise _no_list(row[1])
+        if passed := self._passed:
+            self._passed = 0
+            self._on_note(
+                f"{self._first_passed}{f', and {passed - 1:,} more' * (passed > 1)}: "
+                f"={INSIDE} takes such addresses, and ={PLAIN} leaves them out without this note"
+            )
 
     def _all_entries(self) -> Iterator[tuple[Range, Sequence[str]]]:
         rows = chain(self.grid.early_rows, self.grid.rows())
@@ -174,7 +202,7 @@ class Table:
             self._pass_over(" ".join(cells), cells)
             return
         if self._is_chosen:
-            self._require_width(cells)
+            cells = self._fitted(cells)
         else:
             self._require_no_rival(cells)
         used = {*places, choice.extent} if choice.joint else set(places)
@@ -202,22 +230,21 @@ class Table:
         if place >= len(cells):
             raise Unreadable(f"{' '.join(cells)[:80]!r} has no cell in the column of addresses")
 
-    def _require_width(self, cells: list[str]) -> None:
+    def _fitted(self, cells: list[str]) -> list[str]:
         """A cell too many or too few may have moved the chosen one, unless that is the first."""
         choice = self.choice
         if self.grid.form == SPACES or not choice.places:
-            return
+            return cells
         if not any((*choice.places, choice.extent)):
-            if not holds_address(cells[0]) and (
-                rest := next(filter(addresses_in, cells[self._width :]), None)
-            ):
-                raise Undecided(f"{rest[:80]!r} stands beyond the table's columns", cells)
-            return
+            own, rest = cells[: self._width], cells[self._width :]
+            is_cut = not holds_address(own[0]) and any(map(addresses_in, rest))  # As `NAME|ADDRESS` may be.
+            return ["|".join([own[0] or "-", *rest]), *own[1:]] if is_cut else cells
         if len(cells) < self._width or any(cells[self._width :]):
             raise Unreadable(
                 f"this row has {len(cells)} cells and the table has {self._width}, so its cells may have "
                 "moved: add the missing ones, or quote a cell that holds the separator"
             )
+        return cells
 
     def _words(self, cells: list[str], at: int) -> list[str]:
         """Return a cell's entries as text, each with what the chosen column of extents adds."""
@@ -227,8 +254,13 @@ class Table:
         kept = []
         for part in filter(str.strip, re.split("[,;\n]", cell)):
             if inside := _inside_text(part):
-                if choice.skips not in (INSIDE, PLAIN):
+                if not choice.skips:
                     raise self._inside(choice, part, cells)
+                if not self._passed:
+                    self._first_passed = (
+                        f"{self._where(self._line)}: passed over the address in {part[:80]!r}"
+                    )
+                self._passed += len(inside) * (choice.skips == SKIP)
                 kept += inside if choice.skips == INSIDE else []
             elif holds_address(part):
                 kept.append(part)
@@ -259,7 +291,8 @@ class Table:
         address, slash, _ = word.partition("/")
         if choice.meaning == HOST:
             return address
-        if choice.meaning or (self._width == 1 and not self.grid.headings):
+        is_alone = self._width == 1 and not self.grid.headings
+        if choice.meaning or (is_alone and (choice.skips != INSIDE or is_entries(cells[at]))):
             return word
         first, last = parse_range(word)
         if slash and parse_range(address)[0] != first:
@@ -314,12 +347,23 @@ def _inside_text(part: str) -> list[str]:
     return [] if found == words_of(armed(part)) else found
 
 
+def _is_a_list(rows: Iterable[Row], choice: Choice) -> bool:
+    """Whether text that gives no address has the chosen heading, or what a feed lists and the user skips.
+
+    An error page has neither.
+    """
+    chosen = (cell for _, cells in rows for at, cell in enumerate(cells) if at in (choice.places or [at]))
+    return choice.is_named or bool(
+        choice.skips and any(is_indicator(armed(c)) or addresses_in(c) for c in chosen)
+    )
+
+
 def _empty_table(grid: Grid, choice: str | None) -> Grid:
-    """Text with no address is a table only if the choice names its headings. An error page has none."""
+    """Return text with no address as a table, or refuse it."""
     for at, (_, headings) in enumerate(grid.text_rows if choice else ()):
         table = Grid(grid.rows, "separators", headings)
         with suppress(Undecided):
-            if Choice.parse(choice or "", table).is_named:
+            if _is_a_list(grid.text_rows[at : at + 1], Choice.parse(choice or "", table)):
                 return replace(
                     table, early_rows=[r for r in grid.text_rows[at + 1 :] if UNADDRESSED not in r[1]]
                 )

@@ -33,6 +33,7 @@ _MAY_HAVE_LATE_REMARK = re.compile(r"[#/;](?<=\s.)").search
 _REMARK = re.compile(r"[ \t]*(?:#|//|;(?: |$)|!)")
 _LATE_REMARK = re.compile(r"\s(?:#|//|;)")
 _ANY_REMARK = re.compile(r"#|(?<!:)//|\s;|;$")
+_LOOSE_REMARK = re.compile(r"(?<!\S)(?:#(?![0-9]+:?\s)|//)|(?:#|//)\s|\s;").match
 _MARKUP = re.compile(r"\s*<[!?a-zA-Z]").match
 _URL = re.compile(r"\s*\w+://\S+\s*").fullmatch
 _NUMERIC = re.compile(r"[0-9]\S*").fullmatch
@@ -133,10 +134,10 @@ def _is_spaced(line: str) -> bool:
 
 
 def _spaced_words(line: str) -> list[str]:
-    """No remark begins before the line's first address, as one might in `Rule #5 192.0.2.7`."""
+    """Before the line's first address, a mark amid a word, or in a number such as `#5`, begins no remark."""
     starts = [mark.start() for mark in islice(_ANY_REMARK.finditer(line), _MOST_MARKS)]
     if starts and mentions_address(line):
-        starts = [start for start in starts if mentions_address(line[:start])]
+        starts = [start for start in starts if _LOOSE_REMARK(line, start) or mentions_address(line[:start])]
     return closed_up(line[: min(starts, default=None)]).split()
 
 

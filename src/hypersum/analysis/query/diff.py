@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from hypersum.analysis.caveats import Caveat
 from hypersum.analysis.query.top import best, check_length
 from hypersum.analysis.reductions import Changes, Compare
 from hypersum.analysis.selection import Selection
@@ -57,9 +58,17 @@ def open_against(
         against = View.open(view.source, replace(theirs, so_far=False, version=version))
     else:
         against = _publications(view) if is_same else view.beside(theirs)
-    if own.taps:  # Or all of that tap's links would pass for new.
-        against.require_taps(own.taps)
     return announce(against)
+
+
+def unlike_sides(view: View, against: View) -> Iterator[Caveat]:
+    """Say in what ways the other side is no like for the view."""
+    day = against.selection.days[0]
+    if taps := sorted(set(view.selection.taps) - against.known_taps):
+        text = f"`against` has nothing from {', '.join(taps)}, so all that was seen there passes for new"
+        yield Caveat(day, "no_tap", text, tuple(taps))
+    if scaled := scaling_note(view, against):
+        yield Caveat(day, "scaled", scaled)
 
 
 def _publications(view: View) -> View:
