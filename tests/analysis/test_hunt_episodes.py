@@ -140,3 +140,13 @@ def test_a_follower_reports_it_once_and_the_first_too(tmp_path, past_midnight, d
             follower.turn()
             follower._collect(60)
     assert sorted(finding["hours"] == [3] for finding in told) == [False, True]
+
+
+def test_a_slow_scan_explains_no_heavy_traffic():
+    def traffic(day, hour):
+        yield cells(HOST, many(32, 140), 1875 if (day, hour) == (DAYS[-1], 15) else 6)
+        if (day, hour) == (DAYS[-1], 3):
+            yield cells(HOST, many(60), 1)
+
+    found = news(store_of(traffic, FEW_DAYS), site=HOME)
+    assert sorted((f.kind, f.value) for f in found) == [("change", 60_000), ("scan", 60)]

@@ -149,3 +149,15 @@ def test_python_warns_of_all_but_what_so_far_asks_for(store, filling):
         hypersum.open(store).day(f"4d..{DAY}", so_far=True, skip_missing=True)
         hypersum.open(store).day(f"{DAY}T14", so_far=True).new("24h")
     assert [str(one.message)[:22] for one in told] == ["2026-02-28 is left out", f"{BEFORE} may be inco"]
+
+
+def test_a_finding_of_a_superseded_version_names_it_in_its_command(tmp_path):
+    scan = {("10.0.0.66", f"10.7.{n // 200}.{n % 200}"): 1 for n in range(600)}
+    store = publish(
+        tmp_path, {(DAY, hour): {STEADY: 700} | (scan if hour == 9 else {}) for hour in range(24)}
+    )
+    day = hypersum.open(store).day(DAY)
+    build([write_captures(tmp_path / "late", {(DAY, 13): {LATE: 7}}, "west")], store, jobs=1)
+    with pytest.warns(UserWarning, match="earlier days"):
+        found = day.hunt(home="10.0.0.0/8")
+    assert ["--version 1" in one.command for one in found if one.kind == "scan"] == [True]

@@ -87,3 +87,14 @@ def test_a_link_that_is_turned_elsewhere_leaves_the_old_caveats_behind(export, t
     link.symlink_to(export(tmp_path / "new.grb", DAY))
     assert seen(link) == seen(export(link, DAY)) == (100, 0)
     assert seen(old) == (100, 1)
+
+
+def test_a_selection_by_a_vector_has_the_vector_s_caveats(export, tmp_path):
+    senders = hypersum.read(export(tmp_path / "part.grb")).sum(axis=1)
+    store = publish(tmp_path, {(DAY, 1): {("10.0.0.1", "10.9.0.1"): 7, ("10.0.0.2", "10.9.0.1"): 5}})
+    day = hypersum.open(store).day(DAY)
+    for whole in day, day.load(), day * 1, day.T.T:
+        picked = whole[senders, :], whole.either(senders), whole.exclude(senders), whole.sum(axis=1)[senders]
+        assert [(one.sum(), one.caveats) for one in picked] == [(n, senders.caveats) for n in (7, 7, 5, 7)]
+        assert whole[:, senders].T["10.0.0.0/8", :].caveats == senders.caveats != whole.caveats
+    assert day[senders, :].hour(1).caveats == senders.caveats

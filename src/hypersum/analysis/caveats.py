@@ -32,6 +32,7 @@ Kind = Literal[
     "missing",
     "scaled",
     "no_tap",
+    "index",
 ]
 
 NAMES_SHOWN = 10

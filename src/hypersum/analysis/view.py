@@ -58,6 +58,7 @@ class View:
     skipped: tuple[Caveat, ...] = ()  # One for each day that `skip_missing` has passed over.
     found: Found = field(default_factory=dict, repr=False, compare=False)  # All that was looked up for it.
     serves: tuple[str, ...] = ()  # The days that the reader selected, if this is only their other side.
+    borrowed: tuple[str, ...] = ()  # The caveats of the vectors that chose its addresses.
 
     @classmethod
     def open(cls, source: Source, selection: Selection, known: Found | None = None) -> "View":
@@ -229,10 +230,15 @@ class View:
             return {(day, None): self.where(days=(day,)) for day in days}
         return {(day, hour): self.where(days=(day,), hours=(hour,)) for day in days for hour in hours(day)}
 
+    def noting(self, notes: Iterable[str]) -> "View":
+        return self._with(borrowed=tuple(dict.fromkeys([*self.borrowed, *notes])))
+
     def notes(self) -> list[Caveat]:
         """Return all that a reader should know before trusting the selected hours and taps."""
         earlier = self.earlier.notes() if self.earlier else []
         own = [*self.skipped, *caveats(self.source, self.selection, self.manifests, self.serves)]
+        told = {note.text for note in (*earlier, *own)}
+        own += (Caveat(self.selection.days[0], "index", text) for text in self.borrowed if text not in told)
         return [note for note in earlier if note not in own] + sorted(own, key=attrgetter("day"))
 
     def caveats(self) -> list[str]:

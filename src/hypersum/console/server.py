@@ -100,7 +100,7 @@ class Console:
 
         baseline = []
         if name == "findings":  # They depend on earlier days too, and repeat those days' caveats.
-            earlier = [old for old in look_at_days() if old.day < max(whole.manifests)]
+            earlier = [old for old in look_at_days() if old.day <= max(whole.manifests)]
             baseline = [(old.day, old.version, old.life, old.marks) for old in earlier]
         key = name, list(map(identity, wholes)), sorted(query.items()), baseline
         return self._answers.get(sha256(repr(key).encode()).digest(), work_out)

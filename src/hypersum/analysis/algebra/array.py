@@ -24,6 +24,7 @@ from hypersum.analysis.algebra.product import numbered
 from hypersum.analysis.algebra.terms import (
     MAX_VALUE,
     Held,
+    Noted,
     Stored,
     Term,
     Values,
@@ -315,6 +316,16 @@ class Array(Public, Generic[A, K]):
         if chosen is not None and any(notation.cuts_a_prefix(chosen, each) for each in lengths):
             raise HypersumError("these keys cut through a rolled-up prefix: select first, and then roll up")
         return chosen
+
+    def _indexed(self, term: Term, *keys: Keys) -> Self:
+        """Wrap a selection, with the caveats of the vectors among its keys."""
+        for vector in keys:
+            if isinstance(vector, Array) and (notes := tuple(vector.caveats)):
+                if isinstance(term, Stored):
+                    term = replace(term, view=term.view.noting(notes))
+                else:
+                    term = Noted(term, Held([], vector._origin(), term.rollup, term.dtype, term.unit, notes))
+        return self._narrowed(term)
 
     def _rolled(self, v4: int, v6: int, *, rows: bool, columns: bool) -> Self:
         asked, term = parse_lengths(f"{v4},{v6}"), self._term

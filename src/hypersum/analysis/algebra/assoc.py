@@ -39,7 +39,7 @@ class Vector(Array["Vector", str]):
         return Vector(term, self._max_cells)
 
     def __getitem__(self, keys: Keys) -> "Vector":
-        return self._like(self._term.select(Filter(self._addresses(keys, self._term.rollup.src))))
+        return self._indexed(self._term.select(Filter(self._addresses(keys, self._term.rollup.src))), keys)
 
     def __iter__(self) -> Iterator[str]:
         return (key for key, _ in self.items())
@@ -56,7 +56,7 @@ class Vector(Array["Vector", str]):
 
     def exclude(self, keys: Keys) -> "Vector":
         unwanted = self._addresses(keys, self._term.rollup.src)
-        return self._like(self._term.select(Filter(Addresses() if unwanted is None else ~unwanted)))
+        return self._indexed(self._term.select(Filter(Addresses() if unwanted is None else ~unwanted)), keys)
 
     def rollup(self, v4: int = 32, v6: int = 128) -> "Vector":
         """Add up to prefixes of these lengths."""
@@ -111,7 +111,7 @@ class Assoc(Array["Assoc", tuple[str, str]]):
             raise HypersumError('give rows and columns, as in A["192.0.2.7", :] or A[:, "192.0.2.0/24"]')
         rollup = self._term.rollup
         by = Filter(self._addresses(keys[0], rollup.src), self._addresses(keys[1], rollup.dst))
-        return self._narrowed(self._term.select(by))
+        return self._indexed(self._term.select(by), *keys)
 
     def __iter__(self) -> Iterator[tuple[str, str, Number]]:
         return ((*key, value) for key, value in self.items())
@@ -155,13 +155,13 @@ class Assoc(Array["Assoc", tuple[str, str]]):
             and term.view.selection.filter.either is None
         ):
             by = structs.replace(term.view.selection.filter, either=wanted)
-            return self._narrowed(replace(term, view=term.view.where(filter=by)))
-        return self._narrowed(Elementwise.of(operator.add, rows, term.select(Filter(~wanted, wanted))))
+            return self._indexed(replace(term, view=term.view.where(filter=by)), keys)
+        return self._indexed(Elementwise.of(operator.add, rows, term.select(Filter(~wanted, wanted))), keys)
 
     def exclude(self, keys: Keys) -> Self:
         """Drop the cells that have one of these addresses at either end."""
         unwanted = self._addresses(keys, self._term.rollup.src, self._term.rollup.dst)
-        return self._narrowed(self._term.select(Filter(exclude=unwanted or ~Addresses())))
+        return self._indexed(self._term.select(Filter(exclude=unwanted or ~Addresses())), keys)
 
     def rollup(self, v4: int = 32, v6: int = 128, *, end: Literal["src", "dst"] | None = None) -> Self:
         """Add up to prefixes of these lengths: at both ends, only the rows (`src`), or only the columns."""

@@ -276,6 +276,29 @@ class Relabelled(Derived):
         return self.inner.unit
 
 
+@dataclass(frozen=True)
+class Noted(Derived):
+    """A selection by vectors that have caveats. `index` holds those, and no cell."""
+
+    index: Held
+
+    def chunks(self) -> Iterator[Cells]:
+        return self.inner.chunks()
+
+    def select(self, by: Filter) -> Term:
+        return replace(self, inner=self.inner.select(by))
+
+    def transpose(self) -> Term:
+        return replace(self, inner=self.inner.transpose())
+
+    def leaves(self) -> list[Stored | Held]:
+        return [*self.inner.leaves(), self.index]
+
+    @property
+    def unit(self) -> str:
+        return self.inner.unit
+
+
 def fitted(term: Term, wanted: Rollup) -> Term:
     """Take these lengths for any family that it lacks. A table doesn't show the length of such a family."""
     leaves = term.leaves()

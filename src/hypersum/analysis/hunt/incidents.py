@@ -60,12 +60,8 @@ def _by_time(events: Sequence[Event]) -> list[list[Event]]:
     def accounts_for(lead: Event, event: Event) -> bool:
         if event.peak == WHOLE_DAY:
             return not set(lead.hours).isdisjoint(event.hours)
-        if (
-            lead.peak == WHOLE_DAY
-            and lead.rule in PEER_RULES
-            and event.rule == "packets"
-            and lead.by_destination
-        ):
+        # These two count peers with a few packets each. A new neighbour may get any number.
+        if lead.peak == WHOLE_DAY and lead.rule in ("new-peers", "thin") and event.rule == "packets":
             return event.peak in lead.hours and event.excess <= REPLY_TIMES * lead.value
         return event.peak in lead.hours
 

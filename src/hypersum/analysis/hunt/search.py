@@ -100,8 +100,8 @@ def hunt(
     chosen, on_note, site = view.selection, cache(on_note), site or Site()  # Each note once.
     narrowed = _options_of(view.selection.filter, on_note) if narrowed is None else narrowed
     view = view.where(hours=tuple(HOURS), cut=(), rollup=Rollup(), min_packets=1)
-    published = [info.day for info in view.source.days()] if baseline_days else []
-    published = sorted(set(published) - {caveat.day for caveat in view.skipped})
+    newest = {info.day: info.version for info in view.source.days()}
+    published = sorted(newest.keys() - {caveat.day for caveat in view.skipped})
     found: dict[str, Ranked] = {}
     opened = view  # Each baseline is opened beside the last, so that all have the same versions.
     for day in sorted(view.selection.days):
@@ -121,6 +121,8 @@ def hunt(
             on_note(caveat)
         lasting = _last_ids(found.values())
         own = view.where(days=(day,))  # A command fails if it names a tap that its day lacks.
+        if not chosen.so_far and (version := own.whole(day).version) < newest.get(day, 0):
+            own = own.where(version=version or None)
         taps = [word for tap in view.selection.taps if tap in own.known_taps for word in ("--tap", tap)]
         for tier, finding in search.day(
             own, opened, [*narrowed, *taps], MAX_EVENTS if is_glance else FIRST_EVENTS
