@@ -1,0 +1,9 @@
+# T428: The first packet of an overlap between two followed files can count twice
+
+- **Found by** an independent tester of the fixes to `send` and the watchers.
+- **How it showed:** A new writer started before the old one stopped, with the same times. The old file's acknowledged part ended with the new file's first packet. The day was published with 1,001 of 1,000 packets. In four random runs of 14 taps, three taps of 1 to 5 packets a second gained a packet so. Release 0.7.0 has it too.
+- **Promise:** Each packet counts once, and a day doesn't depend on the order of its captures.
+- **Cause:** `collation` in `plan/overlaps.py` passes over a common time of one microsecond while no run is known. The old file's next append shows the run, but nothing goes back for its first packet.
+- **Suggested fix:** Let one equal packet be a run if it begins one file and the other is still open, or let the append wait for the other's next one.
+- **Fix:** None yet.
+- **Test:** `tests/finds/taps/t428_the_first_packet_of_a_live_overlap_counts_twice.py`.
