@@ -1,6 +1,6 @@
 """What it costs to look for shared packets: python -m experiments.shared_packets FOLDER [EARLIER_HYPERSUM]
 
-It writes four kinds of spool, and times `build` and `send` on each, alternately with an earlier program.
+It writes five kinds of spool, and times `build` and `send` on each, alternately with an earlier program.
 The third column has the samples set aside, so that every two files of one time are read, as older ones are.
 """
 
@@ -20,6 +20,7 @@ RECORD = np.dtype([("head", "<u4", 4), ("link", "V14"), ("ip", ">u4", 5), ("rest
 SPOOLS = {
     "rotations": [("east", 6_400_000, 0)],
     "16 threads": [("east", 400_000, n / 16) for n in range(16)],
+    "16 threads that rotate within a second": [("east", 400_000, n / 16 / 300) for n in range(16)],
     "16 threads, 4 idle": [("east", 200 if n < 4 else 500_000, n / 16) for n in range(16)],
     "40 unlisted taps": [(f"tap{n}", 1_500_000 // (n + 1), 0) for n in range(40)],
 }

@@ -7,6 +7,8 @@ Only equal identities and shared beginnings counted once. Meanwhile about 700 li
 
 ## The rule
 
+From release 0.8.0 on, [a stricter rule](overlapping-files.md) comes first within a tap, and appends aren't read against other taps ([J310](bugs/J310.md)).
+
 Identities and shared beginnings count once, as before. Any other upload is compared with each receipt of its time, and is refused if they share packets or can't be compared. `--separate` overrides that, and two listed taps aren't compared.
 
 **Only a person can decide.** Two generations of a file in binary times, both saved as pcap, are byte for byte what two taps a microsecond apart would write. A part from the middle of an expired file is what a second tap would send.

@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from contextlib import suppress
 from itertools import pairwise, permutations
 
 import pytest
@@ -154,6 +155,28 @@ def test_a_file_that_has_gone_refuses_only_an_overlap_that_the_samples_show():
         with pytest.raises(Refused, match="shares packets"):
             await days.send(wire.pcap(link()[5000:]))
         await days.send(wire.pcap(link(seed=1)[5990:]))
+
+    with_days(scenario)
+
+
+@pytest.mark.xfail(strict=True, reason="J301: nothing is kept of a file's ends once its bytes have gone")
+def test_a_brief_overlap_with_a_file_that_has_gone_does_not_count_twice():
+    async def scenario(days):
+        await days.send(wire.pcap(link()[:6000]))
+        days.gone |= set(days.files)
+        with suppress(Refused):
+            await days.send(wire.pcap(link()[5995:]))
+        assert days.total <= len(link())
+
+    with_days(scenario)
+
+
+@pytest.mark.xfail(strict=True, reason="J302: between two taps, it takes three quarters to share packets")
+def test_two_filters_under_two_names_do_not_count_twice():
+    async def scenario(days):
+        await days.send(wire.pcap(link()[::2]))
+        with pytest.raises(Refused):
+            await days.send(wire.pcap(link()[1::3]), tap="b")
 
     with_days(scenario)
 

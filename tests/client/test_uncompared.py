@@ -12,7 +12,7 @@ def test_a_shorter_copy_of_a_file_that_has_gone_is_refused_even_if_it_is_separat
     async def scenario(days):
         await days.send(wire.pcap(link(1000)), separate=True)
         days.gone |= set(days.files)
-        with pytest.raises(Refused, match=r"first 100 packets or more are those of a/1-0 .*editcap"):
+        with pytest.raises(Refused, match=r"100 packets or more, it starts like a/1-0 .*editcap"):
             await days.send(wire.pcap(link(1000)[:600]), separate=True)
         assert days.total == 1000
 

@@ -11,7 +11,7 @@ NOON = MIDNIGHT + 12
 
 
 def hours(packets):
-    return [HourCount(at, packets[at], 0, (), 3600 * at, 3600 * at) for at in sorted(packets)]
+    return tuple(HourCount(at, packets[at], 0, (), 3600 * at, 3600 * at) for at in sorted(packets))
 
 
 @pytest.mark.parametrize(
@@ -43,4 +43,4 @@ def test_a_small_run_apart_from_the_largest_is_stray(packets, strays):
     ],
 )
 def test_one_days_part_is_judged_with_the_rest_of_its_file(packets, elsewhere, other, strays):
-    assert stray_hours(hours(packets), elsewhere=elsewhere, other_days=[day_of(other)]) == strays
+    assert stray_hours(hours(packets), elsewhere=elsewhere, other_days=(day_of(other),)) == strays

@@ -54,6 +54,7 @@ class Inquiry:
         self._offer, self._commons, self._around, self._listed_taps = offer, commons, around, listed_taps
         self._shared = {fact.other: fact.shared for fact in offer.segment.comparisons}
         self._settled = {one.other for one in commons}
+        self._overlapping = [ledger for _, ledger in around.values() if ledger.shifts]
         self._collated = {one.upload: one for one in offer.collated}
         key = offer.segment.key
         pairs = [(one, {one.sought, one.holder}) for one in offer.sightings]
@@ -65,7 +66,7 @@ class Inquiry:
 
     def collations(self, name: str, new: Receipt) -> Iterator[Collation]:
         (day, ledger), own = self._around[name], new.segment
-        beside = [(day, ledger, ledger.at_same_time(new, only_tap=own.tap))]
+        beside = [(day, ledger, ledger.at_same_time(new, (), own.tap))]
         beside += left_elsewhere(own, name, self._around) if day.neighbours and not new.is_stray else ()
         each = ((day, ledger, index) for day, ledger, indexes in beside for index in indexes)
         for day, ledger, index in each if new.hours else ():
@@ -77,7 +78,7 @@ class Inquiry:
                 or are_one_file(own, other)
             ):
                 continue
-            shifts = shifts_between(own, other, self._commons, (one for _, one in self._around.values()))
+            shifts = shifts_between(own, other, self._commons, self._overlapping)
             job = collation(new, earlier, shifts, is_suspect=key in self._suspects)
             if job and not ((done := self._collated.get(other.upload)) and done.answers(job)):
                 yield replace(job, other=as_kept(day, ledger, index))

@@ -80,8 +80,8 @@ def collation(
 ) -> Collation | None:
     """Return the reading that two of a tap's files need, unless their samples rule out a common run."""
     own, other = new.segment, earlier.segment
-    own_us, other_us = own_span(new, HOUR_US), own_span(earlier, HOUR_US)
-    common_us = common_span(new, earlier) if own.days == other.days else meet(own_us, other_us)
+    own_us, other_us = spans = own_span(new, HOUR_US), own_span(earlier, HOUR_US)
+    common_us = common_span(new, earlier, spans) if own.days == other.days else meet(own_us, other_us)
     first_us, last_us = common_us
     if first_us > last_us or last_us < new.hours[0].first_s * US:  # A file that has grown adds only its end.
         return None
@@ -134,7 +134,8 @@ def shifts_between(
     own: Segment, other: Segment, commons: Iterable[Common], ledgers: Iterable[Ledger]
 ) -> frozenset[int]:
     """Return by how much the other file's indexes exceed this one's, in the runs that are known."""
-    known = [shift for ledger in ledgers for shift in ledger.shifts.get((own.file, other.file), ())]
+    files = own.file, other.file
+    known = [shift for ledger in ledgers for shift in ledger.shifts.get(files, ())]
     return frozenset(known).union(*(one.shifts for one in commons if one.file == other.file))
 
 

@@ -278,10 +278,10 @@ class Receipt(Struct, frozen=True, gc=False):
         """The epoch hours in which its file has only stray times, and `ELSEWHERE` if its other days have."""
         own = self.segment
         elsewhere = own.end - own.first - sum(hour.packets for hour in own.census.hours)
-        days = set(self.other_days)
+        days = self.other_days
         if elsewhere and not days and (sample := own.census.sample):  # A restore offers each day by itself.
-            days = {day_of(at // US // 3600) for at in (sample.first_us, sample.last_us) if at != NEVER_US}
-            days -= {*own.days}
+            ends = {day_of(at // US // 3600) for at in (sample.first_us, sample.last_us) if at != NEVER_US}
+            days = tuple(ends - {*own.days})
         return stray_hours(own.census.hours, before=own.first, elsewhere=elsewhere, other_days=days)
 
     @property

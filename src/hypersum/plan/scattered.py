@@ -55,7 +55,7 @@ def _tracers(receipt: Receipt, most: int = TRACERS) -> list[Mark]:
     """Return the lowest marks of the packets that a receipt adds to its day. Repeated frames come last."""
     hours, by_rank, repeated = {hour.epoch_hour for hour in receipt.main_hours}, dict[int, Mark](), []
     for mark in read_marks(_marks(receipt)):
-        is_added = _adds(receipt, mark) and mark.time_us // (3600 * US) in hours
+        is_added = mark.time_us // (3600 * US) in hours and _adds(receipt, mark)
         if is_added and by_rank.setdefault(mark.rank, mark) is not mark:
             repeated.append(mark)
         if len(by_rank) == most:

@@ -49,7 +49,8 @@ class MayRepeat(Refused):
 def refusal(other: Segment) -> Refused:
     return MayRepeat(
         f"it shares packets with {other.origin} (receipt {other.id}), which has been counted: leave it out "
-        f"if it is a merge, a part or a converted copy. {SEPARATE}"
+        "if it is a merge, a part or a converted copy, or cut off the common time with `editcap -A` or `-B`. "
+        f"{SEPARATE}"
     )
 
 
@@ -62,20 +63,10 @@ def uncomparable(other: Segment, likeness: str) -> Refused:
 
 def uncomparable_beginning(other: Segment) -> Refused:
     return MayRepeat(
-        f"its first {SHARED_START} packets or more are those of {other.origin} (receipt {other.id}), "
+        f"for {SHARED_START} packets or more, it starts like {other.origin} (receipt {other.id}), "
         "which is no longer kept to compare with: if it is a copy of that file, it has been counted already. "
         "If it goes on with other packets, cut out just those with `editcap`, and give --separate for them"
     )
-
-
-def _is_sparser(one: Receipt, other: Receipt) -> bool:
-    """Whether it has too few packets a second to have three quarters of the other's."""
-
-    def rate(receipt: Receipt) -> float:
-        first_us, last_us = own_span(receipt)
-        return (receipt.segment.end - receipt.segment.first) / max(1, last_us - first_us)
-
-    return rate(one) < SHARE * rate(other)
 
 
 def are_found(search: Search, probes: Sequence[Mark], own: Sequence[Mark], found: Sequence[Mark]) -> bool:
@@ -176,9 +167,14 @@ def searches(new: Receipt, earlier: Receipt, shared: int) -> list[Search]:
     # The last packet of one may differ because a cut has spoiled it, but only a conversion moves it by days.
     if shared and shared + 1 == min(own.end, other.end) and _are_days_apart(new, earlier):
         raise refusal(other)
+    # A deletion may have left only the packet that a conversion has moved, and no sample to know the rest by.
+    is_remnant = not (other.census.sample or other.old or own.parent) and own.days != other.days
+    do_part = own.head == other.head and other.first <= shared < min(own.end, other.end)
+    if is_remnant and do_part and _are_days_apart(new, earlier):
+        raise refusal(other)
     if not new.hours:
         return []
-    (own_from, own_to), (other_from, other_to) = own_span(new), own_span(earlier)
+    (own_from, own_to), (other_from, other_to) = spans = own_span(new), own_span(earlier)
     added, known = (0, NEVER_US), times_us(other.census)
     if new.first > own.first:  # A file that has grown is judged only by the time that it adds.
         added = new.hours[0].first_s * US, NEVER_US
@@ -187,7 +183,7 @@ def searches(new: Receipt, earlier: Receipt, shared: int) -> list[Search]:
     is_vague = not other.census.sample and other_to - other_from < (ROTATION_S + 1) * US
     if not (other.census.sample or is_vague):
         other_from, other_to, known = other_from + US, other_to - US, (known[0] + US, known[1] - US)
-    first_us, last_us = meet(common_span(new, earlier), added, known)
+    first_us, last_us = meet(common_span(new, earlier, spans), added, known)
     common_us = last_us - first_us
     is_mostly_common = 2 * common_us >= own_to - own_from, is_vague or 2 * common_us >= other_to - other_from
     is_brief = common_us <= ROTATION_S * US and not any(is_mostly_common)  # As between two rotations.
@@ -216,8 +212,10 @@ def searches(new: Receipt, earlier: Receipt, shared: int) -> list[Search]:
     # Without a sign, a short overlap is worth a reading only within one tap, where a writer was restarted.
     is_suspect = is_alike or (own.tap == other.tap and answers == [None, None])
     # The longer may be a filter of a merge. If it isn't sparser, the search for the shorter one shows that.
-    may_be_filter = (
-        any(is_mostly_common) and _is_sparser(*pair) for pair in ((new, earlier), (earlier, new))
-    )
+    rates = [
+        (one.end - one.first) / max(1, to - since)
+        for one, (since, to) in zip((own, other), spans, strict=True)
+    ]
+    may_be_filter = (any(is_mostly_common) and rate < SHARE * its for rate, its in (rates, rates[::-1]))
     open_ = zip(both, answers, is_mostly_common, may_be_filter, strict=True)
     return [search for search, answer, *signs in open_ if answer is None and (is_suspect or any(signs))]

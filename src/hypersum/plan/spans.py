@@ -4,13 +4,13 @@ A span is a first and a last microsecond. Hours have only whole seconds, so a sa
 """
 
 from collections import Counter
-from collections.abc import Set
+from functools import lru_cache
 
 from hypersum.capture.census import HourCount, PieceCensus
 from hypersum.capture.sample import US, read_marks
 from hypersum.periods import DAY_S
 from hypersum.plan.receipt import Receipt
-from hypersum.plan.strays import ELSEWHERE, number_of, stray_hours
+from hypersum.plan.strays import ELSEWHERE, consecutive, numbers_of, stray_hours
 
 Span = tuple[int, int]
 NO_TIME: Span = 1, 0
@@ -34,21 +34,31 @@ def meet(*spans: Span) -> Span:
     return max(firsts_us), min(lasts_us)
 
 
-def days_of(receipt: Receipt) -> set[int]:
+def days_of(receipt: Receipt) -> frozenset[int]:
     """Return the numbers of the days that its file has had packets in."""
     parent = receipt.segment.parent
-    days = *receipt.segment.days, *receipt.other_days, *dict(parent.days if parent else ())
-    return set(map(number_of, days))
+    return _days_of(receipt.segment.census.hours, receipt.other_days, parent.days if parent else ())
 
 
-def _past_midnights(span: Span, days: Set[int]) -> Span:
-    """Stretch a span within one day over as many of these as adjoin it."""
-    first_us, last_us = span
-    while (day := first_us // DAY_US - 1) in days:
-        first_us = day * DAY_US
-    while (day := last_us // DAY_US + 1) in days:
-        last_us = (day + 1) * DAY_US - 1
-    return first_us, last_us
+@lru_cache(256)
+def _days_of(
+    hours: tuple[HourCount, ...], others: tuple[str, ...], earlier: tuple[tuple[str, bytes], ...]
+) -> frozenset[int]:
+    return numbers_of(others).union(numbers_of((*dict(earlier),)), (hour.epoch_hour // 24 for hour in hours))
+
+
+@lru_cache(64)  # A file from a wrong clock asks once for each of its 400 days, and each file beside it.
+def _runs_of(days: frozenset[int]) -> dict[int, list[int]]:
+    """Return for each day the consecutive ones that it is among."""
+    return {day: run for run in consecutive(sorted(days)) for day in run}
+
+
+def _past_midnights(span: Span, days: frozenset[int]) -> Span:
+    """Stretch a span within one of these days over those that adjoin it."""
+    run = _runs_of(days)[day := span[0] // DAY_US]
+    return run[0] * DAY_US if run[0] < day else span[0], (run[-1] + 1) * DAY_US - 1 if day < run[
+        -1
+    ] else span[1]
 
 
 def own_span(receipt: Receipt, margin_us: int = 0) -> Span:
@@ -58,7 +68,7 @@ def own_span(receipt: Receipt, margin_us: int = 0) -> Span:
         marks = read_marks(census.sample.marks or b"" if census.sample else b"")
         elsewhere = sorted(mark.time_us for mark in marks if mark.time_us // HOUR_US not in strays)
         counts = Counter(time_us // HOUR_US for time_us in elsewhere)
-        more = stray_hours([HourCount(hour, packets, 0, (), 0, 0) for hour, packets in counts.items()])
+        more = stray_hours(tuple(HourCount(hour, packets, 0, (), 0, 0) for hour, packets in counts.items()))
         elsewhere = [time_us for time_us in elsewhere if time_us // HOUR_US not in more]
         if not elsewhere:
             return times_us(census)
@@ -83,18 +93,18 @@ def _common_hours(one: Receipt, other: Receipt) -> Span:
     return meet(of_seconds(seconds[0][0], seconds[-1][1]), times_us(ours), times_us(theirs))
 
 
-def common_span(one: Receipt, other: Receipt) -> Span:
-    """Return the time that both cover, with any in which the strays of one meet the other.
+def common_span(one: Receipt, other: Receipt, spans: tuple[Span, Span]) -> Span:
+    """Return the time in which their own `spans` meet, with any in which the strays of one meet the other.
 
     The `other` may also be what is left, in another day, of a file that was deleted from this one.
     """
     if one.segment.days != other.segment.days:
         if not other.segment.census.sample:  # Its strays may be all that is known of it.
             return meet(times_us(one.segment.census), times_us(other.segment.census))
-        return NO_TIME if one.is_stray and other.is_stray else meet(own_span(one), own_span(other))
+        return NO_TIME if one.is_stray and other.is_stray else meet(*spans)
     spans = (
         _common_hours(one, other),
-        NO_TIME if one.is_stray or other.is_stray else meet(own_span(one), own_span(other)),
+        NO_TIME if one.is_stray or other.is_stray else meet(*spans),
     )
     times = [time_us for span in spans if span[0] <= span[1] for time_us in span]
     return (min(times), max(times)) if times else NO_TIME

@@ -6,7 +6,7 @@
 So a wrong time in the hour next to a file's own still stretches it. See journal/stray-times.md.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Iterable
 from functools import lru_cache
 from itertools import chain, groupby
 
@@ -22,8 +22,19 @@ def number_of(day: str) -> int:
     return start_s(day) // DAY_S
 
 
+@lru_cache(256)
+def numbers_of(days: tuple[str, ...]) -> frozenset[int]:
+    return frozenset(map(number_of, days))
+
+
+def consecutive(rising: Iterable[int]) -> list[list[int]]:
+    groups = groupby(enumerate(rising), lambda pair: pair[1] - pair[0])
+    return [[number for _, number in group] for _, group in groups]
+
+
+@lru_cache(256)  # Each comparison of two receipts asks several times.
 def stray_hours(
-    hours: Sequence[HourCount], *, before: int = 0, elsewhere: int = 0, other_days: Collection[str] = ()
+    hours: tuple[HourCount, ...], *, before: int = 0, elsewhere: int = 0, other_days: tuple[str, ...] = ()
 ) -> frozenset[int]:
     """Return the epoch hours of a file's stray runs. An append has so many packets `before` it.
 
@@ -32,9 +43,8 @@ def stray_hours(
     if len(hours) + bool(other_days) < 2:
         return frozenset()
     packets = {hour.epoch_hour: hour.packets for hour in hours}
-    groups = groupby(enumerate(packets), lambda pair: pair[1] - pair[0])
-    runs = [[hour for _, hour in group] for _, group in groups]
-    if days := set(map(number_of, other_days)):
+    runs = consecutive(packets)
+    if days := numbers_of(other_days):
         crossing = [run for run in runs if days & {(run[0] - 1) // 24, (run[-1] + 1) // 24}]
         runs = [*(run for run in runs if run not in crossing), [ELSEWHERE, *chain(*crossing)]]
         packets[ELSEWHERE] = elsewhere

@@ -3,6 +3,7 @@
 `plan/overlaps.py` asks for that, and `plan/matching.py` judges what is read.
 """
 
+import asyncio
 from collections.abc import Sequence
 
 import numpy as np
@@ -21,6 +22,7 @@ from hypersum.work.searching import ask
 from hypersum.work.site import all_of
 
 BATCH = 2**20  # Prints of 32 bytes, from one reading.
+FIRST_BATCH = 2**17  # Most readings show no run, and need no more.
 
 
 async def collate(
@@ -48,25 +50,30 @@ class _Reader(Side):
         self._pieces, self._segment, self._upload = pieces, segment, upload
         # A receipt can't tell which packets beyond midnight are strays, so all that are far off are read.
         near_us = meet(own_us, (common_us[0] - HOUR_US, common_us[1] + HOUR_US))
-        self._query = Query(*common_us, prints=BATCH, own_us=near_us)
+        self._query = Query(*common_us, prints=min(FIRST_BATCH, BATCH), own_us=near_us)
         self.unread = _pieces_for(segment, common_us, near_us)
 
     async def fill(self) -> None:
         """Read on, unless half a batch is at hand."""
-        while self.unread and len(self.timely) < BATCH // 2:
+        while self.unread and len(self.timely) < self._query.prints // 2:
             data = await ask(self._pieces, self._segment, self.unread[0], self._query, self._upload)
             self.take(prints := np.frombuffer(data, PRINT))
-            if len(prints) < BATCH:
+            if len(prints) < self._query.prints:
                 del self.unread[0]
             else:
                 self._query = replace(self._query, first=int(prints["number"][-1]) + 1)
 
     async def reach(self, other: "_Reader") -> None:
         """Read on until the other's first packets are amid those at hand, even if a few are out of order."""
-        first_us = np.median(other.timely["time_us"][: BATCH // 16])
-        while self.unread and (early := np.count_nonzero(self.timely["time_us"] < first_us) - BATCH // 4) > 0:
+        first_us = np.median(other.timely["time_us"][: (batch := self._query.prints) // 16])
+        while self.unread and (early := np.count_nonzero(self.timely["time_us"] < first_us) - batch // 4) > 0:
             self.drop(int(early))
-            await self.fill()
+            await self.fill_amply()
+
+    async def fill_amply(self) -> None:
+        """Each reading decodes its piece from the start, and a folder's file is one piece."""
+        self._query = replace(self._query, prints=BATCH)
+        await self.fill()
 
 
 def _pieces_for(segment: Segment, common_us: Span, own_us: Span) -> list[int]:
@@ -111,7 +118,7 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
     own, other = readers
     ours, theirs, is_all = own.timely, other.timely, not (own.unread or other.unread)
     if places := alignment(own, other, job.shifts):
-        if is_redated(own, other, places):
+        if await asyncio.to_thread(is_redated, own, other, places):
             return replace(nothing, is_shared=True)
         matching = Matching(own, other, places, job.shifts)
         if await _holds(matching, readers):
@@ -119,21 +126,24 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
                 return replace(nothing, common=Common(job.other.key, job.other.file, tuple(matching.runs)))
             if matching.is_proven or matching.is_long:
                 return replace(nothing, is_shared=True)
-    if are_shared(ours, theirs, begin_alike=begin_alike):
+    if await asyncio.to_thread(are_shared, ours, theirs, begin_alike=begin_alike):
         return replace(nothing, is_shared=True)
     if is_all:
         return replace(nothing, is_apart=not np.isin(ours["rank"], theirs["rank"]).any())
     if job.sign_us is not None and (readers := await begin((job.sign_us // US * US, job.common_us[1]))):
         return replace(
-            nothing, is_shared=are_shared(readers[0].timely, readers[1].timely, begin_alike=begin_alike)
+            nothing,
+            is_shared=await asyncio.to_thread(
+                are_shared, readers[0].timely, readers[1].timely, begin_alike=begin_alike
+            ),
         )
     return nothing
 
 
 async def _holds(matching: Matching, readers: Sequence[_Reader]) -> bool:
     """Follow a run until one of the two has no more packets in the common time."""
-    while matching.goes_on():
-        await all_of(reader.fill() for reader in readers)
+    while await asyncio.to_thread(matching.goes_on):
+        await all_of(reader.fill_amply() for reader in readers)
         if any(len(reader.timely) == 1 for reader in readers):
             return matching.reaches_an_end()
     return False

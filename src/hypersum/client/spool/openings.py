@@ -65,7 +65,7 @@ def _opening_with(packets: Counter[int]) -> Opening:
     hours = Counter[int]()
     for second in sorted(packets):
         hours[second // 3600] += packets[second]
-    strays = stray_hours([HourCount(hour, count, 0, (), 0, 0) for hour, count in hours.items()])
+    strays = stray_hours(tuple(HourCount(hour, count, 0, (), 0, 0) for hour, count in hours.items()))
     own = [second for second in packets if second // 3600 not in strays]
     is_complete = max(own) >= own[0] - own[0] % DAY_S + LATE_S
     return Opening(own[0], min(own), is_complete, frozenset(map(day_of, strays)))

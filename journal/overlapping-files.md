@@ -1,0 +1,63 @@
+# Overlapping files of one tap
+
+## The problem
+
+A file was taken or refused whole. Of 60 pairs from a restarted writer, 47 counted their overlap twice and 13 lost a whole file ([J301](bugs/J301.md), [J314](bugs/J314.md)). Two filters of one capture passed, since they had under three quarters in common ([J302](bugs/J302.md)).
+
+## The rule
+
+A run of equal packets, from the beginning of one of a tap's files to the end of one, is a *hole* in the receipt that comes later. Other common packets refuse the upload. [The earlier rule](shared-packets.md) still judges everything else.
+
+## What to store
+
+| Option | Verdict |
+| --- | --- |
+| Raise the receipt's `first` | Not built. Each round works that out again, and a file that comes early must lose its end |
+| One range `[first, stop)` | Not built. A new writer's first upload can lie wholly within the old writer's last, which then needs a hole in its middle |
+| Every packet that both have | Not built. It would drop a mirror's duplicates in two threads, floods and fillers |
+| **Ranges that never change** | Chosen. A hole always points to earlier receipts of the same day, so two followed writers can't leave a packet to each other. It names no key, so compaction can rename those |
+
+A round may let a longer copy stand in for its lost beginning. So each copy inherits the holes of the beginning that it shares.
+The runs are stored too, as facts. They give a deleted day its holes again, and let a single packet of a later append count as common if it has the same shift. A restore works holes out afresh against the history that won, unless the file was `separate` or an earlier release took it.
+
+## What is a run
+
+Both files are read for the common time, and each packet gives a 64-bit hash. Within that time, one's packets must be the beginning, the middle or the end of the other's.
+
+| Guard | Against |
+| --- | --- |
+| Two different times | A rotation between a mirror's two copies, or within one tick of a flood that goes round its frames |
+| Two different frames | Threads that are dealt one flood frame at the same times |
+| It reaches a real beginning and a real end, but for strays | A quiet interface whose only packets in that time are broadcasts |
+| Eight different frames, if it begins only an append | The same, in a followed file |
+| No stray of one has another time in the other | `editcap`'s copy of a file with untimed packets |
+
+Two threads that each get a copy of every packet, with the same timestamps, are byte for byte two slices. They now count once without `--separate`, where they were refused.
+
+## Wrong guesses
+
+- **Eight common packets that are rare within their second show a copy.** The tests of `build` have whole-second times and skewed addresses, so unrelated files have many. The count must now exceed what the same files give with one clock a second off.
+- **Strays have no say at all.** A converted copy then passed for an overlap, and its redated packets counted twice.
+- **Only receipts of the same day matter.** After a deletion, what was left of one slice in another day refused its neighbour. The random slices showed it. They then passed for 1,000 seeds, and the followed writers for 300.
+- **The comparison's own cost doesn't matter.** Eight files with packets in 400 days took 5 s to judge, which cost the coordinator its term each time. With the sets of days cached it is 1.1 s, against 0.35 s before.
+
+## Cost
+
+Seconds for `build --jobs 4` of the spools of `experiments.shared_packets`, three times in turn, on an overloaded machine:
+
+| Spool | 0.7.0 | Now |
+| --- | --- | --- |
+| One tap's rotations | 7.8, 10.2, 8.7 | 9.0, 7.3, 8.0 |
+| 16 staggered threads | 7.3, 7.6, 6.7 | 9.9, 8.6, 7.7 |
+| 16 threads, of which 4 are nearly idle | 5.0, 6.3, 6.0 | 7.2, 7.6, 8.2 |
+| 16 threads that rotate within a second | 6.4, 4.5, 5.3 | 10.0, 9.7, 10.1 |
+
+On the same machine, `send` of 3 million packets with 20,000 in common took 2.4 s, and of 4.5 million with 3.5 million in common 22 s (one run each).
+
+- Appends with holes aren't compacted.
+- A lost file is still needed even if a later one has its packets.
+- On full disks, no room is made for a file whose sample has a packet of another file of its tap, unless the two are known to overlap.
+
+## What is left
+
+Two writers that stamp a packet differently are refused and not joined, since a mirror's duplicates look the same. An unsampled overlap of up to 2 s with a file that has gone counts twice. Keeping each file's first and last few marks in its receipt would let that be refused, and wasn't built.
