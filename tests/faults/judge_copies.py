@@ -1,30 +1,18 @@
 """Judges which files were refused, and which were taken, by the rule of docs/captures.md#shared-packets."""
 
 import re
-from bisect import bisect_right
-from collections import Counter, defaultdict
+from collections import defaultdict
 from itertools import combinations
 
 SHARE = 3 / 4
-HOUR_US = 3600 * 10**6
 
 
-def without_strays(times):
-    """Leave out each run of hours that has at most a tenth of the packets of the largest."""
-    hours = {time_us // HOUR_US for time_us in times}
-    starts = sorted(hour for hour in hours if hour - 1 not in hours)
-    runs = defaultdict(Counter)
-    for time_us, count in times.items():
-        runs[bisect_right(starts, time_us // HOUR_US)][time_us] = count
-    most = max(run.total() for run in runs.values())
-    return sum((run for run in runs.values() if 10 * run.total() > most), Counter())
-
-
-def overlap(ours, theirs):
+def overlap(one, other):
     """Yield two fractions for each of two files, if it has packets in the time that both cover.
 
     They are how much of its own time that is, and how many of those packets the other has too.
     """
+    ours, theirs = one.times_us, other.times_us
     first_us, last_us = max(min(ours), min(theirs)), min(max(ours), max(theirs))
     for times in ours, theirs:
         if within := sum(count for time_us, count in times.items() if first_us <= time_us <= last_us):
@@ -52,7 +40,7 @@ def violations(checker):
             return is_gone and other.family == file.family
         if event["tap"] in listed and senders[receipt] <= listed - {event["tap"]}:
             return False  # Two listed taps are never compared.
-        shares = [share for _, share in overlap(file.times_us, other.times_us)]
+        shares = [share for _, share in overlap(file, other)]
         if "covers the same time as" in event["error"]:
             return is_gone and bool(shares)
         repeats = not begin_alike(file, other) and max(shares, default=0) >= SHARE
@@ -74,6 +62,5 @@ def _taken_twice(day, files):
         families[files[receipt].family].append(receipt)
     for ids in (pair for family in families.values() for pair in combinations(family, 2)):
         pair = [files[receipt] for receipt in ids]
-        shares = () if begin_alike(*pair) else overlap(*(without_strays(file.times_us) for file in pair))
-        if any(time > 1 / 2 and share >= SHARE for time, share in shares):
+        if not begin_alike(*pair) and any(time > 1 / 2 and share >= SHARE for time, share in overlap(*pair)):
             yield "P2", {"start": 0, "day": day.name}, f"{' and '.join(ids)} share packets, and both count"
