@@ -66,7 +66,7 @@ def test_every_call_refuses_an_unknown_field_at_any_depth(ask):
         "days": [DAY],
         "key": "a",
     }
-    values |= dict.fromkeys(["size", "leaf_bytes", "end"], 1) | dict.fromkeys(["head", "start"], "")
+    values |= dict.fromkeys(["size", "leaf_bytes", "end"], 1) | dict.fromkeys(["head", "start", "census"], "")
     snapshot = dict.fromkeys(["version", "cutoff", "packets", "committed_s"], 1)
     snapshot["manifest"] = [["x", [], 0, 0], ""]
     version = {"day": DAY, "life": "0-0", "snapshot": snapshot, "doubtful": False, "silences": {}}
