@@ -55,6 +55,12 @@ def test_a_restarted_writers_overlap_counts_once(common, order):
     count_as([link()[:6000], link()[6000 - common :]][::order], link())
 
 
+def test_small_files_that_their_samples_tell_apart_need_no_reading(monkeypatch):
+    """So an upload doesn't wait for the nodes that have the other."""
+    monkeypatch.setattr(collating, "ask", lambda *_: pytest.fail("a file was read"))
+    count_as([link()[:10:2], link()[1:10:2]], link()[:10])
+
+
 @pytest.mark.parametrize("ranges", list(permutations([(0, 400), (390, 800), (500, 520), (795, 1200)]))[::3])
 def test_slices_count_once_in_any_order(ranges):
     count_as([link()[first:end] for first, end in ranges], link()[:1200])

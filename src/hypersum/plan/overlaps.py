@@ -75,11 +75,25 @@ def _lies_in(inner: Span, outer: Span, margin_us: int = 0) -> bool:
     return outer[0] + margin_us <= inner[0] and inner[1] <= outer[1] - margin_us
 
 
+@lru_cache(256)
+def _ranks(marks: bytes) -> frozenset[int]:
+    return frozenset(mark.rank for mark in read_marks(marks))
+
+
+def _are_marked_apart(*segments: Segment) -> bool:
+    """Whether their samples have all their packets, and no header is in both. A reading would say no more."""
+    samples = [one.census.sample for one in segments]
+    ranks = [_ranks(one.marks) for one in samples if one and one.marks and one.is_complete]
+    return len(ranks) == len(segments) and not frozenset.intersection(*ranks)
+
+
 def collation(
     new: Receipt, earlier: Receipt, shifts: frozenset[int], *, is_suspect: bool
 ) -> Collation | None:
     """Return the reading that two of a tap's files need, unless their samples rule out a common run."""
     own, other = new.segment, earlier.segment
+    if not (shifts or is_suspect) and _are_marked_apart(own, other):
+        return None
     own_us, other_us = spans = own_span(new, HOUR_US), own_span(earlier, HOUR_US)
     common_us = common_span(new, earlier, spans) if own.days == other.days else meet(own_us, other_us)
     first_us, last_us = common_us
