@@ -167,7 +167,7 @@ def _days(status: api.ClusterStatus) -> Iterator[Reason]:
 
 def _copies(status: api.ClusterStatus) -> Iterator[Reason]:
     damaged, upkeep = [usage for usage in status.usage if usage.lost], status.upkeep
-    if upkeep.unchecked and not status.halted:
+    if upkeep.unchecked:
         yield Reason(Severity.WARNING, "unchecked", f"a loss might not be known yet: {upkeep.unchecked}")
     for usage in damaged[-NAMES_SHOWN:]:
         remedy = f"send them again, or run `hypersum salvage {usage.day}`"
