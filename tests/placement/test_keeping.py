@@ -143,9 +143,9 @@ def test_new_nodes_take_a_drain_and_even_out_old_disks_that_are_nearly_full(tmp_
         await site.fill(range(-40, 0))
         await asyncio.sleep(15)
         before, capacity = kept_captures(site), int(max(m.used_bytes() for m in old) / 0.91)
-        await site.add("abcabc", capacity=capacity)
-        for machine in old:
+        for machine in old:  # At once, or a checkpoint may put more on a disk than it is then said to hold.
             machine.capacity = capacity
+        await site.add("abcabc", capacity=capacity)
         await site.drain(old[8])
         site.destroy(old[8])
 
