@@ -8,6 +8,7 @@ from contextlib import suppress
 from functools import cache
 
 from hypersum.capture.pieces import count_piece, identities
+from hypersum.capture.searching import search
 from hypersum.errors import NotFound, Unavailable
 from hypersum.matrix.tile import slice_tile
 from hypersum.plan import records
@@ -99,6 +100,9 @@ class Pieces:
     async def identities(self, segment, index, after):
         await asyncio.sleep(self.world.network.delay_s())
         return identities(io.BytesIO(self._data[segment.name]), None, last=True, after=after)
+
+    async def search(self, segment, index, query):
+        return search(io.BytesIO(self._data[segment.name]), None, query, last=True, is_ordered=False)
 
     async def is_whole(self, segment):
         return True
