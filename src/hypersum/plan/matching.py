@@ -193,7 +193,7 @@ def are_shared(ours: Prints, theirs: Prints, *, begin_alike: bool) -> bool:
         )
     sides = ours, theirs = ours[ours["content"] != 0], theirs[theirs["content"] != 0]
     have_openings = all((own["content"] >> 16).any() for own in sides)
-    keys = (own["rank"].astype(np.uint64) << 16 | (own["content"] >> 16) * have_openings for own in sides)
+    keys = (own["rank"].astype(np.uint64) << 32 | _after_header(own) * have_openings for own in sides)
     own_rare, its_rare = map(_rare, sides, keys)
     own, its = _in_both(own_rare, its_rare)
     same = own[own["time_us"] == its["time_us"]]
@@ -204,6 +204,12 @@ def are_shared(ours: Prints, theirs: Prints, *, begin_alike: bool) -> bool:
     own, its = _in_both(_rare(ours, ours["frame"]), _rare(theirs, theirs["frame"]))
     moved = np.count_nonzero(own["rank"] == its["rank"])
     return bool(moved >= max(ENOUGH_MARKS, SHARE * min(len(np.unique(one["frame"])) for one in sides)))
+
+
+def _after_header(prints: Prints) -> _Keys:
+    """Return what any snap length keeps: a packet's opening, or all of one that is too short for that."""
+    content = prints["content"].astype(np.uint64)
+    return np.where(content >> 16, content >> 16 << 16, content)
 
 
 def _placed(prints: Prints) -> _Keys:
