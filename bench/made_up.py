@@ -32,18 +32,17 @@ def segment_of(lease: Lease, tap: str, packets: int, epoch_hour: int) -> Segment
     """Return the record of a file that has been stored where its lease says."""
     prefix, stripes, pieces, offset = f"{CAPTURES}/{lease.upload}", [], [], 0
     sizes = [size for run in cut(packets * BYTES_A_PACKET) for size in run]
+    sample = sample_of(epoch_hour)
     for placement in (placement for some in lease.placements for placement in some):
         own = tuple(sizes[len(pieces) :][: placement.pieces])
         slots = tuple(target.slot for target in placement.targets)
         checksums = tuple(random.randbytes(16) for _ in slots[: 1 if len(own) == 1 else None])
         stripes.append(Stripe(f"{prefix}.stripe-{len(pieces)}", slots, own, checksums))
         for size, target in zip(own, placement.targets, strict=False):
-            pieces.append(_piece(f"{prefix}.%s-{len(pieces)}", target.node, offset, size, epoch_hour))
+            pieces.append(_piece(f"{prefix}.%s-{len(pieces)}", target.node, offset, size, sample))
             offset += size
     name = f"{lease.upload}.pcap.zst"
-    return Segment(
-        lease.upload, tap, name, time.time(), pack(pieces, sample_of(epoch_hour)), Stored(tuple(stripes))
-    )
+    return Segment(lease.upload, tap, name, time.time(), pack(pieces, sample), Stored(tuple(stripes)))
 
 
 def sample_of(epoch_hour: int) -> Sample:
@@ -55,11 +54,12 @@ def sample_of(epoch_hour: int) -> Sample:
     return Sample(times[0], times[-1], True, packed_marks(found))
 
 
-def _piece(name: str, node: str, offset: int, size: int, hour: int) -> Piece:
+def _piece(name: str, node: str, offset: int, size: int, sample: Sample) -> Piece:
     first, end = offset // BYTES_A_PACKET, (offset + size) // BYTES_A_PACKET
-    cells, second = int((end - first) * LEAF_CELLS_A_PACKET), hour * 3600
+    first_s, last_s = sample.first_us // US, sample.last_us // US
+    cells, hour = int((end - first) * LEAF_CELLS_A_PACKET), first_s // 3600
     # With a leaf's cells for its packets, a lead can state the totals that the coordinator checks.
-    counted, head = HourCount(hour, cells, 0, ((0, 3),), second, second), random.randbytes(16 * (not first))
+    counted, head = HourCount(hour, cells, 0, ((0, 3),), first_s, last_s), random.randbytes(16 * (not first))
     census = PieceCensus(first, end, random.randbytes(16), head, head, (counted,), {}, False, {})
     leaf = LeafEntry(hour, Ref(name % "leaves", (node,), 0, cells), cells, tuple(marks(0, SPACE, cells)))
     return Piece(offset, size, census, (leaf,), Ref(name % "carry", (node,), 0, 2**19))
