@@ -100,13 +100,10 @@ def files_until_a_capture_goes(folder, shape, capacity=None):
 
 @pytest.mark.slow
 def test_uploads_get_the_room_that_they_would_have_had_and_then_go_on(tmp_path):
-    """That room depends on where the first files fell and on what a day stores, so it is measured too.
-
-    Seven files fit on three machines, and the next must be taken too.
-    """
+    """That room depends on where the first files fell and on what a day stores, so it is measured too."""
     with patch.object(SpreadingRoom, "spreads", lambda *_: False):
         with_nothing_moved = files_until_a_capture_goes(tmp_path / "unmoved", "aa a a")
-    assert files_until_a_capture_goes(tmp_path / "moved", "aa a a") >= with_nothing_moved >= 8
+    assert files_until_a_capture_goes(tmp_path / "moved", "aa a a") >= with_nothing_moved >= 9
 
 
 @pytest.mark.slow

@@ -62,14 +62,14 @@ def is_readable(cluster):
 async def is_refused(cluster, call, text):
     """Ask each living node in turn. A dead one's silence would pass for a refusal, and hide the reason."""
     living = [member for member in cluster.members if not cluster.host(member).process.dead]
-    refusals = []
-    for member in islice(cycle(living), 10):
+    for count, member in enumerate(islice(cycle(living), 15), 1):
         with pytest.raises(HypersumError) as refusal:
             await cluster.ask_once(call, through=member)
-        refusals.append(refusal)
         await asyncio.sleep(1)
-    # Any of them may come while an audit is owed, which is then the only reason that it gives.
-    ([one for one in refusals if "have not been counted" not in str(one.value)] or refusals)[-1].match(text)
+        # The tenth may come while an audit is owed, which is then the only reason that it gives.
+        if count >= 10 and "have not been counted" not in str(refusal.value):
+            break
+    refusal.match(text)
 
 
 @pytest.mark.parametrize("lost", [".tile", ".pages", ".receipts"])

@@ -1,0 +1,45 @@
+"""A file that goes on with a run of another of its tap is refused, or else each packet counts once."""
+
+from collections import Counter
+from contextlib import suppress
+
+import pytest
+
+from hypersum.errors import Refused
+from tests.capture import wire
+from tests.client.copies import with_days
+from tests.client.test_shared_packets import follow, link
+
+
+async def require_each_once(days, earlier, appends):
+    parent, taken = await days.send(wire.pcap(appends[0])), {*earlier, *appends[0]}
+    with suppress(Refused):
+        for own in appends[1:]:
+            parent = await days.send(wire.pcap(own), parent)
+            taken.update(own)
+    assert days.total == len(taken)
+    assert await days.packets() == Counter(packet.frame for packet in taken)
+
+
+@pytest.mark.parametrize("size", [48_000, 16_000], ids=["whole", "in long appends"])
+@pytest.mark.parametrize("own", [150, 1000, 2500])
+def test_an_append_that_is_a_run_of_another_file_counts_nothing_twice(own, size):
+    async def scenario(days):
+        await follow(days, link(48_000), size)
+        beginning = link(4000, seed=1)[:own]
+        copied = [packet for packet in link(48_000) if packet.time_us > beginning[-1].time_us]
+        await require_each_once(days, link(48_000), [beginning, copied[:50]])
+
+    with_days(scenario)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("own", [1000, 1090])
+def test_a_followed_file_that_goes_back_to_repeat_another_counts_nothing_twice(own):
+    async def scenario(days):
+        await days.send(wire.pcap(link(48_000)))
+        packets = link(4000, seed=1)[:own] + link(48_000)[10:]
+        appends = [packets[first : first + 100] for first in range(0, len(packets), 100)]
+        await require_each_once(days, link(48_000), appends)
+
+    with_days(scenario)
