@@ -43,7 +43,7 @@ The testers, reviewers and developers that it names were language models.
 | [etcd-gate](etcd-gate.md) | A supervisor doubts etcd's disk at every start, since plain etcd lost a write in 4 of 5 trials with an old disk. [control-majority](control-majority.md) has replaced its rule for starting |
 | [etcd-growth](etcd-growth.md) | etcd's files level off by themselves over a year's receipts, so they get no routine defragmenting |
 | [events-and-effects](events-and-effects.md) | The coordinator's shared state is a pure machine that checks each event's assumptions, which closed two races between awaits |
-| [known-issues](known-issues.md) | Every open fault of release 0.7.0, with the rare ones that the README leaves out |
+| [known-issues](known-issues.md) | Every open fault of release 0.8.0, with the rare ones that the README leaves out |
 | [lack-of-room](lack-of-room.md) | A cluster lacks room when its uploads have stopped and no odd machine is the cause. Then the shortest run of oldest days goes that makes room. A file that isn't acknowledged gets room only once it is shown to be new |
 | [evidence](evidence.md) | A blob is deleted, a capture expired and a version committed only on evidence of the present state. A full cluster with a fault waits for an operator |
 | [export-formats](export-formats.md) | Cells that Matrix Market and GraphBLAS can't index go to a CSV file beside the matrix, so an export loses nothing |
@@ -154,6 +154,8 @@ The testers, reviewers and developers that it names were language models.
 | [watchers-notes](watchers-notes.md) | A watcher's holds outlast a new authority, a shared home and damage, and a stopped pipe is acknowledged |
 | [watching-tcpdump](watching-tcpdump.md) | A read lease from the kernel shows that a file is closed, so the watcher never removes one that is still being written |
 | [window-order](window-order.md) | Windows merge a tap's overlapping files by time, in slices, and their jobs are sized by bytes, which took an IPv6 block from 562 to 205 MiB |
+| [cost-of-0.8](cost-of-0.8.md) | The fixes of 0.8.0 cost ordinary work no time that shows. It also has a backlog on 240 starved nodes |
+| [weakened-promises](weakened-promises.md) | What became of each caveat and weakened promise of 0.7.0 that has been gone through |
 | [large-site](large-site.md) | 20 billion cells on 256 cores, with 300 live taps and 30 months of days |
 | [many-leaves](many-leaves.md) | A round of many small leaves is a long one, and senders keep their places in the queue for leases |
 | [thousand-machines](thousand-machines.md) | What separate machines showed of the close, the backlog, faults and questions |
