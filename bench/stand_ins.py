@@ -230,6 +230,7 @@ class Fleet:
         if relay not in self._funnels:
             peers = MemoryPeers(self.network, relay.address, handlers := {})
             follower = SimpleNamespace(me=relay, peers=peers, way=Way(peers, list))
+            follower.has_followed = lambda _: True
             self._funnels[relay] = follower, Funnel(follower)
             handlers[messages.Forward] = self._funnels[relay][1].on_forward
         follower, funnel = self._funnels[relay]
