@@ -361,3 +361,51 @@ A reader who wrote none of them checked every change to an existing test from 7c
 
 The copies of [the earlier scripts](#the-scripts-of-earlier-bugs-and-studies-on-070) differ from their originals as listed there. Besides O24, J5 and netsniff-ng, four ask for less, each after a documented change.
 R16 takes an error for the answer, the spoiled copy needs a `delete`, and T19 no longer builds with the defaults. The floor of `hunt` leaves the full day to another test.
+
+## The first changes after 0.7.0
+
+A reader who wrote none of them checked every change to a test or benchmark of 0.7.0, up to f80570b6. Those that only add cases, or follow a new name, field or route, are left out.
+The fault runs' judges and the simulation's are as they were in 0.7.0.
+
+**The old test of leases is back,** word for word, beside its replacement. So is C162's expected failure.
+
+### Eased, and made strict again
+
+| Change | Verdict |
+| --- | --- |
+| `faults/judge_copies.py` left out stray runs (e9c90d18) | Needless, and reverted. The forks that it had reported have no strays, so the fault was the system's. It also excused hours that are stray in only one file, which the rule doesn't. The old judge and the mended system agree on all 753 pairs drawn as the fault runs' forks of 1 or 99 packets are, in one process |
+| Two tests of followed files repeat every second packet, not an exact run | An exact run is no longer refused, but nothing had those inputs any more. `client/test_followed_overlaps.py` sends them again, and demands each accepted frame exactly once |
+| `is_refused` matched the last of ten refusals that wasn't about an owed audit | The old one was wrong: an audit can be owed at the tenth. But the new one passed a reason that came once and then gave way for good. It now asks up to five times more, and matches the last |
+| `test_room_for_spreading.py` asked for 8 files, not 10 | Nine fit, so it asks for 9. **Still lower than before,** since files past those had lain on two machines ([C403](bugs/C403.md)). Five other seeds give 12 to 17. The two arms are compared as before |
+
+### Weaker, as the cost of a fix
+
+| Change | Verdict |
+| --- | --- |
+| Threads with many of the same packets need `--separate` | 0.7.0 took these sound files. They can't be told from two filters of one capture, which counted twice ([J302](bugs/J302.md)). The exact total is demanded with the option |
+| Rotations beside receipts without samples may be read | They cost six searches, where they cost none, and the test sets no limit. They must still be taken though the others have gone, and newer receipts still cost none |
+
+### As strict, or stricter
+
+| Change | Why |
+| --- | --- |
+| Exact runs within a tap count once, and copies that arrive together count as their union | The old tests demanded a refusal. The new ones demand the exact count, and still the refusal across taps |
+| The next boot is taken beside a file that has gone | The old test asserted [P302](bugs/P302.md). A true short copy must now be refused |
+| A full machine stops the uploads | The old test asserted C403. The new one demands that no capture goes, and that uploads go on with room |
+| A capture that is lost before its pass, and a day that came back from an archive | The old tests asserted C303 and O407. The new ones demand the capture's name, and one entry with no blob |
+| `faults/test_monitoring.py` keeps the reports that it waits out | It takes the same scrapes. Its new test is an expected failure that isn't strict, so a passing false report is shown but still can't fail a run ([K3](bugs/K3.md)) |
+| `faults/lifetimes.py` asks every question after the faults, and `bench/crowd.py` lists no taps | Stricter |
+| Tests of archives give `--expire-here`, and room for the archive's id | They follow documented changes, and the run still fails after two blobs |
+| `test_one_machine_costs_no_capture` fills its disks evenly first | `health` gives the same reasons in all three cases with either set-up, so the padding isn't what keeps the captures. The old set-up passes again, for four seeds |
+| `test_lasting.py` lets its nodes join before the first data | Without that they can count as added, and are rightly evened out. The assertions stand |
+| The mock of a close begins only one | A second one never ended, so no pass could have gone on. The assertions stand |
+| Mocked snapshots have version 0 | So have real ones |
+
+### Changed by the review itself
+
+No second reader has checked these.
+
+| Change | Why |
+| --- | --- |
+| `test_new_nodes_take_a_drain…` shrinks its old disks before the new nodes join | It measured them first and shrank them afterwards. A join writes a checkpoint, so one disk began at 108% of its size, and at 100% in 0.7.0. The checkpoint must now find room on full disks. The seed, limits and assertions stand, and nine seeds pass |
+| The benchmarks' made-up files have the same times in their hours as in their samples | The hours put every packet in one second. Comparisons now go by both, and asked for a reading that no stand-in answers |
