@@ -26,10 +26,11 @@ Both files are read for the common time, and each packet gives a 64-bit hash. Wi
 
 | Guard | Against |
 | --- | --- |
-| Two different times | A rotation between a mirror's two copies, or within one tick of a flood that goes round its frames |
+| Two different times, or eight frames that don't repeat nearby ([P421](bugs/P421.md)) | A rotation between a mirror's two copies, or within one tick of a flood that goes round its frames |
 | Two different frames | Threads that are dealt one flood frame at the same times |
 | It reaches a real beginning and a real end, but for strays | A quiet interface whose only packets in that time are broadcasts |
 | Eight different frames, if it begins only an append | The same, in a followed file |
+| If times differ: by at most 50 µs and half the run's length in the median, with frames that don't repeat, and not from both files' beginnings | A rotation in a fast flood, keepalives on each thread, and threads behind a mirror |
 | No stray of one has another time in the other | `editcap`'s copy of a file with untimed packets |
 
 Two threads that each get a copy of every packet, with the same timestamps, are byte for byte two slices. They now count once without `--separate`, where they were refused.
@@ -37,6 +38,7 @@ Two threads that each get a copy of every packet, with the same timestamps, are 
 ## Wrong guesses
 
 - **Eight common packets that are rare within their second show a copy.** The tests of `build` have whole-second times and skewed addresses, so unrelated files have many. The count must now exceed what the same files give with one clock a second off.
+- **Two writers give a packet one timestamp.** Real ones differed by a microsecond in half of the packets ([T429](bugs/T429.md)). The first tests all cut one stream.
 - **Strays have no say at all.** A converted copy then passed for an overlap, and its redated packets counted twice.
 - **Only receipts of the same day matter.** After a deletion, what was left of one slice in another day refused its neighbour. The random slices showed it. They then passed for 1,000 seeds, and the followed writers for 300.
 - **The comparison's own cost doesn't matter.** Eight files with packets in 400 days took 5 s to judge, which cost the coordinator its term each time. With the sets of days cached it is 1.1 s, against 0.35 s before.
@@ -61,4 +63,4 @@ On the same machine, `send` of 3 million packets with 20,000 in common took 2.4 
 
 ## What is left
 
-Two writers that stamp a packet differently are refused and not joined, since a mirror's duplicates look the same. An unsampled overlap of up to 2 s with a file that has gone counts twice. Keeping each file's first and last few marks in its receipt would let that be refused, and wasn't built.
+An overlap of one packet counts twice ([T428](bugs/T428.md)), and so does one of under eight that isn't a run. A wrong time that is too near to be stray can get an exact overlap refused, if it is the later file's first packet. An unsampled overlap of up to 2 s with a file that has gone counts twice. Keeping each file's first and last few marks in its receipt would let that be refused, and wasn't built.

@@ -5,5 +5,5 @@
 - **Promise:** Each packet counts once, and a day doesn't depend on the order of its captures.
 - **Cause:** `collation` in `plan/overlaps.py` passes over a common time of one microsecond while no run is known. The old file's next append shows the run, but nothing goes back for its first packet.
 - **Suggested fix:** Let one equal packet be a run if it begins one file and the other is still open, or let the append wait for the other's next one.
-- **Fix:** None yet.
+- **Fix:** None. When the new file comes, its one common packet is just what a rotation between a mirror's two copies gives, and the cluster doesn't know that the old file is open. A hole can't be added later. Sending that knowledge with each append wasn't tried.
 - **Test:** `tests/finds/taps/t428_the_first_packet_of_a_live_overlap_counts_twice.py`.

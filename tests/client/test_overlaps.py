@@ -88,12 +88,42 @@ def test_a_mirrors_duplicates_within_an_overlap_still_count_twice(order):
     count_as([packets[:601], packets[589:]][::order], packets)
 
 
+def later(packets, *skews_us):
+    rng = random.Random(0)
+    return [packet._replace(time_us=packet.time_us + rng.choice(skews_us)) for packet in packets]
+
+
+@either_order
+@pytest.mark.parametrize("common", [2, 6, 100, 5000])
+@pytest.mark.parametrize("skews_us", [(0, 1), (-2, -3), (*[1] * 50, 900)], ids=["some", "all", "paused"])
+def test_each_writer_may_have_stamped_the_overlap_itself(skews_us, common, order):
+    count_as([link()[:6000], later(link()[6000 - common :], *skews_us)][::order], link())
+
+
+@either_order
+@pytest.mark.parametrize("tick_us", [1000, US])
+def test_an_overlap_within_one_tick_of_a_coarse_clock_counts_once(tick_us, order):
+    packets = [one._replace(time_us=NOON_US + n // 100 * tick_us) for n, one in enumerate(link(1000))]
+    count_as([packets[:580], packets[520:]][::order], packets)
+
+
+def in_batches():
+    """A mirror gives each tick's packets twice."""
+    return [link()[n // 40 * 20 + n % 20]._replace(time_us=NOON_US + n // 40 * 1000) for n in range(800)]
+
+
 def cycling(count, each_tick):
     """A flood that goes round some frames, under a clock of whole milliseconds."""
     return [link()[n % 21]._replace(time_us=NOON_US + n // each_tick * 1000) for n in range(count)]
 
 
 REPEATED = {
+    "a rotation between a mirror's two copies of a batch": lambda: [in_batches()[:420], in_batches()[420:]],
+    "a rotation in a fast flood": lambda: [(own := steadily(link()[:21], 1, 2000))[:1000], own[1000:]],
+    "keepalives on two threads": lambda: [
+        (own := steadily(KEEPALIVES, 333_333, 600))[:400],
+        later(own[200:], 2),
+    ],
     "a rotation between a mirror's two copies": lambda: [link()[:600], link()[599:1200]],
     "a rotation within one tick of a flood": lambda: [cycling(2000, 400)[:1000], cycling(2000, 400)[1000:]],
     "a rotation between fillers": lambda: [link()[:600] + [ARP] * 20, [ARP] * 20 + link()[600:1200]],
@@ -121,10 +151,6 @@ def test_an_append_of_a_few_broadcasts_is_not_left_out():
     with_days(scenario)
 
 
-def later(packets):
-    return [packet._replace(time_us=packet.time_us + 3) for packet in packets]
-
-
 INEXACT = {
     "a quiet thread that has only two broadcasts beside a busy one": lambda: [
         link()[3000:6000],
@@ -133,7 +159,8 @@ INEXACT = {
     "two filters": lambda: [link()[::2], link()[1::3]],
     "a restart with another snap length": lambda: [link()[:6000], snapped(link()[5980:], 64)],
     "a restart with another filter": lambda: [link()[:6000], link()[5960::2]],
-    "a restart with other timestamps": lambda: [link()[:6000], later(link()[5980:])],
+    "a restart with another clock": lambda: [link()[:6000], later(link()[5980:], 300)],
+    "threads that each get a copy of every packet": lambda: [link()[:600], later(link()[:620], 1, 2)],
     "a restart that dropped a packet": lambda: [link()[:6000], link()[5980:5990] + link()[5991:]],
     "one frame at the same times": lambda: [(own := steadily(KEEPALIVES[1:2], 9973))[:6000], own[5980:]],
 }
@@ -185,6 +212,26 @@ def test_two_filters_under_two_names_do_not_count_twice():
             await days.send(wire.pcap(link()[1::3]), tap="b")
 
     with_days(scenario)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="J301: under eight common packets that aren't a run pass for duplicates"
+)
+def test_an_overlap_of_a_few_packets_with_a_drop_does_not_count_twice():
+    need_separate(link()[:600], link()[594:597] + link()[598:1200])
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="J314: the run doesn't begin where the file seems to")
+def test_an_overlap_after_a_first_packet_that_is_minutes_early_counts_once():
+    early = link(seed=1)[0]._replace(time_us=NOON_US - 300 * US)
+    count_as([link()[:600], [early, *link()[550:1200]]], [early, *link()[:1200]])
+
+
+@pytest.mark.xfail(
+    strict=True, reason="J314: 100 equal fillers pass for a beginning that the two files share"
+)
+def test_an_overlap_of_files_that_begin_with_many_fillers_counts_once():
+    count_as([[ARP] * 100 + link()[:600], [ARP] * 100 + link()[300:1200]], [ARP] * 200 + link()[:1200])
 
 
 @pytest.mark.parametrize("separate", [False, True])
@@ -251,7 +298,7 @@ def test_random_slices_of_a_stream_with_strays_count_as_the_stream(seed, monkeyp
 @pytest.mark.parametrize("seed", range(20))
 def test_two_followed_writers_leave_no_packet_to_each_other(seed):
     async def scenario(days):
-        files, parents = [packets[:end], packets[first:]], [None, None]
+        files, parents = [packets[:end], later(packets[first:], 0, seed % 2)], [None, None]
         while left := [at for at in (0, 1) if not parents[at] or parents[at].packets < len(files[at])]:
             sent = parents[at].packets if parents[at := rng.choice(left)] else 0
             more = files[at][sent : sent + (rng.choice([1, 1, 3, 20, 90]) if sent else 120)]

@@ -418,17 +418,21 @@ def test_a_quiet_thread_is_taken_beside_a_busy_one(rule):
 
 @either_rule
 @pytest.mark.parametrize("frames", [KEEPALIVES[:1], link()], ids=["one frame", "many"])
-def test_rotations_are_taken_in_any_order_without_a_reading(frames, rule):
+@pytest.mark.parametrize("parted", [0, 1])
+def test_rotations_are_taken_in_any_order_and_read_only_if_they_touch(frames, rule, parted):
     async def scenario(days):
-        packets = merged(*[steadily(frames, 9973, 4000)] * 2)  # A rotation parts a mirror's two copies.
-        files = [packets[first:end] for first, end in pairwise((0, 1001, 2001, 5001, 7001, 8000))]
+        packets = merged(*[steadily(frames, 9973, 4000)] * 2)  # A cut may part a mirror's two copies.
+        files = [
+            packets[first:end]
+            for first, end in pairwise((0, *(1000 * n + parted for n in (1, 2, 5, 7)), 8000))
+        ]
         for own in files[::2]:
             await days.send(wire.pcap(own), rule=rule)
         days.gone |= set(days.files)
         for own in files[1::2]:
             await days.send(wire.pcap(own))
         assert days.total == 8000
-        assert not days.searches or rule == TRUSTING_RULE  # Whose receipts know only whole seconds.
+        assert not days.searches or parted or rule == TRUSTING_RULE  # Whose receipts know only whole seconds.
 
     with_days(scenario)
 

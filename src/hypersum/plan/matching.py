@@ -1,10 +1,11 @@
 """Matches the prints of two captures, in the time that both cover. `overlaps.py` has the rule.
 
-Packets are equal only if their microsecond, link type, wire length and captured bytes are. Strays have no
-say in whether a run is common. One that has the same place in both belongs to it.
+Packets are equal only if their link type, wire length and captured bytes are, and nearly their time.
+Strays have no say in whether a run is common. One that has the same place in both belongs to it.
 """
 
 from collections.abc import Iterator, Set
+from functools import reduce
 from itertools import islice
 
 import numpy as np
@@ -13,6 +14,7 @@ import numpy.typing as npt
 from hypersum.capture.census import SHARED_START
 from hypersum.capture.prints import PRINT, Prints
 from hypersum.capture.sample import US
+from hypersum.plan.overlaps import SKEW_US, USUAL_SKEW_US
 from hypersum.plan.receipt import Run
 from hypersum.plan.sharing import ENOUGH_MARKS, MIRRORED, SHARE
 from hypersum.plan.spans import Span
@@ -55,37 +57,61 @@ class Side:
         return np.asarray(self.strays["number"][(times_us < self._own_us[0]) | (self._own_us[1] < times_us)])
 
 
-def _are_equal(ours: Prints, theirs: Prints) -> npt.NDArray[np.bool_]:
-    return np.asarray((ours["time_us"] == theirs["time_us"]) & (ours["frame"] == theirs["frame"]))
+def _are_equal(ours: Prints, theirs: Prints, skew_us: int = SKEW_US) -> npt.NDArray[np.bool_]:
+    return np.asarray(
+        (abs(ours["time_us"] - theirs["time_us"]) <= skew_us) & (ours["frame"] == theirs["frame"])
+    )
 
 
-def _places(inner: Prints, outer: Prints) -> Iterator[int]:
+def _places(inner: Prints, outer: Prints, skew_us: int) -> Iterator[int]:
     """Yield where in the outer the inner may begin. A flood repeats, so its first change is sought."""
-    if change := int(np.argmin(_are_equal(inner, inner[:1]))):
-        is_change = _are_equal(outer[change:], inner[change : change + 1])
-        is_change &= _are_equal(outer[change - 1 : -1], inner[:1])
+    if change := int(np.argmin(_are_equal(inner, inner[:1], skew_us))):
+        is_change = _are_equal(outer[change:], inner[change : change + 1], skew_us)
+        is_change &= _are_equal(outer[change - 1 : -1], inner[:1], skew_us)
         yield from map(int, islice(np.flatnonzero(is_change), TRIES))
 
 
 def alignment(own: Side, other: Side, shifts: Set[int]) -> tuple[int, int] | None:
     """Return the places from which the two are equal so far. One is its capture's beginning."""
     ours, theirs = own.timely, other.timely
-    known = []
+    tries = []
     for shift in sorted(shifts):
         number = max(ours["number"][0], theirs["number"][0] - shift)
         found = (np.flatnonzero(ours["number"] == number), np.flatnonzero(theirs["number"] == number + shift))
-        known += [(int(at), int(its)) for at, its in zip(*found, strict=False)]
-    for at, its in (
-        *known,
-        *((0, at) for at in _places(ours, theirs)),
-        *((at, 0) for at in _places(theirs, ours)),
-    ):
-        count = min(len(ours) - at, len(theirs) - its)
-        if (own.begins_at(at) or other.begins_at(its)) and _are_equal(
-            ours[at:][:count], theirs[its:][:count]
-        ).all():
+        tries += [(int(at), int(its), SKEW_US) for at, its in zip(*found, strict=False)]
+    for skew_us in 0, SKEW_US:
+        tries += ((0, at, skew_us) for at in _places(ours, theirs, skew_us))
+        tries += ((at, 0, skew_us) for at in _places(theirs, ours, skew_us))
+    for at, its, skew_us in tries:
+        count, begins = min(len(ours) - at, len(theirs) - its), own.begins_at(at) or other.begins_at(its)
+        if begins and _are_equal(ours[at:][:count], theirs[its:][:count], skew_us).all():
             return at, its
     return None
+
+
+def _is_telling(own: Side, other: Side, at: int, its: int) -> bool:
+    """Whether a run is more than a mirror's duplicates, a flood, keepalives or a broadcast would give."""
+    count = min(len(own.timely) - at, len(other.timely) - its)
+    ours, theirs = own.timely[at:][:count], other.timely[its:][:count]
+    begin_files = [not side.first and side.begins_at(place) for side, place in ((own, at), (other, its))]
+    needed = 2 if any(begin_files) else ENOUGH_MARKS  # An append may begin anywhere.
+    skews_us, length_us = abs(ours["time_us"] - theirs["time_us"]), int(np.ptp(ours["time_us"]))
+    if length_us and not skews_us.any():
+        return len(np.unique(ours["frame"])) >= needed
+    rare = reduce(
+        np.intersect1d, (_rare(one.timely, one.timely["frame"])[0] for one in (own, other)), ours["frame"]
+    )
+    if skews_us.any():
+        # Files that begin with the same packet are a conversion, or threads behind a mirror, and no restart.
+        is_close = np.median(skews_us) <= min(USUAL_SKEW_US, length_us / 2)
+        begin_together = all(begin_files) or ours["number"][0] == theirs["number"][0]
+        return bool(is_close) and len(rare) >= needed and not begin_together
+    # It has one tick of a coarse clock. A mirror or a flood that repeats its packets does so nearby too.
+    around = [
+        np.delete(side.timely["frame"], slice(place, place + count))
+        for side, place in ((own, at), (other, its))
+    ]
+    return len(rare) >= ENOUGH_MARKS and all(len(np.unique(one)) >= SHARE * len(one) for one in around)
 
 
 def is_redated(own: Side, other: Side, places: tuple[int, int]) -> bool:
@@ -106,19 +132,12 @@ class Matching:
 
     def __init__(self, own: Side, other: Side, places: tuple[int, int], shifts: Set[int]) -> None:
         self._own, self._other = own, other
-        sides = (own, places[0]), (other, places[1])
-        self._begins_file = any(not side.first and side.begins_at(at) for side, at in sides)
-        for side, at in sides:
-            side.drop(at)
-        self._is_known = int(other.timely["number"][0] - own.timely["number"][0]) in shifts
-        self._frames, self._times_us = set[int](), set[int]()  # The first few that differ.
+        is_known = int(other.timely["number"][places[1]] - own.timely["number"][places[0]]) in shifts
+        self.is_proven = is_known or _is_telling(own, other, *places)
+        own.drop(places[0])
+        other.drop(places[1])
+        self._times_us = set[int]()  # The first few at which both have a packet.
         self.runs: list[Run] = []
-
-    @property
-    def is_proven(self) -> bool:
-        """Whether it is more than a mirror's duplicates, a flood or a common broadcast would give."""
-        needed = 2 if self._begins_file else ENOUGH_MARKS  # An append may begin anywhere.
-        return self._is_known or (len(self._frames) >= needed and len(self._times_us) > 1)
 
     @property
     def is_long(self) -> bool:
@@ -130,9 +149,9 @@ class Matching:
         ours, theirs = self._own.timely[:count], self._other.timely[:count]
         if not _are_equal(ours, theirs).all():
             return False
-        for seen, field in (self._frames, "frame"), (self._times_us, "time_us"):
-            if len(seen) < ENOUGH_MARKS:
-                seen.update(np.unique(ours[field])[:ENOUGH_MARKS].tolist())
+        if not self.is_long:
+            same_us = ours["time_us"][ours["time_us"] == theirs["time_us"]]
+            self._times_us.update(np.unique(same_us)[:ENOUGH_MARKS].tolist())
         strays = self._own.strays
         self._note(ours["number"], theirs["number"], strays[strays["number"] < ours["number"][-1]])
         for side in self._own, self._other:

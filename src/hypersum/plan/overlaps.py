@@ -10,6 +10,8 @@ day have their packets. See journal/overlapping-files.md.
 
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
+from itertools import groupby
+from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -23,6 +25,7 @@ from hypersum.plan.ledger import ROTATION_S, Ledger
 from hypersum.plan.receipt import Common, Receipt, Segment
 from hypersum.plan.spans import HOUR_US, NO_TIME, Span, common_span, meet, own_span
 
+SKEW_US, USUAL_SKEW_US = 10_000, 50  # Linux reads the clock anew for each writer: at worst, and mostly.
 EDGE_MARKS = 4  # A file may seem to reach further than so many of its marks, by one packet with a wrong time.
 
 
@@ -50,16 +53,27 @@ class Collated(Struct, frozen=True):
 
 class _Marks(NamedTuple):
     by_order: dict[tuple[int, int], Mark]  # Without strays.
+    by_rank: dict[int, list[Mark]]
     limit: tuple[int, int]  # It has every packet below this order.
     amid_us: Span  # The time in which its capture surely was being written.
 
     def lack_one_of(self, other: "_Marks") -> bool:
         first_us, last_us = self.amid_us
         own = (order for order in other.by_order if order < self.limit and first_us < order[1] < last_us)
-        return any(order not in self.by_order or not self.has(other.by_order[order]) for order in own)
+        return any(not self.has(other.by_order[order]) for order in own)
 
     def has(self, mark: Mark) -> bool:
-        return self.by_order[mark.order].is_same_as(mark)
+        """Whether it has that packet, as another writer may have stamped it."""
+        near = (one for one in self.by_rank.get(mark.rank, ()) if abs(one.time_us - mark.time_us) <= SKEW_US)
+        return any(one.content == mark.content or one.is_same_as(mark) for one in near)
+
+    def have_one_of(self, other: "_Marks") -> bool:
+        return any(
+            self.has(mark)
+            for rank in self.by_rank.keys() & other.by_rank.keys()
+            for mark in other.by_rank[rank]
+            if mark.content
+        )
 
 
 @lru_cache(1024)  # An append meets a receipt or two of each of its tap's threads.
@@ -68,7 +82,8 @@ def _marks(data: bytes, own_us: Span) -> _Marks:
     by_order = {mark.order: mark for mark in reversed(marks) if own_us[0] <= mark.time_us <= own_us[1]}
     amid = sorted({time_us for _, time_us in by_order})[EDGE_MARKS - 1 : 1 - EDGE_MARKS]
     limit = marks[-1].order if len(marks) == SAMPLE_MARKS else (2**32, 0)
-    return _Marks(by_order, limit, (amid[0], amid[-1]) if amid else NO_TIME)
+    by_rank = {rank: list(own) for rank, own in groupby(by_order.values(), attrgetter("rank"))}
+    return _Marks(by_order, by_rank, limit, (amid[0], amid[-1]) if amid else NO_TIME)
 
 
 def _lies_in(inner: Span, outer: Span, margin_us: int = 0) -> bool:
@@ -96,10 +111,10 @@ def collation(
         return None
     own_us, other_us = spans = own_span(new, HOUR_US), own_span(earlier, HOUR_US)
     common_us = common_span(new, earlier, spans) if own.days == other.days else meet(own_us, other_us)
+    if shifts and common_us[0] > common_us[1] and 0 < (gap := meet(*spans))[0] - gap[1] <= SKEW_US:
+        common_us = gap[::-1]
     first_us, last_us = common_us
     if first_us > last_us or last_us < new.hours[0].first_s * US:  # A file that has grown adds only its end.
-        return None
-    if first_us == last_us and not shifts:  # A rotation may part a mirror's two copies of a packet.
         return None
     ours, theirs = (
         _marks(one.census.sample.marks or b"" if one.census.sample else b"", span)
@@ -109,8 +124,10 @@ def collation(
     signs = [
         mark.time_us
         for mark, its in alike
+        if first_us < last_us  # A rotation may part a mirror's two copies of a packet.
         if mark.is_same_as(its) and not (own.head == other.head and mark.number == its.number < SHARED_START)
     ]
+    is_suspect = is_suspect or ours.have_one_of(theirs)
     # One that lies well within the other is wholly common or not at all, which `sharing.py` finds sooner.
     is_within = any(
         _lies_in(span, marks.amid_us) or (one.parent and _lies_in(span, outer, ROTATION_S * US))

@@ -13,7 +13,7 @@ from hypersum.capture.prints import PRINT
 from hypersum.capture.sample import US, Query
 from hypersum.errors import NotFound
 from hypersum.plan.matching import Matching, Side, alignment, are_shared, is_redated
-from hypersum.plan.overlaps import Collated, Collation
+from hypersum.plan.overlaps import SKEW_US, Collated, Collation
 from hypersum.plan.receipt import Common, Segment
 from hypersum.plan.sharing import MayRepeat, refusal
 from hypersum.plan.spans import DAY_US, HOUR_US, Span, meet, of_seconds, times_us
@@ -113,19 +113,27 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
         return own, other
 
     nothing, begin_alike = Collated(job.other.upload, job.shifts), segment.head == job.other.head
-    if not (readers := await begin(job.common_us)):
+    # With a margin for each writer's own timestamps, and for the next tick of a coarse clock.
+    first_us, last_us = job.common_us
+    margin_us = SKEW_US if first_us % US or last_us % US else US
+    if not (readers := await begin((max(0, first_us - margin_us), last_us + margin_us))):
         return replace(nothing, is_apart=True)
     own, other = readers
-    ours, theirs, is_all = own.timely, other.timely, not (own.unread or other.unread)
+    ours, theirs = (
+        one[(first_us <= one["time_us"]) & (one["time_us"] <= last_us)] for one in (own.timely, other.timely)
+    )
+    is_all = not (own.unread or other.unread)
     if places := alignment(own, other, job.shifts):
         if await asyncio.to_thread(is_redated, own, other, places):
             return replace(nothing, is_shared=True)
-        matching = Matching(own, other, places, job.shifts)
+        matching = await asyncio.to_thread(Matching, own, other, places, job.shifts)
         if await _holds(matching, readers):
             if matching.is_proven and not job.other.separate:
                 return replace(nothing, common=Common(job.other.key, job.other.file, tuple(matching.runs)))
             if matching.is_proven or matching.is_long:
                 return replace(nothing, is_shared=True)
+    if first_us == last_us:  # A rotation may part a mirror's two copies of some packets.
+        return nothing
     if await asyncio.to_thread(are_shared, ours, theirs, begin_alike=begin_alike):
         return replace(nothing, is_shared=True)
     if is_all:
