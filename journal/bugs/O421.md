@@ -1,9 +1,9 @@
 # O421: A site that went back to old disks erases a withdrawal from its archive
 
 - **Found by** an independent tester of the fixes to the archive and a day's life.
-- **How it showed:** A tap's sign-off is withdrawn, and a run brings that to the archive. The site then goes back to disks from before the withdrawal. `archive --from` says that the cluster has the day already, and brings no caveat. The next `archive --to` exits 0, and the archive's readers lose the caveat too.
-- **Promise:** "A withdrawal or a restore's caveat stands if either the cluster or the entry has it" (docs/archive.md). It is a variant of [O301](O301.md).
-- **Cause:** `_copy` in `archive/copying.py` writes the cluster's version as its life's newest entry, without joining it with the last one. `goes_on_from` compares only files. `take_days_back` returns by the same test, before any marks are joined. By the code, a restore's doubt is lost in the same way.
-- **Suggested fix:** Join each new entry with the last of its life, so that a withdrawal whose id the cluster doesn't know stands. Let `--from` bring marks to a day that the cluster has.
-- **Fix:** None yet.
-- **Test:** `tests/finds/operator/o421_old_disks_erase_an_archived_withdrawal.py`.
+- **How it showed:** A withdrawal had reached the archive, and the site then went back to disks from before it. `archive --from` said that the cluster had the day already. The next `archive --to` exited 0, and the archive's readers lost the caveat too. It is a variant of [O301](O301.md).
+- **Cause:** A run wrote the cluster's version as its life's newest entry after comparing only their files. `--from` returned by the same test. A restore's doubt went the same way.
+- **Fix:** `with_archived_caveats` adds the lasting doubts of that life's entries, and the withdrawals whose ids the cluster doesn't know. `--to` writes the result, and `--from` gives it to the cluster with the call `take-caveats`. An entry now says whether its doubt ends when absent nodes return, or such a doubt could never be lifted.
+- **Cost:** A run reads a changed day's last entry once more. A sign-off ends a forgotten withdrawal in the archive only if it comes after a `--from`. That also holds if a tap withdraws four more times between two runs, since a day keeps four ids. A doubt that 0.7.0 archived is taken for a lasting one.
+- **Left:** Going back still erases a withdrawal that only 0.7.0 archived, which has no id, and a doubt that was waiting for absent nodes. The entry doesn't tell either from one that has rightly ended.
+- **Test:** `test_a_site_that_went_back_erases_no_archived_withdrawal_or_doubt`, in `tests/site/test_expired_days.py`. `test_a_site_that_went_back_erases_no_caveat_that_has_no_id` beside it is expected to fail.

@@ -1,9 +1,8 @@
 # O422: Once a late file is published, a lost tile isn't mended, and the advice is to delete the day
 
 - **Found by** an independent tester of the fixes to the archive and a day's life.
-- **How it showed:** Version 1 is archived and its captures go. A late file makes version 2, and a tile that both versions share is lost. The archive has that tile, but `archive --from` fails and names only `hypersum delete DAY`, which would drop the acknowledged late file. `archive --to` and then `--from` mends the day and loses nothing, but no message says so. A day that was mended and loses tiles again before the next run gets the same refusal, though the archive has its very matrix.
-- **Promise:** `--from` mends a day that has lost tiles, and keeps later captures (docs/archive.md). The manual limits that to the same version, so this is what the fix of [O403](O403.md) left. The deletion that it calls necessary isn't.
-- **Cause:** `_mend` in `archive/taking_back.py` looks for an entry of the newest version, and not for the blobs that are lost.
-- **Suggested fix:** Mend from the cluster's own manifest, reading each blob from the cluster or else from the archive. Remember which entry a mended version equals.
-- **Fix:** None yet.
-- **Test:** `tests/finds/operator/o422_published_late_file_blocks_mending.py`.
+- **How it showed:** Version 1 was archived and its captures went. A late file made version 2, and a tile that both share was lost. `archive --from` failed and named only `hypersum delete DAY`, which would have dropped the late file. A day that had been mended and lost tiles again before the next run got the same refusal. The fix of [O403](O403.md) had left this.
+- **Cause:** Mending looked for an entry of the newest version, and not for the blobs that were lost.
+- **Fix:** Without such an entry, it follows the cluster's own manifest and reads each blob from the archive, or else from the cluster (`archive/originals.py`). A copy's name ends in a hash of the blob's first name, so a tile is found after any number of take-backs. A mended day remembers the manifests that it equals, so it can lose its own too.
+- **Cost:** Longer names for blobs that were taken back, and up to 17 digests in a mended day's record. Lists of tiles are written anew in a take-back. If the day then gains a file and loses one of those before any `archive --to`, no archive has it.
+- **Test:** `test_a_later_version_is_mended_with_the_tiles_of_an_earlier_one` and `test_a_mended_day_is_mended_again_even_if_it_loses_its_manifest`, in `tests/site/test_archive_damage.py`.

@@ -1,9 +1,8 @@
 # O423: The sign-off of an expired day never reaches the archive's readers
 
 - **Found by** an independent tester of the fixes to the archive and a day's life.
-- **How it showed:** A day expires without west's sign-off. West signs off, and the next run writes a new entry. The archive's readers are still told "no sign-off from west", as are the cluster's once the day is taken back and `publish` is run.
-- **Promise:** An expired day "still takes sign-offs, withdrawals and silences, and the next run brings those to the archive's readers" (docs/archive.md). See [T304](T304.md).
-- **Cause:** `Archive.manifest` in `archive/reading.py` applies an entry's withdrawals and silences, but never reads `Version.signed_off`.
-- **Suggested fix:** Take the entry's signers out of the manifest's unsigned taps, there and in a take-back.
-- **Fix:** None yet.
-- **Test:** `tests/finds/operator/o423_expired_days_sign_off_reaches_no_reader.py`.
+- **How it showed:** A day expired without west's sign-off. West signed off, and the next run wrote a new entry. The archive's readers were still told "no sign-off from west", as were the cluster's once the day was taken back. See [T304](T304.md).
+- **Cause:** Readers applied an entry's withdrawals and silences, but not its sign-offs.
+- **Fix:** They apply those too. A take-back writes the entry's and the cluster's sign-offs into the new manifest, unless either has a withdrawal that stands.
+- **Cost:** None.
+- **Test:** `test_a_sign_off_of_an_expired_day_lifts_the_caveat_for_every_reader`, in `tests/site/test_expired_days.py`.

@@ -135,6 +135,7 @@ OTHERS = {
     **dict.fromkeys(("last_version", "deleted", "recounted_for", "rebuilt", "step", "halvings"), 2),
     **dict.fromkeys(("expired_at", "wrong_version", "taken_version", "taken_cutoff"), 2),
     "erased": 1,
+    "mended": (b"first", b"copy"),
     "resumed": ("west",),
     **dict.fromkeys(("called_off", "off_site", "taken_from"), "text"),
     "day": DAY,

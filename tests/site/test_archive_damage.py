@@ -1,13 +1,16 @@
 """Damage in an archive is found, holds up no other day, and is never mended on a guess."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from hypersum.analysis.measured import lack_of
 from hypersum.archive.reading import Archive
 from hypersum.errors import HypersumError
+from hypersum.periods import start_s
 from hypersum.plan.pages import tiles_of
 from hypersum.protocol import api
+from tests.capture.forms import bulk, bulk_cells
 from tests.client.commands import Traffic, cells_of, wait_for
 from tests.site.archives import Site, is_sound
 
@@ -15,6 +18,11 @@ from tests.site.archives import Site, is_sound
 @pytest.fixture(scope="module")
 def site(start_module_cluster):
     return Site(start_module_cluster)
+
+
+def tile_blobs(site, day):
+    lists = map(site.client.part, site.client.manifest(day).tile_lists())
+    return {ref.blob for data in lists for tile in tiles_of(data) for ref in tile.refs}
 
 
 def tile_of(place, day):
@@ -94,8 +102,7 @@ def test_a_day_with_a_lost_tile_is_mended_and_keeps_its_late_file(site, tmp_path
     if came_back:
         site.expire(day, place)
         site.take_back(day, place)
-    lists = map(site.client.part, site.client.manifest(day).tile_lists())
-    blobs = {tile.ref.blob for data in lists for tile in tiles_of(data)}
+    blobs = tile_blobs(site, day)
     site.restart(lose_the_tiles)
     site.client.upload("tap3", "late", (late := Traffic(day, seed=3)).pcap())
     wait_for(lambda: any(one.is_lost for one in site.call(api.ListVersions())), "the loss is known")
@@ -104,3 +111,38 @@ def test_a_day_with_a_lost_tile_is_mended_and_keeps_its_late_file(site, tmp_path
     assert site.take_back(day, place).copied_bytes
     site.send(day, 1)
     assert cells_of(site.store, day) == cells + late.cells() and is_sound(site.store, day)
+
+
+def lose(site, day, blobs):
+    assert blobs
+    site.restart(lambda folder: [path.unlink() for blob in blobs for path in folder.rglob(blob)])
+    wait_for(lambda: any(one.is_lost for one in site.call(api.ListVersions()) if one.day == day), "the loss")
+
+
+@pytest.mark.parametrize(("day", "came_back"), [("2026-04-11", False), ("2026-04-12", True)])
+def test_a_later_version_is_mended_with_the_tiles_of_an_earlier_one(site, tmp_path, day, came_back):
+    seconds, sources = start_s(day) + np.r_[np.zeros(200_000, int), 80_000, 80_001], np.arange(200_002)
+    site.client.upload("east", "first", bulk(seconds[:-2], sources[:-2]))
+    site.publish(day)
+    site.archive(day, tmp_path)
+    site.drop_captures(day)
+    if came_back:
+        site.expire(day, tmp_path)
+        site.take_back(day, tmp_path)
+    earlier = tile_blobs(site, day)
+    site.client.upload("east", "late", bulk(seconds[-2:], sources[-2:]))
+    site.publish(day)
+    site.drop_captures(day)
+    lose(site, day, earlier & tile_blobs(site, day))
+    assert site.take_back(day, tmp_path).version == 3
+    assert cells_of(site.store, day) == bulk_cells(seconds, sources) and is_sound(site.store, day)
+
+
+def test_a_mended_day_is_mended_again_even_if_it_loses_its_manifest(site, tmp_path):
+    cells = site.send(day := "2026-04-13", 1)
+    site.archive(day, tmp_path)
+    site.drop_captures(day)
+    for version in 2, 3, 4:
+        lose(site, day, {*tile_blobs(site, day), site.call(api.FindManifest(day)).ref.blob})
+        assert site.take_back(day, tmp_path).version == version
+    assert cells_of(site.store, day) == cells and is_sound(site.store, day)

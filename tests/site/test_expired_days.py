@@ -4,6 +4,7 @@ import itertools
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.archive.reading import Archive
 from hypersum.errors import HypersumError, NotFound
@@ -77,6 +78,64 @@ def test_a_watcher_signs_off_a_day_that_came_back_but_not_one_that_was_given_up(
     with pytest.raises(NotFound, match="deleted"):
         site.call(by_watcher(day))
     assert not site.signed_off(day)
+
+
+def test_a_sign_off_of_an_expired_day_lifts_the_caveat_for_every_reader(site, day, tmp_path):
+    send_and_sign(site, day)
+    site.call(api.WithdrawSignOff("tap1", day))
+    site.call(api.SignOff("tap2", day))
+    site.send(day, 3)
+    site.call(api.WithdrawSignOff("tap2", day))
+    site.expire(day, place := tmp_path / "archive")
+    shutil.copytree(place, stale := tmp_path / "stale")
+    assert manifest(place, day).unsigned_taps == ("tap1", "tap2")
+    for tap, left in ("tap1", ("tap2",)), ("tap2", ()):
+        site.call(api.SignOff(tap, day))
+        site.archive(day, place)
+        assert manifest(place, day).unsigned_taps == left
+    site.take_back(day, stale)
+    assert not manifest(site.store, day).unsigned_taps
+    site.call(api.WithdrawSignOff("tap1", day))
+    assert manifest(site.store, day).unsigned_taps == ("tap1",)
+    site.archive(day, place)
+    assert manifest(place, day).unsigned_taps == ("tap1",)
+
+
+def test_a_site_that_went_back_erases_no_archived_withdrawal_or_doubt(site, day, tmp_path):
+    def caveats(store):
+        return (found := manifest(store, day)).unsigned_taps, found.doubtful
+
+    send_and_sign(site, day)
+    go_back = site.image(tmp_path / "image")
+    site.call(api.WithdrawSignOff("tap1", day))
+    site.archive(day, place := tmp_path / "archive")
+    entry = (archive := Archive(place)).entry(day)
+    archive.put_entry(replace(archive.version(entry), doubtful=True), entry.life)  # As after a restore.
+    go_back()
+    assert not site.archive(day, place).copied_bytes
+    site.send(day, 3)
+    site.archive(day, place)
+    assert caveats(place) == (("tap1",), True)
+    assert [site.take_back(day, place).took_caveats for _ in "12"] == [True, False]
+    assert caveats(site.store) == (("tap1",), True)
+    site.call(api.SignOff("tap1", day))
+    site.archive(day, place)
+    assert caveats(place) == ((), True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O421: it looks like one that has ended")
+@pytest.mark.parametrize("caveat", ["a withdrawal of 0.7.0", "a doubt until nodes return"])
+def test_a_site_that_went_back_erases_no_caveat_that_has_no_id(site, day, tmp_path, caveat):
+    send_and_sign(site, day)
+    site.archive(day, tmp_path)
+    version = (archive := Archive(tmp_path)).version(entry := archive.entry(day))
+    if "doubt" in caveat:
+        version = replace(version, doubtful=True, until_heard=True)
+    else:
+        version = replace(version, signed_off=(), snapshot=replace(version.snapshot, withdrawn=("tap1",)))
+    archive.put_entry(version, entry.life)
+    site.archive(day, tmp_path)
+    assert (found := manifest(tmp_path, day)).doubtful or found.unsigned_taps
 
 
 def test_an_expiry_hides_no_file_that_a_deletion_took(site, day, tmp_path):

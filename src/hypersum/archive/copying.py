@@ -32,6 +32,7 @@ class Outcome(Struct):
     stays: str = ""  # Why the cluster keeps it, though it is older than `keep_days`.
     error: str = ""
     elsewhere: bool = False  # It has expired into another archive, and this one has nothing of it.
+    took_caveats: bool = False  # The cluster had the day, but had forgotten a withdrawal or a doubt.
 
 
 def parse_range(days: str) -> tuple[str, str]:
@@ -130,6 +131,17 @@ def _amend(archive: Archive, entry: Entry, marks: api.Marks, outcome: Outcome) -
     return entry if new == old else _put_entry(archive, new, entry.life, outcome)
 
 
+def with_archived_caveats(archive: Archive, day: api.HeldDay, entries: Iterable[Entry]) -> api.Version:
+    """Return a day's version with what its life's entries say, even if the site has gone back since."""
+    assert day.version
+    version, digest = day.version, Entry.of(day.version).digest
+    newest = {entry.life: entry for entry in entries if entry.life.partition(".")[0] == version.life}
+    for entry in (entry for entry in newest.values() if entry.digest != digest):
+        with suppress(Corrupt, NotFound):
+            version = version.after(archive.version(entry), day.marks)
+    return version
+
+
 def _put_entry(archive: Archive, version: api.Version, life: str, outcome: Outcome) -> Entry:
     outcome.copied_bytes += len(msgspec.json.encode(version))
     return archive.put_entry(version, life)
@@ -176,6 +188,7 @@ def _copy(
     check: bool,
 ) -> Entry:
     """Return the version's entry, once the archive has it. With `check`, all has just been read back."""
+    day = replace(day, version=with_archived_caveats(archive, day, entries))
     assert day.version
     with suppress(Corrupt, NotFound):
         if taken := _as_taken(archive, day, entries):

@@ -191,6 +191,9 @@ class Archive:
         """Return a verified blob, with its checksum."""
         return checked_blob(f"{self.address}: {self._key(blob)}", self._read(self._key(blob)))
 
+    def tiles(self, ref: Ref) -> bytes:
+        return self.blob(ref.blob)
+
     def put_blob(self, blob: str, data: bytes, *, mends: bool) -> None:
         if mends or blob in self._mended:
             self._mended[blob] = f"{MENDED}/{blob.replace('/', '_')}_{time.time_ns()}"
@@ -281,7 +284,7 @@ class Archive:
         snapshot = (found := self.version(entry)).snapshot
         manifest = records.decode_manifest(self.part(snapshot.manifest), snapshot.manifest.ref)
         return replace(
-            manifest.without_sign_offs(snapshot.withdrawn),
+            manifest.without_sign_offs(snapshot.withdrawn).with_sign_offs(found.signed_off),
             version=snapshot.version,  # A day that was taken back may have got another.
             doubtful=found.doubtful,
             expired=manifest.cutoff,

@@ -6,14 +6,15 @@ from the tiles up. One commit then makes the day appear, and what a failed try h
 
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Executor
 from contextlib import contextmanager, suppress
 from itertools import count
 
 from msgspec.structs import replace
 
-from hypersum.archive.copying import Outcome, for_each_day, parse_range
+from hypersum.archive.copying import Outcome, for_each_day, parse_range, with_archived_caveats
+from hypersum.archive.originals import Originals, copy_name
 from hypersum.archive.reading import (
     Archive,
     Entry,
@@ -24,7 +25,7 @@ from hypersum.archive.reading import (
     without_captures,
 )
 from hypersum.client.cluster import Cluster
-from hypersum.errors import HypersumError, NotFound
+from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.plan import pages, records
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Page, Part
@@ -45,6 +46,10 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
 
     def work(outcome: Outcome, pool: Executor) -> None:
         day = held.get(outcome.day) or api.HeldDay(outcome.day)
+        known = day.version and with_archived_caveats(archive, day, entries[day.day])
+        if known and known != day.version:
+            cluster.call(api.TakeCaveats(day.day, known), busy_s=120)
+            outcome.took_caveats = True
         if day.version and day.is_lost:
             _mend(cluster, archive, pool, day, outcome)
             return
@@ -65,7 +70,8 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
         number = day.last_version if is_as_it_left else max(entry.version, day.last_version + 1)
         with _leased(cluster) as owner:
             writer = _Writer(cluster, archive, pool, day.day, owner)
-            snapshot = writer.snapshot(replace(version.snapshot, version=number))
+            signers = version.joined(day.marks).signed_off
+            snapshot = writer.snapshot(replace(version.snapshot, version=number), signers)
             version = replace(version, snapshot=snapshot, taken_from=entry.name)
             cluster.call(api.TakeBack(day.day, version, day.last_version, day.off_site), busy_s=120)
         outcome.version, outcome.copied_bytes = number, sum(writer.sizes)
@@ -73,24 +79,30 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
     return for_each_day(asked, work)
 
 
+def _equal_of(archive: Archive, day: api.HeldDay) -> tuple[Snapshot, bool]:
+    """Return an entry's copy of a day's matrix, or else the cluster's, and whether it has its receipts."""
+    assert day.version
+    own, origin = day.version.snapshot, Entry.parse(day.same_as)
+    for entry in (one for one in reversed(archive.entries_of(day.day)) if one.packets == own.packets):
+        with suppress(Corrupt, NotFound):
+            snapshot = archive.version(entry).snapshot
+            if origin and origin.digest == entry.digest:
+                return snapshot, False
+            if snapshot.manifest.digest in day.equal_manifests:
+                return snapshot, True
+    return own, True
+
+
 def _mend(cluster: Cluster, archive: Archive, pool: Executor, day: api.HeldDay, outcome: Outcome) -> None:
     """Put back a matrix that has lost some blobs. The day keeps its record, and so its later captures."""
     assert day.version
-    own, origin = day.version.snapshot, Entry.parse(day.same_as)
-    for entry in reversed(archive.entries_of(day.day)):
-        is_origin = bool(origin and origin.digest == entry.digest)
-        if is_origin or entry.version == own.version:
-            snapshot = archive.version(entry).snapshot
-            if is_origin or snapshot.manifest.digest == own.manifest.digest:
-                break
-    else:
-        raise NotFound(
-            f"the cluster has lost part of its version {own.version}, which this address lacks. To have an "
-            f"older one instead, without the later files, first run `hypersum delete {day.day}`"
-        )
+    own, (snapshot, is_own) = day.version.snapshot, _equal_of(archive, day)
     with _leased(cluster) as owner:
-        writer = _Writer(cluster, archive, pool, day.day, owner, is_own=not is_origin)
-        snapshot = writer.snapshot(replace(snapshot, version=day.last_version + 1, withdrawn=own.withdrawn))
+        writer = _Writer(
+            cluster, Originals(cluster, archive, day.version), pool, day.day, owner, is_own=is_own
+        )
+        snapshot = replace(snapshot, version=day.last_version + 1, withdrawn=own.withdrawn)
+        snapshot = writer.snapshot(snapshot, day.version.signed_off)
         call = api.TakeBack(day.day, replace(day.version, snapshot=snapshot), day.last_version, "")
         cluster.call(replace(call, mends=own.manifest.digest), busy_s=120)
     outcome.version, outcome.copied_bytes = snapshot.version, sum(writer.sizes)
@@ -154,7 +166,7 @@ class _Writer:
     def __init__(
         self,
         cluster: Cluster,
-        archive: Archive,
+        source: Archive | Originals,
         pool: Executor,
         day: str,
         owner: str,
@@ -163,12 +175,12 @@ class _Writer:
     ) -> None:
         """If the receipts are the day's own present ones, they go on naming their captures."""
         self._is_own = is_own
-        self._cluster, self._archive, self._pool, self._day, self._owner = cluster, archive, pool, day, owner
+        self._cluster, self._source, self._pool, self._day, self._owner = cluster, source, pool, day, owner
         self._numbers, self.sizes = count(), list[int]()
 
     def _put(self, old: Ref, data: bytes) -> Ref:
         """Blobs that one node wrote go to one node again, so that a tile's additions lie beside it."""
-        blob = f"{self._day}/{self._owner}.{api.TAKEN_BACK}{next(self._numbers)}"
+        blob = f"{self._day}/{self._owner}.{copy_name(old.blob, next(self._numbers))}"
         self.sizes.append(len(data))
         return self._cluster.put_blob(blob, data, place=hash((self._day, old.holders[:1])))
 
@@ -183,14 +195,16 @@ class _Writer:
             offset += len(data)
         return parts
 
-    def snapshot(self, snapshot: Snapshot) -> Snapshot:
-        return mapped(snapshot, Part, lambda root: self._manifest(root, snapshot))
+    def snapshot(self, snapshot: Snapshot, signers: Collection[str] = ()) -> Snapshot:
+        """The `signers` vouch for it, whatever they had said when its manifest was written."""
+        new = mapped(snapshot, Part, lambda root: self._manifest(root, snapshot, signers))
+        return replace(new, withdrawn=tuple(tap for tap in new.withdrawn if tap not in signers))
 
-    def _manifest(self, root: Part, snapshot: Snapshot) -> Part:
+    def _manifest(self, root: Part, snapshot: Snapshot, signers: Collection[str]) -> Part:
         """Store all that a manifest names and then itself, and return where it now is."""
-        archive, each = self._archive, self._pool.map
-        manifest = records.decode_manifest(archive.part(root), root.ref)
-        contents = dict(zip(manifest.parts(), each(archive.part, manifest.parts()), strict=True))
+        read, each = self._source.part, self._pool.map
+        manifest = records.decode_manifest(read(root), root.ref)
+        contents = dict(zip(manifest.parts(), each(read, manifest.parts()), strict=True))
         move = self._copy_tiles([contents[part] for part in manifest.tile_lists()])
         whole_pages = {period.page for period in manifest.periods.values()}
         whole_pages |= {
@@ -210,7 +224,8 @@ class _Writer:
             by_blob[part.ref.blob][part] = contents[part]
         parts = {old: new for some in each(self._put_records, by_blob.values()) for old, new in some.items()}
         if root == snapshot.manifest:
-            manifest = replace(manifest.without_sign_offs(snapshot.withdrawn), version=snapshot.version)
+            manifest = manifest.without_sign_offs(snapshot.withdrawn).with_sign_offs(signers)
+            manifest = replace(manifest, version=snapshot.version)
         return self._put_records({root: records.encode_manifest(mapped(manifest, Part, parts.__getitem__))})[
             root
         ]
@@ -218,6 +233,6 @@ class _Writer:
     def _copy_tiles(self, lists: list[bytes]) -> Callable[[Ref], Ref]:
         """Copy the blobs of the tiles in these lists, and return what turns an old `Ref` into the new."""
         old = {ref.blob: ref for data in lists for tile in pages.tiles_of(data) for ref in tile.refs}
-        copies = self._pool.map(lambda ref: self._put(ref, self._archive.blob(ref.blob)), old.values())
+        copies = self._pool.map(lambda ref: self._put(ref, self._source.tiles(ref)), old.values())
         new = dict(zip(old, copies, strict=True))
         return lambda ref: replace(new[ref.blob], offset=ref.offset, size=ref.size)

@@ -43,6 +43,7 @@ def archive(
         done = [f"{'copied' if to else 'took back'} {size_text(outcome.copied_bytes)}"] * bool(
             outcome.copied_bytes
         )
+        done += ["took back caveats that the cluster had forgotten"] * outcome.took_caveats
         done += [f"checked {size_text(outcome.checked_bytes)}"] * bool(outcome.checked_bytes)
         done += ["expired from the cluster"] * bool(outcome.expired and done)
         done += [f"stays in the cluster, since {outcome.stays}"] * bool(outcome.stays)

@@ -77,7 +77,7 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
     *(Admit, api.SignOff, api.WithdrawSignOff, api.ListDays, api.GetDay, api.FindManifest, api.ListReceipts),
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
     *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard, api.RevokeMachine),
-    *(api.ListVersions, api.Expire, api.HoldBlobs, api.TakeBack, api.GetHome, api.SetHome),
+    *(api.ListVersions, api.Expire, api.HoldBlobs, api.TakeBack, api.TakeCaveats, api.GetHome, api.SetHome),
 )
 
 
@@ -180,6 +180,7 @@ class Coordinator:
             api.Expire: archiving.expire,
             api.HoldBlobs: archiving.hold_blobs,
             api.TakeBack: archiving.take_back,
+            api.TakeCaveats: archiving.take_caveats,
             api.Drain: self._drain,
             api.Delete: losses.delete,
             api.Salvage: losses.salvage,

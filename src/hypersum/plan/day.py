@@ -103,6 +103,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
     resumed: tuple[str, ...] = ()  # Those of `withdrawals` that have added packets since.
     doubted_s: float = 0  # When it was last deleted while `doubtful`. No earlier copy of it is any better.
     taken_cutoff: int = 0  # The receipts that came back with `taken_from`.
+    # The digests of manifests that have one matrix and one list of receipts. A mending made each later one.
+    mended: tuple[bytes, ...] = ()
 
     @property
     def newest(self) -> Snapshot | None:
@@ -170,6 +172,12 @@ class Day(Struct, frozen=True, omit_defaults=True):
             if not snapshot.weak:
                 break
         return found
+
+    @property
+    def equal_manifests(self) -> tuple[bytes, ...]:
+        """The digests of its publication's manifest, and of those that it is a mended copy of."""
+        own = (self.publication.manifest.digest,) if self.publication else ()
+        return self.mended if self.mended[-1:] == own else own
 
     @property
     def off_site_text(self) -> str:

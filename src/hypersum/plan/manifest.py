@@ -205,6 +205,11 @@ class Manifest(Struct, frozen=True):
             self, signed_off=signed_off, unsigned_taps=tuple(sorted({*self.unsigned_taps, *withdrawn}))
         )
 
+    def with_sign_offs(self, taps: Collection[str]) -> "Manifest":
+        """Return it with those of taps that have since vouched for just its files."""
+        unsigned = tuple(tap for tap in self.unsigned_taps if tap not in taps)
+        return replace(self, signed_off=tuple(sorted({*self.signed_off, *taps})), unsigned_taps=unsigned)
+
 
 class DayInfo(Struct, frozen=True):
     """A day's newest publication."""

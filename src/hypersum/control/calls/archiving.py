@@ -23,6 +23,7 @@ from hypersum.work.pages import read_manifest
 from hypersum.work.round import read_contents
 
 HOME = "archive-home"
+KEPT_MENDINGS = 16  # After so many in a row, an archive must have had one of them to mend the day again.
 _LEASE = OpenUpload("", (), resumable=True)
 
 
@@ -78,12 +79,15 @@ class Archiving:
         since_s = max(start_s(day.day) + DAY_S, day.first_received_s if day.taken_from else 0)
         is_old = 0 < state.settings.keep_days * DAY_S < self._term.now_s() - since_s
         stays = self._why_kept(day) if is_old else ""
+        may_expire, is_lost = is_old and not stays, self._redundancy.usage(day).needs_archive
+        until_heard = marks.until_heard and not may_expire
         return replace(
             held,
-            version=version.joined(replace(marks, signed_off=signed_off, until_heard=False)),
+            version=version.joined(replace(marks, signed_off=signed_off, until_heard=until_heard)),
             same_as=day.taken_from if snapshot.version == day.taken_version else "",
-            is_lost=self._redundancy.usage(day).needs_archive,
-            may_expire=is_old and not stays,
+            is_lost=is_lost,
+            equal_manifests=day.equal_manifests if is_lost else (),
+            may_expire=may_expire,
             stays=stays,
         )
 
@@ -111,6 +115,15 @@ class Archiving:
     async def hold_blobs(self, call: api.HoldBlobs) -> str:
         self._term.leases.renew(owner := call.owner or self._term.leases.begin(_LEASE), _LEASE)
         return owner
+
+    async def take_caveats(self, call: api.TakeCaveats) -> None:
+        held = self._held(day := self._index.day(call.day))
+        if not held.version or held.version.life != call.version.life:
+            raise HypersumError(f"{call.day} has changed: run this again")
+        for tap, id_ in call.version.withdrawals_unseen_by(held.marks).items():
+            self._rounds.cancel(call.day)  # Its manifest may name the tap.
+            day = day.withdrawn(tap, id_)
+        self._index.put(replace(day, doubtful=day.doubtful or call.version.has_lasting_doubt))
 
     async def take_back(self, call: api.TakeBack) -> None:
         term, name, snapshot = self._term, call.day, call.version.snapshot
@@ -162,6 +175,7 @@ def _mended(day: Day, copy: Snapshot, now_s: float) -> Day:
         day,
         snapshots=(replace(own, committed_s=now_s, weak=False),),
         last_version=copy.version,
+        mended=(*day.equal_manifests[-KEPT_MENDINGS:], copy.manifest.digest),
         taken_version=copy.version if day.taken_version == day.publication.version else day.taken_version,
     )
 

@@ -32,14 +32,33 @@ class Version(Struct, frozen=True, omit_defaults=True):
     taken_from: str = ""  # The archive's entry that this life of the day began as.
     signed_off: tuple[str, ...] = ()  # Taps that vouch for it, some perhaps since its manifest was written.
     withdrawals: dict[str, str] = {}  # By tap, the id of a withdrawal that no sign-off has followed.
-    until_heard: bool = False  # As in `Marks`, of a doubt that came while the day was off the site.
+    until_heard: bool = False  # As in `Marks`. A doubt that the day expires with will last.
+
+    @property
+    def has_lasting_doubt(self) -> bool:
+        return self.doubtful and not self.until_heard
+
+    def withdrawals_unseen_by(self, marks: Marks) -> dict[str, str]:
+        return {tap: id_ for tap, id_ in self.withdrawals.items() if (tap, id_) not in marks.withdrawal_ids}
+
+    def after(self, earlier: "Version", marks: Marks) -> "Version":
+        """Return it with the caveats of an earlier entry that a cluster with these marks has forgotten."""
+        unseen = earlier.withdrawals_unseen_by(marks)
+        return replace(
+            self,
+            snapshot=replace(self.snapshot, withdrawn=tuple(sorted({*self.snapshot.withdrawn, *unseen}))),
+            signed_off=tuple(tap for tap in self.signed_off if tap not in unseen),
+            withdrawals=dict(sorted((self.withdrawals | unseen).items())),
+            doubtful=self.doubtful or earlier.has_lasting_doubt,
+            until_heard=self.until_heard and not earlier.has_lasting_doubt,
+        )
 
     def joined(self, marks: Marks) -> "Version":
         """Return it with a cluster's marks. A doubt or a withdrawal stands, unless those have seen it end."""
-        unseen = {tap: id_ for tap, id_ in self.withdrawals.items() if (tap, id_) not in marks.withdrawal_ids}
+        unseen = self.withdrawals_unseen_by(marks)
         ids = unseen | {tap: id_ for tap, id_ in marks.withdrawal_ids if tap in marks.withdrawn}
         withdrawn = {*unseen, *marks.withdrawn}
-        will_last = (self.doubtful and not self.until_heard) or (marks.doubtful and not marks.until_heard)
+        will_last = self.has_lasting_doubt or (marks.doubtful and not marks.until_heard)
         return replace(
             self,
             snapshot=replace(self.snapshot, withdrawn=tuple(sorted({*self.snapshot.withdrawn, *withdrawn}))),
@@ -65,6 +84,7 @@ class HeldDay(Struct, frozen=True, omit_defaults=True):
         False  # Those from before its expiry are only in that entry, as release 0.7.0 left it.
     )
     is_lost: bool = False  # Some of its matrix is, and it can't be made again.
+    equal_manifests: tuple[bytes, ...] = ()  # As in `Day`, if it is lost.
 
 
 class Home(Struct, frozen=True, omit_defaults=True):
@@ -113,6 +133,12 @@ class HoldBlobs(Call[str], frozen=True):
     """Return a new id under which blobs are kept for two minutes, or renew one."""
 
     owner: Annotated[str, Meta(pattern=r"\A([0-9]{1,19}-[0-9a-f]{16})?\Z")] = ""
+
+
+class TakeCaveats(MatrixChange[None], frozen=True):
+    """Give a day the withdrawals and the doubt that an archive has of its life, and that it has forgotten."""
+
+    version: Version
 
 
 class TakeBack(MatrixChange[None], frozen=True):

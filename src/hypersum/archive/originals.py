@@ -1,0 +1,66 @@
+"""Finds each blob of a damaged version wherever it is left, in the archive or in the cluster.
+
+Versions share blobs, so an archive of an earlier one may have all that a later one has lost. A blob that is
+taken back gets a new name, which ends in a hash of its first. Blobs of tiles that have one hash are equal.
+"""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+
+from hypersum.archive.reading import BLOBS, Archive, checked_blob
+from hypersum.client.cluster import Cluster
+from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.plan import records
+from hypersum.plan.manifest import Part
+from hypersum.plan.stored import Ref
+from hypersum.protocol import api
+
+_COPY = re.compile(rf".*\.{api.TAKEN_BACK}[0-9]+-([0-9a-f]{{24}})")
+
+
+def _first_name_hash(blob: str) -> str:
+    return found[1] if (found := _COPY.fullmatch(blob)) else records.digest(blob.encode()).hex()[:24]
+
+
+def copy_name(blob: str, number: int) -> str:
+    """Return what follows the owner in the name of a blob's copy."""
+    return f"{api.TAKEN_BACK}{number}-{_first_name_hash(blob)}"
+
+
+class Originals:
+    """The archive is asked first, since the cluster waits for a blob's holders before it gives up."""
+
+    def __init__(self, cluster: Cluster, archive: Archive, version: api.Version) -> None:
+        self._cluster, self._archive, self._version = cluster, archive, version
+        self._equals = defaultdict[str, list[str]](list)
+        for name in archive.objects.names(f"{BLOBS}/{version.day}"):
+            self._equals[_first_name_hash(blob := f"{version.day}/{name}")].append(blob)
+
+    def part(self, part: Part) -> bytes:
+        with suppress(Corrupt, NotFound):
+            return self._archive.part(part)
+        with self._last_resort():
+            return self._cluster.part(part)
+
+    def tiles(self, ref: Ref) -> bytes:
+        """Return a whole blob of tiles, with its checksum."""
+        for blob in dict.fromkeys([ref.blob, *self._equals.get(_first_name_hash(ref.blob), ())]):
+            with suppress(Corrupt, NotFound):
+                return self._archive.blob(blob)
+        with self._last_resort():
+            return self._cluster.whole_blob(ref, partial(checked_blob, ref.blob))
+
+    @contextmanager
+    def _last_resort(self) -> Iterator[None]:
+        try:
+            yield
+        except (Corrupt, NotFound, Unavailable) as error:
+            raise NotFound(
+                f"the cluster has lost part of its version {self._version.snapshot.version}, which this "
+                f"archive lacks ({error}). Start any node that is down, or try another archive. To have an "
+                "older version instead, without the later files, "
+                f"first run `hypersum delete {self._version.day}`"
+            ) from error
