@@ -432,7 +432,7 @@ def test_rotations_are_taken_in_any_order_and_read_only_if_they_touch(frames, ru
         for own in files[1::2]:
             await days.send(wire.pcap(own))
         assert days.total == 8000
-        assert not days.searches or parted or rule == TRUSTING_RULE  # Whose receipts know only whole seconds.
+        assert days.searches <= 6 * (parted or rule == TRUSTING_RULE)  # Those know only whole seconds.
 
     with_days(scenario)
 
