@@ -364,7 +364,7 @@ R16 takes an error for the answer, the spoiled copy needs a `delete`, and T19 no
 
 ## The first changes after 0.7.0
 
-A reader who wrote none of them checked every change to a test or benchmark of 0.7.0, up to f80570b6. Those that only add cases, or follow a new name, field or route, are left out.
+A reader who wrote none of them checked every change to a test or benchmark of 0.7.0, up to d3192845. Those that only add cases, or follow a new name, field or route, are left out.
 The fault runs' judges and the simulation's are as they were in 0.7.0.
 
 **The old test of leases is back,** word for word, beside its replacement. So is C162's expected failure.
@@ -383,7 +383,7 @@ The fault runs' judges and the simulation's are as they were in 0.7.0.
 | Change | Verdict |
 | --- | --- |
 | Threads with many of the same packets need `--separate` | 0.7.0 took these sound files. They can't be told from two filters of one capture, which counted twice ([J302](bugs/J302.md)). The exact total is demanded with the option |
-| Rotations beside receipts without samples may be read | They cost six searches, where they cost none, and the test sets no limit. They must still be taken though the others have gone, and newer receipts still cost none |
+| Rotations may be read if they touch, or beside receipts without samples | Five files may cost six searches, where they cost none, since an overlap can lie within one tick. The test had set no limit, and now has that one. They must still be taken though the others have gone |
 
 ### As strict, or stricter
 
