@@ -3,7 +3,7 @@
 - **Found by** an independent tester of the fixes to `send` and the watchers.
 - **How it showed:** Two watchers of 0.7.0 ran as one user, each as `send --watch .` in its own folder. West had an open file at the upgrade, and sent all of it afterwards. East then refused to sign its day off, "since west.pcap was removed or overwritten". So the day waits, and is published with a false caveat unless somebody runs `send --done`. It came with the fix of [T305](T305.md).
 - **Promise:** docs/taps.md says that notes outlast an upgrade, and that a day is signed off once nothing in the tap's folders holds it.
-- **Cause:** Release 0.7.0 stored a debt's path as it was typed. `NotesFile.has` completes it with the working folder of whichever watcher reads it, and `_as_own` in `client/spool/holds.py` gives the debt to that watcher's tap.
-- **Suggested fix:** Take a debt with a relative path only from notes that share a folder with this watcher.
-- **Fix:** None yet.
-- **Test:** `tests/finds/taps/t422_an_upgrade_gives_a_debt_to_another_tap.py`.
+- **Cause:** Release 0.7.0 stored a debt's path as it was typed. `NotesFile.has` completed it with the working folder of whichever watcher reads it, and `_as_own` in `client/spool/holds.py` gave the debt to that watcher's tap.
+- **Fix:** A relative path names no folder. Its debt is taken from notes that share a folder with this watcher, or if both the completed path and the debt's own tap are this watcher's.
+- **Cost:** Two watchers of 0.7.0 that had one `--tap` and one relative path in different folders still hold each other's days. Their notes can't show that the file was elsewhere, and dropping the hold could sign a short day off.
+- **Test:** `test_a_hold_with_a_relative_path_stays_with_its_own_tap_after_an_upgrade` in `tests/client/test_joined_notes.py`.

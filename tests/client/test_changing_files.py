@@ -222,3 +222,42 @@ def test_a_followed_file_that_ends_with_a_packet_of_no_wire_length_is_refused_an
     tap.close()
     tap.wait(10, steps=10)
     assert tap.names() == ["a.pcap"] and "wire length of 0" in str(tap.lines[-1])
+
+
+def test_a_short_followed_file_that_is_moved_just_after_its_close_is_sent_to_its_end(spool, tmp_path):
+    capture = Capture(start_s(MONDAY) + 300, seed=1)
+    with spool.open("east/b.pcap", capture.data(50)) as file:
+        spool.wait()
+        file.write(capture.data()[file.tell() :])
+    spool.wait(0)
+    (spool.folder / "east/b.pcap").rename(tmp_path / "b.pcap")
+    assert signs_monday_off(spool) and ("b.pcap", 600) in spool.sent
+
+
+def test_reserved_room_that_is_filled_during_its_upload_stays_owed(spool, monkeypatch):
+    capture, upload = Capture(start_s(MONDAY) + 300, seed=1), spool.upload
+    is_read, is_seen = threading.Event(), threading.Event()
+
+    def upload_slowly(*args, **options):
+        ack = upload(*args, **options)
+        if ack.file == "b.pcap":
+            is_read.set()
+            while not is_seen.wait(0.01):
+                spool.now_s += 0.1  # Or the watcher's next scan would never be due.
+        return ack
+
+    monkeypatch.setattr(spool, "upload", upload_slowly)
+    spool.add("east/b.pcap", capture.data(200).ljust(len(capture.data()), b"\0"))
+    while not is_read.is_set():
+        spool.wait(1)
+    spool.up = False
+    spool.add("east/b.pcap", capture.data())
+    spool.watcher.step()
+    is_seen.set()
+    spool.wait()
+    (spool.folder / "east/b.pcap").unlink()
+    monkeypatch.setattr(spool, "upload", upload)
+    spool.up = True
+    assert not signs_monday_off(spool) and "b.pcap was removed" in spool.notes[-1]
+    spool.add("east/found.pcap", capture.data())
+    assert signs_monday_off(spool)

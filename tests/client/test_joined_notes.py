@@ -1,7 +1,10 @@
 """What holds a sign-off outlasts any change of a watcher's folders or `--tap`, until its file is back."""
 
+import json
+import sqlite3
 from contextlib import closing
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -125,3 +128,44 @@ def test_damage_to_the_old_notes_lifts_no_hold(site, pattern):
     assert not site.signs_off()
     if pattern != "*":
         site.require_held_until_it_is_back()
+
+
+@pytest.mark.parametrize("spelling", ["../spool/east", "link/east", "current"])
+def test_a_hold_outlasts_another_spelling_of_its_folder(site, spelling):
+    links = {site.folder / "link": site.folder, site.folder / "current": site.folder / "east"}
+    for link, target in links.items():
+        link.symlink_to(target)
+    site.watch(spelling)
+    site.lose_a_file()
+    for link in links:
+        link.unlink()
+    site.watch("east", "west")
+    site.require_held_until_it_is_back()
+
+
+def rewrite_notes_as_release_070(site):
+    """It stored a debt's path as that was typed, here in `east`, and one digest for all the folders."""
+    site.watcher.close()
+    for path in state_folder().glob("watch-*.sqlite"):
+        path.with_suffix(".holds").unlink()
+        with closing(sqlite3.connect(path)) as db, db:
+            db.execute("DELETE FROM entries WHERE kind NOT IN ('owner', 'debts')")
+            for kind, key, value in db.execute("SELECT * FROM entries").fetchall():
+                (fields := json.loads(value)).pop("places", None)
+                for debt in fields.values() if kind == "debts" else ():
+                    debt["path"] = b"b.pcap"
+                db.execute("REPLACE INTO entries VALUES (?, ?, ?)", (kind, key, msgspec.json.encode(fields)))
+
+
+@pytest.mark.parametrize("names", ["east", "east west"])
+def test_a_hold_with_a_relative_path_stays_with_its_own_tap_after_an_upgrade(site, monkeypatch, names):
+    (site.folder / "east/a.pcap").unlink()
+    site.watch("east")
+    site.lose_a_file()
+    rewrite_notes_as_release_070(site)
+    monkeypatch.chdir(site.folder / "west")
+    site.watch("west")
+    site.wait(3 * IDLE_S)
+    assert site.signed == [("west", MONDAY)]
+    site.watch(*names.split())
+    site.require_held_until_it_is_back()

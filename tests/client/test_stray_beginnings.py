@@ -101,3 +101,43 @@ def test_a_first_packet_at_the_very_end_of_9999_stops_nothing(spool):
     last_us = (start_s("9999-12-31") + DAY_S) * 10**6 - 1
     spool.add("east/b.pcapng", ng.section() + ng.interface() + ng.packet(last_us, b"\xff" * 60))
     assert signs_monday_off(spool)
+
+
+@pytest.mark.parametrize("fillers, count", [(1, 50), (1, 300), (3, 300)])
+@pytest.mark.parametrize("later_s", [1, 60])
+def test_no_later_file_pays_for_a_first_one_whose_filler_has_its_time(spool, later_s, fillers, count):
+    begun_s = start_s(MONDAY) + 300
+    lost, later = (
+        forms.pcap([(begun_s, b"\xff" * 60)] * fillers + Capture(first_s, size, size, step_s=0.001).packets)
+        for first_s, size in ((begun_s, count), (begun_s + later_s, 600))
+    )
+    spool.up = False
+    spool.add("east/b.pcap", lost)
+    spool.wait()
+    spool.add("east/c.pcap", later)
+    (spool.folder / "east/b.pcap").unlink()
+    spool.restart()
+    spool.up = True
+    spool.wait(3 * IDLE_S)
+    assert ("east", MONDAY) not in spool.signed and any("b.pcap was removed" in note for note in spool.notes)
+    spool.add("east/found.pcap", lost)
+    spool.wait(3 * IDLE_S)
+    assert ("east", MONDAY) in spool.signed
+
+
+@pytest.mark.parametrize("is_timed, count", [(False, 90), (True, 90), (True, 300)])
+@pytest.mark.usefixtures("as_if_rotated")
+def test_a_new_file_does_not_make_up_for_a_deleted_one_with_its_filler(tap, is_timed, count):
+    def bring(second, count):
+        data = after_a_filler(tap.noon_s * is_timed, tap.noon_s + second, count)
+        write(tap.folder / f"{second}.pcap", data)
+        tap.wait(10, steps=10)
+
+    bring(0, count)
+    delete_day(tap)
+    tap.restart()
+    tap.now_s += DAY_S
+    bring(60, 600)
+    assert not signs_off(tap)
+    bring(0, count)
+    assert signs_off(tap)

@@ -9,6 +9,7 @@ import pty
 import sqlite3
 import subprocess
 import time
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -319,3 +320,17 @@ def test_a_disk_that_had_only_a_copy_in_a_hidden_folder_holds_its_day(tmp_path, 
     spool.wait()
     spool.wait(1000)
     assert (spool.sent[-1], spool.signed) == (("b.pcap", 5), [("east", MONDAY)])
+
+
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_a_sign_off_that_is_owed_for_a_subfolders_tap_needs_no_token_for_it(tap, monkeypatch, is_revoked):
+    tap.add("keep/a.pcap", pcap(MONDAY))
+    tap.wait()
+    cause = "is unknown or revoked" if is_revoked else "'east' is for the tap 'east', not 'keep'"
+    monkeypatch.setattr(tap, "sign_off", fail_with(Denied(f"the token {cause}")))
+    tap.restart()
+    with pytest.raises(Denied) if is_revoked else nullcontext():
+        tap.wait(10 * watch.IDLE_S)
+        tap.add("b.pcap", pcap(WEDNESDAY, 5))
+        tap.wait()
+        assert tap.sent[-1] == ("b.pcap", 5) and sum(cause in note for note in tap.notes) == 1

@@ -94,6 +94,7 @@ class Following:
         self._sender, self._log, self._moving, self._clock = sender, log, moving, clock
         self._owed, self._wait_for = owed, wait_for
         self._tracks: list[_Track] = []
+        self._spares: list[_Track] = []  # Of closed files that go whole, in case they leave before that.
         self._checks: dict[Path, _Check] = {}
         self._awaited: set[Path] = set()  # Copies of files whose last appends are still to be sent.
         self._declined: dict[Path, Stamp] = {}  # Closed files that are to be sent whole.
@@ -110,7 +111,12 @@ class Following:
         return min((track.due_s for track in self._tracks), default=inf)
 
     def close(self) -> None:
-        for track in list(self._tracks):
+        for track in (*self._tracks, *self._spares):
+            self._drop(track)
+
+    def release(self, path: Path, stamp: Stamp) -> None:
+        """Call this once a closed file has been acknowledged or refused."""
+        for track in [track for track in self._spares if _is_its_file(track, path, stamp)]:
             self._drop(track)
 
     def has(self, path: Path) -> bool:
@@ -151,7 +157,7 @@ class Following:
         return self._log.mark(self._sender.tap_of(path), start) if start else None
 
     def _drop(self, track: _Track) -> None:
-        self._tracks.remove(track)
+        (self._spares if track in self._spares else self._tracks).remove(track)
         track.chain.close()
 
     def step(self, unsent: Mapping[Path, Unsent]) -> Iterator[tuple[Path, Stamp, Mark]]:
@@ -166,8 +172,15 @@ class Following:
                 track.closed, track.due_s = True, 0
             # One with a new name is followed afresh under that. One that is closed and short goes whole.
             is_over = not track.chain.mark if track.closed else track.is_nameless
-            if is_over and any(_is_its_file(track, path, file) for path, file in unsent.items()):
-                self._drop(track)
+            if is_over and _is_among(track, unsent):
+                if track.closed and track.chain.ack:  # In an outage, the others would pile up.
+                    self._tracks.remove(track)
+                    self._spares.append(track)
+                else:
+                    self._drop(track)
+        for track in [track for track in self._spares if not _is_among(track, unsent)]:
+            self._spares.remove(track)
+            self._tracks.append(track)
         self._send([track for track in self._tracks if self._clock() >= track.due_s])
         self._awaited.clear()
         for path, file in unsent.items():
@@ -286,7 +299,9 @@ class Following:
         # An append vouches for its earlier days too.
         if read and (ack := chain.mark.ack if chain.mark else chain.ack):
             written_s = read.sight.stamp.modified_ns / 1e9
-            self._log.note_days(track.tap, read.sight.span(ack)[0], ack, anew=track.new_days)
+            self._log.note_days(
+                track.tap, read.sight.span(ack)[0], ack, anew=track.new_days, seen=read.sight.head
+            )
             self._moving.note_end(track.tap, ack.head, chain.latest_s, written_s, self._clock())
         track.new_days = ()
         if mark:
@@ -355,8 +370,12 @@ class Following:
         return ack.receipt == parent.identity.hex()
 
 
-def _is_its_file(track: _Track, path: Path, file: Unsent) -> bool:
-    return file.stamp.inode == track.chain.inode or (track.closed and uncompressed_name(path) == track.path)
+def _is_its_file(track: _Track, path: Path, stamp: Stamp) -> bool:
+    return stamp.inode == track.chain.inode or (track.closed and uncompressed_name(path) == track.path)
+
+
+def _is_among(track: _Track, unsent: Mapping[Path, Unsent]) -> bool:
+    return any(_is_its_file(track, path, file.stamp) for path, file in unsent.items())
 
 
 def _has_begun(track: _Track, day: str) -> bool:

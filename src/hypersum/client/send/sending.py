@@ -89,8 +89,8 @@ class Sender:
     separate: bool = False  # Files that share packets with others are counted all the same.
     before_ending: Callable[[], object] = lambda: None  # The cluster records no file until it has returned.
     pipes: Pipes = field(default_factory=Pipes)
-    # If the token is for another tap than such a file's, that refuses the file, and not the token.
-    may_be_foreign: Callable[[Path], bool] = lambda _: False
+    # If the token is for another tap than such a one, that refuses only its files and sign-offs.
+    may_be_foreign: Callable[[str], bool] = lambda _: False
     # Gives what is to be sent of a regular file.
     source_of: Callable[[BinaryIO], AbstractContextManager[FileSource]] = lambda f: nullcontext(FileSource(f))
 
@@ -172,7 +172,7 @@ class Sender:
         try:
             acks = self.cluster.upload_tiny(tap, files, self.timeout_s)
         except HypersumError as error:
-            if isinstance(error, Unavailable | Untrusted | Denied) and not self._is_foreign(paths[0], error):
+            if isinstance(error, Unavailable | Untrusted | Denied) and not self.is_foreign(tap, error):
                 raise
             return {}
         for (path, (stamp, data)), ack in zip(read.items(), acks, strict=True):
@@ -222,12 +222,12 @@ class Sender:
             self._unfit[path] = version, error.request
             raise
         except Denied as error:
-            if self._is_foreign(path, error):
+            if self.is_foreign(tap, error):
                 raise Refused(str(error)) from error
             raise
 
-    def _is_foreign(self, path: Path, error: HypersumError) -> bool:
-        return isinstance(error, Denied) and " is for the tap " in str(error) and self.may_be_foreign(path)
+    def is_foreign(self, tap: str, error: HypersumError) -> bool:
+        return isinstance(error, Denied) and " is for the tap " in str(error) and self.may_be_foreign(tap)
 
     def _upload(self, path: Path, tap: str, on_all_sent: Callable[[], None]) -> Outcome:
         counted, stamp, was_open = 0, None, False

@@ -21,6 +21,7 @@ from queue import Empty, SimpleQueue
 from typing import TypeVar
 
 from hypersum.capture.files import find_captures, uncompressed_name
+from hypersum.capture.names import tap_in
 from hypersum.capture.writers import Past, is_written_from
 from hypersum.client.net.threads import meanwhile
 from hypersum.client.net.transport import Untrusted
@@ -35,6 +36,7 @@ from hypersum.client.spool.day_end import MovingOn
 from hypersum.client.spool.files import AHEAD_S, IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.client.spool.notes import ANY_TAP, SentLog
 from hypersum.client.spool.notes_file import NotesFile
+from hypersum.client.spool.openings import forms_of
 from hypersum.client.spool.removed_files import SentByHand
 from hypersum.client.spool.rotations import Rotations
 from hypersum.client.spool.unfinished import VANISHED, Unfinished, survey
@@ -78,7 +80,8 @@ class Watcher:
         on_note = heedless(sender.on_note, lambda _: None)
         on_file = heedless(sender.on_file, lambda error: on_note(f"its output is being lost: {error}"))
         sender = replace(sender, on_file=on_file, on_note=on_note, source_of=Compressing())
-        sender.may_be_foreign = lambda path: not sender.tap and path.parent not in folders
+        own_taps = {sender.tap or tap_in(folder) for folder in folders}
+        sender.may_be_foreign = lambda tap: tap not in own_taps
         self._sender, self._folders, self._remove_sent, self._clock = sender, folders, remove_sent, clock
         self._log = SentLog(NotesFile(sender.cluster.config, sender.tap, folders), day_at(clock()), on_note)
         self._moving, self._owed = MovingOn(clock()), Owed(self._log)
@@ -199,7 +202,8 @@ class Watcher:
         for path, stamp in stamps.items():
             if not (file := before.get(path)) or file.stamp != stamp:
                 file = self._meet(path, stamp, inodes.get(stamp.inode))
-                file.begun_at = begun_at.get(file.sight.beginning, self._scans)
+                forms = ((*file.sight.key, head) for head in forms_of(file.sight.head))
+                file.begun_at = next((begun_at[one] for one in forms if one in begun_at), self._scans)
                 arriving.add((self._sender.tap_of(path), path.parent))
                 met += [file] * (file.state == "new")
             self._files[path] = file
@@ -284,6 +288,7 @@ class Watcher:
         self._moving.note_arrival(self._sender.tap_of(path), path, ack.receipt, file.seen_s)
         self._owed.settle(file.sight, cut_short=ack.cut_short)
         self._log.record(path, file.stamp)
+        self._following.release(path, file.stamp)
 
     def _start_sending(self, scanned: dict[Path, tuple[Stamp, bool]]) -> None:
         """Send those that are still as they were `scanned`. A later one may be a followed file's copy."""
@@ -326,6 +331,7 @@ class Watcher:
         if isinstance(outcome.result, Refused):
             file.state = "refused"
             self._owed.note_refusal(file.sight)
+            self._following.release(outcome.path, file.stamp)
             if self._remove_sent:
                 self._sender.set_aside_if_holed(outcome)
         elif isinstance(outcome.result, HypersumError):
@@ -333,8 +339,9 @@ class Watcher:
         elif outcome.stamp:
             anew = bool(outcome.result.new_packets) or not self._log.was_sent(outcome.path, outcome.stamp)
             days = outcome.result.days * anew
-            first_us = file.sight.span(outcome.result)[0] if outcome.stamp == file.stamp else 0
-            self._log.note_days(outcome.tap, first_us, outcome.result, anew=days, is_whole=True)
+            is_as_seen = outcome.stamp == file.stamp
+            first_us, seen = (file.sight.span(outcome.result)[0], file.sight.head) if is_as_seen else (0, "")
+            self._log.note_days(outcome.tap, first_us, outcome.result, anew=days, is_whole=True, seen=seen)
             self._note_reached(outcome.tap, outcome.path, outcome.stamp, outcome.result)
             if outcome.was_open:
                 file.closed, file.retry_s = False, inf  # Until it changes, or is closed.
@@ -381,7 +388,7 @@ class Watcher:
             except Busy as error:
                 self._on_refusal(tap, day, f"the sign-off of {day} waits: {error}", UNDER_WAY_S, PAUSE_S)
                 continue
-            except (Unavailable, Untrusted, Denied):
+            except (Unavailable, Untrusted):
                 raise
             except NotFound as error:  # Only more packets can change that.
                 deleted = (
@@ -390,6 +397,8 @@ class Watcher:
                 )
                 self._sender.on_note(str(error) if "was withdrawn" in str(error) else deleted)
             except HypersumError as error:
+                if isinstance(error, Denied) and not self._sender.is_foreign(tap, error):
+                    raise
                 self._on_refusal(tap, day, str(error), RETRY_S, 0)
                 continue
             self._log.sign(tap, day)

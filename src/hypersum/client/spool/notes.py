@@ -21,7 +21,7 @@ import msgspec
 from hypersum.client.spool.files import Disk, Stamp
 from hypersum.client.spool.holds import join_holds
 from hypersum.client.spool.notes_file import HOLDS, OWNER, UNREAD, Entries, NotesFile, Rows
-from hypersum.client.spool.openings import IDENTITY_DIGITS
+from hypersum.client.spool.openings import IDENTITY_DIGITS, forms_of
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 from hypersum.plan.receipt import Ack, Parent
@@ -76,9 +76,9 @@ class SentLog:
         self._file, self._on_note, self._has_failed = file, on_note, False
         self._sent: dict[bytes, str] = {}
         self._signed: dict[tuple[str, str], bool] = {}  # By tap and day.
-        # The same, and then by a file's head and start. Releases up to 0.7.0 noted no start.
+        # The same, and then by a file's name in `_note_file`. Releases up to 0.7.0 noted only its head.
         self._lives: dict[tuple[str, str], dict[str, _Held]] = {}
-        self._started: dict[tuple[str, str], set[str]] = defaultdict(set)  # The heads of those with a start.
+        self._started: dict[tuple[str, str], set[str]] = defaultdict(set)  # The heads in longer names.
         self._disks: dict[tuple[str, Disk], str] = {}  # When files of a tap last came to each.
         self._marks: dict[tuple[str, bytes], Mark] = {}
         self.entries: Entries = {}  # Of each `Table`.
@@ -186,39 +186,54 @@ class SentLog:
         self._write("DELETE FROM sent WHERE path = ?", [(_key(path),)])
 
     def note_days(
-        self, tap: str, first_us: int, ack: Ack, *, anew: Container[str], is_whole: bool = False
+        self,
+        tap: str,
+        first_us: int,
+        ack: Ack,
+        *,
+        anew: Container[str],
+        is_whole: bool = False,
+        seen: str = "",
     ) -> None:
-        """Days that were sent something `anew` are signed off again, since they may have been deleted."""
+        """Days that were sent something `anew` are signed off again, since they may have been deleted.
+
+        `seen` is the head of the file's `Sight`, if that is known.
+        """
         for day in ack.days:
             length = ack.packets if is_whole or day in anew else 0
             # A mark of 0.5.0 has no head.
-            is_news = bool(ack.head) and self._note_file(tap, day, first_us or NO_TIME, ack, length)
+            is_news = bool(ack.head) and self._note_file(
+                tap, day, first_us or NO_TIME, ack, length, seen=seen
+            )
             if (tap, day) not in self._signed or (self._signed[tap, day] and (day in anew or is_news)):
                 self._put_day(tap, day, signed=False)
 
-    def _note_file(self, tap: str, day: str, first_us: int, ack: Ack, length: int) -> bool:
+    def _note_file(self, tap: str, day: str, first_us: int, ack: Ack, length: int, *, seen: str) -> bool:
         """Return whether it is news to the day's present life.
 
         A file makes up for one that a deletion took if it has at least as many packets, and is that file
-        or, as a corrected one does, begins in the same microsecond. It makes up for only one.
+        or, as a corrected one does, begins with another packet in the same microsecond. An equal first
+        packet shows neither, since it may be a filler. It makes up for only one.
         """
         files, life = self._lives.setdefault((tap, day), {}), ack.lives.get(day, 0)
-        name, started = ack.head + ack.start, self._started[tap, day]
-        if name in started:
-            return False  # It is too short for a start, so it is the beginning of a file that has one.
-        own = files.get(name) or files.get(ack.head) or _Held(0, life, NO_TIME)
+        name, started = ack.head + (ack.start or seen), self._started[tap, day]
+        earlier = next(filter(files.get, [name, *(ack.head + form for form in forms_of(seen))]), "")
+        if not (earlier or ack.start) and ack.head in started:
+            return False  # It is too short for a start, so it may be the beginning of a file that is noted.
+        own = files.get(earlier) or _Held(0, life, NO_TIME)
         own = own._replace(first_us=first_us) if first_us != NO_TIME else own
         if ack.packets < own.packets or life < own.life:
             return False
-        if ack.start and name not in files:
+        if name != ack.head:
             started.add(ack.head)
-            if ack.head in files:
-                files[name] = files.pop(ack.head)
-                renaming = "UPDATE lives SET head = ? WHERE tap = ? AND day = ? AND head = ?"
-                self._write(renaming, [(name, tap, day, ack.head)])
+        if earlier and earlier != name:
+            files[name] = files.pop(earlier)
+            renaming = "UPDATE lives SET head = ? WHERE tap = ? AND day = ? AND head = ?"
+            self._write(renaming, [(name, tap, day, earlier)])
         held = own.made_up_for() if life > own.life else own
         for head, old in files.items() if life and not held.resent and own.first_us != NO_TIME else ():
-            if old.life < life and old.first_us == own.first_us and old.packets <= ack.packets:
+            is_corrected = old.first_us == own.first_us and not head.startswith(ack.head)
+            if old.life < life and is_corrected and old.packets <= ack.packets:
                 held = files.pop(head).made_up_for()
                 self._write("DELETE FROM lives WHERE tap = ? AND day = ? AND head = ?", [(tap, day, head)])
                 break

@@ -41,7 +41,7 @@ CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (
 """
 TABLES = "days", "lives", "disks", "entries", "sent", "marks"
 # Kinds of entries. UNREAD has the latest day on which holds may have been lost. See `holds.py` for the rest.
-HOLDS = OWNER, DEBTS, UNREAD, NAME, TAKEN = "owner", "debts", "unread", "name", "taken"
+HOLDS = OWNER, DEBTS, UNREAD, NAME, TAKEN, FOLDER = "owner", "debts", "unread", "name", "taken", "folder"
 LOCK_WAIT_S = 5.0  # For a watcher that is just ending.
 _MACHINE_ID = Path("/etc/machine-id")
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
@@ -92,18 +92,20 @@ class OtherNotes(NamedTuple):
         return self.is_whole or not self.owner
 
     @property
-    def sent(self) -> Iterator[object]:
-        return (path for path, _ in self.rows.get("sent", ()))
+    def sent_from(self) -> set[Path]:
+        paths = (path for path, _ in self.rows.get("sent", ()) if isinstance(path, bytes))
+        return {Path(os.fsdecode(path)).parent for path in paths}
 
 
 class NotesFile:
     def __init__(self, config: ClientConfig, tap: str | None, folders: Sequence[Path]) -> None:
-        self.tap, self._folders = tap, [folder.absolute() for folder in folders]
         reals, machine, places = [real_path(folder) for folder in folders], b"", list[str]()
         with suppress(OSError):
             machine = _MACHINE_ID.read_bytes()
         with suppress(OSError):
             places = sorted(map(identity_of, reals))
+        self.tap, self.folders = tap, dict(zip(map(Path.absolute, folders), reals, strict=True))
+        self._spools = {digest_of(places), *(digest_of([place]) for place in places)}
         self.owner = owner = Owner(
             _digest_of_folders(tap, reals),
             digest_of(config.ca_certificate),
@@ -175,11 +177,21 @@ class NotesFile:
             if path != self._superseded and not path.is_symlink():
                 yield _other_notes(path)
 
-    def has(self, path: object) -> bool:
-        """Return whether a path from some notes lies in these folders."""
-        return isinstance(path, bytes) and any(
-            map(Path(os.fsdecode(path)).absolute().is_relative_to, self._folders)
-        )
+    def shares_a_folder(self, other: Owner | None) -> bool:
+        """Release 0.7.0 noted only one digest for all its folders."""
+        return self.owner.has_a_folder_of(other) or bool(other and other.spool in self._spools)
+
+    def find(self, folder: Path, reals: dict[Path, Path]) -> Path | None:
+        """Return this watcher's spelling of a noted folder, if it has it. `reals` are from the same notes."""
+        if not folder.is_absolute():
+            return None
+        noted = (reals[given] / folder.relative_to(given) for given in filter(folder.is_relative_to, reals))
+        for form in folder, (then := next(noted, folder)), real_path(then):
+            for given, real in self.folders.items():
+                for top in filter(form.is_relative_to, (real, given)):
+                    if ".." not in (inner := form.relative_to(top)).parts:
+                        return given / inner
+        return None
 
     def connect(self) -> sqlite3.Connection:
         """Return the database, for writing."""

@@ -75,10 +75,11 @@ class FirstPackets(NamedTuple):
     """What a capture is known by. Packets with no time, or of second 0 as in reserved room, don't count."""
 
     first_us: int = 0
-    # The identity after the first packet, since two threads may begin in one microsecond. If the time soon
-    # jumps, that packet may be a filler, and the identity after the jump follows. So a head can grow once.
+    # The identity after the first packet, since two threads may begin in one microsecond. That may be a
+    # filler, so those after the second, after the first jump in time and after a hundred more follow.
+    # A head thus grows with its file, and begins with each of its earlier forms.
     head: str = ""
-    earliest_us: int = 0  # Of those two packets.
+    earliest_us: int = 0  # Of the first packet and the one after that jump.
 
 
 def first_packets(path: Path) -> FirstPackets:
@@ -90,19 +91,27 @@ def first_packets(path: Path) -> FirstPackets:
     found, details = FirstPackets(), np.empty(1, DETAIL)
     with suppress(HypersumError, OSError), path.open("rb") as file:
         cursor, last_s, end = Cursor(file, None, last=True), 0, WINDOW_PACKETS
+        count, has_jumped = 0, False
         while (window := cursor.window).packets < end and cursor.step(1, details):
             if window.latest_s <= 0:
                 continue
-            before_s, last_s = last_s, window.latest_s
-            if found.head and abs(last_s - before_s) <= LATE_S:
+            before_s, last_s, count = last_s, window.latest_s, count + 1
+            jumps = count > 1 and not has_jumped and abs(last_s - before_s) > LATE_S
+            if not (count <= 2 or jumps or window.packets == end):
                 continue
             time_us = int(describe(cursor.records.data, details)[Column.TIME_US][0])
-            head = found.head + window.position.identity.hex()
-            if found.head:
-                return FirstPackets(found.first_us, head, min(found.first_us, time_us))
-            found, end = FirstPackets(time_us, head, time_us), window.packets + SHARED_START
-            cursor.records.may_grow = True  # A half-written packet would make it another capture.
+            if count == 1:
+                found, end = FirstPackets(time_us, "", time_us), window.packets + SHARED_START
+                cursor.records.may_grow = True  # A half-written packet would make it another capture.
+            elif jumps:
+                found, has_jumped = found._replace(earliest_us=min(found.first_us, time_us)), True
+            found = found._replace(head=found.head + window.position.identity.hex())
     return found
+
+
+def forms_of(head: str) -> list[str]:
+    """Return the heads that a capture has had as it grew, from this one back to the empty one."""
+    return [head[:digits] for digits in range(len(head), -1, -IDENTITY_DIGITS)]
 
 
 def may_be_one(head: str, other: str) -> bool:

@@ -27,6 +27,7 @@ class _Line(msgspec.Struct, array_like=True):
     codec: str
     length: int
     head: str = ""
+    has_room: bool = False
 
 
 class SentByHand:
@@ -43,7 +44,16 @@ class SentByHand:
                 if os.fstat(file.fileno()).st_size > MOST_BYTES:
                     file.truncate(0)
                 whole = bytes(path.absolute())
-                line = _Line(os.fsencode(tap), sight.key[1], whole, stamp, sight.codec, length, sight.head)
+                line = _Line(
+                    os.fsencode(tap),
+                    sight.key[1],
+                    whole,
+                    stamp,
+                    sight.codec,
+                    length,
+                    sight.head,
+                    sight.has_room,
+                )
                 file.write(b"\n" + msgspec.json.encode(line))
                 os.fsync(file.fileno())
 
@@ -57,4 +67,5 @@ class SentByHand:
                 with suppress(msgspec.DecodeError, UnicodeError):
                     told = msgspec.json.decode(line, type=_Line)
                     key, path = (os.fsdecode(told.tap), told.first_us), Path(os.fsdecode(told.path))
-                    yield Sight(key, path, told.stamp, told.codec, told.head), told.length
+                    sight = Sight(key, path, told.stamp, told.codec, told.head, has_room=told.has_room)
+                    yield sight, told.length

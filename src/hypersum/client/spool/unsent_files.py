@@ -203,7 +203,9 @@ class Owed:
 
     def settle_removed(self, sight: Sight, length: int) -> None:
         """The same, for one that `send` has removed, or a holed one whose whole copy is acknowledged."""
-        copy = Copy(sight.codec, sight.stamp.size, sight.stamp.modified_ns, length, sight.head)
+        copy = Copy(
+            sight.codec, sight.stamp.size, sight.stamp.modified_ns, length, sight.head, sight.has_room
+        )
         self._pay(sight, copy, may_be_old=True)
         debts = self._debts.get(unbegun := (sight.key[0], 0), {})
 
@@ -229,7 +231,7 @@ class Owed:
             if debt.is_refused or not copy.covers(debt.copy)
         }
         own = _own(debts, sight)
-        if own and (own.copy.size == copy.size or (own.is_open and own.copy.modified_ns <= copy.modified_ns)):
+        if own and own.copy.modified_ns <= copy.modified_ns and (own.is_open or own.copy.size == copy.size):
             left.pop(sight.stamp.inode, None)
         sent = self._sent.get(key, {})
         if (form := copy.codec + copy.head) not in sent or copy.covers(sent[form]) or sent[form].has_room:
