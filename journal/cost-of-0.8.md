@@ -21,3 +21,11 @@ The figures are seconds: the median, and the worst of the three.
 
 No median is over a tenth worse, which is within the spread of the runs. Most of 0.7.0's worst figures are from the first run, which also generated the captures.
 Files that do overlap cost more: see [overlapping files](overlapping-files.md).
+
+## A backlog on 240 starved nodes
+
+    python -m bench.day local --nodes 240 --controls 5 --taps 4 --packets-each 2e5 --backlog-from nodes \
+        --backlog-files 1440 --file-packets 5e5 --dir /dev/shm --steps "start backlog close:equal"
+
+In one run of 024c3ce6 on eight cores, some of which had other work, the backlog took 305 s and the close 13.5 s. The coordinator changed once, and every answer was right.
+A tester's two runs of 0.7.0 took 370 and 570 s, and two of 0.6.0 took 131 and 258 s. Those were made under other loads, so this shows only that the fixes brought no livelock. The run had no kills and no overlapping files.

@@ -1,14 +1,22 @@
-# The open faults of release 0.7.0
+# The open faults of release 0.8.0
 
 The worst come first. Each link gives the cause, and what was tried.
 
 | Effect | When | Bugs |
 | --- | --- | --- |
+| A double count | Two filters of one capture come under two taps' names. An overlap has one packet, or under eight and a drop, or lasts up to 2 s with a file that has gone | [J302](bugs/J302.md), [T428](bugs/T428.md), [J301](bugs/J301.md) |
+| A double count | After a deletion, a file's first packet counts again if a release before 0.7.0 took a converted copy that dates it in another day | [J305](bugs/J305.md) |
+| Too few packets | A tap's threads each get all the same packets within 50 µs, and are sent without `--separate` | [overlapping-files](overlapping-files.md) |
+| A loss | Under a file server that leaves no sign, `--remove-sent` removes a silent writer's file when a second writer begins | [J303](bugs/J303.md) |
+| A missing caveat | No scan ever saw a lost file, and its neighbours are quiet. A new file with the same filler makes up for a deleted one that 0.7.0 noted | [J304](bugs/J304.md), [T423](bugs/T423.md) |
+| A missing caveat | A site that goes back to old disks erases from its archive a caveat that has no id | [O421](bugs/O421.md) |
+| Captures go early | A tap asks for room that it doesn't use, or for a file that only a reading refuses | [C404](bugs/C404.md), [C304](bugs/C304.md) |
+| A misleading finding | A flood of which one source has half, or whose victim answers with over ten times the packets, is listed as transfers | [J307](bugs/J307.md) |
+| A refusal | An exact overlap follows a first packet that is minutes early, or 100 equal fillers. A wrong time falls in a real day that has expired | [J314](bugs/J314.md), [P303](bugs/P303.md) |
+| Overload | Each new coordinator gives way to a backlog before its first audit, so a cluster that keeps changing its coordinator doesn't repair | [J312](bugs/J312.md) |
 | Too much access | Until it is revoked, a stolen worker can read data, miscount and halt the cluster. By filling disks, or by forging reports of disks or clocks as a relay, it can have published captures go early, though only once their matrix is safe | [machine-keys](machine-keys.md) |
 | Too much access | A node whose pause a hypervisor hides from every clock may take a revoked token for a minute. One machine can't show this | [D10](bugs/D10.md) |
-| A misleading finding | `hunt` joins a host's two scans of one side in a day. A flood of which one source has half, or whose victim answers with over ten times the packets, is listed as transfers | [hunt-history](hunt-history.md) |
 | A refusal | Two unlisted taps see little but the same broadcasts, or a file must be compared with one that is no longer kept. List the taps, or give `--separate` | [shared-packets](shared-packets.md) |
-| A refusal | A writer is restarted with over 2 s of overlap, so that its first file has packets of the last one. That file stays on its tap and holds the sign-off. Cut the overlap out, or give `--separate` to count it twice | [shared-packets](shared-packets.md) |
 | A wait | A cluster of three with a node off can't migrate from 0.4.0 | [O24](bugs/O24.md) |
 | A wait | A restore drops a sign-off that followed a withdrawal, if 0.5.0 had served from both the lost catalog and the old one. An open file of under 100 packets is sent up to five minutes late | [O48](bugs/O48.md), [T72](bugs/T72.md) |
 | A wait | What `rsync --append` adds to a file that `--remove-sent` has just removed needs another run of rsync. A deleted day needs `send --done` if it had more of a file than the watcher had sent, even once all of it is back | [T81](bugs/T81.md), [T142](bugs/T142.md) |
@@ -20,7 +28,5 @@ The worst come first. Each link gives the cause, and what was tried.
 | A needless halt | After a power cut, a control node of a lost history can keep a sound majority waiting. Stop it until the others serve | [O202](bugs/O202.md) |
 | A crash | A simulation once crashed in a library. That could not be repeated, so it has no test | [J25](bugs/J25.md) |
 | Overload | When 2,000 nodes that shared cores were offered a day's files at once, sound nodes were called down, and the rounds fell minutes behind. No such run has reached its close | [J17](bugs/J17.md), [J19](bugs/J19.md), [J32](bugs/J32.md) |
-| Overload | In a backlog, thousands of senders drop their calls for leases after a fixed time and ask again, as your own clients of `/v1/open-upload` might. In a simulation, some then had no lease after three times what the queue needs. Wait for as long as the reply sends spaces, as `send` does | [changed-tests](changed-tests.md#the-last-changes-of-070) |
-| Overload | Hundreds of unlisted taps have sent long files, and live taps then send appends for the same time. List the taps | [large-site](large-site.md) |
 | Slowness | A close straight after a day's backlog takes 22 s. Small late files cause far larger writes. With 300 live taps and one-core control nodes, `--so-far` was over a minute old, and the close took 42 s | [large-site](large-site.md), [thousand-machines](thousand-machines.md), [J28](bugs/J28.md), [J31](bugs/J31.md) |
 | Slowness | `hunt` took 29 s on a full day without earlier days. A node that turns slow just as a close begins can add 10 to 20 s to it | [hunt-speed](hunt-speed.md), [slow-nodes](slow-nodes.md) |
