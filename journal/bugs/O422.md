@@ -6,3 +6,4 @@
 - **Fix:** Without such an entry, it follows the cluster's own manifest and reads each blob from the archive, or else from the cluster (`archive/originals.py`). A copy's name ends in a hash of the blob's first name, so a tile is found after any number of take-backs. A mended day remembers the manifests that it equals, so it can lose its own too.
 - **Cost:** Longer names for blobs that were taken back, and up to 17 digests in a mended day's record. Lists of tiles are written anew in a take-back. If the day then gains a file and loses one of those before any `archive --to`, no archive has it.
 - **Test:** `test_a_later_version_is_mended_with_the_tiles_of_an_earlier_one` and `test_a_mended_day_is_mended_again_even_if_it_loses_its_manifest`, in `tests/site/test_archive_damage.py`.
+- **Expected failure:** `test_a_day_that_came_back_and_gained_a_file_is_mended_if_it_loses_a_list_of_tiles`, in the same file.

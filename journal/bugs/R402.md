@@ -7,3 +7,4 @@
 - **Fix:** A look-up of one named IPv4 network shows which of four usual prefixes lead to the IPv4 tree. The nodes group such an address by the IPv4 one inside it.
 - **Cost:** Questions about IPv6 carry the IPv4 table too. Any other prefix that a database leads there is still `other`.
 - **Test:** `tests/analysis/test_labels_and_groups.py`.
+- **Expected failure:** `test_a_database_may_lead_any_prefix_to_its_ipv4_addresses`, in the same file, with 64:ff9b::/96.

@@ -7,3 +7,4 @@
 - **Fix:** A relative path names no folder. Its debt is taken from notes that share a folder with this watcher, or if both the completed path and the debt's own tap are this watcher's.
 - **Cost:** Two watchers of 0.7.0 that had one `--tap` and one relative path in different folders still hold each other's days. Their notes can't show that the file was elsewhere, and dropping the hold could sign a short day off.
 - **Test:** `test_a_hold_with_a_relative_path_stays_with_its_own_tap_after_an_upgrade` in `tests/client/test_joined_notes.py`.
+- **Expected failure:** `test_a_file_that_is_back_holds_no_other_watcher_of_its_tap`, in the same file. After an upgrade, the other watcher holds the day even once the file has been sent.

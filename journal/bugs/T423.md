@@ -7,3 +7,4 @@
 - **Fix:** An equal first packet never shows that two files are one. A short file is noted with the head of [T424](T424.md), and only a file that has grown from that takes its entry. A corrected file must have another first packet. Comparing `first_us`, as the tester suggested, fails when the filler has the time of the recorder's start. Then even a long file was made up for.
 - **Cost:** After a deletion, a corrected file needs `send --done` if it has the old first packet but differs within its first 100. An entry of 0.7.0 has only the first packet, and is still known by that.
 - **Test:** `test_a_new_file_does_not_make_up_for_a_deleted_one_with_its_filler` in `tests/client/test_stray_beginnings.py`.
+- **Expected failure:** `test_a_new_file_does_not_make_up_for_one_of_release_070_with_its_filler`, in the same file, cuts an entry down to what 0.7.0 stored. The day is then signed off without a file of 600 packets.

@@ -76,3 +76,9 @@ def test_a_database_names_an_ipv4_address_inside_an_ipv6_one(tmp_path, count):
     (path := tmp_path / "asn.mmdb").write_bytes(database([*ALIASES.values()][:count]))
     found = names(path, ["::c633:6407", *ALIASES, "2002:a00:1::1", "2001:db8:c633:6407::1"])
     assert found == ["AS64500"] * (1 + count) + ["other"] * (5 - count)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R402: groups follow only four usual prefixes")
+def test_a_database_may_lead_any_prefix_to_its_ipv4_addresses(tmp_path):
+    (path := tmp_path / "asn.mmdb").write_bytes(database([f"{0x64FF9B << 64:096b}"]))
+    assert names(path, ["64:ff9b::c633:6407"]) == ["AS64500"]

@@ -169,3 +169,26 @@ def test_a_hold_with_a_relative_path_stays_with_its_own_tap_after_an_upgrade(sit
     assert site.signed == [("west", MONDAY)]
     site.watch(*names.split())
     site.require_held_until_it_is_back()
+
+
+NO_FOLDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T422: 0.7.0 noted no folder")
+
+
+@pytest.mark.parametrize("is_upgrade", [False, pytest.param(True, marks=NO_FOLDER)])
+def test_a_file_that_is_back_holds_no_other_watcher_of_its_tap(site, monkeypatch, is_upgrade):
+    def watch_from(name):
+        monkeypatch.chdir(site.folder / name)
+        site.watch(name, tap="both")
+
+    (site.folder / "east/a.pcap").unlink()
+    watch_from("east")
+    site.lose_a_file()
+    if is_upgrade:
+        rewrite_notes_as_release_070(site)
+    watch_from("west")
+    watch_from("east")
+    site.require_held_until_it_is_back("both")
+    site.signed = []
+    watch_from("west")
+    site.wait(3 * IDLE_S)
+    assert site.signed == [("both", MONDAY)], site.notes[-1]

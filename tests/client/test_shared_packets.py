@@ -507,3 +507,32 @@ def test_a_folder_forgets_a_deleted_day_and_keeps_the_others(tmp_path):
     run("build", whole.parent, "--out", store)
     assert [cells_of(store, day) for day in days] == [wire.cells(first), wire.cells(second)]
     run("verify", f"{days[0]}..{days[1]}", "--deep", "--store", store)
+
+
+def require_both_to_count(first, second):
+    async def scenario(days):
+        await days.send(wire.pcap(first))
+        await days.send(wire.pcap(second))
+        assert days.total == len(first) + len(second)
+
+    with_days(scenario)
+
+
+BY_CHANCE = pytest.mark.xfail(strict=True, raises=Refused, reason="J431: chance is measured by whole frames")
+
+
+@pytest.mark.parametrize("tick_us", [1, pytest.param(10**6, marks=BY_CHANCE)])
+def test_two_threads_count_though_some_packets_differ_only_in_their_payloads(tick_us):
+    def thread(seed):
+        rng, times_us = random.Random(seed), range(NOON_US + 1000 * seed, NOON_US + 20 * 10**6, 10**6)
+        flow = [wire.packet(time_us, rng.randbytes(38), offloaded=True) for time_us in times_us]
+        packets = merged(flow, link(200, seed, span_s=20))
+        return [one._replace(time_us=one.time_us // tick_us * tick_us) for one in packets]
+
+    require_both_to_count(thread(1), thread(2))
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="J432: only one filler is passed over")
+def test_a_recorders_first_file_counts_after_a_later_one_whose_filler_has_its_time():
+    filler = [ARP._replace(time_us=NOON_US)] * 3
+    require_both_to_count(filler + link(600, 2, NOON_US + 60 * 10**6, 30), filler + link(600, 1, NOON_US, 30))

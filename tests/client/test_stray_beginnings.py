@@ -3,10 +3,14 @@
 # ruff: noqa: F811 (the fixtures are imported)
 
 import os
+import sqlite3
+from contextlib import closing
 
 import pytest
 
 from hypersum.client.spool.files import IDLE_S
+from hypersum.client.spool.notes_file import state_folder
+from hypersum.client.spool.openings import IDENTITY_DIGITS
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
 from tests.capture import forms
@@ -140,4 +144,25 @@ def test_a_new_file_does_not_make_up_for_a_deleted_one_with_its_filler(tap, is_t
     bring(60, 600)
     assert not signs_off(tap)
     bring(0, count)
+    assert signs_off(tap)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T423: 0.7.0 noted only a file's first packet")
+@pytest.mark.usefixtures("as_if_rotated")
+def test_a_new_file_does_not_make_up_for_one_of_release_070_with_its_filler(tap):
+    def bring(second):
+        write(tap.folder / f"{second}.pcap", after_a_filler(0, tap.noon_s + second))
+        tap.wait(10, steps=10)
+
+    bring(0)
+    tap.watcher.close()
+    (notes,) = state_folder().glob("watch-*.sqlite")
+    with closing(sqlite3.connect(notes)) as db, db:
+        db.execute("UPDATE lives SET head = substr(head, 1, ?)", [IDENTITY_DIGITS])
+    delete_day(tap)
+    tap.restart()
+    tap.now_s += DAY_S
+    bring(60)
+    assert not signs_off(tap)
+    bring(0)
     assert signs_off(tap)

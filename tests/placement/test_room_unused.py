@@ -1,11 +1,13 @@
 """No published capture goes to make room for a file that would then be refused."""
 
 import asyncio
+import struct
 
 import pytest
 from msgspec.structs import replace
 
 from hypersum.client.upload.room_request import request_for
+from hypersum.errors import Refused
 from hypersum.periods import start_s
 from hypersum.protocol import api
 from tests.faults.captures import FILE_HEADER, record
@@ -74,5 +76,20 @@ def test_the_captures_that_a_file_must_be_read_against_stay(tmp_path):
         await site.send(FILE_HEADER + b"".join(late))
         site.sent[OLDEST] = 10_000
         assert (await site.ask(api.GetDay(OLDEST))).packets == 10_000
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C304: room is made before a file is read")
+def test_a_merge_that_only_a_reading_shows_gets_none(tmp_path):
+    async def scenario(site):
+        machines = await with_little_room(site)
+        merge = records(OLDEST, 4000, net=2, every_s=0.01) + records(OLDEST, 4)
+        merge.sort(key=lambda packet: struct.unpack_from("<II", packet))
+        await wait_for_room(site, merge)
+        leave_spare(10**7, machines)
+        with pytest.raises(Refused, match="shares packets"):
+            await site.send(FILE_HEADER + b"".join(merge))
+        assert not await expired(site)
 
     run(scenario, tmp_path)

@@ -16,11 +16,17 @@ from tests.simulation.loop import simulate
 from tests.simulation.whole_nodes import Cluster
 
 FAST_S = 5 * 3600
+UNDATED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O313: nothing records the key's date")
 
 
 @pytest.mark.parametrize(
     ("host", "key_ahead_s", "caller_ahead_s", "nodes"),
-    [("gone", 0, 0, []), ("gone", FAST_S, FAST_S, []), ("n3", FAST_S, 0, ["3"])],
+    [
+        ("gone", 0, 0, []),
+        ("gone", FAST_S, FAST_S, []),
+        ("n3", FAST_S, 0, ["3"]),
+        pytest.param("gone", FAST_S, 0, [], marks=UNDATED),
+    ],
 )
 def test_every_key_so_far_is_refused(host, key_ahead_s, caller_ahead_s, nodes):
     async def scenario():

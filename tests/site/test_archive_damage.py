@@ -146,3 +146,28 @@ def test_a_mended_day_is_mended_again_even_if_it_loses_its_manifest(site, tmp_pa
         lose(site, day, {*tile_blobs(site, day), site.call(api.FindManifest(day)).ref.blob})
         assert site.take_back(day, tmp_path).version == version
     assert cells_of(site.store, day) == cells and is_sound(site.store, day)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(HypersumError, match="which this archive lacks"),
+    reason="O422: no archive has the lists of tiles that a take-back wrote",
+)
+def test_a_day_that_came_back_and_gained_a_file_is_mended_if_it_loses_a_list_of_tiles(site, tmp_path):
+    def lists():
+        return {part.ref.blob for part in site.client.manifest(day).tile_lists()}
+
+    day = "2026-04-14"
+    seconds, sources = start_s(day) + np.r_[np.zeros(200_000, int), 80_000, 80_001], np.arange(200_002)
+    site.client.upload("east", "first", bulk(seconds[:-2], sources[:-2]))
+    site.publish(day)
+    site.archive(day, tmp_path)
+    site.expire(day, tmp_path)
+    site.take_back(day, tmp_path)
+    rewritten = lists()
+    site.client.upload("east", "late", bulk(seconds[-2:], sources[-2:]))
+    site.publish(day)
+    site.drop_captures(day)
+    lose(site, day, rewritten & lists())
+    site.take_back(day, tmp_path)
+    assert cells_of(site.store, day) == bulk_cells(seconds, sources) and is_sound(site.store, day)
