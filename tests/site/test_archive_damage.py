@@ -153,11 +153,13 @@ def test_a_mended_day_is_mended_again_even_if_it_loses_its_manifest(site, tmp_pa
     raises=pytest.RaisesExc(HypersumError, match="which this archive lacks"),
     reason="O422: no archive has the lists of tiles that a take-back wrote",
 )
-def test_a_day_that_came_back_and_gained_a_file_is_mended_if_it_loses_a_list_of_tiles(site, tmp_path):
+def test_a_day_that_came_back_and_gained_a_file_is_mended_if_it_loses_a_list_of_tiles(
+    start_cluster, tmp_path
+):
     def lists():
         return {part.ref.blob for part in site.client.manifest(day).tile_lists()}
 
-    day = "2026-04-14"
+    site, day = Site(start_cluster), "2026-04-14"  # A day that stays lost would mislead the other tests.
     seconds, sources = start_s(day) + np.r_[np.zeros(200_000, int), 80_000, 80_001], np.arange(200_002)
     site.client.upload("east", "first", bulk(seconds[:-2], sources[:-2]))
     site.publish(day)
