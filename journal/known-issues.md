@@ -24,7 +24,7 @@ The worst come first. Each link gives the cause, and what was tried.
 | A wait | A shard is missing, and disks have no room for five more (at most 160 MiB), as with quotas of a few GB or less. It isn't made again, and whatever must read it stops and names the full node. Raise `disk_bytes` | [C204](bugs/C204.md) |
 | A wait | Disks are full, and the oldest day's bytes need more room than the disks' reserve. Its captures then stay, and uploads are refused until there is more room | [lack-of-room](lack-of-room.md) |
 | A needless halt | In a cluster that can serve without workers, such as one of three nodes, a lagging control node and one with an old disk can restart without the third, so that a restore is needed. After a power cut, a restore can ask for `--without` though every disk is sound. So it can if a history is lost within 5 s of its first new node | [J4](bugs/J4.md), [J26](bugs/J26.md), [O130](bugs/O130.md) |
-| A wait | The power fails just after a new control node begins to serve, before its progress is recorded. Its disk then passes for an old one, so a bare majority that includes it waits for another control node. Nothing is lost | [changed-tests](changed-tests.md#the-last-changes-of-070) |
+| A wait | The power fails just after a new control node begins to serve, before its progress is recorded. Its disk then passes for an old one, so a bare majority that includes it waits for another control node. Nothing is lost | [J313](bugs/J313.md) |
 | A needless halt | After a power cut, a control node of a lost history can keep a sound majority waiting. Stop it until the others serve | [O202](bugs/O202.md) |
 | A crash | A simulation once crashed in a library. That could not be repeated, so it has no test | [J25](bugs/J25.md) |
 | Overload | When 2,000 nodes that shared cores were offered a day's files at once, sound nodes were called down, and the rounds fell minutes behind. No such run has reached its close | [J17](bugs/J17.md), [J19](bugs/J19.md), [J32](bugs/J32.md) |

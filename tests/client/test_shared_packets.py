@@ -532,7 +532,7 @@ def test_two_threads_count_though_some_packets_differ_only_in_their_payloads(tic
     require_both_to_count(thread(1), thread(2))
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="J432: only one filler is passed over")
+@pytest.mark.xfail(strict=True, raises=Refused, reason="J432: the filler passes for a copy")
 def test_a_recorders_first_file_counts_after_a_later_one_whose_filler_has_its_time():
     filler = [ARP._replace(time_us=NOON_US)] * 3
     require_both_to_count(filler + link(600, 2, NOON_US + 60 * 10**6, 30), filler + link(600, 1, NOON_US, 30))

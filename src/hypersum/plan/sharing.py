@@ -189,8 +189,7 @@ def searches(new: Receipt, earlier: Receipt, shared: int) -> list[Search]:
     is_brief = common_us <= ROTATION_S * US and not any(is_mostly_common)  # As between two rotations.
     if common_us < 0 or (is_brief and not common_us):
         return []
-    may_be_filler = own.head == other.head and min(own.end, other.end) > 1
-    skipped = shared + 1 if shared else int(may_be_filler)  # With the packet at which they part.
+    skipped = shared + bool(shared)  # With the packet at which they part.
     own_first, other_first = max(new.first, skipped), max(other.first, skipped)
     is_same_file = own.begins_like(other) and (own.first >= other.end or other.first >= own.end)
     if own_first >= own.end or other_first >= other.end or is_same_file:
