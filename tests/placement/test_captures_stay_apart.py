@@ -10,8 +10,10 @@ from hypersum.capture.writers import Past
 from hypersum.client.spool.appends import Chain
 from hypersum.control.audit.compare import Audit
 from hypersum.control.audit.room_estimates import would_make_room
-from hypersum.errors import DiskFull
+from hypersum.errors import DiskFull, HypersumError
 from hypersum.protocol import api
+from hypersum.protocol.config import Control
+from hypersum.protocol.messages import FoundCatalog
 from hypersum.protocol.uploads import OpenUpload, PutFile
 from tests.placement.disks import kept_captures, sound_copies
 from tests.placement.site import capture, day_after, run
@@ -177,3 +179,50 @@ def test_the_clock_of_a_machine_with_most_of_the_nodes_deletes_nothing_and_ends_
             assert (bool(await expired(site)), (await site.ask(api.GetDay(DAY))).version) == (is_due, is_due)
 
     run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("skew_days", [-2, 2])
+def test_of_two_machines_whose_clocks_differ_neither_is_taken_to_be_right(tmp_path, skew_days):
+    async def scenario(site):
+        *controls, worker = (site.machine("a", control=name == "x", runs_on=name) for name in "xxxy")
+        site.controls = tuple(Control(node.id, node.address) for node in controls)
+        await site.start(*site.machines)
+        await site.ask(FoundCatalog())
+        await site.send(capture(yesterday := day_after(-1), 0))
+        worker.host.process.skew_s = skew_days * 86400
+        site.stop(leader := await site.coordinator())
+        await site.start(leader)
+        await asyncio.sleep(15)
+        await site.ask(api.SignOff(day=yesterday, tap="tap"))
+        with pytest.raises(HypersumError, match="hasn't ended"):
+            await site.ask(api.SignOff(day=DAY, tap="tap", ended=True))
+        token = api.CreateToken(name="brief", grants="admin", tap=None, secret="s" * 32, lifetime_s=3600)
+        with pytest.raises(HypersumError, match="clocks disagree"):
+            await site.ask(token)
+        warning = (await site.health())["wrong-clock"]
+        assert worker.id in warning and "whichever is wrong" in warning
+        worker.host.process.skew_s = 0
+        await asyncio.sleep(15)
+        await site.ask(token)
+
+    run(scenario, tmp_path)
+
+
+def test_a_full_machine_that_is_down_stops_no_upload(tmp_path):
+    async def scenario(site):
+        *_, (small,) = await found(site, "aa aa a")
+        small.foreign_bytes = small.capacity - small.used_bytes() - 2**20
+        await asyncio.sleep(15)
+        with pytest.raises(DiskFull):
+            machines_offered((await coordinator(site)).slots)
+        assert small is not await site.coordinator()  # A new one would never have had its report.
+        site.stop(small)
+        await asyncio.sleep(30)
+        await site.send(capture(DAY, 0))
+        assert await machines_holding(site) == [2]
+        small.foreign_bytes = 0
+        await site.start(small)
+        await asyncio.sleep(60)
+        assert await machines_holding(site) == [3]
+
+    run(scenario, tmp_path, give_up_node_s=600)

@@ -232,8 +232,12 @@ def _agreement(status: api.ClusterStatus) -> Iterator[Reason]:
             f"{node} ({duration_text(abs(error_s))} {'ahead' if error_s > 0 else 'behind'})"
             for node, error_s in sorted(upkeep.wrong_clocks.items())
         ]
-        effect = "the time of most nodes is used" if upkeep.clocks_agree else "nothing expires or falls due"
-        message = f"the clock differs from the others on {_some(clocks)}, so {effect}: set it"
+        message = f"the clock differs from the others on {_some(clocks)}, so "
+        if upkeep.clocks_agree:
+            message += "the time of most nodes is used: set it"
+        else:
+            others = _some(sorted(status.reports.keys() - upkeep.wrong_clocks.keys()))
+            message += f"nothing expires or falls due: compare it with {others}, and set whichever is wrong"
         yield Reason(Severity.WARNING, "wrong-clock", message)
     if upkeep.other_settings:
         message = (

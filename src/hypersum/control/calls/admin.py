@@ -5,6 +5,7 @@ import os
 from msgspec.structs import replace
 
 from hypersum.control.state import events
+from hypersum.control.state.clock import AGREE_S
 from hypersum.control.state.tables import TAPS_SET
 from hypersum.control.state.term import Term
 from hypersum.errors import Denied, HypersumError
@@ -46,6 +47,10 @@ class Admin:
         return [tap for _, tap in sorted(self._state.taps.items())]
 
     async def create_token(self, call: api.CreateToken) -> None:
+        if call.lifetime_s and self._state.clock.doubt_s > AGREE_S:
+            raise HypersumError(
+                "the machines' clocks disagree, so no expiry can be set: see `hypersum health`"
+            )
         now_s = self._term.now_s()
         token = api.Token(
             call.name, call.grants, call.tap, now_s, call.lifetime_s and now_s + call.lifetime_s

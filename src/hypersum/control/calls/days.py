@@ -63,7 +63,8 @@ class Days:
                 f"{call.tap} doesn't sign off {call.day}, since its sign-off was withdrawn and it has added "
                 f"no packets: if the day is whole, run `hypersum send --tap {call.tap} --done {call.day}`"
             )
-        day = day.signed(call.tap, now_s := self._term.now_s())
+        now_s = self._term.now_s()
+        day = day.signed(call.tap, now_s + self._state.clock.doubt_s)
         if call.ended and now_s + EARLY_S < start_s(call.day) + DAY_S:
             raise HypersumError(
                 f"{call.day} hasn't ended, so {call.tap} can't sign it off: check the tap's clock"

@@ -1,7 +1,7 @@
 """The time that most machines agree on, so that no one clock can delete data or end a day. No I/O."""
 
 from collections.abc import Collection
-from statistics import median_low
+from statistics import median_high, median_low
 
 AGREE_S = 60.0
 
@@ -11,6 +11,7 @@ class Clock:
 
     def __init__(self, wall_s: float, steady_s: float) -> None:
         self.agreed = False  # Whether, at some time in this term, most voters have told the same time.
+        self.doubt_s = 0.0  # Until then, half of those heard may say that it is so much later than `now_s`.
         self._offset_s = wall_s - steady_s
         self._offsets_s: dict[str, float] = {}
 
@@ -35,6 +36,7 @@ class Clock:
             if abs(middle_s - self._offset_s) > 2:
                 self._offset_s = middle_s
             self.agreed = majority
+            self.doubt_s = 0 if majority else median_high(offsets_s) - middle_s
 
     def errors_s(self, nodes: Collection[str]) -> dict[str, float]:
         """Return how far ahead each wrong clock is."""

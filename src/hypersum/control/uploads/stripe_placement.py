@@ -179,8 +179,11 @@ class Slots:
         return not absent and member.id not in state.full and member.zone not in self._absent_zones
 
     def _lacks_room(self, node: str, *, has_refused: bool) -> bool:
-        """A node that was nearly full at its last report, and has failed a sender, may be full by now."""
-        if not (report := self._state.reports.get(node)):
+        """A node that was nearly full at its last report, and has failed a sender, may be full by now.
+
+        One that is down is away, whatever it last reported.
+        """
+        if node in self._state.down or not (report := self._state.reports.get(node)):
             return False
         margin = max(cutting.PIECE_BYTES, report.free_bytes - report.spare_bytes)
         return report.full or (has_refused and report.spare_bytes < margin)
@@ -235,7 +238,7 @@ class Slots:
                     break
         if choices:
             return min(choices)
-        if state.full:
+        if state.full - state.down:
             raise DiskFull("too many disks are full: add nodes, or free space with `hypersum delete`")
         raise Busy(f"too few nodes are up for {copies} copies across zones: see `hypersum health`")
 
