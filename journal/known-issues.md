@@ -12,6 +12,10 @@ The worst come first. Each link gives the cause, and what was tried.
 | A missing caveat | A site that goes back to old disks erases from its archive a caveat that has no id | [O421](bugs/O421.md) |
 | Captures go early | A tap asks for room that it doesn't use, or for a file that only a reading refuses | [C404](bugs/C404.md), [C304](bugs/C304.md) |
 | A misleading finding | A flood of which one source has half, or whose victim answers with over ten times the packets, is listed as transfers | [J307](bugs/J307.md) |
+| A misleading answer | Two floods of one address within three hours are one finding, which describes the one with more sources. A database's unusual IPv6 alias is grouped as `other` | [R433](bugs/R433.md), [R402](bugs/R402.md) |
+| Too much access | A replaced machine's key is dated ahead of both the cluster's clock and the caller's | [O313](bugs/O313.md) |
+| A refusal | A clock has whole seconds, and packets differ only in their payloads. A filler has the time of its recorder's first file | [J431](bugs/J431.md), [J432](bugs/J432.md) |
+| A wait | Two watchers of 0.7.0 had one tap and one relative path. A day that was taken back gains a file, and loses a list of tiles before it is archived again | [T422](bugs/T422.md), [O422](bugs/O422.md) |
 | A refusal | An exact overlap follows a first packet that is minutes early, or 100 equal fillers. A wrong time falls in a real day that has expired | [J314](bugs/J314.md), [P303](bugs/P303.md) |
 | Overload | Each new coordinator gives way to a backlog before its first audit, so a cluster that keeps changing its coordinator doesn't repair | [J312](bugs/J312.md) |
 | Too much access | Until it is revoked, a stolen worker can read data, miscount and halt the cluster. By filling disks, or by forging reports of disks or clocks as a relay, it can have published captures go early, though only once their matrix is safe | [machine-keys](machine-keys.md) |
@@ -27,6 +31,6 @@ The worst come first. Each link gives the cause, and what was tried.
 | A wait | The power fails just after a new control node begins to serve, before its progress is recorded. Its disk then passes for an old one, so a bare majority that includes it waits for another control node. Nothing is lost | [J313](bugs/J313.md) |
 | A needless halt | After a power cut, a control node of a lost history can keep a sound majority waiting. Stop it until the others serve | [O202](bugs/O202.md) |
 | A crash | A simulation once crashed in a library. That could not be repeated, so it has no test | [J25](bugs/J25.md) |
-| Overload | When 2,000 nodes that shared cores were offered a day's files at once, sound nodes were called down, and the rounds fell minutes behind. No such run has reached its close | [J17](bugs/J17.md), [J19](bugs/J19.md), [J32](bugs/J32.md) |
+| Overload | When 2,000 nodes that shared cores were offered a day's files at once, sound nodes were called down, and the rounds fell minutes behind. No such run has reached its close since release 0.6.0 | [J17](bugs/J17.md), [J19](bugs/J19.md), [J32](bugs/J32.md) |
 | Slowness | A close straight after a day's backlog takes 22 s. Small late files cause far larger writes. With 300 live taps and one-core control nodes, `--so-far` was over a minute old, and the close took 42 s | [large-site](large-site.md), [thousand-machines](thousand-machines.md), [J28](bugs/J28.md), [J31](bugs/J31.md) |
 | Slowness | `hunt` took 29 s on a full day without earlier days. A node that turns slow just as a close begins can add 10 to 20 s to it | [hunt-speed](hunt-speed.md), [slow-nodes](slow-nodes.md) |
