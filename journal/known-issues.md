@@ -6,6 +6,8 @@ The worst come first. Each link gives the cause, and what was tried.
 | --- | --- | --- |
 | A double count | Two filters of one capture come under two taps' names. An overlap has one packet, or under eight and a drop, or lasts up to 2 s with a file that has gone | [J302](bugs/J302.md), [T428](bugs/T428.md), [J301](bugs/J301.md) |
 | A double count | After a deletion, a file's first packet counts again if a release before 0.7.0 took a converted copy that dates it in another day | [J305](bugs/J305.md) |
+| A double count | A restore joins two histories whose files overlap across midnight, or of which one has expired | [P444](bugs/P444.md), [P443](bugs/P443.md) |
+| A refusal that can cost a day a file | Two writers order a few packets of their overlap differently, as tcpdumps do with traffic on several cores | [P442](bugs/P442.md) |
 | Too few packets | A tap's threads each get all the same packets within 50 µs, and are sent without `--separate` | [overlapping-files](overlapping-files.md) |
 | A loss | Under a file server that leaves no sign, `--remove-sent` removes a silent writer's file when a second writer begins | [J303](bugs/J303.md) |
 | A missing caveat | No scan ever saw a lost file, and its neighbours are quiet. A new file with the same filler makes up for a deleted one that 0.7.0 noted | [J304](bugs/J304.md), [T423](bugs/T423.md) |

@@ -314,3 +314,34 @@ def test_two_followed_writers_leave_no_packet_to_each_other(seed):
         rng.randrange(120, 600),
     )
     with_days(scenario)
+
+
+@pytest.mark.parametrize("step, snap, first", [(2, 10_000, 900), (1, 96, 1100), (1, 96, 900)])
+def test_an_inexact_overlap_is_refused_though_its_writers_stamped_it_apart(step, snap, first):
+    async def scenario(days):
+        packets = [packet._replace(frame=packet.frame + bytes(100), wire=0) for packet in link()]
+        earlier = [packet for at, packet in enumerate(packets[:1200]) if step == 1 or at % 3 == 0]
+        later = [packet._replace(time_us=packet.time_us + 1) for packet in packets[first:2400:step]]
+        await days.send(wire.pcap(earlier))
+        with pytest.raises(Refused, match="shares packets"):
+            await days.send(wire.pcap(snapped(later, snap)))
+
+    with_days(scenario)
+
+
+def test_a_restore_gives_each_day_only_its_own_hours_of_an_overlap_across_midnight():
+    async def scenario(days):
+        midnight_us = NOON_US + 12 * HOUR_US
+        packets = link(1200, start_us=midnight_us - 60 * 10**6)
+        await (lost := Days()).take_over()
+        lost.files = days.files
+        await lost.send(wire.pcap(packets[200:]))
+        await days.send(wire.pcap(packets[:1000]))
+        second = day_of(midnight_us // HOUR_US)
+        [receipt] = (await lost.index.ledger(second)).receipts
+        ack = await admit(receipt.segment, Pieces(days), days.index.offer, restored=True)
+        taken = (await days.index.ledger(second)).receipts[-1]
+        assert {day_of(hour.epoch_hour) for hour in taken.hours} == {second}
+        assert ack.new_packets == 200
+
+    with_days(scenario)

@@ -215,7 +215,7 @@ def are_shared(ours: Prints, theirs: Prints, *, begin_alike: bool) -> bool:
     keys = (own["rank"].astype(np.uint64) << 32 | _after_header(own) * have_openings for own in sides)
     own_rare, its_rare = map(_rare, sides, keys)
     own, its = _in_both(own_rare, its_rare)
-    same = own[own["time_us"] == its["time_us"]]
+    same = own[abs(own["time_us"] - its["time_us"]) <= USUAL_SKEW_US]
     are_many = len(np.unique(same["frame"])) >= ENOUGH_MARKS and 2 * len(same) >= len(own)
     if are_many and len(same) >= ENOUGH_MARKS + 2 * _by_chance(own_rare[1], its_rare[1]):
         return True

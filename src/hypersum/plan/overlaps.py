@@ -65,7 +65,7 @@ class _Marks(NamedTuple):
     def has(self, mark: Mark) -> bool:
         """Whether it has that packet, as another writer may have stamped it."""
         near = (one for one in self.by_rank.get(mark.rank, ()) if abs(one.time_us - mark.time_us) <= SKEW_US)
-        return any(one.content == mark.content or one.is_same_as(mark) for one in near)
+        return any(one.is_same_as(mark._replace(time_us=one.time_us)) for one in near)
 
     def have_one_of(self, other: "_Marks") -> bool:
         return any(

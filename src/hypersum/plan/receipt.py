@@ -203,11 +203,12 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
 
     def within(self, day: str) -> "Segment":
         """Return it with only one day's hours and leaves."""
-        return self if self.days == (day,) else self._part(day)
+        # A piece that was counted again has all its days, even in one day's copy, which a restore offers.
+        return self if self.days == (day,) and not self.trimmed else self._part(day)
 
     def by_day(self) -> Iterator[tuple[str, "Segment"]]:
         days = self.days
-        return ((day, self._part(day) if len(days) > 1 else self) for day in days)
+        return ((day, self._part(day) if len(days) > 1 else self.within(day)) for day in days)
 
     def _part(self, day: str) -> "Segment":
         return replace(
