@@ -2,6 +2,7 @@
 
 import gzip
 import random
+import re
 from collections import Counter
 
 from hypersum.periods import start_s
@@ -20,6 +21,7 @@ QUESTIONS = [
     ("stats", "--window", 100),
     ("drill", "--by", "src,dport"),
 ]
+PUBLISHED = re.compile(r"(?<=published at )[-\d]+ [:\d]+")  # Each store has its own time in the caveat.
 
 
 def test_all_readers_agree_on_the_packets_that_count(way, day, tmp_path):
@@ -34,7 +36,8 @@ def test_all_readers_agree_on_the_packets_that_count(way, day, tmp_path):
     assert way.cells(day) == wire.cells(packets)
     for command, *words in QUESTIONS:
         found, wanted = (
-            run(command, day, *words, "--json", "--store", one.store).out for one in (way, whole)
+            PUBLISHED.sub("", run(command, day, *words, "--json", "--store", one.store).out)
+            for one in (way, whole)
         )
         assert found == wanted and wanted
     run("packets", day, "--out", tmp_path / "out.pcapng", "--store", way.store)

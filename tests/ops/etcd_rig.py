@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -14,7 +15,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from hypersum.deploy import setup
-from hypersum.deploy.local_processes import HOST, free_ports, spawn
+from hypersum.deploy.local_processes import HOST, free_ports, has_ended, spawn
 from hypersum.errors import Unavailable
 from hypersum.etcd.folder import read_progress
 from hypersum.etcd.member import EtcdMember, open_catalog
@@ -53,6 +54,15 @@ async def until(condition):
     async with asyncio.timeout(120):
         while not condition():
             await asyncio.sleep(0.05)
+
+
+def has_threads(group):
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            pid = int(process.name)
+            if os.getpgid(pid) == group and (not has_ended(pid) or len([*process.glob("task/*")]) > 1):
+                return True
+    return False
 
 
 class Rig:
@@ -115,7 +125,9 @@ class Rig:
         for i in members:
             self.signal(i, signal.SIGKILL)
         for i in members:
-            os.waitpid(self.pids.pop(i), 0)
+            os.waitpid(pid := self.pids.pop(i), 0)
+            while has_threads(pid):  # etcd keeps its ports and files until its last thread has ended.
+                time.sleep(0.01)
 
     def disk(self, member):
         return self.directory / str(member) / "etcd"
