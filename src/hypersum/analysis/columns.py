@@ -4,10 +4,9 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from hypersum.analysis.reductions import Take
-from hypersum.analysis.rows import find
+from hypersum.analysis.rows import find, run_starts
 from hypersum.analysis.view import View
 from hypersum.matrix.cells import Cells, Words, concatenate
 from hypersum.matrix.keys import Section, addressed_sections
@@ -83,14 +82,10 @@ def _whole_links(chunks: Iterable[Cells]) -> Iterator[Cells]:
     waiting = list[Cells]()
     for chunk in chunks:
         cells = concatenate([*waiting, chunk])
-        last = int(_starts(links_of(cells))[-1])
+        last = int(run_starts(links_of(cells))[-1])
         waiting = [cells[last:]]
         yield from filter(len, [cells[:last]])
     yield from waiting
-
-
-def _starts(links: Words) -> NDArray[np.intp]:
-    return np.flatnonzero(np.append(True, (links[1:] != links[:-1]).any(axis=1)))
 
 
 def _unpaired(cells: Cells) -> Sized:
@@ -105,6 +100,6 @@ def _of_links_with(min_packets: int, rows: Sized) -> Sized:
     """Keep all the rows of each link whose services have so many packets together."""
     if min_packets <= 1:
         return rows
-    starts = _starts(rows.cells.keys)
+    starts = run_starts(rows.cells.keys)
     passes = np.add.reduceat(rows.cells.counts, starts) >= min_packets
     return rows.part(np.repeat(passes, np.diff(starts, append=len(rows.cells))))

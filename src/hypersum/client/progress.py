@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from hypersum.capture.census import WINDOW_PACKETS
-from hypersum.capture.holes import within
+from hypersum.capture.holes import joined, within
 from hypersum.client.cluster import Cluster
 from hypersum.plan.receipt import VOID, Receipt
 from hypersum.protocol import api
@@ -118,7 +118,7 @@ def _describe(
         included=included,
         published=published,
         packets=receipt.packets,
-        windows=union(runs),
+        windows=joined(runs),
         hours={hour.epoch_hour % 24: hour.windows for hour in hours},
         skipped_packets=receipt.first,
         other_days=receipt.other_days,
@@ -126,13 +126,3 @@ def _describe(
         append=bool(receipt.segment.parent),
         holes=within(receipt.segment.holes, receipt.first, receipt.segment.end),
     )
-
-
-def union(runs: list[tuple[int, int]]) -> Runs:
-    joined: list[tuple[int, int]] = []
-    for start, end in sorted(runs):
-        if joined and start <= joined[-1][1]:
-            joined[-1] = joined[-1][0], max(end, joined[-1][1])
-        else:
-            joined.append((start, end))
-    return tuple(joined)

@@ -5,9 +5,10 @@ from time import monotonic
 
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
+from hypersum.capture.holes import joined
 from hypersum.client.cluster import Cluster
 from hypersum.client.health import check
-from hypersum.client.progress import ReceiptWindows, progress, runs_text, union
+from hypersum.client.progress import ReceiptWindows, progress, runs_text
 from hypersum.console.days import has_begun
 from hypersum.errors import NotFound
 from hypersum.periods import HOURS
@@ -96,7 +97,7 @@ def filling(source: Source, day: str) -> object:
                 "tap": parts[0].tap,
                 "name": parts[0].file,
                 "packets": sum(part.packets for part in parts),
-                "windows": runs_text(union([run for part in parts for run in part.windows])),
+                "windows": runs_text(joined([run for part in parts for run in part.windows])),
                 "state": STATES[frozenset(is_included(part.number) for part in parts)],
             }
             for parts in reversed(files[-FILES_SHOWN:])
