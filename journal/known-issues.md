@@ -35,4 +35,4 @@ The worst come first. Each link gives the cause, and what was tried.
 | A crash | A simulation once crashed in a library. That could not be repeated, so it has no test | [J25](bugs/J25.md) |
 | Overload | When 2,000 nodes that shared cores were offered a day's files at once, sound nodes were called down, and the rounds fell minutes behind. No such run has reached its close since release 0.6.0 | [J17](bugs/J17.md), [J19](bugs/J19.md), [J32](bugs/J32.md) |
 | Slowness | A close straight after a day's backlog takes 22 s. Small late files cause far larger writes. With 300 live taps and one-core control nodes, `--so-far` was over a minute old, and the close took 42 s | [large-site](large-site.md), [thousand-machines](thousand-machines.md), [J28](bugs/J28.md), [J31](bugs/J31.md) |
-| Slowness | `hunt` took 29 s on a full day without earlier days. A node that turns slow just as a close begins can add 10 to 20 s to it | [hunt-speed](hunt-speed.md), [slow-nodes](slow-nodes.md) |
+| Slowness | `hunt` took 29 s on a full day without earlier days. A node that turns slow just as a close begins can make it take 25 s | [hunt-speed](hunt-speed.md), [slow-nodes](slow-nodes.md) |

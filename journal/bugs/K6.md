@@ -1,30 +1,22 @@
-# K6: the documents contradict each other in 20 places
+# K6: The documents contradicted each other in 20 places
 
-Status: open. Rank 3.
+- **Found by** a review of the manual, which numbered them U1 to U20.
+- **Cause:** A page stated a rule without the exception that another page gave.
+- **Test:** None but the check of links. These are faults of wording.
 
-- **Found by** a review of the manual of 0.7.0.
-- **Fix:** None. The list has not been gone through, though other fixes may have rewritten some of these passages.
-- **Test:** None, since it concerns only text.
-
-| Id | What they disagree on | Where |
+| Id | The rule and its exception | How it was settled |
 | --- | --- | --- |
-| U1 | Whether a day depends on the order of files and on listed taps | taps, architecture, captures |
-| U2 | Whether a day with losses before ingest is called complete | architecture, caveats |
-| U3 | Whether a packet can count twice | architecture, taps, captures |
-| U4 | Whether a capture outlasts any two machines | README, taps, placement, operations |
-| U5 | Whether a write is refused for lack of machines | architecture, placement |
-| U6 | Whether `--remove-sent` needs one writer to a folder | changelog, README, taps |
-| U7 | Keeping each acknowledged capture, beside `delete --give-up` and `restore --without` | recovery |
-| U8 | Whether every reader is told of gaps | changelog, caveats, console |
-| U9 | Exact answers, beside a `diff` that scales | hunting |
-| U10 | What `drill` gives once a capture has expired | kept-captures, bytes |
-| U11 | Whether `--check` overwrites anything | archive |
-| U12 | The worst time of a close | README, benchmarks |
-| U13 | The most machines that it has run on | README, benchmarks |
-| U14 | What a slow node adds to a close | README, architecture |
-| U15 | Whether stripes need six nodes or six machines | operations, placement |
-| U16 | Which calls can give an error under status 200 | http-api, changelog |
-| U17 | What `--give-up` is for | commands, archive |
-| U18 | When the captures of a day without bytes go | bytes |
-| U19 | Whether every selection takes `--tap` | kept-captures, bytes |
-| U20 | What needs root | README, contributing |
+| U1 | Order doesn't matter, yet the first file counts | Overlaps now count alike in any order. The pages say that of two files which can't both be taken, the later is refused |
+| U2, U3 | No incomplete day is complete, and no packet counts twice, yet some losses and copies don't show | The promises link to those limits. The cases that can be seen are [bugs](../known-issues.md) |
+| U4, U5 | A capture outlasts two machines, yet copies may share one | Fixed for full disks ([C403](C403.md)). The taps' page says that three machines must be up |
+| U6, U8 | The changelog said "no file" and "every reader" | It says which |
+| U7 | Captures are kept until publication, yet a day can be given up | No fault. P1 names that step, which is refused for a day that is whole ([O401](O401.md)) |
+| U9 | Answers are exact, yet `diff` scales | The page says so |
+| U10, U19 | What `drill` answers after expiry, and what has no taps | The two pages agree |
+| U11 | An archive is never overwritten, yet `--check` replaces | The page names `mended/` |
+| U12, U13, U14 | The worst close, the largest run, and the cost of a slow node | The README has the same figures as the pages, and names the failed run |
+| U15 | Stripes need six nodes, or six machines | Six machines |
+| U16 | Status 200 is success, yet `open-upload` can fail under it | The API's page says so |
+| U17 | `--give-up` is for lost data, and for a lost archive | The command's row names both |
+| U18 | No capture expires before its bytes, yet old days have none | Those don't wait |
+| U20 | Nothing needs root, yet some slow tests do | The README says so |
