@@ -3,7 +3,8 @@
 - **Found by** an independent tester of the fixes to counting.
 - **How it showed:** A file was published and its capture deleted. The catalog and two of seven disks went back, and took an overlapping file. The restore succeeded, and the day had 24,000 of 20,000 packets, with no caveat about it. It is the same if the old catalog let its file expire. Release 0.7.0 has it too.
 - **Promise:** docs/recovery.md says that the restore fails, and names a capture that can't be compared.
-- **Cause:** For a `restored` offer, `collate` in `work/collating.py` takes a failed reading to mean that nothing is common, even if the samples share packets.
-- **Suggested fix:** Raise when the samples show common packets, so that only `--without` goes on, and marks the day.
-- **Fix:** None yet.
-- **Test:** `tests/finds/core/p443_a_restore_counts_an_overlap_with_an_expired_file_twice.py`.
+- **Cause:** A restore refused nothing for sharing packets, since all had been acknowledged. So it also counted an inexact overlap twice, and a part that had come under another tap's name.
+- **Fix:** A restore asks all that an upload is asked, except about the files beside which the capture was acknowledged (`Offer.companions`). A refusal stops the restore and names the file. `--without` keeps it uncounted and marks its day.
+- **Cost:** A restore may read more, and may stop where it went through before.
+- **Left:** Receipts of earlier releases don't say whether they came with `--separate`, so they are taken as before.
+- **Test:** The tests named `..._stops_the_restore` in `tests/client/test_restored_overlaps.py`.

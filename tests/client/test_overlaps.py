@@ -6,6 +6,7 @@ from contextlib import suppress
 from itertools import pairwise, permutations
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.errors import Refused
 from hypersum.periods import day_of
@@ -242,8 +243,13 @@ def test_a_restore_leaves_out_what_the_other_history_took(separate):
         await lost.send(wire.pcap(link()[900:1200]))
         await lost.send(wire.pcap(link()[590:910]), separate=separate)
         await days.send(wire.pcap(link()[:600]))
-        for receipt in reversed((await lost.index.ledger(day_of(NOON_US // HOUR_US))).receipts):
-            ack = await admit(receipt.segment, Pieces(days), days.index.offer, restored=True)
+        receipts = (await lost.index.ledger(day_of(NOON_US // HOUR_US))).receipts
+
+        def offer(one):
+            return days.index.offer(replace(one, companions=frozenset(r.segment.key for r in receipts)))
+
+        for receipt in reversed(receipts):
+            ack = await admit(receipt.segment, Pieces(days), offer, restored=True)
             days.total += ack.new_packets
         await require(days, link()[:1200] + (link()[590:600] + link()[900:910]) * separate)
 

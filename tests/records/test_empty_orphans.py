@@ -21,5 +21,5 @@ def test_a_restore_passes_over_a_side_historys_old_receipt_that_added_nothing():
     value = records.encode(replace(VOID, segment=segment, epoch=5))
     key = orphan_key(f"{layout.receipts_prefix(DAY)}1", value, since=0, had=0)
     with patch.object(Orphans, "_admit") as admit:
-        assert asyncio.run(Orphans(Mock(), Mock(day=Day), None)._offer(key, value)) == ""
+        assert asyncio.run(Orphans(Mock(), Mock(day=Day), None)._offer({key: value})) == {}
     admit.assert_not_called()

@@ -32,7 +32,7 @@ async def join(world, common, ends):
 
 async def take_in(world, read):
     """Give up what is stuck once a refusal has named it. Return whether anything was kept unexplained."""
-    state, storage = SimpleNamespace(down=(), lineage=Lineage()), SimpleNamespace(part=read)
+    state, storage = SimpleNamespace(down=(), lineage=Lineage(), listed_taps=()), SimpleNamespace(part=read)
     term = SimpleNamespace(
         commits=world.commits, now_s=lambda: 1, storage=storage, state=state, unexplained=Mock()
     )

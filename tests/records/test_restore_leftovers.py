@@ -40,7 +40,7 @@ def test_a_group_names_every_node_on_which_either_history_has_put_its_copies():
 def test_a_deletion_that_an_earlier_restore_chose_by_its_number_leaves_a_doubt(key, record, bounds):
     """It may have been the other history's, and so not have covered a file that this one took later."""
     term, index = Mock(), Mock(day=lambda name: Day(name, deleted=50))
-    offer = Orphans(term, index, None)._offer(f"{ORPHANS}{key}/digest{bounds}", records.encode(record))
-    assert asyncio.run(offer) == ""
+    offer = Orphans(term, index, None)._offer({f"{ORPHANS}{key}/digest{bounds}": records.encode(record)})
+    assert asyncio.run(offer) == {}
     assert [call.args[0].doubtful for call in index.put.mock_calls] == [True] * (not bounds)
     assert term.unexplained.add.called == (not bounds)

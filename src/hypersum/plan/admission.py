@@ -205,9 +205,8 @@ def _settle(
         if (holes := holes_of(new, commons, around[name][1])) != new.segment.holes:
             receipts[name] = replace(new, segment=replace(new.segment, holes=holes))
             with_new_holes.append(name)
-        if not offer.restored:
-            receipts[name], searches, lookups = inquiry.readings(name, receipts[name])
-            verdict = Verdict(searches=(*verdict.searches, *searches), lookups=(*verdict.lookups, *lookups))
+        receipts[name], searches, lookups = inquiry.readings(name, receipts[name])
+        verdict = Verdict(searches=(*verdict.searches, *searches), lookups=(*verdict.lookups, *lookups))
     if verdict.searches or verdict.lookups:
         return verdict
     receipts.update({name: _counted(receipts[name], recounts) for name in with_new_holes})
@@ -269,7 +268,7 @@ def judge(
             unseen += uncompared
             continue
         first = ledger.first_new(segment)
-        other_days = tuple(other for other in days if other != name)
+        other_days = tuple(other for other in offer.all_days or days if other != name)
         part = replace(own, holes=inherited(segment, first, ledger))
         new = Receipt(part, max(epoch, day.deleted), first, own.census.hours, own.packed.rules, other_days)
         # One that adds all keeps its pieces packed.

@@ -89,6 +89,7 @@ class Inquiry:
             return new, [], []
         ledger = self._around[name][1]
         doubtful = _doubtful(self._offer, new, ledger, self._listed_taps)
+        doubtful = [at for at in doubtful if ledger.receipts[at].segment.key not in self._offer.companions]
         wanted, tracing = list[Search](), Tracing(new, ledger.repeats, self._sightings)
         try:
             self._add_searches(name, new, doubtful, wanted)
@@ -118,7 +119,7 @@ class Inquiry:
 
     def _searches(self, new: Receipt, earlier: Receipt) -> list[Search]:
         key, done = (other := earlier.segment).key, self._collated.get(earlier.segment.upload)
-        if key in self._settled:
+        if key in self._settled or key in self._offer.companions:
             return []
         if key in self._copies or (done and done.is_shared):
             raise refusal(other)

@@ -24,6 +24,9 @@ class Offer(Struct, frozen=True):
     distinct: frozenset[str] = frozenset()  # The keys of those that a search has shown to have other packets.
     sightings: tuple[Sighting, ...] = ()
     collated: tuple[Collated, ...] = ()
+    # Only if it is `restored`: the keys of those beside which it was acknowledged, and all its file's days.
+    companions: frozenset[str] = frozenset()
+    all_days: tuple[str, ...] = ()
 
     @property
     def chain_days(self) -> list[str]:

@@ -28,7 +28,10 @@ FIRST_BATCH = 2**17  # Most readings show no run, and need no more.
 async def collate(
     pieces: Pieces, segment: Segment, jobs: Sequence[Collation], *, insists: bool, restored: bool
 ) -> list[Collated]:
-    """If the other is gone, raises Refused only if there is a sign of common packets, or if it `insists`."""
+    """If the other is gone, raises Refused only if there is a sign of common packets, or if it `insists`.
+
+    For one that is `restored`, it only reports that sign, since its own history may have read the two.
+    """
     found = []
     for job in jobs:
         try:
@@ -38,7 +41,7 @@ async def collate(
                 raise
             if job.sign_us is not None and not restored:
                 raise refusal(job.other) from error.__cause__
-            found.append(Collated(job.other.upload, job.shifts))
+            found.append(Collated(job.other.upload, job.shifts, is_shared=job.sign_us is not None))
     return found
 
 

@@ -31,8 +31,8 @@ async def admit(
     """Offer a segment, and find out whatever its days ask, until they have taken it.
 
     `is_kept` asks the nodes that took a new upload. With a zone away, those aren't its shards' homes.
-    One that is `restored` has been acknowledged already, so it isn't refused for sharing packets.
-    Nor is one whose sender says that it is a `separate` observation.
+    One that is `restored` has been acknowledged already, in a history that a restore joins with this one.
+    One whose sender says that it is a `separate` observation isn't refused for sharing packets.
     A caller that can try again later `insists` on reading even a file that it only touches in time.
     """
     if segment.census.misread_form and not restored:

@@ -281,9 +281,9 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
     day, merged = (base.day, dict(base.entries)) if base.sound else (_start_of(base.day), {})
     alive = [version for version in versions if not base.has_deleted(version)]
     unerased = [version for version in versions if not base.has_erased(version)]
-    for version in versions:
+    for number, version in enumerate(versions):
         if version is not base or not base.sound:
-            merged |= _orphans(version, base)
+            merged |= _orphans(version, base, number)
         # The first one's matrix too may be all that is left of a capture, if that has been lost.
         gave_way = version is versions[0] and version.has_added_up(base) and not base.has_deleted(version)
         if version is not base and (version.is_unique(base) or gave_way) and version.history.told:
@@ -386,7 +386,7 @@ def _with_deletions(day: Day, base: _Version, rivals: Sequence[_Version]) -> Day
     return replace(later, doubtful=day.doubtful or is_lifted)
 
 
-def _orphans(loser: _Version, base: _Version) -> Iterator[tuple[str, bytes]]:
+def _orphans(loser: _Version, base: _Version, number: int) -> Iterator[tuple[str, bytes]]:
     """Yield the records that may have receipts which the base neither has nor has deleted."""
     parted, deleted = loser.parted_from(base), base.has_deleted(loser)
     knows_past = base.sound and loser.history.left_first(base.history)
@@ -405,7 +405,7 @@ def _orphans(loser: _Version, base: _Version) -> Iterator[tuple[str, bytes]]:
         else:
             wanted = True
         if wanted:
-            yield orphan_key(key, value, since, had), value
+            yield orphan_key(key, value, since, had, number), value
 
 
 def _start_of(day: Day) -> Day:

@@ -5,10 +5,14 @@ Each was acknowledged, so the cluster stays halted until its day has taken it, o
 
 import asyncio
 import logging
+from collections import defaultdict
+from collections.abc import Mapping
 from time import monotonic
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from hypersum.control.restore.rejoining import rejoined
 from hypersum.control.state.catalog_proof import names_text
 from hypersum.control.state.term import Term
 from hypersum.errors import HypersumError, NotFound
@@ -30,13 +34,27 @@ RETRY_S = 1.0
 STUCK_S = 20.0  # Longer than a node's restart, or a pause that it comes back from.
 
 
-def orphan_key(key: str, value: bytes, since: int, had: int) -> str:
+def orphan_key(key: str, value: bytes, since: int, had: int, history: int = 0) -> str:
     """The day has, or has deleted, the first `had` receipts of a list, and those of epochs below `since`."""
-    return f"{ORPHANS}{key}/{records.digest(value).hex()}@{since}-{had}"
+    return f"{ORPHANS}{key}/{records.digest(value).hex()}@{since}-{had}-{history}"
 
 
 def _day_of(key: str) -> str:
     return key.split("/")[2]
+
+
+class _Orphan(NamedTuple):
+    """A capture in one day of a history that lost."""
+
+    record: str  # The key of the record that holds or names it.
+    segment: Segment
+    has_expired: bool = False
+    other_days: tuple[str, ...] = ()
+
+
+def _side_of(key: str) -> tuple[str, str]:
+    """Return what one day's records of one history have in common."""
+    return _day_of(key), key.partition("@")[2]
 
 
 class Orphans:
@@ -44,6 +62,9 @@ class Orphans:
         self._term, self._state, self._index, self._pieces = term, term.state, index, pieces
         self._given_up, self._refused = 0, False
         self._stuck: dict[str, str] = {}  # By key, what has long been failing and why.
+        self._parts = defaultdict[str, dict[str, _Orphan]](dict)  # By upload, and by day.
+        # By `_side_of`: the keys of the captures that were acknowledged beside each other.
+        self._companions = defaultdict[tuple[str, str], frozenset[str]](frozenset)
 
     def give_up(self, nodes: int) -> None:
         """Until an operator has been told what is stuck, the number means the nodes that held the journal."""
@@ -78,7 +99,7 @@ class Orphans:
         published = {_day_of(key) for key, value in left.items() if _was_published(key, value)}
         left = {key: value for key, value in left.items() if not key.startswith(PUBLISHED)}
         progressed_s = monotonic()
-        while failures := {key: why for key, value in left.items() if (why := await self._offer(key, value))}:
+        while failures := await self._offer(left):
             progressed_s = monotonic() if len(failures) < len(left) else progressed_s
             left = {key: left[key] for key in failures}
             self._stuck = failures if monotonic() > progressed_s + STUCK_S else {}
@@ -106,29 +127,48 @@ class Orphans:
         self._term.unexplained.add(reason, below=self._state.lineage.forgotten)
         self._index.put(replace(self._index.day(name), doubtful=True))
 
-    async def _offer(self, key: str, value: bytes) -> str:
-        """Return why some of a record's receipts can't be taken in now, or nothing."""
-        failure = ""
-        try:
-            segments = await self._segments_in(key, value)
-        except HypersumError as error:
-            return f"the receipts of {_day_of(key)}: {error}"
-        for segment, has_expired in segments:
+    async def _offer(self, left: Mapping[str, bytes]) -> dict[str, str]:
+        """Return, by key, why some of a record's receipts can't be taken in now."""
+        failures, orphans = dict[str, str](), list[_Orphan]()
+        keys = dict[tuple[str, str], set[str]]()
+        for key, value in left.items():
             try:
-                await self._admit(segment, has_expired=has_expired)
+                orphans += (own := await self._orphans_in(key, value))
+                if own and _side_of(key) not in keys:
+                    keys[_side_of(key)] = await self._common_keys(key)
+                keys.get(_side_of(key), set()).update(one.segment.key for one in own)
             except HypersumError as error:
-                failure = failure or f"{segment.origin}: {error}"
-        return failure
+                failures[key] = f"the receipts of {_day_of(key)}: {error}"
+        for side, more in keys.items():
+            self._companions[side] |= more
+        for orphan in orphans:
+            self._parts[orphan.segment.upload].setdefault(_day_of(orphan.record), orphan)
+        for orphan in orphans:
+            try:
+                await self._admit(orphan)
+            except HypersumError as error:
+                failures.setdefault(orphan.record, f"{orphan.segment.origin}: {error}")
+        return failures
 
-    async def _segments_in(self, key: str, value: bytes) -> list[tuple[Segment, bool]]:
-        """Return the unsettled ones that a day's record holds or names, each with whether it has expired."""
-        (key, marked, bounds), deleted = key.partition("@"), self._index.day(_day_of(key)).deleted
-        # Release 0.5.0 may have left this restore half done, and its keys say nothing of that.
-        least, had = map(int, bounds.split("-")) if marked else (deleted, 0)
-        receipts, expired = list[Receipt](), 0
+    def _bounds(self, key: str) -> tuple[int, int]:
+        """Release 0.5.0 may have left this restore half done, and its keys have none."""
+        day, bounds = _side_of(key)
+        least, had, *_ = map(int, bounds.split("-")) if bounds else (self._index.day(day).deleted, 0)
+        return least, had
+
+    async def _common_keys(self, key: str) -> set[str]:
+        """Return those of a day's receipts from before a record's history parted from it."""
+        (least, had), ledger = self._bounds(key), await self._index.ledger(_day_of(key))
+        receipts = ((at, ledger.receipts[at]) for at in ledger.real_from(0))
+        return {one.segment.key for at, one in receipts if at < had or one.epoch < least}
+
+    async def _orphans_in(self, key: str, value: bytes) -> list[_Orphan]:
+        """Return the unsettled ones that a day's record holds or names."""
+        marked, deleted = "@" in key, self._index.day(_day_of(key)).deleted
+        (least, had), receipts, expired = self._bounds(key), list[Receipt](), 0
         if key.startswith(ORPHANS + layout.RESENT):
             copy = records.decode(value, Segment)
-            return [(copy, False)] if marked or epoch_of(copy.upload) >= least else []
+            return [_Orphan(key, copy)] if marked or epoch_of(copy.upload) >= least else []
         if key.startswith(ORPHANS + layout.RECEIPTS):
             receipts, had = [records.decode(value, Receipt)], 0
         elif (day := records.decode(value, Day)).deleted == deleted or marked:
@@ -142,7 +182,7 @@ class Orphans:
             self._doubt(_day_of(key))
         # Void receipts have no day, nor have those of format 1 that added nothing.
         return [
-            (r.segment, at < expired)
+            _Orphan(key, r.segment, at < expired, r.other_days)
             for at, r in enumerate(receipts)
             if r.segment.days
             if (r.epoch >= least and at >= had) or (at >= expired and await self._may_heal(r))
@@ -162,22 +202,45 @@ class Orphans:
                 return True
         return False
 
-    async def _admit(self, segment: Segment, *, has_expired: bool) -> None:
-        [day], index = segment.days, self._index
+    async def _admit(self, orphan: _Orphan) -> None:
+        segment, index, listed_taps = orphan.segment, self._index, self._state.listed_taps
+        [day] = segment.days
         at = (ledger := await index.ledger(day)).index_of(segment.key)
         # One that the day has already may have healed a loss, so its bytes must not be dropped.
         other_bytes = at is not None and ledger.receipts[at].segment.upload != segment.upload
-        is_gone = at is None and has_expired and not await self._pieces.is_whole(segment)
+        if at is not None and not (other_bytes and await self._pieces.is_whole(segment)):
+            return
+        is_gone = at is None and orphan.has_expired and not await self._pieces.is_whole(segment)
+        parts, companions = [segment], self._companions[_side_of(orphan.record)]
+        if at is None and not is_gone and segment.separate is False:  # No other gets any holes.
+            for part in await self._other_parts(orphan):
+                parts.append(part.segment)
+                companions |= self._companions[_side_of(part.record)]
+        whole = rejoined(parts)
+        all_days = tuple(sorted({*whole.days, *orphan.other_days}))
 
         async def offer(one: Offer) -> Verdict:
+            one = replace(one, companions=companions, all_days=all_days)
             # No round could add it, so the day would never take another file.
             days = {day: (index.day(day), ledger, one.segment)}
-            if is_gone and any(receipt.packets for receipt in judge(one, days, 0).receipts.values()):
+            if is_gone and any(new.packets for new in judge(one, days, 0, listed_taps).receipts.values()):
                 raise NotFound("it has expired, and is only in a matrix that the restore replaces")
-            return await index.offer(one)
+            return await index.offer(one, listed_taps=listed_taps)
 
-        if at is None or (other_bytes and await self._pieces.is_whole(segment)):
-            await admit(segment, self._pieces, offer, restored=True)
+        await admit(whole, self._pieces, offer, restored=True)
+
+    async def _other_parts(self, orphan: _Orphan) -> list[_Orphan]:
+        """Return the same upload as its other days have it, or are to get it."""
+        own, parts = orphan.segment, dict(self._parts[orphan.segment.upload])
+        for name in (name for name in orphan.other_days if name not in parts):
+            if (at := (ledger := await self._index.ledger(name)).index_of(own.key)) is not None:
+                parts[name] = _Orphan(orphan.record, ledger.receipts[at].segment)
+        return [
+            part
+            for name, part in parts.items()
+            if name not in own.days and not self._index.day(name).off_site
+            if (part.segment.upload, part.segment.stored) == (own.upload, own.stored)
+        ]
 
 
 def _was_published(key: str, value: bytes) -> bool:

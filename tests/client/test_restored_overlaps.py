@@ -1,0 +1,100 @@
+"""A restore treats two histories' overlapping files as if one history had been sent them all."""
+
+import random
+
+import pytest
+
+from tests.capture import wire
+from tests.client.copies import Pieces, with_days
+from tests.client.test_overlaps import HOUR_US, INEXACT, US, frames, slices_of, stream_of
+from tests.client.test_shared_packets import NOON_US, link
+from tests.records.test_forks import join, take_in
+
+
+async def fork(days, **histories):
+    """Run `main` and `side` from the present catalog, and join them."""
+    await days.commits.flush()
+    common, ends, days.pieces = dict(days.catalog.entries), {}, Pieces(days)
+    for name, steps in histories.items():
+        days.catalog.entries = dict(common)
+        await days.take_over()
+        for step in steps:
+            await (step() if callable(step) else days.send(wire.pcap(step)))
+        await days.commits.flush()
+        ends[name] = dict(days.catalog.entries)
+    await join(days, common, ends)
+
+
+async def require_restored(days, packets, *, is_marked=False):
+    assert await take_in(days, days.read) == is_marked
+    assert any(day.doubtful for day in days.index.days.values()) == is_marked
+    assert await days.packets() == frames(packets)
+    assert sum(day.packets for day in days.index.days.values()) == len(packets)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("deletes", [False, True])
+def test_an_overlap_across_midnight_counts_once(order, deletes):
+    async def scenario(days):
+        first, second = [packets[:1000], packets[200:]][::order]
+        deletion = [lambda: days.forget(max(days.index.days))] * deletes
+        await fork(days, main=[first, *deletion], side=[second, *deletion])
+        await require_restored(days, [one for one in packets if not deletes or one.time_us < midnight_us])
+
+    midnight_us = NOON_US + 12 * HOUR_US
+    packets = link(1200, start_us=midnight_us - 60 * US, span_s=120)
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_random_slices_in_two_histories_count_as_the_stream(seed):
+    async def scenario(days):
+        for own in files[: (common := rng.randrange(3))]:
+            await days.send(wire.pcap(own))
+        await fork(days, main=files[common:5], side=files[5:])
+        await require_restored(days, packets)
+
+    packets = stream_of(rng := random.Random(seed), 900)
+    files = [packets[first:end] for first, end in slices_of(rng, len(packets), 6)]
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("gone", ["1-0", "2-0"])
+def test_an_overlap_with_a_file_that_has_gone_stops_the_restore(gone):
+    async def scenario(days):
+        await fork(days, main=[link()[:6000]], side=[link()[4000:]])
+        days.gone.add(gone)
+        await require_restored(days, link()[:6000], is_marked=True)
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("name", ["two filters", "a restart that dropped a packet"])
+def test_an_inexact_overlap_stops_the_restore(name):
+    async def scenario(days):
+        first, second = INEXACT[name]()
+        await fork(days, main=[first], side=[second])
+        await require_restored(days, first, is_marked=True)
+
+    with_days(scenario)
+
+
+def test_a_part_under_another_taps_name_stops_the_restore():
+    async def scenario(days):
+        await fork(days, main=[link()], side=[lambda: days.send(wire.pcap(link()[4000:]), tap="b")])
+        await require_restored(days, link(), is_marked=True)
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("is_common", [False, True])
+def test_files_that_one_history_took_together_are_not_judged_again(is_common):
+    async def scenario(days):
+        days.listed_taps = "a", "b"  # The restore finds neither listed.
+        if is_common:
+            await days.send(wire.pcap(link(600)))
+        await fork(days, main=[other], side=[link(600), lambda: days.send(wire.pcap(link(600)[9:]), tap="b")])
+        await require_restored(days, [*other, *link(600), *link(600)[9:]])
+
+    other = link(600, seed=1)
+    with_days(scenario)
