@@ -45,6 +45,7 @@ The testers, reviewers and developers that it names were language models.
 | [events-and-effects](events-and-effects.md) | The coordinator's shared state is a pure machine that checks each event's assumptions, which closed two races between awaits |
 | [known-issues](known-issues.md) | Every open fault of release 0.8.0, with the rare ones that the README leaves out |
 | [lack-of-room](lack-of-room.md) | A cluster lacks room when its uploads have stopped and no odd machine is the cause. Then the shortest run of oldest days goes that makes room. A file that isn't acknowledged gets room only once it is shown to be new |
+| [trials](trials.md) | Room is made only for a file that a node has read and judged as it would an upload |
 | [evidence](evidence.md) | A blob is deleted, a capture expired and a version committed only on evidence of the present state. A full cluster with a fault waits for an operator |
 | [export-formats](export-formats.md) | Cells that Matrix Market and GraphBLAS can't index go to a CSV file beside the matrix, so an export loses nothing |
 | [export-speed](export-speed.md) | Addresses become text through tables and one native loop, at about 50 ns a cell against 2,500, and Parquet is written on threads |

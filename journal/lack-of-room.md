@@ -11,9 +11,8 @@ Other files may take a fifth of that room, since logs and the catalog grow too, 
 A quarantined copy counts as lasting, since it may be sound and the last, and goes as soon as a new copy has taken its place ([C160](bugs/C160.md)), or needs its room ([C190](bugs/C190.md)).
 A day's captures wait for its matrix's copies, so a part of the reserve is kept for the oldest such matrix alone ([C161](bugs/C161.md), [C162](bugs/C162.md)).
 
-The parts of an upload never count, since nobody knows before its end whether it is a duplicate, damaged or too large. A sender that runs out of room gives its parts up, reads the file through (`client/trial.py`), and asks for room.
+The parts of an upload never count, since nobody knows before its end whether it is a duplicate, damaged or too large. A sender that runs out of room gives its parts up, has a node [try the file](trials.md), and asks for room.
 It gets that only if the file has packets that the cluster lacks, and would then fit (`control/wants.py`). Whether it fits is an estimate, which errs on the safe side. A file that seems to fit and is refused again only pauses ([C90](bugs/C90.md)).
-All this rests on the sender's word, but a tap that lies could as well fill the disks with real packets.
 
 These failed, or were weighed and not built:
 

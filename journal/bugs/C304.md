@@ -3,7 +3,6 @@
 - **Found by** an independent tester of the core.
 - **How it showed:** A merge, a cut copy and a late file of an expired day each cost most days their captures, and were then refused. A sound file was refused because making room had deleted the capture that it had to be compared with.
 - **Cause:** The request for room had no sample and no times, and only equal files and prefixes were foreseen.
-- **Fix:** The request has the file's census, and `control/upkeep/foresight.py` puts it to the same `judge` as the upload. No room is made if that refuses, or wants a reading of a capture that is gone or has a mark in common. Days with captures to be read are spared. The sender is told the reason but not refused, since nothing has been read or committed. A file whose common packets only a reading can show still gets its room first.
-- **Cost:** A sound file that overlaps another may wait until room is made for other files. The internal call `ask-for-room` has other fields.
-- **Test:** `tests/placement/test_room_unused.py`.
-- **Expected failure:** `test_a_merge_that_only_a_reading_shows_gets_none`, in the same file. A merge with four counted packets among 4,004 costs another day its captures, and is then refused.
+- **Fix:** A first fix judged the file by its census, which left a merge with four counted packets among 4,004. Now a node gives the file a [trial](../trials.md), with every reading that its upload would need. Days with captures to be read are spared. A file that fails is refused at once.
+- **Cost:** A file that lacks room crosses the network once more, and several times if it must be compared. A `PUT` may wait ([J450](J450.md)).
+- **Test:** `tests/placement/test_room_unused.py`, and `test_a_file_that_overlaps_another_gets_room_only_if_a_reading_finds_it_sound` in `tests/cluster/test_quotas.py`.

@@ -3,6 +3,7 @@
 import gzip
 import json
 import random
+import struct
 import subprocess
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -10,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from hypersum.client.send.sending import Sender
-from hypersum.errors import DiskFull
+from hypersum.errors import DiskFull, Refused
 from hypersum.periods import start_s
 from hypersum.protocol import api
 from tests.client.commands import COMMAND, wait_for
@@ -78,6 +79,31 @@ def test_a_tap_gets_room_for_a_new_file_with_large_pieces_and_none_for_a_duplica
         assert kept() == [*days]
         assert client.upload("tap", "new", capture(DAY, 26)).new_packets == 26_000
         assert kept() == ["2026-03-03"]
+
+
+@pytest.mark.slow
+def test_a_file_that_overlaps_another_gets_room_only_if_a_reading_finds_it_sound(start_cluster):
+    def packets(day, net, count, every_s):
+        second, pair = start_s(day) + 600, (f"10.{net}.0.1", "10.1.0.1")
+        return [record(second + int(n * every_s), n, pair, bytes(950)) for n in range(count)]
+
+    days = "2026-03-01", "2026-03-02"
+    with connect(start_cluster(3, disk_bytes=QUOTA, audit_every_s=1)) as client:
+
+        def kept():
+            return [day for day in days if client.call(api.ListReceipts(day))[0].stored]
+
+        for day in days:
+            client.upload("tap", day, FILE_HEADER + b"".join(packets(day, 1, 24_000, 3)))
+            client.publish(day)
+        wait_for_all_copies(client)
+        late = packets(days[0], 2, 26_000, 0.001)
+        merge = sorted(late + packets(days[0], 1, 9, 3), key=lambda one: struct.unpack_from("<II", one))
+        with pytest.raises(Refused, match="shares packets"):
+            client.upload("tap", "merge", FILE_HEADER + b"".join(merge))
+        assert kept() == [*days]
+        assert client.upload("tap", "late", FILE_HEADER + b"".join(late)).new_packets == 26_000
+        assert kept() == [days[0]]
 
 
 @pytest.mark.slow

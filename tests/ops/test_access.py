@@ -23,7 +23,7 @@ from tests.ops.days import connect
 
 TAP = {
     *("PUT /v1/captures/x/x", "PUT /v1/shards/x", "PUT /v1/files/x", "POST /v1/get-stamp"),
-    "POST /v1/ask-for-room",
+    *("POST /v1/ask-for-room", "PUT /v1/trials/x"),
     *(f"POST /v1/{name}" for name in ("reserve", "sign-off", "get-roster", "open-upload", "drop-upload")),
     *(f"POST /v1/{name}" for name in ("await-ready", "count-piece", "protect", "end-upload", "send-bundle")),
 }

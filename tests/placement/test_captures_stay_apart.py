@@ -13,7 +13,7 @@ from hypersum.control.audit.room_estimates import would_make_room
 from hypersum.errors import DiskFull, HypersumError
 from hypersum.protocol import api
 from hypersum.protocol.config import Control
-from hypersum.protocol.messages import FoundCatalog
+from hypersum.protocol.messages import FoundCatalog, WantRoom
 from hypersum.protocol.uploads import OpenUpload, PutFile
 from tests.placement.disks import kept_captures, sound_copies
 from tests.placement.site import capture, day_after, run
@@ -160,7 +160,7 @@ def test_a_file_needs_room_on_three_machines_even_before_they_are_known_to_be_fu
         leader = await coordinator(site)
         assert machines_offered(leader.slots, avoid=frozenset([first.id, second.id])) == 3
         for size, fits in (10_000, True), (500_000, False):
-            file = api.AskForRoom("tap", "file", size, 0, None, b"")
+            file = WantRoom(None, size, 0)
             assert would_make_room(leader.state, {}, file) == fits
 
     run(scenario, tmp_path)

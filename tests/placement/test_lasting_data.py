@@ -6,8 +6,8 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from hypersum.client.upload.room_request import request_for
 from hypersum.control.state.capacities import Capacities
+from hypersum.node.trials import request_for
 from hypersum.protocol import api
 from hypersum.store.blob_names import SCRATCH
 from tests.placement.site import capture, day_after, run

@@ -10,7 +10,6 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.client import health
-from hypersum.client.upload.room_request import request_for
 from hypersum.control.audit.room_estimates import would_make_room
 from hypersum.control.rounds.runner import Runner
 from hypersum.control.state import events
@@ -19,6 +18,7 @@ from hypersum.control.upkeep.early_expiry import RoomMaker
 from hypersum.errors import HypersumError, Refused, Unavailable
 from hypersum.node.repair import Repairer
 from hypersum.node.storage import RESERVE_SHARE
+from hypersum.node.trials import request_for
 from hypersum.periods import start_s
 from hypersum.plan.stored import CAPTURES
 from hypersum.protocol import api

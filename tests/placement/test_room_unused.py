@@ -2,17 +2,20 @@
 
 import asyncio
 import struct
+from unittest.mock import patch
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
-from hypersum.client.upload.room_request import request_for
-from hypersum.errors import Refused
+from hypersum.errors import DiskFull, Refused
 from hypersum.periods import start_s
 from hypersum.protocol import api
+from hypersum.protocol.messages import WantRoom
+from hypersum.protocol.uploads import PutTrial
 from tests.faults.captures import FILE_HEADER, record
 from tests.placement.site import day_after, run
-from tests.placement.test_room import expired, leave_spare
+from tests.placement.test_room import expired, leave_spare, offer
 
 OLDEST, NEWER, AWAY = day_after(-3), day_after(-2), day_after(-9)
 
@@ -34,8 +37,28 @@ async def with_little_room(site):
     return machines
 
 
-async def wait_for_room(site, packets, **fields):
-    file = replace(request_for("other", "file", iter([FILE_HEADER + b"".join(packets)])), **fields)
+async def tried(site, packets, rounds=9, *, tap="other", separate=False):
+    """Return the request that a node seals when it has been sent the file so many times."""
+    data, parent = FILE_HEADER + b"".join(packets), msgspec.msgpack.encode((None,))
+    chunks, ingest = [*[data] * rounds, parent], site.running[0].host.node.ingest
+
+    async def read():
+        return chunks.pop() if chunks else b""
+
+    head = PutTrial(tap, "file", len(parent), len(data), rounds, separate)
+    return ingest.seals.open((await site.on(site.running[0], ingest.try_file(head, read))).sealed, WantRoom)
+
+
+async def wait_for_room(site, packets, **details):
+    try:
+        file = await tried(site, packets, **details)
+    except Refused as error:
+        await asyncio.sleep(30)
+        return str(error)
+    return await keep_asking(site, file)
+
+
+async def keep_asking(site, file):
     for _ in range(15):
         if not (answer := await site.ask(file)):
             break
@@ -80,7 +103,6 @@ def test_the_captures_that_a_file_must_be_read_against_stay(tmp_path):
     run(scenario, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C304: room is made before a file is read")
 def test_a_merge_that_only_a_reading_shows_gets_none(tmp_path):
     async def scenario(site):
         machines = await with_little_room(site)
@@ -93,3 +115,58 @@ def test_a_merge_that_only_a_reading_shows_gets_none(tmp_path):
         assert not await expired(site)
 
     run(scenario, tmp_path)
+
+
+def test_a_file_gets_none_until_it_has_been_read_as_often_as_that_takes(tmp_path):
+    async def scenario(site):
+        await with_little_room(site)
+        late = records(OLDEST, 4000, net=2, every_s=0.003)
+        assert await wait_for_room(site, late, rounds=1) == api.UNCOMPARED
+        assert not await expired(site)
+
+    run(scenario, tmp_path)
+
+
+def test_a_file_gets_none_once_a_part_of_it_has_come_after_its_trial(tmp_path):
+    async def scenario(site):
+        await with_little_room(site)
+        file = await tried(site, packets := records(day_after(0), 4000))
+        assert await site.ask(file) == api.MAKING_ROOM
+        await site.send(FILE_HEADER + b"".join(packets[2000:2100]))
+        assert (await keep_asking(site, file)).startswith("no room is made")
+        assert not await expired(site)
+
+    run(scenario, tmp_path)
+
+
+def test_a_restarted_writers_file_gets_room_for_the_packets_that_it_adds(tmp_path):
+    async def scenario(site):
+        await with_little_room(site)
+        restarted = records(OLDEST, 8500)[5000:]
+        assert await wait_for_room(site, restarted, tap="tap") == ""
+        assert await expired(site) == [NEWER]
+        assert (await site.send(FILE_HEADER + b"".join(restarted))).new_packets == 2500
+
+    run(scenario, tmp_path)
+
+
+def put_overlapping_file(folder, packets):
+    async def scenario(site):
+        await with_little_room(site)
+        late = FILE_HEADER + b"".join(records(OLDEST, packets, net=2, every_s=12 / packets))
+        if not any([await offer(site, late) for _ in range(3)]):
+            assert not await expired(site)
+            raise DiskFull((await site.health())["unfit-file"])
+        assert await expired(site) == [NEWER]
+
+    run(scenario, folder)
+
+
+def test_a_node_that_holds_a_whole_file_compares_it_and_gets_it_room(tmp_path):
+    put_overlapping_file(tmp_path, 4000)
+
+
+@pytest.mark.xfail(strict=True, raises=DiskFull, reason="J450: a PUT that isn't held is read only once")
+@patch("hypersum.node.spooling.SPOOL_MEMORY_BYTES", 1000)
+def test_room_is_made_for_a_put_that_must_be_compared_though_its_node_cannot_hold_it_yet(tmp_path):
+    put_overlapping_file(tmp_path, 4900)

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hypersum.client.upload.room_request import request_for
+from hypersum.node.trials import request_for
 from hypersum.protocol import api, volumes
 from hypersum.store.blob_names import SCRATCH
 from tests.placement.disks import until

@@ -7,10 +7,10 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from hypersum.client.upload.room_request import request_for
 from hypersum.control.rounds.rebuild_steps import Drafts
 from hypersum.control.state.term import Term
 from hypersum.errors import Unavailable
+from hypersum.node.trials import request_for
 from hypersum.periods import start_s
 from hypersum.protocol import api
 from tests.faults.captures import FILE_HEADER, record

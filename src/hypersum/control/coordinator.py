@@ -43,6 +43,7 @@ from hypersum.protocol.messages import (
     Admitted,
     AskAll,
     FindStandIns,
+    Foresee,
     FoundCatalog,
     Join,
     Place,
@@ -50,6 +51,7 @@ from hypersum.protocol.messages import (
     Refusal,
     Release,
     ReserveFrom,
+    WantRoom,
 )
 from hypersum.protocol.uploads import Lease
 from hypersum.store.blob_names import epoch_of
@@ -66,14 +68,14 @@ FILLING_S = 3600  # Since a day's last file.
 CALLS_AT_ONCE = 200  # Of a kind: two commits' worth. Each heartbeat waits for all that was staged before it.
 CALLS_A_TURN = 16  # The loop accepts only one connection in each turn, so turns must be short.
 
-ADVISORY = (ReserveFrom, Place, Release, FindStandIns, api.AskForRoom)  # Their answers promise nothing.
+ADVISORY = (ReserveFrom, Place, Release, FindStandIns, WantRoom)  # Their answers promise nothing.
 BATCHED: dict[str, type[api.Call[Any]]] = {
     kind.__name__: kind for kind in (Place, PlaceMore, Release, Admit, api.GetStamp, api.SignOff)
 }
 CALLS: tuple[type[api.Call[Any]], ...] = (
     *(Join, FoundCatalog, api.GetStatus, api.GetStamp, api.Restore),
     *ADVISORY,
-    AskAll,
+    *(AskAll, Foresee),
     *(Admit, api.SignOff, api.WithdrawSignOff, api.ListDays, api.GetDay, api.FindManifest, api.ListReceipts),
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
     *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard, api.RevokeMachine),
@@ -155,7 +157,8 @@ class Coordinator:
             PlaceMore: self._place,
             Release: self._release,
             FindStandIns: self.rounds.runner.find_stand_ins,
-            api.AskForRoom: self.janitor.room.requests.ask,
+            Foresee: self.janitor.room.requests.foresee,
+            WantRoom: self.janitor.room.requests.ask,
             api.GetStatus: self._status,
             api.GetStamp: self._decisions.stamp,
             api.Backup: self._restoring.backup,

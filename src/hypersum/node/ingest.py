@@ -28,13 +28,15 @@ from hypersum.node.holders import Holders, ShardsLost
 from hypersum.node.receiving import WRITE_BYTES
 from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.shards import Shards
-from hypersum.node.spooling import NodeSpool, ReadBody
+from hypersum.node.spooling import NodeSpool, ReadBody, blocking_chunks, is_held
 from hypersum.node.storage import Storage
-from hypersum.plan.admission import Offer, Verdict, require_modest
+from hypersum.node.trials import Trial, parts_of
+from hypersum.plan import records
+from hypersum.plan.admission import MAX_FRAMING_BYTES, Offer, Verdict, require_modest
 from hypersum.plan.receipt import Ack, Parent, Segment
 from hypersum.plan.stored import CAPTURES, Piece, Stored, pack
 from hypersum.protocol import api, uploads
-from hypersum.protocol.messages import Admit, Boots, Compact, Place, PlaceMore, Release
+from hypersum.protocol.messages import Admit, Boots, Compact, Foresee, Place, PlaceMore, Release
 from hypersum.protocol.placement import COPIES, SPARE_CONTROL_FROM
 from hypersum.protocol.stripes import Bytes
 from hypersum.store.blob_names import epoch_of
@@ -192,13 +194,30 @@ class Ingest:
                 if not asks_for_room or self._trials.locked():
                     raise
                 async with self._trials:
-                    refusal, request = str(error), await spool.request_for(tap, name, read)
-        request, give_up_s = replace(request, separate=separate), time.monotonic() + ROOM_PATIENCE_S
+                    trial = Trial(await spool.rounds(read), self._pieces, self._foresee)
+                    refusal, request = str(error), await trial.run(tap, name, None, separate=separate)
+        if is_held(request.size):
+            request = replace(request, held_by=self.follower.me.id)
+        give_up_s = time.monotonic() + ROOM_PATIENCE_S
         while (
             answer := await self.follower.ask(request, api.CALL_S)
         ) == api.MAKING_ROOM and time.monotonic() < give_up_s:
             await asyncio.sleep(api.ASK_FOR_ROOM_S)
         raise DiskFull(f"{refusal}; {answer or 'the cluster has room for it now, so send it again'}")
+
+    async def _foresee(self, offer: Offer) -> Verdict:
+        return await self.follower.ask(Foresee(offer), COMMIT_PATIENCE_S)
+
+    async def try_file(self, head: uploads.PutTrial, read: ReadBody) -> uploads.Tried:
+        if head.parent_size > 2 * MAX_FRAMING_BYTES:
+            raise HypersumError("the append's `parent` is too large")
+        async with self._trials:
+            rounds = parts_of(blocking_chunks(read), [head.parent_size, *[head.size] * head.rounds])
+            parent = records.decode(await asyncio.to_thread(b"".join, next(rounds)), tuple[Parent | None])[0]
+            require_modest(parent)
+            trial = Trial(rounds, self._pieces, self._foresee)
+            request = await trial.run(head.tap, head.name, parent, separate=head.separate)
+        return uploads.Tried(self.seals.seal(request), trial.has_passed)
 
     async def upload_small(self, head: uploads.PutFile, read: ReadBody, grant: bytes) -> Ack:
         """The same, but it takes the whole file first, which saves a call to the coordinator."""

@@ -1,16 +1,17 @@
 """A node that is given a whole file keeps all of it until it is acknowledged, in room that it has claimed."""
 
 import asyncio
+import threading
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-
-from msgspec.structs import replace
+from contextlib import suppress
+from itertools import chain, count
 
 from hypersum.client.upload.bodies import SPOOL_MEMORY_BYTES, Spool, shard_chunks
-from hypersum.client.upload.room_request import request_for
 from hypersum.errors import DiskFull
 from hypersum.node.receiving import SENDER_SILENCE_S, WRITE_BYTES
 from hypersum.node.storage import Storage
-from hypersum.protocol.api import AskForRoom
+from hypersum.node.trials import Rounds
+from hypersum.protocol.cutting import MAX_FILE_BYTES
 from hypersum.protocol.stripes import Bytes
 
 ReadBody = Callable[[], Awaitable[bytes]]
@@ -25,6 +26,7 @@ class NodeSpool(Spool):
         super().__init__(str(storage.blobs.root))
         self._calls, self._claim = storage.blobs.calls, storage.blobs.claim("spool")
         self._written, self._batch = 0, list[bytes]()  # What has been read is these bytes, and then those.
+        self._writing = threading.Lock()
 
     def require_room(self, freed: int = 0) -> None:
         if self._announced and self._announced > max(SPOOL_MEMORY_BYTES, self._storage.spool_room() + freed):
@@ -45,35 +47,48 @@ class NodeSpool(Spool):
         with self._calls:
             super().read_into(offset, buffer)
 
+    def _write(self, offset: int, chunks: Iterable[bytes]) -> None:
+        """The thread of a `fill` that was cancelled may write some of the same bytes, before or after."""
+        with self._writing:
+            self.extend(chunks if self.size == offset else [b"".join(chunks)[self.size - offset :]])
+
     async def fill(self, read: ReadBody, end: int) -> int:
         """Read until it has `end` bytes, or the body has no more. Returns how many it has."""
-        while self.size < end:
-            batch, size = self._batch, 0
-            while size < min(WRITE_BYTES, end - self.size) and all(batch[-1:]):
+        while (written := self._written) < end:
+            batch, size = self._batch, sum(map(len, self._batch))
+            while size < min(WRITE_BYTES, end - written) and all(batch[-1:]):
                 batch.append(await _promptly(read))
                 size += len(batch[-1])
-            if self.size + size <= SPOOL_MEMORY_BYTES:
+            if written + size <= SPOOL_MEMORY_BYTES:
                 self.extend(batch)
             else:
-                self._claim.cover(self.size + size)
-                await asyncio.to_thread(self.extend, batch)
+                self._claim.cover(written + size)
+                await asyncio.to_thread(self._write, written, tuple(batch))
                 self._claim.note_written(self.size)
             self._written, self._batch = self.size, []
             if not batch[-1]:
                 break
-        return self.size
+        return self._written
 
-    async def request_for(self, tap: str, name: str, read: ReadBody) -> AskForRoom:
-        """Once `fill` has ended in any way, read all of the body through, and keep no more of it."""
-        chunks = self._whole(read, asyncio.get_running_loop())
-        request = await asyncio.to_thread(request_for, tap, name, chunks)
-        is_held = request.size > SPOOL_MEMORY_BYTES
-        return replace(request, held_by=self._storage.follower.me.id if is_held else None)
+    async def rounds(self, read: ReadBody) -> Rounds:
+        """Once `fill` has ended in any way, give the body for a trial: only once, if it can't be held."""
+        with suppress(DiskFull):
+            self.require_room(self.size)
+            size = await self.fill(read, MAX_FILE_BYTES + 1)
+            return (shard_chunks(self, 0, [size], 0) for _ in count())
+        held = shard_chunks(self, 0, [self._written], 0)
+        return iter([chain(held, filter(None, self._batch), blocking_chunks(read))])
 
-    def _whole(self, read: ReadBody, loop: asyncio.AbstractEventLoop) -> Iterator[Bytes]:
-        yield from shard_chunks(self, 0, [self._written], 0)
-        yield from filter(None, self._batch)
-        yield from iter(lambda: asyncio.run_coroutine_threadsafe(_promptly(read), loop).result(), b"")
+
+def is_held(size: int) -> bool:
+    """Whether a whole file takes room on the disk of the node that is given it."""
+    return size > SPOOL_MEMORY_BYTES
+
+
+def blocking_chunks(read: ReadBody) -> Iterator[Bytes]:
+    """Return the rest of a body, for any thread but the event loop's."""
+    loop = asyncio.get_running_loop()
+    return iter(lambda: asyncio.run_coroutine_threadsafe(_promptly(read), loop).result(), b"")
 
 
 async def _promptly(read: ReadBody) -> bytes:

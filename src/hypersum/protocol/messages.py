@@ -249,6 +249,22 @@ class Admit(Call[Admitted], frozen=True):
     boots: Boots = frozenset()  # Under which each holder is known to have its shards.
 
 
+class Foresee(Call[Verdict], frozen=True):
+    """Judge an offer as `Admit` would, and record nothing."""
+
+    offer: Offer
+
+
+class WantRoom(Call[str], frozen=True):
+    """What a node has found in the trial of a file. The reply is that of `api.AskForRoom`."""
+
+    offer: Offer
+    size: int
+    leaf_bytes: int
+    held_by: str | None = None  # The node that must also hold all of it, as its sender.
+    compared: frozenset[str] = frozenset()  # The keys of the captures that it must be read against.
+
+
 class Lead(Call[bytes], frozen=True):
     """A `Band` for its `BandResult`, both by `records.pack`."""
 

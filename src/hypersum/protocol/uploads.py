@@ -19,6 +19,7 @@ MAX_SHARD_BYTES = 2**26
 MAX_LINE_BYTES = 8190  # Of the first line of a request, which has its path.
 COMPACTION = "(compaction)"  # Stands for the tap, when a node stores appends again as one.
 TINY_BYTES, BUNDLE_FILES = 2**16, 48  # The most of a file in a bundle, and the most files.
+MAX_ROUNDS = 243  # Of a trial.
 MAX_PLACED = 16  # Stripes in one call.
 # An upload that isn't heard of for this long is given up. Until then its blobs stay, and a drain waits.
 LEASE_S, RESUMABLE_LEASE_S = 30.0, 120.0
@@ -119,6 +120,23 @@ class PutFile(PathHead, frozen=True):
     size: Annotated[int, Meta(ge=0, le=MAX_SHARD_BYTES)]
     parent: Parent | None
     separate: bool = False
+
+
+class PutTrial(PathHead, frozen=True):
+    """Heads the encoded parent of a file that lacks room, and then the file, `rounds` times over."""
+
+    folder = "trials"
+    tap: Name
+    name: Name
+    parent_size: ShardSize
+    size: Annotated[int, Meta(ge=0)]
+    rounds: Annotated[int, Meta(ge=1, le=MAX_ROUNDS)]
+    separate: bool = False
+
+
+class Tried(Struct, frozen=True):
+    sealed: bytes  # For `AskForRoom`.
+    has_passed: bool  # Otherwise it needs more rounds.
 
 
 class PutShard(PathHead, frozen=True):

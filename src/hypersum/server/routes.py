@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from hypersum.control import coordinator
 from hypersum.errors import Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.etcd.members import ADVERT_ROUTE
+from hypersum.node.receiving import SENDER_SILENCE_S
 from hypersum.node.roots import find_roots, for_new_reader
 from hypersum.node.seals import Ticket
 from hypersum.node.transport import (
@@ -34,7 +35,7 @@ from hypersum.plan import records
 from hypersum.plan.stored import CAPTURES, Ref, Stored, quoted_bytes
 from hypersum.protocol import api, uploads
 from hypersum.protocol.jobs import TOKEN_DIGITS
-from hypersum.protocol.messages import PROTOCOL, PassCarry, Read, ReserveFrom, SaveBlob
+from hypersum.protocol.messages import PROTOCOL, PassCarry, Read, ReserveFrom, SaveBlob, WantRoom
 from hypersum.protocol.tokens import LIMITED, token_digest
 from hypersum.server import access_log, budget, door, metrics
 from hypersum.server.bodies import read_body
@@ -106,6 +107,8 @@ class Routes:
         add("PUT", "/peer/shards/{head}", "node", self._put_shard)
         add("PUT", "/v1/shards/{head}", "tap", self._put_shard)
         add("PUT", "/v1/files/{head}", "tap", self._put_file)
+        add("PUT", "/v1/trials/{head}", "tap", self._put_trial)
+        add("POST", api.AskForRoom.route(), "tap", self._ask_for_room)
         add("POST", uploads.OpenUpload.route(), "tap", self._open_upload)
         add("POST", uploads.DropUpload.route(), "tap", self._drop_upload)
         add("POST", api.Reserve.route(), "tap", self._reserve)
@@ -307,7 +310,7 @@ class Routes:
         request[access_log.CALL] = call = await self._decode(request, kind)
         if day := getattr(call, "day", None):
             parse_day(day)
-        if isinstance(call, api.SignOff | api.AskForRoom):
+        if isinstance(call, api.SignOff):
             self._check_tap(request, call.tap)
         if isinstance(call, api.Change) and not call.stamp:
             door.require_timely(request)
@@ -348,6 +351,29 @@ class Routes:
             return data
 
         return await respond(request, partial(self._node.ingest.upload_small, head, read, _grant(request)))
+
+    async def _put_trial(self, request: web.Request) -> web.StreamResponse:
+        self._check_tap(request, (head := uploads.PutTrial.parse(request.match_info["head"])).tap)
+        request[_SHARE].cover(budget.stream_bytes(request.content_length, budget.FILE_BYTES))
+
+        turn = asyncio.Lock()  # The thread of a reading that was given up may still be at it.
+
+        async def read() -> bytes:
+            async with turn, asyncio.timeout(SENDER_SILENCE_S):
+                return await request.content.readany()
+
+        async def reply() -> bytes:
+            found = await outcome(partial(self._node.ingest.try_file, head, read))
+            while await read():  # The sender listens only once it has sent every round.
+                pass
+            return found
+
+        return await keep_alive(request, reply(), pad=uploads.PAD, content_type="application/msgpack")
+
+    async def _ask_for_room(self, request: web.Request) -> web.Response:
+        sealed = (await self._decode(request, api.AskForRoom)).trial
+        self._check_tap(request, (call := self._node.ingest.seals.open(sealed, WantRoom)).offer.segment.tap)
+        return await self._ask(call)
 
     async def _put_shard(self, request: web.Request) -> web.StreamResponse:
         self._check_ticket(request, (head := uploads.PutShard.parse(request.match_info["head"])).ticket)

@@ -195,6 +195,8 @@ class DayIndex:
         now_s: float = 0,
         listed_taps: Collection[str] = (),
         judging: Stints | None = None,
+        *,
+        dry_run: bool = False,
     ) -> Verdict:
         """Record a segment if its days take it. `check` may refuse it at the moment of decision.
 
@@ -226,6 +228,8 @@ class DayIndex:
         changed = decision.receipts, decision.relocations, written
         if sum(len(records.encode(one)) for one in changed) > MAX_OFFER_BYTES:
             raise Refused(f"it is too large to record in {len(names)} days: split it, as with `editcap -i`")
+        if dry_run:
+            return decision.verdict
         for name, receipt in decision.receipts.items():
             self._ledgers[name].append(receipt)
             day = self.day(name).received(receipt.packets, now_s or offer.segment.received_s)

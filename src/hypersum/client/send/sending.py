@@ -204,7 +204,7 @@ class Sender:
             # Its parts would fill the disks again, so it only asks until the answer changes.
             if (known := self._unfit.pop(path, None)) and known[0] == version:
                 answer = self.cluster.call(known[1])
-                if answer not in ("", api.MAKING_ROOM):
+                if answer not in ("", api.MAKING_ROOM, api.UNCOMPARED):
                     raise lack_of_room(known[1], answer)
             name = "stdin" if path == STDIN else names.name_of(path)
             return self.cluster.upload(

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from itertools import chain
 from queue import Empty, SimpleQueue
 from time import monotonic
 from typing import Any, Protocol, TypeVar
@@ -22,10 +23,21 @@ from hypersum.client.upload.resuming import Bookmark
 from hypersum.client.upload.turns import Queue, Turn
 from hypersum.errors import Corrupt, DiskFull, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.receipt import Ack, Parent
-from hypersum.protocol.api import ASK_FOR_ROOM_S, MAKING_ROOM, AskForRoom, Call
+from hypersum.protocol.api import ASK_FOR_ROOM_S, MAKING_ROOM, UNCOMPARED, AskForRoom, Call, GetRoster
 from hypersum.protocol.cutting import MAX_FILE_BYTES
+from hypersum.protocol.placement import Layout
 from hypersum.protocol.stripes import Bytes
-from hypersum.protocol.uploads import MAX_LINE_BYTES, DropUpload, EndUpload, Lease, OpenUpload, PutFile
+from hypersum.protocol.uploads import (
+    MAX_LINE_BYTES,
+    MAX_ROUNDS,
+    DropUpload,
+    EndUpload,
+    Lease,
+    OpenUpload,
+    PutFile,
+    PutTrial,
+    Tried,
+)
 
 T = TypeVar("T")
 TICK_S = 0.25
@@ -33,6 +45,7 @@ USUAL_S = 15.0
 WHOLE_BYTES = 2**18  # With more, passing two copies on costs a node more than the requests that it saves.
 WHOLE_S = 60.0  # How long a node may keep trying with a whole file.
 DROP_PATIENCE_S = 1.0
+MORE_ROUNDS = 3  # A trial that ran out of rounds is repeated with so many times more.
 # A cancelled job keeps its thread while it connects to a silent node. With so many, no new job starts.
 MAX_CANCELLED = 32
 
@@ -87,6 +100,8 @@ class Upload:
         self._reaching = threading.Lock()
         self._spool: Growing | None = None
         self._has_begun = False  # It has had its first lease.
+        self._room_request: AskForRoom | None = None
+        self._rounds = 1  # Of its next trial.
 
     def run(self, tap: str, name: str, body: Body | Source, parent: Parent | None) -> Ack:
         if not isinstance(body, Body):
@@ -101,10 +116,8 @@ class Upload:
         if small and (ack := self._send_whole(PutFile(tap, name, body.size or 0, parent, self.separate))):
             self.on_sent(self._source.size)
             return ack
-        request = None
         while not (ack := self._spread(tap, name, body, parent)):
-            request = request or self._read_through(tap, name, parent)
-            self._await_room(request)
+            self._await_room(tap, name, parent)
         if small:
             endpoints = [shard.target.endpoint for shard in self._spreading.progress.runs[0].shards]
             self.usual[tap] = endpoints, monotonic() + USUAL_S
@@ -142,18 +155,40 @@ class Upload:
             bookmark.remove()
         return ack
 
-    def _read_through(self, tap: str, name: str, parent: Parent | None) -> AskForRoom:
-        from hypersum.client.upload.room_request import (
-            request_for,  # It needs NumPy, which a tap has no other use for.
+    def _trial(self, tap: str, name: str, parent: Parent | None) -> AskForRoom:
+        """Have a node read the file, and judge it as it would an upload."""
+        roster = self.call(GetRoster(), patience_s=self.patience_s)
+        ring = Layout(roster.members, roster.groups).ring
+        node = random.choice([one for one in ring if one.id not in roster.down] or roster.members)
+        size, prefix = self._reach(MAX_FILE_BYTES + 1), msgspec.msgpack.encode((parent,))
+        head = PutTrial(tap, name, len(prefix), size, self._rounds, self.separate)
+        chunks = chain[Bytes](
+            [prefix], *(shard_chunks(self._source, 0, [size], 0) for _ in range(head.rounds))
         )
+        exchange = Exchange(self.transport, node.endpoint, self.transport.link.silence_s(monotonic()))
+        began_s = monotonic()
+        reply = exchange.run("PUT", head.path("/v1"), len(prefix) + head.rounds * size, chunks)
+        self._advanced_s += monotonic() - began_s
+        if not (tried := msgspec.msgpack.decode(reply, type=Tried)).has_passed:
+            self._rounds *= MORE_ROUNDS
+        return AskForRoom(tried.sealed)
 
-        chunks = shard_chunks(self._source, 0, [self._reach(MAX_FILE_BYTES + 1)], 0)
-        request, self._advanced_s = request_for(tap, name, chunks, parent), monotonic()
-        return msgspec.structs.replace(request, separate=self.separate)
-
-    def _await_room(self, request: AskForRoom) -> None:
-        while answer := self.call(request, patience_s=max(self._left_s(), self.patience_s)):
-            self._failure = lack_of_room(request, answer)
+    def _await_room(self, tap: str, name: str, parent: Parent | None) -> None:
+        if not self._room_request:
+            self._reach(MAX_FILE_BYTES + 1)  # A pipe may take long.
+            self._advanced_s = monotonic()
+        while True:
+            try:
+                request = self._room_request = self._room_request or self._trial(tap, name, parent)
+            except (Unavailable, Untrusted) as error:
+                self._failure = error
+            else:
+                if not (answer := self.call(request, patience_s=max(self._left_s(), self.patience_s))):
+                    return
+                self._failure = lack_of_room(request, answer)
+                if answer == UNCOMPARED and self._rounds <= MAX_ROUNDS:
+                    self._failure = DiskFull("it is compared with counted files before room is made for it")
+                    self._room_request = None
             if not self._left_s():
                 raise self._failure
             self.on_retry(self._failure)

@@ -18,8 +18,9 @@ from hypersum.control.state.machine import State
 from hypersum.control.state.term import Term
 from hypersum.node.storage import RESERVE_LEFT
 from hypersum.protocol import volumes
-from hypersum.protocol.api import AskForRoom, NodeReport
+from hypersum.protocol.api import NodeReport
 from hypersum.protocol.cutting import MAX_FILE_BYTES, cut, is_counted_whole, is_small
+from hypersum.protocol.messages import WantRoom
 from hypersum.protocol.stripes import DATA_SHARDS, SHARDS
 from hypersum.store.room import Purpose
 
@@ -96,7 +97,7 @@ def are_stalled(state: State, troubles: Collection[Trouble], freed: Mapping[str,
 
 
 def would_make_room(
-    state: State, freed: Mapping[str, float], file: AskForRoom | None = None, away: Collection[str] = ()
+    state: State, freed: Mapping[str, float], file: WantRoom | None = None, away: Collection[str] = ()
 ) -> bool:
     """Whether a `file` would fit, or else uploads could go on, with so many bytes gone from each node.
 
@@ -112,7 +113,7 @@ def would_make_room(
     return can_upload(state.layout, roomy, away) and (not file or _fits(state, roomy, file, away))
 
 
-def _fits(state: State, roomy: dict[str, NodeReport], file: AskForRoom, away: Collection[str]) -> bool:
+def _fits(state: State, roomy: dict[str, NodeReport], file: WantRoom, away: Collection[str]) -> bool:
     """Copies and shards are kept apart, so a large disk or machine can't stand in for small ones."""
     layout, reports = state.layout, state.reports
     if file.size > MAX_FILE_BYTES:
@@ -157,7 +158,7 @@ def _forms(state: State, size: int) -> list[tuple[int, int]]:
     return [(1, state.layout.copies), *[(DATA_SHARDS, SHARDS)] * may_code]
 
 
-def _shard_bytes(state: State, file: AskForRoom, pieces: int, shards: int) -> float:
+def _shard_bytes(state: State, file: WantRoom, pieces: int, shards: int) -> float:
     """Return the room that a node needs to take one shard of each of a file's stripes, with its leaves."""
     uneven = UNEVEN_SHARDS if len(state.layout.ring) > shards else 1
     fetched = 0.0
@@ -167,7 +168,7 @@ def _shard_bytes(state: State, file: AskForRoom, pieces: int, shards: int) -> fl
     return fetched + uneven * file.size / pieces + UNEVEN_LEAVES * file.leaf_bytes / shards
 
 
-def _while_held(state: State, reports: dict[str, NodeReport], file: AskForRoom) -> dict[str, NodeReport]:
+def _while_held(state: State, reports: dict[str, NodeReport], file: WantRoom) -> dict[str, NodeReport]:
     """A held file may lie in the reserve of its node. To that node's neighbours it is like any other file."""
     if file.held_by not in reports:
         return reports
@@ -183,7 +184,7 @@ def _leeway(report: NodeReport, purpose: Purpose = "upload") -> float:
     return (report.free_bytes - report.spare_bytes) * (1 - RESERVE_LEFT[purpose])
 
 
-def odd_machine(state: State, file: AskForRoom) -> str:
+def odd_machine(state: State, file: WantRoom) -> str:
     """Return why a file that doesn't fit is no sign that the whole cluster lacks room, if it isn't."""
     spares = volumes.spare_shares(_while_held(state, reports := ring_reports(state), file))
     piece, (pieces, shards) = max(map(max, cut(file.size))), _forms(state, file.size)[-1]
@@ -199,7 +200,7 @@ def odd_machine(state: State, file: AskForRoom) -> str:
     return why_roomy(state.layout, reports, {*tight, *(n for n, r in reports.items() if r.volume in short)})
 
 
-def small_holder(state: State, garbage: Mapping[str, float], sizes: Sequence[int], file: AskForRoom) -> str:
+def small_holder(state: State, garbage: Mapping[str, float], sizes: Sequence[int], file: WantRoom) -> str:
     """Return why a file should go elsewhere, if its node's small disk would cost more days than others."""
     rooms = volumes.rooms(ring_reports(state))
     if file.held_by not in rooms:
@@ -248,7 +249,7 @@ def ring_reports(state: State) -> dict[str, NodeReport]:
 
 
 def days_to_go(
-    state: State, garbage: Mapping[str, float], sizes: Sequence[int], file: AskForRoom | None
+    state: State, garbage: Mapping[str, float], sizes: Sequence[int], file: WantRoom | None
 ) -> int:
     """Return how many days must lose their captures, given the bytes that are freed up to each.
 

@@ -18,8 +18,9 @@ from hypersum.control.upkeep import expiry
 from hypersum.control.upkeep.room_requests import RoomRequests
 from hypersum.errors import HypersumError
 from hypersum.plan.day import Day
-from hypersum.protocol import api, volumes
+from hypersum.protocol import volumes
 from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import WantRoom
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
 
@@ -164,7 +165,7 @@ class RoomMaker:
         """Whether room can be made without adding any more days' bytes first."""
         return bool(self._days_to_go(lambda day: day.day not in self._redundancy.damaged_days()))
 
-    def _why_no_room(self, file: api.AskForRoom, spared: Collection[str]) -> str:
+    def _why_no_room(self, file: WantRoom, spared: Collection[str]) -> str:
         if self.is_letting_go:
             return ""
         away = room_estimates.absent(self._state)

@@ -1,25 +1,25 @@
 """The files that were refused for lack of room, and whose senders ask for some.
 
 What an upload has stored is garbage until it is acknowledged, and costs nothing. Room is made only for a file
-that its sender has read to the end, that has packets which the cluster lacks, and that would then fit and be
-taken. The captures that it must be compared with stay.
+that has passed its trial on a node (`node/trials.py`), that has packets which the cluster lacks, and that
+would then fit. The captures that it must be compared with stay.
 """
 
 import time
 from collections import OrderedDict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from math import inf
 from time import monotonic
 from typing import NamedTuple
 
 from hypersum.control.audit import room_estimates
 from hypersum.control.state.machine import State
-from hypersum.control.upkeep import foresight
 from hypersum.errors import Refused
-from hypersum.plan.admission import Around, Offer
+from hypersum.plan.admission import Verdict
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Segment
-from hypersum.protocol.api import MAKING_ROOM, AskForRoom
+from hypersum.protocol.api import MAKING_ROOM, UNCOMPARED
+from hypersum.protocol.messages import Foresee, WantRoom
 from hypersum.store.index import DayIndex
 
 WANTED_S = 60.0  # Since its sender last asked.
@@ -29,7 +29,7 @@ REST_FACTOR = 10  # An answer looks at every group, and a large cluster may have
 
 
 class _Request(NamedTuple):
-    file: AskForRoom
+    file: WantRoom
     asked_s: float
     answer: str
     retry_s: float  # It is told no sooner that it fits.
@@ -45,28 +45,33 @@ class RoomRequests:
         self,
         state: State,
         index: DayIndex,
-        why_no_room: Callable[[AskForRoom, frozenset[str]], str],
+        why_no_room: Callable[[WantRoom, frozenset[str]], str],
         obstacle: Callable[[], str],
     ) -> None:
         self._state, self._index, self._why_no_room, self._obstacle = state, index, why_no_room, obstacle
         self._requests: OrderedDict[str, _Request] = OrderedDict()  # By the file's key, the latest last.
         self._rested_s = -inf
 
-    async def ask(self, file: AskForRoom) -> str:
+    async def foresee(self, call: Foresee) -> Verdict:
+        return await self._index.offer(call.offer, listed_taps=self._state.listed_taps, dry_run=True)
+
+    async def ask(self, file: WantRoom) -> str:
         return self._told(await self._judge(file))
 
     def _told(self, answer: str) -> str:
         """A watcher sends nothing else while room is being made. The file stays wanted all the same."""
         return _refusal(why) if answer == MAKING_ROOM and (why := self._obstacle()) else answer
 
-    async def _judge(self, file: AskForRoom) -> str:
-        around = await self._around(segment := foresight.described(file))
+    async def _judge(self, file: WantRoom) -> str:
+        ledgers = await self._ledgers(segment := file.offer.segment)
         if monotonic() < self._rested_s:
-            if (known := self._requests.get(segment.key)) and known.answer and self._is_current(known):
+            known = self._requests.get(segment.key)
+            if known and known.file == file and known.answer and self._is_current(known):
                 self._requests[segment.key] = known._replace(asked_s=monotonic())
                 return known.answer
             return MAKING_ROOM
-        began_s, before = time.process_time(), self._requests.pop(segment.key, None)
+        began_s, objection = time.process_time(), await self._objection(file, ledgers)
+        before = self._requests.pop(segment.key, None)
         # It was told that it fits, and is back. Any fault or other file may be why, so that costs nothing.
         retry_s = -inf if not before else before.retry_s if before.answer else inf
         spared = frozenset[str]()
@@ -75,30 +80,36 @@ class RoomRequests:
             why = "it seems to fit, though it was refused again"
             answer = _refusal(why) if monotonic() < retry_s else ""
         else:
-            try:
-                spared = self._days_to_keep(Offer(segment, separate=file.separate), around)
-                why = self._why_no_room(file, spared | self.spared())
-            except Refused as error:
-                why = str(error)
-            answer = _refusal(why) if why else MAKING_ROOM
+            spared = frozenset(
+                name
+                for name, ledger in ledgers.items()
+                if any(ledger.index_of(key) is not None for key in file.compared)
+            )
+            # It isn't worth comparing if it would get no room anyway.
+            why = self._why_no_room(file, spared | self.spared()) if objection in ("", UNCOMPARED) else ""
+            answer = _refusal(why) if why else objection or MAKING_ROOM
         self._requests[segment.key] = _Request(file, monotonic(), answer, retry_s, spared)
         if len(self._requests) > MOST_REQUESTS:
             self._requests.popitem(last=False)
         self._rested_s = monotonic() + REST_FACTOR * (time.process_time() - began_s)
         return answer
 
-    async def _around(self, segment: Segment) -> Around:
-        index = self._index
+    async def _ledgers(self, segment: Segment) -> dict[str, Ledger]:
+        """Return those of its days and their neighbours."""
+        index, earlier = self._index, dict(segment.parent.days if segment.parent else ())
         names = {*segment.days, *(other for name in segment.days for other in index.day(name).neighbours)}
-        ledgers = {name: await index.ledger(name) if name in index.days else Ledger() for name in names}
-        return {name: (index.day(name), ledger) for name, ledger in ledgers.items()}
+        return {name: await index.ledger(name) for name in names.union(earlier) if name in index.days}
 
-    def _days_to_keep(self, offer: Offer, around: Around) -> frozenset[str]:
-        own = offer.segment
-        ledgers = [around[name][1] for name in own.days]
-        if not ledgers or any(one.may_hold(own.key, own.head, own.start, own.end) for one in ledgers):
-            raise Refused("the cluster may have all its packets already")
-        return foresight.days_to_keep(offer, around, self._state.listed_taps)
+    async def _objection(self, file: WantRoom, ledgers: Mapping[str, Ledger]) -> str:
+        """Return why its room might go unused. Its days may have changed since its trial."""
+        own = file.offer.segment
+        held = (ledgers[name] for name in own.days if name in ledgers)
+        if not own.days or any(one.may_hold(own.key, own.head, own.start, own.end) for one in held):
+            return _refusal("the cluster may have all its packets already")
+        try:
+            return "" if (await self.foresee(Foresee(file.offer))).ack else UNCOMPARED
+        except Refused as error:
+            return _refusal(str(error))
 
     def spared(self) -> frozenset[str]:
         """Return the days without whose captures a file for which room is being made would be refused."""
@@ -113,11 +124,12 @@ class RoomRequests:
     def _current(self) -> Iterator[_Request]:
         return filter(self._is_current, self._requests.values())
 
-    def largest(self, asked_after_s: float = -inf) -> AskForRoom | None:
+    def largest(self, asked_after_s: float = -inf) -> WantRoom | None:
         """Return the file for which room is to be made now. The others will fit in its room too."""
         files = (w.file for w in self._current() if w.answer == MAKING_ROOM and w.asked_s > asked_after_s)
         return max(files, key=lambda file: file.size, default=None)
 
     def refusals(self) -> dict[str, str]:
         """Return by tap and name why each file isn't taken."""
-        return {f"{w.file.tap}/{w.file.name}": self._told(w.answer) for w in self._current() if w.answer}
+        waiting = ((one.file.offer.segment, one.answer) for one in self._current() if one.answer)
+        return {f"{file.tap}/{file.name}": self._told(answer) for file, answer in waiting}

@@ -23,21 +23,15 @@ class _TapsDay(Change[R], frozen=True):
 
 
 MAKING_ROOM = "room is being made for it"
+UNCOMPARED = "no room is made for it until it has been compared with counted files, as by `hypersum send`"
 ASK_FOR_ROOM_S = 2.0  # How often a sender repeats that call.
-_Size = Annotated[int, Meta(ge=0, lt=2**62)]
 
 
 class AskForRoom(Call[str], frozen=True):
-    """Describe a file that was refused for lack of room. The reply says why it must wait, if it must."""
+    """Say that a file still waits for room. The reply says why it must wait, if it must."""
 
     role = "tap"
-    tap: Name
-    name: Name
-    size: _Size
-    leaf_bytes: _Size
-    held_by: Name | None  # The node that must also hold all of it, as its sender.
-    census: Annotated[bytes, Meta(max_length=2**21)]  # Its `PieceCensus` and its `Parent`, encoded.
-    separate: bool = False
+    trial: bytes  # From the node that has read it: see `uploads.PutTrial`.
 
 
 class Tap(Struct, frozen=True):
