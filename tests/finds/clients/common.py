@@ -54,7 +54,7 @@ def answered_flood(hour):
 
 
 def new_tap(folder, first_day):
-    """Return a store of four days up to DAY, which have the tap west from that day on. Each link is steady."""
+    """Return a store of four days up to DAY, which have the tap west from that day on."""
     for day in "2027-01-02", "2027-01-03", "2027-01-04", DAY:
         for number, tap in enumerate(["east", "west"][: 1 + (day >= first_day)]):
             packets = [(60 * minute, f"10.0.{number}.1", "10.0.0.5") for minute in range(1440)]
