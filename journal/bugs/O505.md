@@ -1,0 +1,9 @@
+# O505: Nobody is told of a withdrawal by an unlisted tap that signed off after the publication
+
+- **Found by** an independent tester of the operator's tools. Release 0.7.0 has it too.
+- **How it showed:** The unlisted tap north sends a file, and the day is published, since it doesn't wait for north. North then signs off, and `tap withdraw north DAY` exits 0. Neither the cluster's readers nor the archive's get a caveat, nor do those of a cluster that takes the day back. It takes no fault.
+- **Promise:** docs/caveats.md says that a reader is told if "any tap has withdrawn its sign-off".
+- **Cause:** `Manifest.without_sign_offs` in `plan/manifest.py` applies only the withdrawals of taps that the manifest has in `signed_off`. North is in neither of its lists.
+- **Suggested fix:** Add every tap of `Snapshot.withdrawn` to `unsigned_taps`.
+- **Fix:** None yet.
+- **Test:** `tests/finds/operator/o505_a_withdrawal_after_a_late_sign_off_is_not_told.py`.
