@@ -1,10 +1,12 @@
 """The whole run on one machine, with a process in place of each machine."""
 
+import os
 import random
 import signal
 import subprocess
 import sys
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from bench.day.job import Job, Machine
@@ -33,11 +35,13 @@ def run(
     try:
         for index, (own, prefix) in enumerate(zip(folders, prefixes, strict=True)):
             words = [*prefix, *command, f"--index={index}", f"--dir={own}", f"--out={own}"]
-            processes.append(subprocess.Popen(words, stdout=2))
+            # Linux may share cores out by session. In one, all the senders would get only a node's share.
+            processes.append(subprocess.Popen(words, stdout=2, start_new_session=True))
         if processes[job.client].wait():
             raise HypersumError("the run did not reach its end")
     finally:
         for index, (process, own) in enumerate(zip(processes, folders, strict=False)):
-            process.kill()
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
             process.wait()
             OwnNode(Machine(job, index, hosts, PORT, own, own / "node", config), "", own).kill()

@@ -7,7 +7,6 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.control.coordinator import Coordinator
-from hypersum.errors import Busy
 from hypersum.protocol.messages import Heartbeat
 from hypersum.protocol.uploads import LEASE_S, OpenUpload
 from tests.simulation.loop import simulate
@@ -36,7 +35,6 @@ def test_a_begun_upload_keeps_its_lease_however_many_new_ones_wait():
         simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, raises=Busy, reason="J17: a recorded upload counts as aborted within seconds")
 def test_a_recorded_file_is_not_sent_again_because_its_acknowledgement_was_missed():
     async def scenario():
         cluster = await with_one_file()

@@ -37,6 +37,7 @@ from hypersum.node.storage import Storage
 from hypersum.node.transport import outcome
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict
+from hypersum.plan.receipt import Segment
 from hypersum.protocol import api
 from hypersum.protocol.messages import (
     Admit,
@@ -328,6 +329,15 @@ class Coordinator:
     async def _release(self, call: Release) -> None:
         self.term.leases.end(call.upload)
 
+    def _is_recorded(self, segment: Segment) -> bool:
+        """Whether all its days have this very upload, so that to end it again changes nothing."""
+        return all(
+            (ledger := self.index.loaded(day))
+            and (at := ledger.index_of(segment.key)) is not None
+            and ledger.receipts[at].segment.upload == segment.upload
+            for day in segment.days
+        )
+
     async def _admit(self, call: Admit) -> Admitted:
         segment = call.offer.segment
         if (disks := self._migration.disks) and self._is_import(call):
@@ -337,7 +347,7 @@ class Coordinator:
         def check() -> None:
             if self.state.halted:
                 raise Busy(self.state.halted)
-            if self.state.watermark.is_aborted(segment.upload):
+            if self.state.watermark.is_aborted(segment.upload) and not self._is_recorded(segment):
                 raise Busy("the upload was given up on while its nodes were silent: send the file again")
             self._admin.require_grant(call.grant)
             # A sender that is still there starts afresh. One that has gone may have been long overtaken.
