@@ -338,3 +338,16 @@ def test_a_lack_of_room_to_decode_a_shard_is_not_called_a_loss(tmp_path):
         assert None in await recount()
 
     run(scenario, tmp_path)
+
+
+def test_a_shard_is_made_again_on_a_disk_that_has_room_for_it_alone(tmp_path):
+    async def scenario(site):
+        machines = await stocked(site, "aaaaaa", [-1], [9000])
+        fill_to(0.8, machines)
+        [path] = [path for m in machines for name, path in m.blobs().items() if ".stripe-0-1-" in name]
+        assert 5 * path.stat().st_size > machines[0].capacity
+        path.unlink()
+        await site.publish(day_after(-1), api.Rebuild)
+        await until_safe(site)
+
+    run(scenario, tmp_path)

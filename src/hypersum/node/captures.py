@@ -69,7 +69,6 @@ class Captures:
 
         others = sorted(set(range(len(stripe.holders))) - {index}, key=partial(self._is_away, stripe))
         patience_s = self._fetcher.patience_s(max(stripe.sizes))
-        draft = stack.enter_context(self._blobs.draft(purpose, cached_bytes=max(stripe.sizes)))
         with ExitStack() as scratch:
             attempts = (partial(get, other) for other in others)
             try:
@@ -78,6 +77,7 @@ class Captures:
                 raise type(error)(f"too few shards of {stripe.blob} can be had: {error}") from error
             # Or a reader who claims a huge size could have the disk filled with zeros.
             size = min(stripes.shard_size(stripe.sizes, index), max(part.size for part in known.values()))
+            draft = stack.enter_context(self._fetcher.passing.draft(purpose, size))
             await asyncio.to_thread(_combine, known, index, size, draft)
         if draft.checksum != stripe.checksums[index]:
             raise Corrupt(f"{stripe.shard(index)} doesn't match its checksum after being made from parity")

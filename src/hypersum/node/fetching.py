@@ -19,6 +19,7 @@ from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Read
 from hypersum.store.blobs import Blobs, Draft
+from hypersum.store.passing import PassingCopies
 from hypersum.store.payload import TRAILER_BYTES, trailer
 from hypersum.store.room import Purpose
 
@@ -31,6 +32,7 @@ TIMED = 15
 class Fetcher:
     def __init__(self, blobs: Blobs, follower: Follower) -> None:
         self._blobs, self._follower = blobs, follower
+        self.passing = PassingCopies(blobs)
         self._seconds_a_byte = deque([1 / FIRST_BYTES_PER_S], maxlen=TIMED)
 
     def patience_s(self, size: int) -> float:
@@ -46,14 +48,16 @@ class Fetcher:
         purpose: Purpose,
         checksum: bytes | None = None,
     ) -> Draft:
-        """Return a sound copy, which lasts as long as `stack`. One with a `checksum` stays in the cache."""
+        """Return a sound copy, which lasts as long as `stack`. One with a `checksum` is only to be read."""
         follower, peers = self._follower, self._follower.peers
 
         async def fetch_from(source: Member) -> Draft:
             if source.id in follower.down:
                 raise Unavailable(f"node {source.id}, which may have {blob}, is down")
             with ExitStack() as attempt:
-                draft = attempt.enter_context(self._blobs.draft(purpose, cached_bytes=size * bool(checksum)))
+                draft = attempt.enter_context(
+                    self.passing.draft(purpose, size) if checksum else self._blobs.draft(purpose)
+                )
                 began_s = monotonic()
                 async with (
                     peers.line(source.endpoint, hasty=True) as line,
