@@ -6,4 +6,4 @@
 - **Cause:** `Coverage.adding` in `plan/coverage.py` asks `day_of` for the name of the next day, which no `date` can hold.
 - **Fix:** It compares the days' numbers. The script then published and deleted the day.
 - **Cost:** None.
-- **Test:** `test_the_last_day_of_9999_needs_no_next_day` in `tests/client/test_stray_times.py`.
+- **Test:** `test_the_last_day_of_9999_needs_no_next_day` in `tests/client/test_stray_times.py`. With the day's name asked for again, it fails with the `OverflowError`.

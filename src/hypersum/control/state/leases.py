@@ -13,7 +13,7 @@ from time import monotonic
 from hypersum.plan import records
 from hypersum.protocol.api import Upload
 from hypersum.protocol.uploads import COMPACTION, LEASE_S, RESUMABLE_LEASE_S, OpenUpload
-from hypersum.store.blob_names import new_owner
+from hypersum.store.blob_names import epoch_of, new_owner
 from hypersum.store.commits import Commits
 
 LEASES = "state/lease/"
@@ -117,6 +117,12 @@ class Leases:
                 self._unsaved.remove(upload)
             else:
                 self._commits.stage({}, [f"{LEASES}{upload}/"])
+
+    def end_files(self, up_to: int) -> None:
+        """Have the senders of files start afresh, if they began by this commit."""
+        for upload, lease in list(self._leases.items()):
+            if lease.tap and epoch_of(upload) <= up_to:  # A day that is being taken back has no tap.
+                self.end(upload)
 
     def open_ids(self) -> list[str]:
         for upload in [upload for upload, lease in self._leases.items() if lease.expires_s < monotonic()]:

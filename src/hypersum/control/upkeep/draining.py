@@ -1,6 +1,7 @@
 """Taking a node out of service. It only marks the node: the janitor moves its slots like any others."""
 
 from collections.abc import Iterable
+from math import inf
 from time import monotonic
 
 from hypersum.control.audit.findings import Redundancy
@@ -11,6 +12,7 @@ from hypersum.errors import Busy, HypersumError, NotFound
 from hypersum.protocol import api
 
 SETTLE_S = 15.0  # In this time the audits let go of a node whose copies have all moved.
+UPLOADS_S = 180.0  # A pipe may never end. Then the uploads that a drain still waits for start afresh.
 
 
 class Draining:
@@ -18,6 +20,8 @@ class Draining:
         self._term, self._state, self._heartbeats, self._redundancy = term, term.state, heartbeats, redundancy
         self._dead: set[str] = set()  # Silent ever since their drains began.
         self._waits: dict[str, float] = {}  # Since when each has had nothing but a lost day to wait for.
+        # By node and drain: when its copies had all moved, and a commit of that time.
+        self._moved: dict[tuple[str, int], tuple[float, int]] = {}
 
     def _require_spare_vote(self, node: str) -> None:
         """A control node that is on may be switched off only if the catalog serves without it."""
@@ -77,12 +81,24 @@ class Draining:
             hopeless = redundancy.has_unread or any(trouble.absent for trouble in troubles)
             return redundancy.is_current and hopeless and not any(trouble.inflow for trouble in troubles)
         is_moving = any(trouble.orders for trouble in redundancy.troubles.values())
+        if not is_moving:
+            self._outwait_uploads(member)
         if is_moving or node in state.down or not (obstacle := self._obstacle(node, groups)):
             self._waits.pop(node, None)
         elif monotonic() > self._waits.setdefault(node, monotonic()) + SETTLE_S:
             del self._waits[node]
             raise HypersumError(obstacle)
         return False
+
+    def _outwait_uploads(self, member: api.Member) -> None:
+        """Only once in a drain, or one that waits for something else would let no long upload end."""
+        drain, commit = (member.id, member.changed), self._term.commits.head.commit
+        since_s, up_to = self._moved.setdefault(drain, (monotonic(), commit))
+        if monotonic() < since_s + SETTLE_S:  # Those that begin just after the moves count as older too.
+            self._moved[drain] = since_s, commit
+        elif monotonic() > since_s + UPLOADS_S:
+            self._moved[drain] = inf, commit
+            self._term.leases.end_files(up_to)
 
     def _obstacle(self, node: str, groups: Iterable[str]) -> str:
         """Return why no waiting will empty a running node, if a damaged day is the cause."""
