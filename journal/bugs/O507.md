@@ -4,6 +4,6 @@
 - **How it showed:** A new cluster takes back a day that east has signed off. `tap withdraw east DAY` fails with "there is no tap 'east'". It works once east has been listed, which makes every open day wait for east until it is retired.
 - **Promise:** docs/archive.md says that a day brings its sign-offs with it, and docs/commands.md that `tap withdraw` withdraws one.
 - **Cause:** `Days.withdraw_sign_off` in `control/calls/days.py` looks for the name only among the cluster's taps.
-- **Suggested fix:** Take a name that the day's record has too.
-- **Fix:** None yet.
-- **Test:** `tests/finds/operator/o507_a_sign_off_that_was_taken_back_cannot_be_withdrawn.py`.
+- **Fix:** The day's own taps count too.
+- **Cost:** None.
+- **Test:** `test_a_new_cluster_withdraws_a_sign_off_that_came_with_the_day` in `tests/site/test_expired_days.py`.

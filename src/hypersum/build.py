@@ -88,6 +88,8 @@ def build(
         raise NotFound(f"no captures found in {', '.join(map(names.text_of, paths))}{first}")
     if _is_a_clusters(out):
         raise HypersumError(f"{out} belongs to a cluster: use `hypersum send`, or another --out")
+    if _is_an_archive(out):
+        raise HypersumError(f"{out} is an archive, whose days a build would hide: give another --out")
     durable.make_folder(out)
     with _locked(out):
         processes = 0 if _is_small(captures, out) else jobs or len(os.sched_getaffinity(0))
@@ -136,6 +138,14 @@ def _is_a_clusters(out: Path) -> bool:
     """A node's blobs would be swept away as garbage, and a cluster's catalog would name ours."""
     # A cluster keeps the two apart. `build` makes the blobs' folder, then the catalog, then blobs.
     return not (out / "blobs").is_dir() if (out / CATALOG_FILE).exists() else bool(Blobs(out).folders())
+
+
+def _is_an_archive(out: Path) -> bool:
+    if not (out / "versions").is_dir():  # The import takes long, for a small build.
+        return False
+    from hypersum.archive.reading import has_entries
+
+    return has_entries(out)
 
 
 def _is_stored_in(path: Path, out: Path) -> bool:

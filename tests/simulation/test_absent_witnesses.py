@@ -100,6 +100,22 @@ def test_going_on_without_half_of_the_nodes_marks_the_days_and_new_disks_lift_no
     simulate(scenario(), 0)
 
 
+def test_a_doubt_that_has_ended_ends_in_an_archive_too():
+    async def scenario():
+        await publish(cluster := await started("abc" * 4), FILES[:1], DAY)
+        await stop(cluster, cluster.members, 5)
+        await start(cluster, cluster.members[:6])
+        await cluster.ask(api.Restore(without=6))
+        [archived] = await cluster.ask(api.ListVersions())
+        await start(cluster, cluster.members[6:], 30)
+        await stop(cluster, cluster.members, 5)
+        await start(cluster, cluster.members)
+        [held] = await cluster.ask(api.ListVersions())
+        assert archived.version.doubtful and not held.version.after(archived.version, held.marks).doubtful
+
+    simulate(scenario(), 0)
+
+
 @pytest.mark.parametrize(("zones", "alone"), [("abc", 2), ("abca", 2), ("aaabbc", 3)])
 def test_a_restore_refuses_if_the_lost_disks_may_have_run_the_cluster_by_themselves(zones, alone):
     async def scenario():

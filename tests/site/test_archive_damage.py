@@ -4,15 +4,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hypersum.analysis.measured import lack_of
+from hypersum.analysis.measured import as_kind, lack_of
+from hypersum.analysis.query.verify import verify
 from hypersum.archive.reading import Archive
+from hypersum.capture.census import Kind
 from hypersum.errors import HypersumError
 from hypersum.periods import start_s
 from hypersum.plan.pages import tiles_of
 from hypersum.protocol import api
 from tests.capture.forms import bulk, bulk_cells
 from tests.client.commands import Traffic, cells_of, wait_for
-from tests.site.archives import Site, is_sound
+from tests.site.archives import Site, is_sound, view
 
 
 @pytest.fixture(scope="module")
@@ -148,11 +150,6 @@ def test_a_mended_day_is_mended_again_even_if_it_loses_its_manifest(site, tmp_pa
     assert cells_of(site.store, day) == cells and is_sound(site.store, day)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(HypersumError, match="which this archive lacks"),
-    reason="O422: no archive has the lists of tiles that a take-back wrote",
-)
 def test_a_day_that_came_back_and_gained_a_file_is_mended_if_it_loses_a_list_of_tiles(
     start_cluster, tmp_path
 ):
@@ -173,3 +170,52 @@ def test_a_day_that_came_back_and_gained_a_file_is_mended_if_it_loses_a_list_of_
     lose(site, day, rewritten & lists())
     site.take_back(day, tmp_path)
     assert cells_of(site.store, day) == bulk_cells(seconds, sources) and is_sound(site.store, day)
+
+
+def blobs_of_bytes(site, day):
+    lists = map(site.client.part, as_kind(site.client, site.client.manifest(day), Kind.BYTES).tile_lists())
+    return {ref.blob for data in lists for tile in tiles_of(data) for ref in tile.refs}
+
+
+def bytes_in(place, day):
+    report = verify(view(place, day), day)
+    return report.ok and report.bytes
+
+
+def test_an_archive_keeps_the_bytes_that_the_cluster_gives_up(site, tmp_path):
+    site.send(day := "2026-04-15", 1)
+    site.archive(day, tmp_path)
+    site.drop_captures(day)
+    total = bytes_in(site.store, day)
+    lose(site, day, blobs_of_bytes(site, day))
+    site.drop_captures(day)
+    assert not site.archive(day, tmp_path).copied_bytes
+    site.call(api.SignOff("tap1", day))
+    site.expire(day, tmp_path)
+    site.take_back(day, tmp_path)
+    assert total and bytes_in(tmp_path, day) == bytes_in(site.store, day) == total
+
+
+def test_lost_bytes_are_mended_though_they_lack_a_late_file(site, tmp_path):
+    site.send(day := "2026-04-16", 1)
+    site.archive(day, tmp_path)
+    site.drop_captures(day)
+    total = bytes_in(site.store, day)
+    lose(site, day, blobs_of_bytes(site, day))
+    site.client.upload("tap2", "late", Traffic(day, seed=2).pcap())
+    site.client.publish(day)
+    wait_for(lambda: site.take_back(day, tmp_path).copied_bytes, "the mending")
+    wait_for(lambda: site.client.manifest(day).is_measured, "the late file's bytes")
+    assert bytes_in(site.store, day) > total
+
+
+def test_a_day_that_has_lost_tiles_together_with_a_kept_capture_is_mended(site, tmp_path):
+    cells = site.send(day := "2026-04-17", 1)
+    site.archive(day, tmp_path)
+    [receipt] = site.client.receipts(day)
+    lose(site, day, {*tile_blobs(site, day), f"{receipt.segment.upload}.*"})
+    site.client.upload("tap2", "late", (late := Traffic(day, seed=2)).pcap())
+    assert site.take_back(day, tmp_path).copied_bytes
+    site.publish(day)
+    site.drop_captures(day)
+    assert cells_of(site.store, day) == cells + late.cells() and is_sound(site.store, day)

@@ -7,9 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.archive.reading import Archive
+from hypersum.build import build
 from hypersum.errors import HypersumError, NotFound
 from hypersum.protocol import api
-from tests.client.commands import Traffic, cells_of, run
+from tests.client.commands import Traffic, cells_of, run, write
 from tests.site.archives import Site, view
 
 NUMBERS = itertools.count(1)
@@ -123,19 +124,28 @@ def test_a_site_that_went_back_erases_no_archived_withdrawal_or_doubt(site, day,
     assert caveats(place) == ((), True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O421: it looks like one that has ended")
 @pytest.mark.parametrize("caveat", ["a withdrawal of 0.7.0", "a doubt until nodes return"])
 def test_a_site_that_went_back_erases_no_caveat_that_has_no_id(site, day, tmp_path, caveat):
     send_and_sign(site, day)
     site.archive(day, tmp_path)
     version = (archive := Archive(tmp_path)).version(entry := archive.entry(day))
     if "doubt" in caveat:
-        version = replace(version, doubtful=True, until_heard=True)
+        version = replace(version, doubtful=True, until_heard=("7-1",))
     else:
         version = replace(version, signed_off=(), snapshot=replace(version.snapshot, withdrawn=("tap1",)))
     archive.put_entry(version, entry.life)
     site.archive(day, tmp_path)
-    assert (found := manifest(tmp_path, day)).doubtful or found.unsigned_taps
+    site.send(day, 3)
+    site.archive(day, tmp_path)
+    assert site.take_back(day, tmp_path).took_caveats
+    for store in tmp_path, site.store:
+        found = manifest(store, day)
+        assert (found.doubtful, found.unsigned_taps) == (
+            (True, ()) if "doubt" in caveat else (False, ("tap1",))
+        )
+    site.call(api.SignOff("tap1", day))
+    site.archive(day, tmp_path)
+    assert not manifest(tmp_path, day).unsigned_taps
 
 
 def test_an_expiry_hides_no_file_that_a_deletion_took(site, day, tmp_path):
@@ -251,3 +261,66 @@ def test_a_restores_doubt_reaches_the_archive_and_outlasts_taking_an_older_copy_
     assert manifest(site.store, deleted).doubtful
     site.archive(expired, place)
     assert manifest(place, expired).doubtful
+
+
+@pytest.mark.parametrize("has_own_file", [False, True])
+def test_after_going_back_the_address_chooses_the_life_of_an_expired_day(site, day, tmp_path, has_own_file):
+    site.send(day, 1)
+    go_back = site.image(tmp_path / "image")
+    cells = site.send(day, 1, 2, 3)
+    site.archive(day, place := tmp_path / "archive")
+    larger = f"{place}#{Archive(place).entry(day).life}"
+    go_back()
+    site.send(day, *[4] * has_own_file)
+    site.expire(day, place)
+    with pytest.raises(HypersumError, match="several"):
+        site.take_back(day, place)
+    if has_own_file:
+        with pytest.raises(HypersumError, match="lacks some files"):
+            site.take_back(day, larger)
+        site.call(api.Delete(day, give_up=True))
+    site.take_back(day, larger)
+    assert cells_of(site.store, day) == cells
+
+
+@pytest.mark.parametrize("signs_again", [False, True])
+def test_an_archives_older_version_has_the_later_withdrawals(site, day, tmp_path, signs_again):
+    send_and_sign(site, day)
+    version = site.archive(day, tmp_path).version
+    site.call(api.WithdrawSignOff("tap1", day))
+    if signs_again:
+        site.call(api.SignOff("tap1", day))
+    site.send(day, 3)
+    site.archive(day, tmp_path)
+    for source in site.client, Archive(tmp_path):
+        assert source.manifest(day, version=version).unsigned_taps == ("tap1",)
+        assert source.manifest(day).unsigned_taps == ("tap1",) * (not signs_again)
+
+
+def test_a_sign_off_that_followed_the_publication_can_be_withdrawn(site, day, tmp_path):
+    site.send(day, 1, 2)
+    site.call(api.SignOff("tap1", day))
+    for tap in "tap1", "tap2":  # The second has nothing to withdraw.
+        site.call(api.WithdrawSignOff(tap, day))
+    site.archive(day, tmp_path)
+    assert [manifest(store, day).unsigned_taps for store in (site.store, tmp_path)] == [("tap1",)] * 2
+
+
+def test_a_new_cluster_withdraws_a_sign_off_that_came_with_the_day(site, start_cluster, day, tmp_path):
+    send_and_sign(site, day)
+    site.archive(day, place := tmp_path / "archive")
+    (new := Site(start_cluster)).take_back(day, place)
+    new.call(api.WithdrawSignOff("tap1", day))
+    assert manifest(new.store, day).unsigned_taps == ("tap1",)
+
+
+def test_a_build_and_an_archive_share_no_folder(site, day, tmp_path):
+    cells = site.send(day, 1)
+    site.archive(day, place := tmp_path / "archive")
+    late = write(tmp_path / "west" / "late.pcap", Traffic(day, seed=2).pcap())
+    with pytest.raises(HypersumError, match="is an archive"):
+        build([late], place)
+    assert cells_of(place, day) == cells
+    build([late], tmp_path / "built")
+    with pytest.raises(HypersumError, match="hides an archive"):
+        site.archive(day, tmp_path / "built")

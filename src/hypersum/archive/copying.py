@@ -1,64 +1,23 @@
 """Copies a cluster's published days into an archive, and lets those go that `keep_days` no longer keeps."""
 
-from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Executor, ThreadPoolExecutor
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Executor
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 import msgspec
-from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.archive.expiring import Expiry, entry_of_expired
-from hypersum.archive.objects import ArchiveFailure
 from hypersum.archive.reading import BLOBS, Archive, Entry, checked_blob, goes_on_from, refs_of
+from hypersum.archive.runs import Outcome, for_each_day, parse_range, with_archived_caveats
+from hypersum.archive.taking_back import take_day_back
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Corrupt, HypersumError, NotFound
-from hypersum.periods import parse_day
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
-
-BLOBS_AT_ONCE, DAYS_AT_ONCE = 16, 4
-
-
-class Outcome(Struct):
-    """What was done with one day."""
-
-    day: str
-    version: int = 0
-    copied_bytes: int = 0
-    checked_bytes: int = 0  # Of what the archive had already.
-    expired: bool = False  # The cluster has let it go.
-    stays: str = ""  # Why the cluster keeps it, though it is older than `keep_days`.
-    error: str = ""
-    elsewhere: bool = False  # It has expired into another archive, and this one has nothing of it.
-    took_caveats: bool = False  # The cluster had the day, but had forgotten a withdrawal or a doubt.
-
-
-def parse_range(days: str) -> tuple[str, str]:
-    """Return the first and the last day of `DAY`, `DAY..DAY` or `all`."""
-    first, dots, last = days.partition("..")
-    return ("0", "A") if days == "all" else (parse_day(first), parse_day(last if dots else first))
-
-
-def for_each_day(days: Iterable[str], work: Callable[[Outcome, Executor], None]) -> Iterator[Outcome]:
-    """Yield each day's outcome in turn. One that fails holds up no other, unless the archive itself fails."""
-
-    def attempt(day: str) -> Outcome:
-        try:
-            work(outcome := Outcome(day), blobs)
-        except ArchiveFailure:
-            raise
-        except HypersumError as error:
-            outcome.error = str(error)
-        return outcome
-
-    blobs, pool = ThreadPoolExecutor(BLOBS_AT_ONCE), ThreadPoolExecutor(DAYS_AT_ONCE)
-    try:
-        yield from pool.map(attempt, days)
-    finally:
-        for one in pool, blobs:
-            one.shutdown(wait=False, cancel_futures=True)
+from hypersum.store.folder import CATALOG_FILE
 
 
 def all_sound(outcomes: Iterable[Outcome]) -> list[Outcome]:
@@ -76,6 +35,11 @@ def copy_days(
     Days that have expired or may are handled too, whatever their dates, if the archive has some version.
     """
     first, last = parse_range(days)
+    if Path(archive.address, CATALOG_FILE).exists():
+        raise HypersumError(
+            f"{archive.address} has the {CATALOG_FILE} of a `build` or a cluster, which hides an archive "
+            "from its readers: give another folder, or move that store out of it"
+        )
     held = {one.day: one for one in cluster.call(api.ListVersions())}
     entries = archive.all_entries()  # Only now, so that it has each day that another run has let go.
     known = [day for day, one in held.items() if one.version or one.off_site] + list(entries) * check
@@ -99,6 +63,9 @@ def copy_days(
             if entry := entry_of_expired(archive, day):
                 entry = _amend(archive, entry, day.marks, outcome)
                 outcome.checked_bytes = archive.read_back(entry, pool.map) if checks else 0
+                if day.has_strays and expiry.may_recall:
+                    take_day_back(cluster, archive, pool, day, Outcome(day.day))
+                    outcome.expired, outcome.came_back = False, True
             elif day.day in expiry.lost or own or first == last:
                 raise NotFound(_lack_text(archive, day, is_lost=day.day in expiry.lost))
             outcome.elsewhere = not entry
@@ -110,7 +77,8 @@ def copy_days(
     due = {day for day, one in held.items() if one.may_expire and day in entries}
     expired = {day for day, one in held.items() if one.off_site and day in entries}.union(expiry.lost)
     outcomes = for_each_day(sorted(asked | due | expired), work)
-    return (one for one in outcomes if one.day in asked or one.day in due or one.copied_bytes or one.error)
+    told = asked | due
+    return (one for one in outcomes if one.day in told or one.copied_bytes or one.came_back or one.error)
 
 
 def _lack_text(archive: Archive, day: api.HeldDay, *, is_lost: bool) -> str:
@@ -129,17 +97,6 @@ def _amend(archive: Archive, entry: Entry, marks: api.Marks, outcome: Outcome) -
     """Return an expired day's entry, once it has all that the cluster has been told since."""
     new = (old := archive.version(entry)).joined(marks)
     return entry if new == old else _put_entry(archive, new, entry.life, outcome)
-
-
-def with_archived_caveats(archive: Archive, day: api.HeldDay, entries: Iterable[Entry]) -> api.Version:
-    """Return a day's version with what its life's entries say, even if the site has gone back since."""
-    assert day.version
-    version, digest = day.version, Entry.of(day.version).digest
-    newest = {entry.life: entry for entry in entries if entry.life.partition(".")[0] == version.life}
-    for entry in (entry for entry in newest.values() if entry.digest != digest):
-        with suppress(Corrupt, NotFound):
-            version = version.after(archive.version(entry), day.marks)
-    return version
 
 
 def _put_entry(archive: Archive, version: api.Version, life: str, outcome: Outcome) -> Entry:
@@ -177,6 +134,15 @@ def _as_taken(archive: Archive, day: api.HeldDay, entries: list[Entry]) -> tuple
     )
 
 
+def _with_archived_bytes(archive: Archive, version: api.Version, last: Entry) -> api.Version | None:
+    """Return a version with the bytes and services that the cluster has lost, if an entry has them."""
+    if (own := version.snapshot).measured:
+        return None
+    old = archive.version(last).snapshot
+    has_them = old.measured and old.manifest == own.manifest
+    return replace(version, snapshot=replace(own, measured=old.measured)) if has_them else None
+
+
 def _copy(
     cluster: Cluster,
     archive: Archive,
@@ -200,6 +166,10 @@ def _copy(
     new = _entry_for(cluster, archive, day.version, entries)
     last = [entry for entry in entries if entry.life == new.life][-1:]
     with suppress(Corrupt, NotFound):
+        if last and (whole := _with_archived_bytes(archive, day.version, last[0])):
+            outcome.checked_bytes = archive.read_back(last[0], pool.map) if check else 0
+            is_there = last[0].digest == Entry.of(whole).digest
+            return last[0] if is_there else _put_entry(archive, whole, new.life, outcome)
         if last and last[0].digest == new.digest:
             outcome.checked_bytes = archive.read_back(last[0], pool.map) if check else 0
             return last[0]

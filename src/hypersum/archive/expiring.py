@@ -51,6 +51,11 @@ class Expiry:
             return False
         return True
 
+    @property
+    def may_recall(self) -> bool:
+        """Whether this is a run that lets days go, and so also brings back those that the cluster needs."""
+        return bool(self._home) and self._is_admin
+
     def _require_present(self, home: api.Home) -> None:
         if home.id not in self._archive.ids():
             raise ArchiveFailure(
@@ -69,7 +74,7 @@ class Expiry:
         if self.lost:
             return f"this archive has lost {self.lost[0]}, which had expired into it"
         if self._is_stray(snapshot):
-            return "it has mostly stray times, and would refuse any other day's file that has one"
+            return "it has mostly stray times, and would be back with the next file that has one"
         return ""
 
     def _is_stray(self, snapshot: Snapshot) -> bool:

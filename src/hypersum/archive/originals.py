@@ -2,19 +2,21 @@
 
 Versions share blobs, so an archive of an earlier one may have all that a later one has lost. A blob that is
 taken back gets a new name, which ends in a hash of its first. Blobs of tiles that have one hash are equal.
+Their records are written anew, but those with one hash and one place in a manifest differ only in names.
 """
 
 import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from functools import partial
+from functools import cached_property, partial
+from itertools import accumulate
 
-from hypersum.archive.reading import BLOBS, Archive, checked_blob
+from hypersum.archive.reading import BLOBS, Archive, checked_blob, roots_of
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.plan import records
-from hypersum.plan.manifest import Part
+from hypersum.plan.manifest import Manifest, Part
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 
@@ -28,6 +30,21 @@ def _first_name_hash(blob: str) -> str:
 def copy_name(blob: str, number: int) -> str:
     """Return what follows the owner in the name of a blob's copy."""
     return f"{api.TAKEN_BACK}{number}-{_first_name_hash(blob)}"
+
+
+def _places(manifest: Manifest) -> dict[Part, tuple[object, ...]]:
+    """Return what each of its records has in common with its copies, and with no other."""
+    ends = accumulate(run.count for run in manifest.lists)
+    found: list[tuple[Part | None, object]] = [
+        (run.part, (end, run.count)) for run, end in zip(manifest.lists, ends, strict=True)
+    ]
+    for number, period in manifest.periods.items():
+        found.append((period.summary_part, number))
+        for band in period.bands:
+            place = number, band.lo, band.hi
+            # A whole page from before format 3 stays its period's, even once it is a band.
+            found += (band.tiles, ("tiles", place) if band.summary else number), (band.summary, place)
+    return {part: (_first_name_hash(part.ref.blob), place) for part, place in found if part}
 
 
 class Originals:
@@ -44,6 +61,30 @@ class Originals:
             return self._archive.part(part)
         with self._last_resort():
             return self._cluster.part(part)
+
+    def reader_of(self, manifest: Manifest) -> Callable[[Part], bytes]:
+        """In place of a lost record that a take-back wrote, it gives the one from which that was made."""
+
+        def read(part: Part) -> bytes:
+            try:
+                return self.part(part)
+            except NotFound:
+                if not (original := self._archived_records.get(places[part])):
+                    raise
+                return self._archive.part(original)
+
+        places = _places(manifest)
+        return read
+
+    @cached_property
+    def _archived_records(self) -> dict[tuple[object, ...], Part]:
+        archive, found = self._archive, dict[tuple[object, ...], Part]()
+        for entry in archive.entries_of(self._version.day):
+            with suppress(Corrupt, NotFound):
+                for root in roots_of(archive.version(entry).snapshot):
+                    places = _places(records.decode_manifest(archive.part(root), root.ref))
+                    found |= {place: part for part, place in places.items()}
+        return found
 
     def tiles(self, ref: Ref) -> bytes:
         """Return a whole blob of tiles, with its checksum."""

@@ -88,6 +88,10 @@ def is_archive(address: str | Path) -> bool:
     return is_url(address) or Path(split_address(address)[0], ENTRIES).is_dir()
 
 
+def has_entries(folder: Path) -> bool:
+    return any(Entry.parse(path.name) for path in folder.glob(f"{ENTRIES}/*"))
+
+
 def with_checksum(payload: bytes) -> bytes:
     return payload + trailer(records.digest(payload))
 
@@ -283,14 +287,18 @@ class Archive:
         entry = self._numbered(newest, version)
         snapshot = (found := self.version(entry)).snapshot
         manifest = records.decode_manifest(self.part(snapshot.manifest), snapshot.manifest.ref)
+        manifest = manifest.without_sign_offs(snapshot.withdrawn).with_sign_offs(found.signed_off)
+        last = found  # Only the newest version is given later caveats.
+        with suppress(Corrupt, NotFound):
+            last = found if entry == newest else self.version(newest)
         return replace(
-            manifest.without_sign_offs(snapshot.withdrawn).with_sign_offs(found.signed_off),
+            manifest.without_sign_offs(last.withdrawn_since(found)),
             version=snapshot.version,  # A day that was taken back may have got another.
-            doubtful=found.doubtful,
+            doubtful=last.doubtful or found.has_lasting_doubt,
             expired=manifest.cutoff,
             of_cluster=True,
             measured=snapshot.measured or Measured(lacks=_WITHOUT_BYTES),
-            silences=found.silences,
+            silences=last.silences,
             other_lives={f"{self.address}#{other.life}": other.packets for other in others},
         )
 

@@ -13,7 +13,6 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from hypersum.archive.copying import Outcome, for_each_day, parse_range, with_archived_caveats
 from hypersum.archive.originals import Originals, copy_name
 from hypersum.archive.reading import (
     Archive,
@@ -24,11 +23,12 @@ from hypersum.archive.reading import (
     with_checksum,
     without_captures,
 )
+from hypersum.archive.runs import Outcome, for_each_day, parse_range, with_archived_caveats
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.plan import pages, records
 from hypersum.plan.day import Snapshot
-from hypersum.plan.manifest import Page, Part
+from hypersum.plan.manifest import Measured, Page, Part
 from hypersum.plan.receipt import VOID
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
@@ -52,31 +52,37 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
             outcome.took_caveats = True
         if day.version and day.is_lost:
             _mend(cluster, archive, pool, day, outcome)
-            return
-        entry, is_as_it_left = _chosen(archive, day)
-        version = archive.version(entry)
-        if (own := day.version) and (
-            ((origin := Entry.parse(own.taken_from)) and origin.covers(entry))
-            or (
-                own.life == version.life
-                and goes_on_from(own.snapshot, cluster.part, version.snapshot, archive.part)
-            )
-        ):
-            outcome.version = day.last_version
-            return
-        if day.has_captures:
-            raise HypersumError(api.NOT_EMPTY)
-        # No number may name two matrices.
-        number = day.last_version if is_as_it_left else max(entry.version, day.last_version + 1)
-        with _leased(cluster) as owner:
-            writer = _Writer(cluster, archive, pool, day.day, owner)
-            signers = version.joined(day.marks).signed_off
-            snapshot = writer.snapshot(replace(version.snapshot, version=number), signers)
-            version = replace(version, snapshot=snapshot, taken_from=entry.name)
-            cluster.call(api.TakeBack(day.day, version, day.last_version, day.off_site), busy_s=120)
-        outcome.version, outcome.copied_bytes = number, sum(writer.sizes)
+        else:
+            take_day_back(cluster, archive, pool, day, outcome)
 
     return for_each_day(asked, work)
+
+
+def take_day_back(
+    cluster: Cluster, archive: Archive, pool: Executor, day: api.HeldDay, outcome: Outcome
+) -> None:
+    entry, is_as_it_left = _chosen(archive, day)
+    version = archive.version(entry)
+    if (own := day.version) and (
+        ((origin := Entry.parse(own.taken_from)) and origin.covers(entry))
+        or (
+            own.life == version.life
+            and goes_on_from(own.snapshot, cluster.part, version.snapshot, archive.part)
+        )
+    ):
+        outcome.version = day.last_version
+        return
+    if day.has_captures:
+        raise HypersumError(api.NOT_EMPTY)
+    # No number may name two matrices.
+    number = day.last_version if is_as_it_left else max(entry.version, day.last_version + 1)
+    with _leased(cluster) as owner:
+        writer = _Writer(cluster, archive, pool, day.day, owner)
+        signers = version.joined(day.marks).signed_off
+        snapshot = writer.snapshot(replace(version.snapshot, version=number), signers)
+        version = replace(version, snapshot=snapshot, taken_from=entry.name)
+        cluster.call(api.TakeBack(day.day, version, day.last_version, day.off_site), busy_s=120)
+    outcome.version, outcome.copied_bytes = number, sum(writer.sizes)
 
 
 def _equal_of(archive: Archive, day: api.HeldDay) -> tuple[Snapshot, bool]:
@@ -103,6 +109,9 @@ def _mend(cluster: Cluster, archive: Archive, pool: Executor, day: api.HeldDay, 
         )
         snapshot = replace(snapshot, version=day.last_version + 1, withdrawn=own.withdrawn)
         snapshot = writer.snapshot(snapshot, day.version.signed_off)
+        if day.measured and not snapshot.measured:
+            with suppress(*[NotFound] * (not day.lost_only_bytes)):  # Its packets come first.
+                snapshot = replace(snapshot, measured=writer.measures(day.measured))
         call = api.TakeBack(day.day, replace(day.version, snapshot=snapshot), day.last_version, "")
         cluster.call(replace(call, mends=own.manifest.digest), busy_s=120)
     outcome.version, outcome.copied_bytes = snapshot.version, sum(writer.sizes)
@@ -116,14 +125,37 @@ def _chosen(archive: Archive, day: api.HeldDay) -> tuple[Entry, bool]:
     own = last_of_its_life(gone, entries)
     if own and (not day.lacks_marks or any(entry.digest == gone.digest for entry in entries)):
         heirs = _lives_after(archive, gone._replace(life=own.life), entries)
+        branches = _branches_beside(archive, own, entries) - heirs
         choices = [own] * (own in archive.entries_of(day.day))
-        if choices := choices + [entry for entry in archive.newest(day.day) if entry.life in heirs]:
+        if choices := choices + [
+            entry for entry in archive.newest(day.day) if entry.life in heirs | branches
+        ]:
             entry = _only(archive, choices)
+            if entry.life in branches:
+                _require_files(archive, entry, own)
             return entry, (entry.life, entry.version) == (own.life, gone.version)
     raise NotFound(
         f"it has expired into an archive as {day.off_site}, which this address lacks. "
         f"To take another copy instead, first run `hypersum delete {day.day} --give-up`"
     )
+
+
+def _branches_beside(archive: Archive, own: Entry, entries: list[Entry]) -> set[str]:
+    """Return the lives that a site has left behind by going back to old disks, with their heirs."""
+    trunk = own.life.partition(".")[0]
+    others = {e.life: e._replace(version=0) for e in entries if e.life.partition(".")[0] == trunk}
+    del others[own.life]
+    return set(others).union(*(_lives_after(archive, one, entries) for one in others.values()))
+
+
+def _require_files(archive: Archive, entry: Entry, own: Entry) -> None:
+    """Sign-offs rest on the files that expired, so to drop any of those is a deletion."""
+    new, old = (replace(archive.version(one).snapshot, version=0) for one in (entry, own))
+    if not goes_on_from(new, archive.part, old, archive.part):
+        raise HypersumError(
+            f"that life lacks some files of {own.life}, as which the day expired. "
+            f"To do without those, first run `hypersum delete {own.day} --give-up`"
+        )
 
 
 def _lives_after(archive: Archive, start: Entry, entries: list[Entry]) -> set[str]:
@@ -200,10 +232,14 @@ class _Writer:
         new = mapped(snapshot, Part, lambda root: self._manifest(root, snapshot, signers))
         return replace(new, withdrawn=tuple(tap for tap in new.withdrawn if tap not in signers))
 
-    def _manifest(self, root: Part, snapshot: Snapshot, signers: Collection[str]) -> Part:
+    def measures(self, measured: Measured) -> Measured:
+        return mapped(measured, Part, self._manifest)
+
+    def _manifest(self, root: Part, snapshot: Snapshot | None = None, signers: Collection[str] = ()) -> Part:
         """Store all that a manifest names and then itself, and return where it now is."""
-        read, each = self._source.part, self._pool.map
-        manifest = records.decode_manifest(read(root), root.ref)
+        source, each = self._source, self._pool.map
+        manifest = records.decode_manifest(source.part(root), root.ref)
+        read = source.reader_of(manifest) if isinstance(source, Originals) else source.part
         contents = dict(zip(manifest.parts(), each(read, manifest.parts()), strict=True))
         move = self._copy_tiles([contents[part] for part in manifest.tile_lists()])
         whole_pages = {period.page for period in manifest.periods.values()}
@@ -214,7 +250,9 @@ class _Writer:
             page = records.unpack(contents[part], Page if part in whole_pages else pages.TileList)
             contents[part] = records.pack(mapped(page, Ref, move))
         epoch = epoch_of(self._owner) + 1  # No earlier deletion of the day ends a receipt with this one.
-        for run in () if self._is_own else manifest.lists:
+        for run in manifest.lists:
+            if self._is_own and records.digest(contents[run.part]) == run.part.digest:
+                continue
             receipts = (
                 r if r is VOID else replace(r, epoch=epoch) for r in without_captures(contents[run.part])
             )
@@ -223,7 +261,7 @@ class _Writer:
         for part in sorted(contents, key=lambda part: part.ref.offset):
             by_blob[part.ref.blob][part] = contents[part]
         parts = {old: new for some in each(self._put_records, by_blob.values()) for old, new in some.items()}
-        if root == snapshot.manifest:
+        if snapshot and root == snapshot.manifest:
             manifest = manifest.without_sign_offs(snapshot.withdrawn).with_sign_offs(signers)
             manifest = replace(manifest, version=snapshot.version)
         return self._put_records({root: records.encode_manifest(mapped(manifest, Part, parts.__getitem__))})[

@@ -30,6 +30,7 @@ from hypersum.control.state.incomplete_days import DOUBT, Doubts
 from hypersum.control.state.machine import LINEAGE, MIGRATING
 from hypersum.control.state.term import Term
 from hypersum.control.upkeep.janitor import Janitor
+from hypersum.control.upkeep.waiting_strays import WaitingStrays
 from hypersum.control.uploads.stripe_placement import Slots
 from hypersum.errors import Busy, HypersumError, NotFound, Refused, Stale
 from hypersum.node.follower import first_digest
@@ -140,7 +141,8 @@ class Coordinator:
         self._decisions, self._holders = decisions, JournalHolders(term, journal.notes)
         self._days = days = Days(term, index, self.rounds, self.measurer, doubts, self.janitor.room)
         losses = Losses(term.state, index, self.rounds, self.measurer, self.janitor.redundancy)
-        archiving = Archiving(term, index, self.rounds, self.janitor.redundancy, doubts, home)
+        self._strays = WaitingStrays(term, index, self.rounds, pieces)
+        archiving = Archiving(term, index, self.rounds, self.janitor.redundancy, doubts, self._strays, home)
         self._migration = new_migration(term, self.heartbeats, index, journal, pieces)
         self._opening = Opening(term, self.heartbeats, doubts)
         orphans = Orphans(term, index, pieces)
@@ -229,6 +231,7 @@ class Coordinator:
             group.create_task(self.rounds.compactor.run())
             group.create_task(self.measurer.run())
             group.create_task(self.janitor.run())
+            group.create_task(self._strays.run())
             await self._restoring.end_term()
 
     async def _load_filling_day(self) -> None:

@@ -213,6 +213,10 @@ def _settle(
     return Verdict(recounts=tuple(sorted(recounts))) if recounts else None
 
 
+def _other_days(offer: Offer, days: Iterable[str], name: str) -> tuple[str, ...]:
+    return tuple(other for other in offer.all_days or days if other != name)
+
+
 def judge(
     offer: Offer,
     days: Mapping[str, tuple[Day, Ledger, Segment]],
@@ -224,8 +228,9 @@ def judge(
 
     `around` has the days of its parent too, and the `neighbours` of its own.
     """
-    for day, _, _ in days.values():
-        if day.off_site:  # Without its receipts, nothing could tell whether this has been counted.
+    for name, (day, _, own) in days.items():
+        # Without its receipts, nothing could tell whether this has been counted. Strays wait until it can.
+        if day.off_site and not Receipt(own, 0, 0, (), (), _other_days(offer, days, name)).is_stray:
             raise Refused(day.off_site_text)
     around = {**(around or {}), **{name: (day, ledger) for name, (day, ledger, _) in days.items()}}
     segment, shared = offer.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}
@@ -268,7 +273,7 @@ def judge(
             unseen += uncompared
             continue
         first = ledger.first_new(segment)
-        other_days = tuple(other for other in offer.all_days or days if other != name)
+        other_days = _other_days(offer, days, name)
         part = replace(own, holes=inherited(segment, first, ledger))
         new = Receipt(part, max(epoch, day.deleted), first, own.census.hours, own.packed.rules, other_days)
         # One that adds all keeps its pieces packed.

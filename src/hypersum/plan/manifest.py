@@ -198,7 +198,7 @@ class Manifest(Struct, frozen=True):
 
     def without_sign_offs(self, taps: Collection[str]) -> "Manifest":
         """Return it as its readers must see it, once those have been withdrawn."""
-        if not (withdrawn := set(taps).intersection(self.signed_off)):
+        if not (withdrawn := set(taps)):
             return self
         signed_off = tuple(tap for tap in self.signed_off if tap not in withdrawn)
         return replace(

@@ -45,7 +45,7 @@ from hypersum.forks import Public
 from hypersum.plan.manifest import DayInfo, Manifest
 
 if TYPE_CHECKING:
-    from hypersum.archive.copying import Outcome
+    from hypersum.archive.runs import Outcome
 
 File = str | PathLike[str]
 Days = str | date | DayInfo

@@ -312,9 +312,21 @@ class Redundancy:
             missing_copies=totals.missing[name] + sum(gone.values()),
             lost=tuple(sorted(lost)[:NAMED_LOSSES]),
             lost_count=len(lost),
-            needs_archive=any(kept.kind == "matrix" for kept in gone) and not day.can_be_remade,
+            needs_archive=self._needs_archive(day, gone),
             only_bytes=self.has_lost_only_bytes(day),
             audited=seen and self.is_current and not is_remade and name not in self._reader.unread,
+        )
+
+    def _needs_archive(self, day: Day, gone: Collection[Holding]) -> bool:
+        """Whether it has lost a part of its matrix, and something that would make that again."""
+        blobs = {kept.stripe.blob for kept in gone if kept.kind == "matrix"}
+        lacks_more = day.publication and (_stripes(gone) or self._has_lost_receipts(day, blobs))
+        return bool(blobs and (lacks_more or not day.can_be_remade))
+
+    def _has_lost_receipts(self, day: Day, blobs: set[str]) -> bool:
+        name = day.day
+        return bool(
+            day.archived and not self._index.is_loaded(name) and blobs & self._reader.list_blobs(name)
         )
 
     def loss(self, name: str) -> Loss | None:
@@ -323,8 +335,8 @@ class Redundancy:
             self.hurry(name)
             return None
         blobs = {kept.stripe.blob for kept in self.lost(name) if kept.kind == "matrix"}
-        unlisted = day.archived and not self._index.is_loaded(name) and blobs & self._reader.list_blobs(name)
-        return Loss(captures=_stripes(self.lost(name)), snapshot=bool(blobs), receipts=bool(unlisted))
+        unlisted = self._has_lost_receipts(day, blobs)
+        return Loss(captures=_stripes(self.lost(name)), snapshot=bool(blobs), receipts=unlisted)
 
     def hurry(self, day: str) -> None:
         """Audit a day now and on the coordinator, as for an operator who is waiting."""

@@ -10,6 +10,7 @@ from hypersum.control.calls.days import allowed_silences
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.incomplete_days import Doubts
 from hypersum.control.state.term import Term
+from hypersum.control.upkeep.waiting_strays import WaitingStrays
 from hypersum.errors import Busy, HypersumError
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan import records
@@ -35,10 +36,11 @@ class Archiving:
         rounds: Rounds,
         redundancy: Redundancy,
         doubts: Doubts,
+        strays: WaitingStrays,
         entries: Mapping[str, bytes],
     ) -> None:
         self._term, self._index, self._rounds = term, index, rounds
-        self._redundancy, self._doubts = redundancy, doubts
+        self._redundancy, self._doubts, self._strays = redundancy, doubts, strays
         self._cluster = records.digest(term.follower.cluster_name.encode()).hex()[:12]
         self._home = records.decode(entries[HOME], api.Home) if HOME in entries else None
 
@@ -57,20 +59,26 @@ class Archiving:
         return [self._held(day) for _, day in sorted(self._index.days.items())]
 
     def _marks(self, day: Day) -> api.Marks:
+        # Nobody is told of an unlisted tap that never signed. Of an empty day, only its archive may know.
+        expected = day.expected_taps(self._term.state.listed_taps) if day.withdrawals else ()
         return api.Marks(
             signed_off=day.signed_off,
-            withdrawn=day.withdrawn_taps,
+            withdrawn=tuple(tap for tap in day.withdrawn_taps if tap in expected or not day.receipts),
             withdrawal_ids=day.withdrawal_ids,
-            doubtful=(doubtful := self._doubts.covers(day)),
-            until_heard=doubtful and not self._doubts.will_last(day),
+            ever_withdrawn=tuple(sorted({*day.withdrawals, *day.own_taps})),
+            doubtful=self._doubts.covers(day),
+            until_heard=self._doubts.until_heard(day),
+            heard=self._doubts.ended,
             silences=allowed_silences(day, self._term.state.taps),
         )
 
     def _held(self, day: Day) -> api.HeldDay:
         marks = self._marks(day)
         held = api.HeldDay(day.day, day.last_version, day.receipts > 0, day.off_site, marks=marks)
-        if not (snapshot := day.publication):
-            return replace(held, lacks_marks=bool(day.off_site) and day.erased is None)
+        if not day.publication:
+            lacks_marks = bool(day.off_site) and day.erased is None
+            return replace(held, lacks_marks=lacks_marks, has_strays=day.day in self._index.waiting)
+        snapshot = day.publication
         measured = snapshot.measured if snapshot.is_measured else None  # A later copy adds them.
         state, snapshot = self._term.state, replace(snapshot, committed_s=0.0, weak=False, measured=measured)
         version = api.Version(day.day, f"{self._cluster}-{day.deleted}", snapshot, False, {}, day.taken_from)
@@ -80,19 +88,21 @@ class Archiving:
         is_old = 0 < state.settings.keep_days * DAY_S < self._term.now_s() - since_s
         stays = self._why_kept(day) if is_old else ""
         may_expire, is_lost = is_old and not stays, self._redundancy.usage(day).needs_archive
-        until_heard = marks.until_heard and not may_expire
+        until_heard = () if may_expire else marks.until_heard
         return replace(
             held,
             version=version.joined(replace(marks, signed_off=signed_off, until_heard=until_heard)),
             same_as=day.taken_from if snapshot.version == day.taken_version else "",
             is_lost=is_lost,
             equal_manifests=day.equal_manifests if is_lost else (),
+            measured=day.publication.measured if is_lost else None,
+            lost_only_bytes=is_lost and self._redundancy.has_lost_only_bytes(day),
             may_expire=may_expire,
             stays=stays,
         )
 
     def _why_kept(self, day: Day) -> str:
-        if day.published < day.receipts or day.awaited:
+        if day.published < day.receipts or day.awaited or day.day in self._index.waiting:
             return "a newer version is on its way"
         if day.expired < day.receipts:
             return "its captures are still kept"
@@ -153,15 +163,14 @@ class Archiving:
         if call.mends:
             day = _mended(day, snapshot, term.now_s())
         else:
-            # Only the cluster that let it expire can know that its nodes have been heard.
-            version = call.version if day.off_site else replace(call.version, until_heard=False)
             day = replace(day, doubtful=day.doubtful or self._doubts.covers_copy(day, manifest.created_s))
-            day = _taken_back(day, version.joined(self._marks(day)), manifest, term.now_s())
+            day = _taken_back(day, call.version.joined(self._marks(day)), manifest, term.now_s())
         self._rounds.forget(name)
         self._index.evict(name)
         self._index.edits[name] += 1
         self._index.put(day)
         self._rounds.wake.set()
+        self._strays.wake.set()
         term.leases.end(owner)
         self._redundancy.hurry(name)
 

@@ -75,9 +75,10 @@ class Days:
         self._rounds.on_sign_off(call.day)
 
     async def withdraw_sign_off(self, call: api.WithdrawSignOff) -> None:
-        if call.tap not in self._state.taps:
+        day = self._index.day(call.day)  # It may have brought taps of its own from an archive.
+        if call.tap not in (*self._state.taps, *day.own_taps):
             raise NotFound(f"there is no tap {call.tap!r}: see `hypersum tap list`")
-        if call.tap in (day := self._index.day(call.day)).signed_off:
+        if call.tap in day.signed_off:
             self._rounds.cancel(call.day)  # Its manifest would name the tap.
         self._index.put(day.withdrawn(call.tap, new_owner(self._term.commits.head.commit)))
 

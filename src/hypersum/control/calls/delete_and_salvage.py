@@ -91,7 +91,8 @@ class Losses:
 
     async def delete(self, call: api.Delete) -> api.Deletion:
         if (day := self._index.day(call.day)).off_site and call.give_up:  # Its archive is lost.
-            self._index.put(day if call.dry_run else day.after_deletion(day.deleted, self._now_s()))
+            if not call.dry_run:
+                self._index.give_up_archived(day.day, self._now_s())
             return api.Deletion(0, 0, 0)
         day = self._day(call.day)
         if call.give_up and call.captures_only:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from hypersum.control.restore.histories import History, common_entries
 from hypersum.control.restore.old_keys import OLD
 from hypersum.control.restore.reoffer import PUBLISHED, orphan_key
-from hypersum.control.state.incomplete_days import DOUBT, UNHEARD, Doubt
+from hypersum.control.state.incomplete_days import DOUBT, ENDED, UNHEARD, Doubt
 from hypersum.control.state.tables import GROUPS, TAPS, TAPS_SET, TOKENS, under
 from hypersum.control.state.unexplained_blobs import unexplained_entries
 from hypersum.plan import records
@@ -215,12 +215,17 @@ def merge(found: Sequence[History], commit: int) -> dict[str, bytes]:
     doubts = [records.decode(history.entries[DOUBT], Doubt) for history in found if DOUBT in history.entries]
     if doubts and (latest := max(doubts, key=lambda doubt: doubt.at_s)) is not doubts[0]:
         merged[DOUBT] = records.encode(replace(latest, epoch=commit))
+    for doubt in (one for other in found[1:] if first.whole for one in under(other.entries, UNHEARD, Doubt)):
+        merged[ENDED + doubt.id] = records.encode(Doubt())
     for group in (group for other in found[1:] for group in under(other.entries, GROUPS, Group)):
         # The other's lists are read before any audit has looked for copies that are out of place.
         own = records.decode(merged[GROUPS + group.id], Group)
         more = sorted({*group.nodes, *group.leaving} - {*own.nodes, *own.leaving, ""})
         merged[GROUPS + own.id] = records.encode(replace(own, leaving=(*own.leaving, *more)))
     shared = common_entries(found)
+    for key in (key for key in shared if key.startswith(layout.WAITING)):
+        if any(one.whole and one.told and key not in one.entries for one in found):  # Taken in, or deleted.
+            merged.pop(key, None)
     for name, listed in sorted(_taps_set(found, shared)):  # If they disagree, to wait for it is the safer.
         merged[TAPS + name] = records.encode(replace(records.decode(merged[TAPS + name], Tap), listed=listed))
     for name, silence_s in sorted(_silences_set(found, shared), reverse=True):  # Then the shorter is.

@@ -13,6 +13,7 @@ from hypersum.protocol.api import Member
 
 DOUBT = "doubt"  # That of a restore, which stays.
 UNHEARD = "doubt/"  # Those that last until the nodes which were given up are heard.
+ENDED = "doubt-ended/"  # Before the id of such a one. An archive can then tell it from one that is forgotten.
 
 
 class Doubt(Struct, frozen=True):
@@ -22,6 +23,10 @@ class Doubt(Struct, frozen=True):
     unheard: frozenset[str] = frozenset()
     parted: int = 0  # A history that the unheard nodes know would have left this one after that commit.
 
+    @property
+    def id(self) -> str:
+        return f"{self.epoch}-{int(self.at_s * 1000)}"
+
     def covers(self, day: Day) -> bool:
         existed = start_s(day.day) <= self.at_s or 0 < day.first_received_s <= self.at_s
         return existed and day.last_deletion < self.epoch
@@ -30,14 +35,17 @@ class Doubt(Struct, frozen=True):
 class Doubts:
     def __init__(self, term: Term, entries: Mapping[str, bytes]) -> None:
         self._term, self._state = term, term.state
-        self._doubts = {key: records.decode(value, Doubt) for key, value in entries.items()}
+        self._doubts = {k: records.decode(v, Doubt) for k, v in entries.items() if not k.startswith(ENDED)}
+        self.ended = tuple(key.removeprefix(ENDED) for key in entries if key.startswith(ENDED))
 
     def covers(self, day: Day) -> bool:
         return day.doubtful or any(doubt.covers(day) for doubt in self._doubts.values())
 
-    def will_last(self, day: Day) -> bool:
-        """Whether it is covered by a doubt that no node's return can lift."""
-        return day.doubtful or any(one.covers(day) for one in self._doubts.values() if not one.unheard)
+    def until_heard(self, day: Day) -> tuple[str, ...]:
+        """Return the ids of the doubts that cover it, if the return of nodes can lift them all."""
+        own = [one for one in self._doubts.values() if one.covers(day)]
+        will_last = day.doubtful or not all(one.unheard for one in own)
+        return () if will_last else tuple(sorted(one.id for one in own))
 
     def covers_copy(self, day: Day, made_s: float) -> bool:
         """Whether a matrix of that time is older than a doubt that a deletion has ended."""
@@ -68,4 +76,5 @@ class Doubts:
                 heard = {m.id for m in doubt.members if m.id not in doubt.unheard or m.disk in disks}
                 if not unheard_witnesses(doubt.members, heard):
                     del self._doubts[key]
-                    self._term.commits.stage({}, [key])
+                    self.ended += (doubt.id,)
+                    self._term.commits.stage({ENDED + doubt.id: Doubt()}, [key])

@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from hypersum.plan.day import Snapshot
+from hypersum.plan.manifest import Measured
 from hypersum.protocol.api.calls import Call, Change, Day, Name
 from hypersum.protocol.api.days import MatrixChange
 
@@ -16,8 +17,10 @@ class Marks(Struct, frozen=True, omit_defaults=True):
     signed_off: tuple[str, ...] = ()
     withdrawn: tuple[str, ...] = ()  # Taps whose last word is a withdrawal.
     withdrawal_ids: tuple[tuple[str, str], ...] = ()  # As in `Day`.
+    ever_withdrawn: tuple[str, ...] = ()  # At least each tap that has lost a sign-off.
     doubtful: bool = False
-    until_heard: bool = False  # The doubt ends if the nodes that were given up return.
+    until_heard: tuple[str, ...] = ()  # Its doubts' ids, if all end when nodes that were given up return.
+    heard: tuple[str, ...] = ()  # The ids of those that have ended so.
     silences: dict[str, int] = {}  # A 0 undoes an archive's.
 
 
@@ -32,7 +35,8 @@ class Version(Struct, frozen=True, omit_defaults=True):
     taken_from: str = ""  # The archive's entry that this life of the day began as.
     signed_off: tuple[str, ...] = ()  # Taps that vouch for it, some perhaps since its manifest was written.
     withdrawals: dict[str, str] = {}  # By tap, the id of a withdrawal that no sign-off has followed.
-    until_heard: bool = False  # As in `Marks`. A doubt that the day expires with will last.
+    ended: dict[str, str] = {}  # And of the last of each other tap. It still holds for earlier versions.
+    until_heard: tuple[str, ...] = ()  # As in `Marks`. A doubt that the day expires with will last.
 
     @property
     def has_lasting_doubt(self) -> bool:
@@ -41,16 +45,33 @@ class Version(Struct, frozen=True, omit_defaults=True):
     def withdrawals_unseen_by(self, marks: Marks) -> dict[str, str]:
         return {tap: id_ for tap, id_ in self.withdrawals.items() if (tap, id_) not in marks.withdrawal_ids}
 
+    def withdrawn_since(self, earlier: "Version") -> set[str]:
+        """Return the taps that have withdrawn since an earlier entry of its life was written."""
+        news = (self.ended | self.withdrawals).items() - (earlier.ended | earlier.withdrawals).items()
+        return {*dict(news)} | {*self.snapshot.withdrawn}.difference(earlier.snapshot.withdrawn)
+
+    def _doubt_outlasts(self, marks: Marks) -> bool:
+        """Whether a cluster with these marks can't see its doubt end, as when it has forgotten that."""
+        return self.has_lasting_doubt or not {*self.until_heard} <= {*marks.until_heard, *marks.heard}
+
+    def _forgotten_without_ids(self, earlier: "Version", marks: Marks) -> dict[str, str]:
+        """Release 0.7.0 archived no ids. Make some up for the withdrawals that this has shown no sign of."""
+        old, id_ = earlier.snapshot, f"0-{earlier.snapshot.manifest.digest[:8].hex()}"
+        known = marks.ever_withdrawn if self.snapshot.version > old.version else self.snapshot.withdrawn
+        taps = {*old.withdrawn}.difference(earlier.signed_off, earlier.withdrawals, known)
+        return {tap: id_ for tap in taps if (tap, id_) not in marks.withdrawal_ids}
+
     def after(self, earlier: "Version", marks: Marks) -> "Version":
         """Return it with the caveats of an earlier entry that a cluster with these marks has forgotten."""
-        unseen = earlier.withdrawals_unseen_by(marks)
+        unseen = earlier.withdrawals_unseen_by(marks) | self._forgotten_without_ids(earlier, marks)
+        will_last = earlier._doubt_outlasts(marks)
         return replace(
             self,
             snapshot=replace(self.snapshot, withdrawn=tuple(sorted({*self.snapshot.withdrawn, *unseen}))),
             signed_off=tuple(tap for tap in self.signed_off if tap not in unseen),
             withdrawals=dict(sorted((self.withdrawals | unseen).items())),
-            doubtful=self.doubtful or earlier.has_lasting_doubt,
-            until_heard=self.until_heard and not earlier.has_lasting_doubt,
+            doubtful=self.doubtful or will_last,
+            until_heard=() if will_last else self.until_heard,
         )
 
     def joined(self, marks: Marks) -> "Version":
@@ -58,14 +79,16 @@ class Version(Struct, frozen=True, omit_defaults=True):
         unseen = self.withdrawals_unseen_by(marks)
         ids = unseen | {tap: id_ for tap, id_ in marks.withdrawal_ids if tap in marks.withdrawn}
         withdrawn = {*unseen, *marks.withdrawn}
-        will_last = self.has_lasting_doubt or (marks.doubtful and not marks.until_heard)
+        last = self.ended | {tap: id_ for tap, id_ in marks.withdrawal_ids if tap in marks.ever_withdrawn}
+        will_last = self._doubt_outlasts(marks) or (marks.doubtful and not marks.until_heard)
         return replace(
             self,
             snapshot=replace(self.snapshot, withdrawn=tuple(sorted({*self.snapshot.withdrawn, *withdrawn}))),
             signed_off=tuple(sorted({*self.signed_off, *marks.signed_off} - withdrawn)),
             withdrawals=dict(sorted(ids.items())),
+            ended={tap: id_ for tap, id_ in sorted(last.items()) if tap not in ids},
             doubtful=will_last or marks.doubtful,
-            until_heard=marks.doubtful and not will_last,
+            until_heard=() if will_last else marks.until_heard,
             silences={tap: s for tap, s in sorted((self.silences | marks.silences).items()) if s},
         )
 
@@ -83,8 +106,11 @@ class HeldDay(Struct, frozen=True, omit_defaults=True):
     lacks_marks: bool = (
         False  # Those from before its expiry are only in that entry, as release 0.7.0 left it.
     )
+    has_strays: bool = False  # Since it expired, it was sent some. They are counted once it is back.
     is_lost: bool = False  # Some of its matrix is, and it can't be made again.
     equal_manifests: tuple[bytes, ...] = ()  # As in `Day`, if it is lost.
+    measured: Measured | None = None  # Then too: its bytes and services, even if they lack a late file.
+    lost_only_bytes: bool = False
 
 
 class Home(Struct, frozen=True, omit_defaults=True):

@@ -1,0 +1,67 @@
+"""What a run that copies days has in common with one that takes them back."""
+
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import suppress
+
+from msgspec import Struct
+
+from hypersum.archive.objects import ArchiveFailure
+from hypersum.archive.reading import Archive, Entry
+from hypersum.errors import Corrupt, HypersumError, NotFound
+from hypersum.periods import parse_day
+from hypersum.protocol import api
+
+BLOBS_AT_ONCE, DAYS_AT_ONCE = 16, 4
+
+
+class Outcome(Struct):
+    """What was done with one day."""
+
+    day: str
+    version: int = 0
+    copied_bytes: int = 0
+    checked_bytes: int = 0  # Of what the archive had already.
+    expired: bool = False  # The cluster has let it go.
+    stays: str = ""  # Why the cluster keeps it, though it is older than `keep_days`.
+    error: str = ""
+    elsewhere: bool = False  # It has expired into another archive, and this one has nothing of it.
+    came_back: bool = False  # It had expired, and is back to count the stray times that it was sent since.
+    took_caveats: bool = False  # The cluster had the day, but had forgotten a withdrawal or a doubt.
+
+
+def parse_range(days: str) -> tuple[str, str]:
+    """Return the first and the last day of `DAY`, `DAY..DAY` or `all`."""
+    first, dots, last = days.partition("..")
+    return ("0", "A") if days == "all" else (parse_day(first), parse_day(last if dots else first))
+
+
+def for_each_day(days: Iterable[str], work: Callable[[Outcome, Executor], None]) -> Iterator[Outcome]:
+    """Yield each day's outcome in turn. One that fails holds up no other, unless the archive itself fails."""
+
+    def attempt(day: str) -> Outcome:
+        try:
+            work(outcome := Outcome(day), blobs)
+        except ArchiveFailure:
+            raise
+        except HypersumError as error:
+            outcome.error = str(error)
+        return outcome
+
+    blobs, pool = ThreadPoolExecutor(BLOBS_AT_ONCE), ThreadPoolExecutor(DAYS_AT_ONCE)
+    try:
+        yield from pool.map(attempt, days)
+    finally:
+        for one in pool, blobs:
+            one.shutdown(wait=False, cancel_futures=True)
+
+
+def with_archived_caveats(archive: Archive, day: api.HeldDay, entries: Iterable[Entry]) -> api.Version:
+    """Return a day's version with what its life's entries say, even if the site has gone back since."""
+    assert day.version
+    version, digest = day.version, Entry.of(day.version).digest
+    newest = {entry.life: entry for entry in entries if entry.life.partition(".")[0] == version.life}
+    for entry in (entry for entry in newest.values() if entry.digest != digest):
+        with suppress(Corrupt, NotFound):
+            version = version.after(archive.version(entry), day.marks)
+    return version
