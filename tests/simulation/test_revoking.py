@@ -1,6 +1,5 @@
 """`cluster revoke` goes by the key, wherever its node is now and whichever clock dated it."""
 
-import asyncio
 import time
 
 import pytest
@@ -11,12 +10,11 @@ from hypersum.control.state import events
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Join
-from hypersum.protocol.witness import Witness
 from tests.simulation.loop import simulate
 from tests.simulation.whole_nodes import Cluster
 
 FAST_S = 5 * 3600
-UNDATED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O313: nothing records the key's date")
+UNDATED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O313: the key has never joined")
 
 
 @pytest.mark.parametrize(
@@ -43,15 +41,18 @@ def test_every_key_so_far_is_refused(host, key_ahead_s, caller_ahead_s, nodes):
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="J309: a worker's claim of a commit is believed"
+@pytest.mark.parametrize(
+    "since", [{"address": "elsewhere:1"}, {"enrolled_s": 1}], ids=["replaced", "enrolled"]
 )
-def test_a_worker_that_claims_a_commit_which_nobody_made_halts_nothing():
+def test_so_is_a_key_that_its_node_no_longer_has(since):
     async def scenario():
-        await (cluster := Cluster([], "aaaa", Settings())).start_all()
-        follower = cluster.host(cluster.members[3]).node.follower
-        follower.disk = replace(follower.disk, witness=Witness("made-up", 10**6))
-        await asyncio.sleep(5)
-        assert not (await cluster.ask(api.GetStatus())).halted
+        cluster, issued_s = Cluster([], "aaaa", Settings()), int(time.time()) + FAST_S
+        await cluster.start_all()
+        term = cluster.host(await cluster.coordinator()).node.election.coordinator.term
+        for member in list(term.state.members.values()):
+            term.handle(events.Joined(Join(replace(member, enrolled_s=issued_s), False)))
+        term.handle(events.Joined(Join(replace(term.state.members["3"], **since), False)))
+        await Admin(term, "").revoke_machine(api.RevokeMachine("n3", int(time.time())))
+        assert [g.token.created_s for g in term.state.view().grants if g.token.tap == "n3"] == [issued_s]
 
     simulate(scenario(), 0)

@@ -158,7 +158,7 @@ def revoke(host: Annotated[str, typer.Argument(help="As it was enrolled.")], sto
         note(f"{host} is shut out. `hypersum cluster drain {ids}` has its copies made again at once.")
     else:
         note(f"No node has the address {host} now, so check that this is the name that was enrolled.")
-        note("A worker's key of that name is refused, unless a clock ahead of this one has dated it.")
+        note("A worker's key of that name is refused, unless it never joined and a faster clock dated it.")
         note("If it was a control machine, that is not enough: replace the authority (docs/operations.md).")
     if (dated_s := max((m.enrolled_s for m in members if m.id in nodes), default=0)) > time.time():
         when = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(dated_s))

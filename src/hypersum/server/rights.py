@@ -1,5 +1,6 @@
 """What another machine may ask of an enrolled node, by the certificate that it showed."""
 
+import time
 from typing import TYPE_CHECKING, Any
 
 from aiohttp import web
@@ -51,8 +52,9 @@ class Rights:
         from hypersum.protocol.signatures import holder_of
 
         holder = holder_of(certificate)
-        if holder.issued_s <= self._node.follower.revoked_s.get(holder.host, 0):
-            raise Denied(f"the key of {holder.host} has been revoked: enroll the machine again")
+        if holder.issued_s <= (revoked_s := self._node.follower.revoked_s.get(holder.host, 0)):
+            after = time.strftime("after %Y-%m-%d %H:%M:%S UTC", time.gmtime(revoked_s))
+            raise Denied(f"the key of {holder.host} has been revoked: enroll the machine again, {after}")
         if request.path in _FOR_CONTROL and not holder.is_control:
             raise Denied(f"only a control node may ask this, and {holder.host} has a worker's key")
         return holder

@@ -6,13 +6,12 @@ from msgspec.structs import replace
 
 from hypersum.control.state import events
 from hypersum.control.state.clock import AGREE_S
-from hypersum.control.state.tables import TAPS_SET
+from hypersum.control.state.tables import FORMER_KEYS, TAPS_SET, key_host, under
 from hypersum.control.state.term import Term
 from hypersum.errors import Denied, HypersumError
 from hypersum.node.follower import first_digest
 from hypersum.plan.receipt import Segment
 from hypersum.protocol import api
-from hypersum.protocol.config import host_of
 from hypersum.protocol.tls_names import BACKDATE_S, plain_host
 from hypersum.protocol.tokens import token_digest
 from hypersum.protocol.view import Grant
@@ -63,8 +62,10 @@ class Admin:
     async def revoke_machine(self, call: api.RevokeMachine) -> list[str]:
         """A key needs no node: its machine may have been replaced, or never have joined."""
         host, members = plain_host(call.host), self._state.members.values()
-        own = [member for member in members if plain_host(host_of(member.address)) == host]
-        control = (plain_host(host_of(address)) for address in self._term.follower.control_addresses)
+        await self._term.commits.flush()
+        former_s = under(await self._term.commits.catalog.read(f"{FORMER_KEYS}{host}/"), FORMER_KEYS, int)
+        own = [member for member in members if key_host(member.address) == host]
+        control = (key_host(address) for address in self._term.follower.control_addresses)
         if host in control or any(member.control or not member.enrolled_s for member in own):
             raise HypersumError(
                 f"{host} has a control machine's key or the authority's, so it can't be shut out alone: "
@@ -73,7 +74,8 @@ class Admin:
         if unenrolled := [m.id for m in members if not (m.enrolled_s or m.drained)]:
             raise HypersumError(f"node {unenrolled[0]} isn't enrolled, so it checks no keys: enroll it first")
         now_s = self._term.now_s()
-        issued_s = int(max(now_s, min(call.now_s, now_s + BACKDATE_S), *(one.enrolled_s for one in own)))
+        known_s = *former_s, *(one.enrolled_s for one in own)
+        issued_s = int(max(now_s, min(call.now_s, now_s + BACKDATE_S), *known_s))
         if (token := api.Token.revoking(host, issued_s)).name not in self._state.grants:
             self._make_token(token, os.urandom(32))
         return sorted(member.id for member in own)

@@ -16,7 +16,9 @@ from hypersum.node.label import incarnation_of
 from hypersum.plan import records
 from hypersum.plan.day import CLOCK_ALLOWANCE_S
 from hypersum.protocol import api
+from hypersum.protocol.config import host_of
 from hypersum.protocol.placement import Layout
+from hypersum.protocol.tls_names import plain_host
 from hypersum.protocol.view import Grant, View
 from hypersum.protocol.witness import Lineage, Witness
 
@@ -25,6 +27,7 @@ T = TypeVar("T")
 MEMBERS, GROUPS, TOKENS, TAPS = "member/", "group/", "token/", "tap/"
 TAPS_SET = "tap-set/"  # When each tap was last listed or retired, which only a restore reads.
 REVOKED = "revoked/"  # Before the digest of each token that ever was, so that nothing can bring it back.
+FORMER_KEYS = "former-key/"  # Then a host and a date: a machine's key that its node no longer has.
 REPLACED = "state/replaced"  # Drained nodes that stripes have done without, or whose place another took.
 TAP_HEARD_S = 30  # A tap's liveness is written to the catalog at most this often.
 ROTATION_GAP_S = 60  # A new file's beginning is no append. One that follows this soon keeps its tap live.
@@ -45,6 +48,10 @@ def spare_name(name: str, digest: bytes) -> str:
 
 def revoked_key(digest: bytes) -> str:
     return REVOKED + digest.hex()
+
+
+def key_host(address: str) -> str:
+    return plain_host(host_of(address))
 
 
 def _places(member: api.Member) -> tuple[str, ...]:
@@ -115,6 +122,10 @@ class Tables:
                 yield from self._put_replaced(self._replaced.union(one.id for one in gone))
             if member.state != "draining":
                 yield from self._put_replaced(self._replaced - {member.id})
+            if before and (issued_s := before.enrolled_s):
+                host = key_host(before.address)
+                if host != key_host(member.address) or issued_s > member.enrolled_s:
+                    yield Stage({f"{FORMER_KEYS}{host}/{issued_s}": issued_s})
             self.members[member.id] = member = replace(member, changed=self._number)
             self._view = self._layout = None
             self._places |= dict.fromkeys(() if member.drained else _places(member), member.id)
