@@ -26,6 +26,7 @@ AUDIT_WAIT_S = 8.0
 KINDS = (  # Those of `judge`, each of which has a metric.
     *(
         "halted",
+        "unproven-loss",
         "inexact",
         "late-bytes",
         "late-publication",
@@ -263,7 +264,13 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
         if mute := [m.id for m in lost if m.id in status.reports and status.reports[m.id].mute]:
             message = f"{_some(mute)} can call no other node, so it counts as down: check its network"
             yield Reason(level, "mute-node", message)
-        if silent := [m.id for m in lost if m.id not in hung + mute]:
+        if doubted := list(status.upkeep.doubted):
+            message = (
+                f"{_some(doubted)} says that the catalog has lost a commit, and has no proof, so it counts "
+                "as down: run `cluster restore --trust-unsigned` if you trust it, or else `cluster revoke`"
+            )
+            yield Reason(Severity.CRITICAL, "unproven-loss", message)
+        if silent := [m.id for m in lost if m.id not in hung + mute + doubted]:
             message = f"no heartbeat from {_some(silent)}: start again, or `cluster drain` for good"
             yield Reason(level, "lost-node", message)
     if detoured := [node for node, report in _live_reports(status).items() if report.detoured]:

@@ -36,6 +36,7 @@ class Upkeep(Struct, frozen=True):
     wrong_clocks: dict[str, float] = {}  # By how many seconds each is ahead of most nodes.
     clocks_agree: bool = True  # Otherwise nothing expires.
     other_settings: tuple[str, ...] = ()  # Control nodes whose cluster.toml differs from the catalog.
+    doubted: tuple[str, ...] = ()  # Nodes that tell of a lost commit, and can't prove it.
     unexplained: tuple[Unexplained, ...] = ()
     unchecked: str = ""  # Why a loss might not be known yet; or empty.
     kept_though_full: str = ""  # Why no capture goes early, although the disks have stopped the uploads.

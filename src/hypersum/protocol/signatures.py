@@ -3,6 +3,7 @@
 Only enrolled sites import this. journal/machine-keys.md has the design.
 """
 
+import hmac
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -10,6 +11,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from msgspec import DecodeError, msgpack
 
 from hypersum.protocol.tls import ENROLLED_LIFETIME_S
@@ -42,6 +44,7 @@ class Signatures:
         self._key, self._authority = parse_key(own_pem), x509.load_pem_x509_certificate(authority_pem)
         self._certificate = x509.load_pem_x509_certificate(own_pem).public_bytes(serialization.Encoding.DER)
         self._key_in = lru_cache(4096)(self._check_certificate)
+        self._secret_with = lru_cache(4096)(self._agree)
 
     def sign(self, data: bytes) -> bytes:
         """Return a signature, together with the certificates that it is checked by."""
@@ -58,6 +61,24 @@ class Signatures:
         except (DecodeError, InvalidSignature, TypeError, ValueError):
             return None
         return holder_of(der)
+
+    def seal(self, data: bytes, reader: bytes) -> bytes:
+        """Sign only for the maker of the signature `reader`, who can check thousands of these a second."""
+        der, _ = msgpack.decode(reader, type=tuple[bytes, bytes])
+        return msgpack.encode((self._certificate, hmac.digest(self._secret_with(der), data, "sha256")))
+
+    def sealer(self, data: bytes, sealed: bytes) -> KeyHolder | None:
+        """Return which of the cluster's machines has sealed this for this one, if any has."""
+        try:
+            der, code = msgpack.decode(sealed, type=tuple[bytes, bytes])
+            secret = self._secret_with(der)
+        except (DecodeError, InvalidSignature, TypeError, ValueError):
+            return None
+        return holder_of(der) if hmac.compare_digest(code, hmac.digest(secret, data, "sha256")) else None
+
+    def _agree(self, der: bytes) -> bytes:
+        shared = self._key.exchange(ec.ECDH(), self._key_in(der))
+        return HKDF(hashes.SHA256(), 32, salt=None, info=b"hypersum seal").derive(shared)
 
     def _check_certificate(self, der: bytes) -> ec.EllipticCurvePublicKey:
         (certificate := x509.load_der_x509_certificate(der)).verify_directly_issued_by(self._authority)

@@ -13,6 +13,14 @@ class Witness(Struct, frozen=True, array_like=True):
     commit: int
 
 
+class Proof(Struct, frozen=True):
+    """A coordinator's word that it has made a commit, and how far the journal then reached."""
+
+    witness: Witness
+    written: Witness
+    signature: bytes = b""
+
+
 def journal_blob(owner: str, part: str, term_id: str) -> str:
     """Its name tells its holders of a commit, which the next heartbeat may never come to tell them."""
     return f"{JOURNAL}/{owner}.{part}-{term_id}"
@@ -65,6 +73,9 @@ class Lineage(Struct, frozen=True):
         found, resumed = self.skipped
         is_unknown = bool(written.term_id) and written.commit > self.horizon and not self._names(written)
         return (found < written.commit or is_unknown) and seen.commit <= resumed and not self._names(seen)
+
+    def lacks(self, seen: Witness, written: Witness, term_id: str) -> bool:
+        return not self.includes(seen, term_id) or self.has_skipped(seen, written)
 
     def _names(self, seen: Witness) -> bool:
         return any(end.term_id == seen.term_id and seen.commit <= end.commit for end in self.ends)
