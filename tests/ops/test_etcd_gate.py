@@ -15,6 +15,8 @@ from hypersum.etcd.gate import (
     cold_start,
     is_outvoted,
     majority,
+    remembered,
+    reminded,
     taking_part,
 )
 
@@ -163,10 +165,20 @@ def test_only_a_partner_counts_a_partial_start_that_another_member_has_begun():
     assert starters(waiting(first, at(8), at(3)))[1].partial_starts == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O202: a rival with as many starts is believed")
 def test_what_a_rival_remembers_makes_no_disk_of_the_other_history_old():
     went_on, rival = branched(25, "a@20"), replace(branched(90, "b@12"), seen=(10, 90, 90, 90, 10))
     assert set(starters(waiting(went_on, rival, None, went_on, went_on), 1e9)) == {0, 3, 4}
+    for knows in went_on, branched(90, "a@20", "c@50"):
+        assert not starters(waiting(went_on, rival, None, went_on, replace(knows, seen=rival.seen)), 1e9)
+    assert not starters(waiting(at(11), rival, None, at(11), at(11)), 1e9)
+
+
+def test_nor_does_what_an_onlooker_remembers_of_a_rival():
+    def seen_after(watched):
+        memory = remembered(Progress(), [Advert("running", progress=watched)] * 3)
+        return reminded(branched(25, "a@20"), memory).seen
+
+    assert 90 in seen_after(branched(90, "a@20")) and 90 not in seen_after(branched(90, "b@12"))
 
 
 def test_a_running_member_gives_way_only_to_a_majority_of_a_rival_history():

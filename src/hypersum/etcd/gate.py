@@ -237,7 +237,8 @@ def remembered(memory: Progress, adverts: Sequence[Advert | None]) -> Progress:
     latest = replace(memory, seen=seen, peer_urls=last.peer_urls, listed_at=last.listed_at)
     if sum(map(bool, seen)) >= majority(len(seen)):  # They are the catalog now, even if it has gone back.
         kept = zip_longest(seen, memory.seen, fillvalue=0)
-        return replace(latest, seen=tuple(now or min(before, max(seen)) for now, before in kept))
+        seen = tuple(now or min(before, max(seen)) for now, before in kept)
+        return replace(latest, seen=seen, branches=last.branches)
     return reminded(memory, latest)
 
 
@@ -247,6 +248,8 @@ def reminded(progress: Progress, memory: Progress) -> Progress:
         return progress
     if memory.listed_at > progress.listed_at:
         progress = replace(progress, peer_urls=memory.peer_urls, listed_at=memory.listed_at)
+    if _are_rivals(progress, memory):
+        return progress
     return replace(progress, seen=tuple(map(max, zip_longest(progress.seen, memory.seen, fillvalue=0))))
 
 
@@ -295,11 +298,24 @@ def _begins(names: tuple[str, ...], first: tuple[str, ...]) -> bool:
     return names[: len(first)] == first
 
 
+def _are_rivals(one: Progress, other: Progress) -> bool:
+    """Whether each has been through a partial start that the other hasn't."""
+    return not (_begins(one.branches, other.branches) or _begins(other.branches, one.branches))
+
+
+def may_have_served(me: int, adverts: Sequence[Advert | None]) -> bool:
+    """Whether this member passes for old by a record that says nothing of what its log holds."""
+    founded = _holders(present_in(adverts), majority(len(adverts)))
+    return me in founded and not founded[me].progress.revision and _is_old(me, founded)
+
+
 def _is_old(member: int, holders: dict[int, Advert]) -> bool:
     """Whether a member remembers, or has been reminded, that this one was further on than its disk is.
 
     What was seen before a partial start in which it took part says nothing of its disk since.
+    A rival has missed such a start, however many it has made of its own.
     """
     own = holders[member].progress
-    others = (a.progress for a in holders.values() if a.progress.partial_starts >= len(own.branches))
+    since = (a.progress for a in holders.values() if a.progress.partial_starts >= len(own.branches))
+    others = (one for one in since if not _are_rivals(own, one))
     return max((seen for one in others for seen in one.seen[member : member + 1]), default=0) > own.revision
