@@ -1,0 +1,9 @@
+# O511: A revocation during a halt is lost if the catalog is emptied again before the restore
+
+- **Found by** an independent tester of the operator's tools. Release 0.7.0 took no revocation during a halt.
+- **How it showed:** An enrolled site has lost its catalog, and `cluster revoke` of a worker exits 0. The control nodes' `etcd/` folders are then deleted again, which docs/recovery.md advises if a restore leaves no token. Another worker runs all along. `cluster restore` succeeds without `--without`, and the revoked key joins and serves. A revocation from before the halt outlasts the same steps.
+- **Promise:** docs/recovery.md says that every acknowledged revocation comes back. docs/operations.md says that one made during a halt "outlasts the restore".
+- **Cause:** `Coordinator` in `control/coordinator.py` doesn't journal a `RevokeMachine` during a halt, so only the halted catalog has it. `restored_tokens` takes machines' revocations only from the histories.
+- **Suggested fix:** Have the nodes' disks remember machines' revocations, as they do the admin tokens, and let a restore take all that any control node has.
+- **Fix:** None yet.
+- **Test:** `tests/finds/operator/o511_a_revocation_in_a_halt_is_lost_with_the_catalog.py`.
