@@ -8,7 +8,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from hypersum.errors import DiskFull, Refused
+from hypersum.errors import Busy, DiskFull, Refused
+from hypersum.node.ingest import TRIALS
 from hypersum.periods import start_s
 from hypersum.protocol import api
 from hypersum.protocol.messages import WantRoom
@@ -146,6 +147,17 @@ def test_a_restarted_writers_file_gets_room_for_the_packets_that_it_adds(tmp_pat
         assert await wait_for_room(site, restarted, tap="tap") == ""
         assert await expired(site) == [NEWER]
         assert (await site.send(FILE_HEADER + b"".join(restarted))).new_packets == 2500
+
+    run(scenario, tmp_path)
+
+
+def test_a_trial_does_not_wait_for_long_behind_slow_senders(tmp_path):
+    async def scenario(site):
+        first, *_ = await site.found("aaa")
+        for _ in range(TRIALS):
+            await first.host.node.ingest._trials.acquire()
+        with pytest.raises(Busy):
+            await tried(site, records(NEWER, 1))
 
     run(scenario, tmp_path)
 

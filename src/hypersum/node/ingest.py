@@ -8,7 +8,7 @@ import asyncio
 import logging
 import time
 from collections.abc import AsyncIterator, Callable
-from contextlib import suppress
+from contextlib import asynccontextmanager, suppress
 from math import inf
 from typing import Any
 
@@ -18,7 +18,7 @@ from hypersum.client.net.hedged_call import pause_s
 from hypersum.client.net.link import Link
 from hypersum.client.upload.bodies import shard_chunks
 from hypersum.client.upload.machine import MAX_SETBACKS, Ask, Job, Put, Reach, Spreading
-from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Stale, Unavailable
+from hypersum.errors import Busy, Corrupt, DiskFull, HypersumError, NotFound, Stale, Unavailable
 from hypersum.node import assembly
 from hypersum.node.captures import Captures
 from hypersum.node.compacting import Joined, joined
@@ -50,6 +50,7 @@ COMMIT_PATIENCE_S = 20.0  # Several changes of coordinator: sending the file aga
 LONG_COUNT_BYTES = 2**24
 LONG_COUNTS = 2  # Of large files that can't be cut, so that they leave threads for pieces.
 TRIALS = 2  # Of files that lack room. Each takes a thread for as long as its sender does.
+TRIAL_PATIENCE_S = 20.0
 ROOM_PATIENCE_S = 40.0  # A tap that tried again at once would only make more garbage.
 FAILING_S = 8.0  # Two failures so far apart, with no step forward between them, end an upload.
 TICK_S = 0.5
@@ -208,10 +209,22 @@ class Ingest:
     async def _foresee(self, offer: Offer) -> Verdict:
         return await self.follower.ask(Foresee(offer), COMMIT_PATIENCE_S)
 
+    @asynccontextmanager
+    async def _trial_turn(self) -> AsyncIterator[None]:
+        """Slow senders may have every turn for hours, and another node may be free."""
+        try:
+            await asyncio.wait_for(self._trials.acquire(), TRIAL_PATIENCE_S)
+        except TimeoutError:
+            raise Busy(f"node {self.follower.me.id} is busy with other files that lack room") from None
+        try:
+            yield
+        finally:
+            self._trials.release()
+
     async def try_file(self, head: uploads.PutTrial, read: ReadBody) -> uploads.Tried:
         if head.parent_size > 2 * MAX_FRAMING_BYTES:
             raise HypersumError("the append's `parent` is too large")
-        async with self._trials:
+        async with self._trial_turn():
             rounds = parts_of(blocking_chunks(read), [head.parent_size, *[head.size] * head.rounds])
             parent = records.decode(await asyncio.to_thread(b"".join, next(rounds)), tuple[Parent | None])[0]
             require_modest(parent)

@@ -97,7 +97,7 @@ class Sender:
     def __post_init__(self) -> None:
         require_tap_name(self.tap)
         self._has_doubted_tap = False
-        self._unfit: dict[Path, tuple[object, api.AskForRoom]] = {}
+        self._unfit: dict[Path, tuple[object, api.AskForRoom, str]] = {}
 
     def tap_of(self, path: Path) -> str:
         return self.tap or names.tap_of(path)
@@ -204,7 +204,7 @@ class Sender:
             # Its parts would fill the disks again, so it only asks until the answer changes.
             if (known := self._unfit.pop(path, None)) and known[0] == version:
                 answer = self.cluster.call(known[1])
-                if answer not in ("", api.MAKING_ROOM, api.UNCOMPARED):
+                if answer == known[2] or answer not in ("", api.MAKING_ROOM, api.UNCOMPARED):
                     raise lack_of_room(known[1], answer)
             name = "stdin" if path == STDIN else names.name_of(path)
             return self.cluster.upload(
@@ -219,7 +219,7 @@ class Sender:
                 before_ending=self.before_ending,
             )
         except Unfit as error:
-            self._unfit[path] = version, error.request
+            self._unfit[path] = version, error.request, error.answer
             raise
         except Denied as error:
             if self.is_foreign(tap, error):

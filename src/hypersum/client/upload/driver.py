@@ -60,13 +60,15 @@ class Unfit(DiskFull):
     """No room is made for one file. Others may well be taken."""
 
     request: AskForRoom
+    answer: str
 
 
 def lack_of_room(request: AskForRoom, answer: str) -> DiskFull:
     message = f"the disks are too full for it, and {answer}: see `hypersum health`"
     if answer == MAKING_ROOM:
         return DiskFull(message)
-    (error := Unfit(message)).request = request
+    error = Unfit(message)
+    error.request, error.answer = request, answer
     return error
 
 
