@@ -9,7 +9,8 @@ from unittest.mock import AsyncMock, patch
 import pytest
 
 from hypersum.etcd import upkeep
-from hypersum.etcd.folder import PROGRESS_FILE
+from hypersum.etcd.folder import PROGRESS_FILE, write_progress
+from hypersum.etcd.gate import Progress
 from hypersum.etcd.process import peer_url
 from hypersum.store.etcd import BARRIER, EtcdReply, Header
 from tests.ops.etcd_rig import needs_etcd, new_control, under_writes, until
@@ -222,7 +223,6 @@ def test_a_replaced_machine_that_returns_takes_nothing_from_its_replacement(tmp_
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J313: its record says that it never served")
 def test_a_majority_restarts_though_its_new_member_had_yet_to_record_that_it_served(tmp_path):
     async def scenario(rig, writer):
         await until(lambda: any(rig.progress(0).seen[2:]))
@@ -237,6 +237,35 @@ def test_a_majority_restarts_though_its_new_member_had_yet_to_record_that_it_ser
         rig.start(0, 2)
         await until(lambda: re.search("starting etcd|neither old nor empty", rig.log(0)[before:]))
         assert "starting etcd" in rig.log(0)[before:]
+        await writer.check(rig)
+
+    under_writes(tmp_path, scenario)
+
+
+@pytest.mark.slow
+def test_but_not_with_an_image_of_that_moment(tmp_path):
+    async def scenario(rig, writer):
+        await until(lambda: rig.progress(2).revision)
+        rig.kill(2)
+        image = shutil.copytree(rig.disk(2), tmp_path / "image")
+        write_progress(image, Progress(rig.progress(2).founding))
+        await writer.more()
+        for _ in range(2):  # The second of these records was read after the image was taken.
+            later = rig.progress(0).revision
+            await until(lambda last=later: rig.progress(0).revision > last)
+        later = rig.progress(0).revision
+        rig.start(2)
+        await writer.check(rig)
+        await until(lambda: rig.progress(0).seen[2:] > (later,))
+        rig.kill(0, 1, 2)
+        shutil.rmtree(rig.disk(2))
+        image.rename(rig.disk(2))
+        rig.start(0, 2)
+        await until(lambda: re.search("has revision [1-9]", rig.log(2)))
+        before = len(rig.log(2))
+        await until(lambda: re.search("starting etcd|etcd isn't started", rig.log(2)[before:]))
+        assert "neither old nor empty" in rig.log(2)[before:]
+        rig.start(1)
         await writer.check(rig)
 
     under_writes(tmp_path, scenario)

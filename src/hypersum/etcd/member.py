@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, HypersumError, Unavailable
 from hypersum.etcd import folder as etcd_folder
-from hypersum.etcd import gate, joining, onlooker, upkeep
+from hypersum.etcd import gate, inspection, joining, onlooker, upkeep
 from hypersum.etcd import process as etcd_process
 from hypersum.etcd.gate import Advert, Progress, Reminder, Start
 from hypersum.etcd.members import ASK_S, Members, Status
@@ -158,7 +158,8 @@ class EtcdMember:
         await asyncio.to_thread(etcd_folder.put_back, self._folder)
         progress = await asyncio.to_thread(etcd_folder.read_progress, self._folder)
         if self._named > 1:
-            way = await self._pass_gate(progress)
+            way = await self._pass_gate(progress, lock)
+            progress = replace(progress, revision=self._at_gate.revision)
         else:
             way = Start("" if progress.founding else secrets.token_hex(8))
         start, peer_urls = (way, None) if isinstance(way, Start) else (Start(), way.peer_urls)
@@ -214,9 +215,10 @@ class EtcdMember:
                 while gate.awaits_partners(self._advert.progress, await self._members.adverts(self._advert)):
                     await asyncio.sleep(GATE_POLL_S)
 
-    async def _pass_gate(self, progress: Progress) -> Start | Behind:
+    async def _pass_gate(self, progress: Progress, lock: int) -> Start | Behind:
         members, self._at_gate, self._has_workers = self._members, progress, False
         members.moved.clear()
+        is_inspected = False
         waiting = Advert(
             "waiting", secrets.token_hex(8), progress, self._failures > 0, peer_url=self._peer_url
         )
@@ -241,6 +243,9 @@ class EtcdMember:
                 if isinstance(decision, Start):
                     return decision
                 reason = decision.reason
+                if not is_inspected and present < voters and gate.may_have_served(self._me, adverts):
+                    is_inspected = True
+                    await self._inspect(lock)
             elif monotonic() >= join_at:
                 try:
                     return await self._join(serving, named)
@@ -250,6 +255,13 @@ class EtcdMember:
                 log.warning("etcd isn't started: %s", "; ".join([reason, *members.silent.values()]))
                 report_at = monotonic() + REPORT_EVERY_S
             await asyncio.sleep(GATE_POLL_S)
+
+    async def _inspect(self, lock: int) -> None:
+        found = await inspection.revision_in(self._folder, self._program, self._members, self._identity, lock)
+        log.info("etcd's folder has revision %d, and had recorded none", found)
+        recorded = await asyncio.to_thread(etcd_folder.recorded, self._folder)
+        await asyncio.to_thread(etcd_folder.write_progress, self._folder, replace(recorded, revision=found))
+        self._at_gate = replace(self._at_gate, revision=found)
 
     async def _join(self, serving: dict[str, Status], adverts: list[Advert | None]) -> Behind:
         for member, advert in zip(self._config.etcd_members, adverts, strict=True):
