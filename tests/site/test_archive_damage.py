@@ -1,11 +1,14 @@
 """Damage in an archive is found, holds up no other day, and is never mended on a guess."""
 
+from unittest.mock import patch
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from hypersum.analysis.measured import as_kind, lack_of
 from hypersum.analysis.query.verify import verify
+from hypersum.archive.objects import FolderObjects
 from hypersum.archive.reading import Archive
 from hypersum.capture.census import Kind
 from hypersum.errors import HypersumError
@@ -219,3 +222,12 @@ def test_a_day_that_has_lost_tiles_together_with_a_kept_capture_is_mended(site, 
     site.publish(day)
     site.drop_captures(day)
     assert cells_of(site.store, day) == cells + late.cells() and is_sound(site.store, day)
+
+
+def test_verify_reads_each_blob_of_tiles_once(site, tmp_path):
+    site.send(day := "2026-04-18", 1)
+    site.archive(day, tmp_path)
+    with patch.object(FolderObjects, "read", autospec=True, side_effect=FolderObjects.read) as read:
+        assert is_sound(tmp_path, day)
+    keys = [call.args[1] for call in read.mock_calls]
+    assert {keys.count(f"days/{blob}") for blob in tile_blobs(site, day) | blobs_of_bytes(site, day)} == {1}

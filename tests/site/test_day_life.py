@@ -23,6 +23,7 @@ from hypersum.protocol import api
 from tests.client.commands import Traffic, cells_of, run
 from tests.ops.days import end
 from tests.site.archives import Site, is_sound, view
+from tests.site.test_archive_damage import lose, tile_blobs
 
 DAY, TAPS, STEPS = "2026-08-01", ("tap0", "tap1"), 45
 
@@ -60,6 +61,7 @@ class Life:
             **{self.send: 3, self.sign_off: 3, self.withdraw: 2, self.kill: 0.5, self.restore: 0.5},
             **{self.archive: 3 * bool(self.model.files), self.expire: 3 * present, self.delete: present},
             **{self.cut_a_run_short: present, self.take_back: 4 * can_return, self.image_or_roll_back: 1},
+            **{self.kill_a_take_back: can_return, self.publish_late: present, self.lose_and_mend: present},
         }
 
     def send(self):
@@ -70,6 +72,14 @@ class Life:
         else:
             self.site.send(DAY, seed, size=100 + seed)
             self.model.files |= {seed}
+
+    def publish_late(self):
+        """Other steps come between a file's acknowledgement and its publication."""
+        seed = next(self.seeds)
+        self.site.client.upload(f"tap{seed}", "file", Traffic(DAY, 100 + seed, seed).pcap())
+        self.model.files |= {seed}
+        self.random.choice([self.sign_off, self.withdraw, self.kill, self.restore])()
+        self.site.publish(DAY)
 
     def sign_off(self):
         self.site.call(api.SignOff(tap := self.random.choice(TAPS), DAY))
@@ -108,6 +118,29 @@ class Life:
             self.site.outcomes(DAY, self.second)
         self.given.pop(self.second, None)
 
+    def kill_a_take_back(self):
+        """All its blobs are stored, and the node dies before it is asked to name them."""
+        call = self.site.client.call
+
+        def call_or_die(one, **options):
+            if isinstance(one, api.TakeBack):
+                raise ArchiveFailure("killed")
+            return call(one, **options)
+
+        life, _ = self.given[self.random.choice(sorted(self.given))]
+        with patch.object(self.site.client, "call", call_or_die), pytest.raises(HypersumError):
+            self.site.take_back(DAY, life)
+        self.kill()
+
+    def lose_and_mend(self):
+        self.archive(self.second)
+        self.site.drop_captures(DAY)
+        manifest = self.site.client.manifest(DAY)
+        blobs = sorted({*tile_blobs(self.site, DAY), *(part.ref.blob for part in manifest.parts())})
+        lose(self.site, DAY, [blobs[int(self.random.random() * len(blobs))]])
+        self.site.take_back(DAY, self.second)
+        self.note_archived_withdrawals(self.second)
+
     def expire(self):
         self.site.drop_captures(DAY)
         self.archive(self.home)
@@ -129,7 +162,10 @@ class Life:
         files = frozenset(int(receipt.tap[3:]) for receipt in self.site.client.receipts(DAY))
         assert cells(files) == expected
         self.model.files, self.model.expired = files, False
-        # A sign-off that can't be shown to have followed an archive's withdrawal gives way to it.
+        self.note_archived_withdrawals(place)
+
+    def note_archived_withdrawals(self, place):
+        """A sign-off that can't be shown to have followed an archive's withdrawal gives way to it."""
         for tap in self.model.taps(True) - set(self.site.signed_off(DAY)):
             archive = Archive(place)
             assert any(tap in archive.version(entry).withdrawals for entry in archive.entries_of(DAY))

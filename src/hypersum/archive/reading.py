@@ -302,13 +302,18 @@ class Archive:
             other_lives={f"{self.address}#{other.life}": other.packets for other in others},
         )
 
+    def stretch(self, blob: str, offset: int, size: int) -> bytes:
+        return self._read(self._key(blob), offset, size)
+
     def part(self, part: Part) -> bytes:
-        return records.checked(part, self._read(self._key(part.ref.blob), part.ref.offset, part.ref.size))
+        return records.checked(part, self.stretch(part.ref.blob, part.ref.offset, part.ref.size))
 
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         key = self._key(ref.blob)
         try:
-            return slice_tile(lambda at, size: self._read(key, ref.offset + at, size), ref.size, lo, hi)
+            return slice_tile(
+                lambda at, size: self.stretch(ref.blob, ref.offset + at, size), ref.size, lo, hi
+            )
         except Corrupt as error:
             raise Corrupt(f"{key}: {error}") from error
 

@@ -15,6 +15,8 @@ from hypersum.analysis.sites import core_count, is_cluster, open_site
 from hypersum.analysis.teams import unless_failed
 from hypersum.analysis.threads import each
 from hypersum.analysis.view import View
+from hypersum.archive.reading import Archive
+from hypersum.archive.whole_reading import WholeReading
 from hypersum.capture.census import MEASURES, Kind
 from hypersum.errors import Corrupt, InvariantError, NotFound, Refused
 from hypersum.matrix.summary import Summary, merge
@@ -48,8 +50,11 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
     """With taps, the tiles are the sum of their leaves, and the receipts and captures are theirs."""
     source, manifest, taps = view.source, view.manifests[day], view.selection.taps
     report = Report(day, manifest.version, sum(sum(tap.packets) for tap in manifest.taps.values()))
+    entry = None
+    if isinstance(source, Archive):
+        source, entry = (whole := WholeReading(source.address)), source.entry(day, manifest.version)
     try:
-        listed = Receipts(source, manifest)
+        listed = Receipts(view.source, manifest)
         receipts = [receipt for receipt in listed.included if not taps or receipt.tap in taps]
         pages = {n: read_page(source.part, period) for n, period in manifest.periods.items()}
         report.receipts, report.tiles = len(receipts), sum(len(page.tiles) for page in pages.values())
@@ -66,8 +71,8 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
             report.problems += _check_tiles(source, replace(own, day=name), pages)
             snapshot.check(name, pages, receipts, kind=kind)
             report.bytes = sum(hour.bytes or 0 for receipt in receipts for hour in receipt.hours)
-        if hasattr(source, "read_back") and not report.problems:  # An archive must also give the day back.
-            source.read_back(source.entry(day, manifest.version), each)  # type: ignore[attr-defined]
+        if entry and not report.problems:  # An archive must also give the day back.
+            whole.read_the_rest(entry, each)
         if deep:
             _recount_all(getattr(source, "all_taps", source), listed, receipts, report)
     except _FAULTS as error:
@@ -78,7 +83,7 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
             ) from None
         report.problems.append(str(error))
     if report.problems:
-        _require_kept(source, manifest)
+        _require_kept(view.source, manifest)
     report.ok = not report.problems
     return report
 
