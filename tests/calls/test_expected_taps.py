@@ -1,6 +1,7 @@
 """The taps that a day needs, besides those that are listed now."""
 
 import asyncio
+from unittest.mock import patch
 
 from hypersum.protocol import api
 from tests.calls.test_held_between_nodes import FIRST, started
@@ -33,3 +34,16 @@ def test_a_tap_that_a_day_was_published_without_is_named_after_it_is_retired(clu
             client.upload(f"tap{seed}", "file", Traffic(day, seed=seed).pcap())
             client.publish(day)
             assert client.manifest(day).unsigned_taps == named
+
+
+def test_so_it_is_if_an_earlier_release_noted_nothing_of_the_close():
+    async def scenario():
+        cluster = await started()
+        await cluster.ask(api.SetTap("west", True))
+        with patch("hypersum.control.rounds.runner.FirstClose", return_value=None):
+            await cluster.publish(api.Publish, DAY)
+        await cluster.ask(api.SetTap("west", False))
+        await cluster.publish(api.Rebuild, DAY)
+        assert (await cluster.ask(api.GetDay(DAY))).unsigned_taps == ("west",)
+
+    simulate(scenario(), 0)

@@ -89,7 +89,9 @@ def test_a_version_that_was_archived_before_its_bytes_says_so(site, tmp_path):
     site.send(day := "2026-04-08", 1)
     site.archive(day, tmp_path)
     version = (archive := Archive(tmp_path)).version(entry := archive.newest(day)[0])
-    archive.put_entry(replace(version, snapshot=replace(version.snapshot, measured=None)), entry.life)
+    archive.put_entry(
+        replace(version, snapshot=replace(version.snapshot, measured=None)), entry.life, [entry]
+    )
     assert "archived without them" in lack_of(Archive(tmp_path).manifest(day))
 
 

@@ -6,6 +6,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from hypersum.archive.copying import all_sound, copy_days
 from hypersum.archive.reading import Archive
 from hypersum.build import build
 from hypersum.errors import HypersumError, NotFound
@@ -111,7 +112,7 @@ def test_a_site_that_went_back_erases_no_archived_withdrawal_or_doubt(site, day,
     site.call(api.WithdrawSignOff("tap1", day))
     site.archive(day, place := tmp_path / "archive")
     entry = (archive := Archive(place)).entry(day)
-    archive.put_entry(replace(archive.version(entry), doubtful=True), entry.life)  # As after a restore.
+    archive.put_entry(replace(archive.version(entry), doubtful=True), entry.life, [entry])  # A restore's.
     go_back()
     assert not site.archive(day, place).copied_bytes
     site.send(day, 3)
@@ -133,7 +134,7 @@ def test_a_site_that_went_back_erases_no_caveat_that_has_no_id(site, day, tmp_pa
         version = replace(version, doubtful=True, until_heard=("7-1",))
     else:
         version = replace(version, signed_off=(), snapshot=replace(version.snapshot, withdrawn=("tap1",)))
-    archive.put_entry(version, entry.life)
+    archive.put_entry(version, entry.life, [entry])
     site.archive(day, tmp_path)
     site.send(day, 3)
     site.archive(day, tmp_path)
@@ -324,3 +325,12 @@ def test_a_build_and_an_archive_share_no_folder(site, day, tmp_path):
     build([late], tmp_path / "built")
     with pytest.raises(HypersumError, match="hides an archive"):
         site.archive(day, tmp_path / "built")
+
+
+def test_a_slow_run_hides_no_withdrawal_that_a_later_one_has_archived(site, day, tmp_path):
+    send_and_sign(site, day)
+    slow = copy_days(site.client, day, Archive(tmp_path))  # It has asked the cluster, and copied nothing.
+    site.call(api.WithdrawSignOff("tap1", day))
+    site.archive(day, tmp_path)
+    assert all_sound(slow)[0].copied_bytes
+    assert manifest(tmp_path, day).unsigned_taps == ("tap1",)

@@ -61,7 +61,7 @@ def copy_days(
         elif day.off_site:
             outcome.version, outcome.expired = day.last_version, True
             if entry := entry_of_expired(archive, day):
-                entry = _amend(archive, entry, day.marks, outcome)
+                entry = _amend(archive, entry, day, outcome)
                 outcome.checked_bytes = archive.read_back(entry, pool.map) if checks else 0
                 if day.has_strays and expiry.may_recall:
                     take_day_back(cluster, archive, pool, day, Outcome(day.day))
@@ -93,15 +93,12 @@ def _lack_text(archive: Archive, day: api.HeldDay, *, is_lost: bool) -> str:
     )
 
 
-def _amend(archive: Archive, entry: Entry, marks: api.Marks, outcome: Outcome) -> Entry:
+def _amend(archive: Archive, entry: Entry, day: api.HeldDay, outcome: Outcome) -> Entry:
     """Return an expired day's entry, once it has all that the cluster has been told since."""
-    new = (old := archive.version(entry)).joined(marks)
-    return entry if new == old else _put_entry(archive, new, entry.life, outcome)
-
-
-def _put_entry(archive: Archive, version: api.Version, life: str, outcome: Outcome) -> Entry:
-    outcome.copied_bytes += len(msgspec.json.encode(version))
-    return archive.put_entry(version, life)
+    if (new := (old := archive.version(entry)).joined(day.marks)) == old:
+        return entry
+    outcome.copied_bytes += len(msgspec.json.encode(new))
+    return archive.put_entry(new, entry.life, [entry], day.at_ms)
 
 
 def _entry_for(cluster: Cluster, archive: Archive, version: api.Version, entries: list[Entry]) -> Entry:
@@ -154,6 +151,11 @@ def _copy(
     check: bool,
 ) -> Entry:
     """Return the version's entry, once the archive has it. With `check`, all has just been read back."""
+
+    def put_entry(version: api.Version, life: str) -> Entry:
+        outcome.copied_bytes += len(msgspec.json.encode(version))
+        return archive.put_entry(version, life, entries, day.at_ms)
+
     day = replace(day, version=with_archived_caveats(archive, day, entries))
     assert day.version
     with suppress(Corrupt, NotFound):
@@ -162,14 +164,14 @@ def _copy(
             outcome.checked_bytes = archive.read_back(origin, pool.map) if check else 0
             last = [entry for entry in entries if entry.life == version.life][-1:]
             is_there = last and last[0].digest == Entry.of(version).digest
-            return last[0] if is_there else _put_entry(archive, version, version.life, outcome)
+            return last[0] if is_there else put_entry(version, version.life)
     new = _entry_for(cluster, archive, day.version, entries)
     last = [entry for entry in entries if entry.life == new.life][-1:]
     with suppress(Corrupt, NotFound):
         if last and (whole := _with_archived_bytes(archive, day.version, last[0])):
             outcome.checked_bytes = archive.read_back(last[0], pool.map) if check else 0
             is_there = last[0].digest == Entry.of(whole).digest
-            return last[0] if is_there else _put_entry(archive, whole, new.life, outcome)
+            return last[0] if is_there else put_entry(whole, new.life)
         if last and last[0].digest == new.digest:
             outcome.checked_bytes = archive.read_back(last[0], pool.map) if check else 0
             return last[0]
@@ -193,4 +195,4 @@ def _copy(
     for copied, checked in pool.map(copy, [ref for blob, ref in refs.items() if blob not in trusted]):
         outcome.copied_bytes += copied
         outcome.checked_bytes += checked
-    return _put_entry(archive, day.version, new.life, outcome)
+    return put_entry(day.version, new.life)

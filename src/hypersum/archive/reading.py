@@ -203,11 +203,14 @@ class Archive:
             self._mended[blob] = f"{MENDED}/{blob.replace('/', '_')}_{time.time_ns()}"
         self.objects.create(self._key(blob), data)
 
-    def put_entry(self, version: Version, life: str) -> Entry:
-        """Write the newest entry of a life. All its blobs must have been read back."""
-        new, others = Entry.of(version), self.all_entries().get(version.day, ())
-        # It must sort after the last one, whatever this machine's clock says.
-        new = new._replace(life=life, written_ms=max([new.written_ms, *(e.written_ms + 1 for e in others)]))
+    def put_entry(self, version: Version, life: str, seen: Iterable[Entry], at_ms: int = 0) -> Entry:
+        """Write an entry that follows those `seen`. All its blobs must have been read back.
+
+        It is dated when the cluster told of it, so a slow run hides nothing that a later one has written.
+        """
+        new = Entry.of(version)._replace(
+            life=life, written_ms=max([at_ms, *(e.written_ms + 1 for e in seen)])
+        )
         self.objects.create(f"{ENTRIES}/{new.name}", msgspec.json.encode(version))
         self.version(new)
         return new

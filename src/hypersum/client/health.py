@@ -174,7 +174,7 @@ def _copies(status: api.ClusterStatus) -> Iterator[Reason]:
         remedy = f"send them again, or run `hypersum salvage {usage.day}`"
         if usage.needs_archive:
             remedy = (
-                "or if an archive has the day's last version, "
+                "send any of them that are files again, or if an archive has the day, "
                 f"run `hypersum archive {usage.day} --from ARCHIVE`"
             )
         if usage.only_bytes:

@@ -107,6 +107,7 @@ def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> 
 
     names = {n: manifest.day if n == WHOLE_DAY else f"{manifest.day} hour {n}" for n in pages}
     tiles = [(n, tile) for n, page in pages.items() for tile in page.tiles]
+    tiles.sort(key=lambda pair: pair[1].lo)  # The periods' additions to one range of keys share a blob.
     longest = {n: page.summary for n, page in pages.items()}
     tops = {n: min((band.top for band in manifest.periods[n].bands), default=0) for n in pages}
     for n in filter(tops.get, pages):

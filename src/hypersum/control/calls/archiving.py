@@ -56,7 +56,8 @@ class Archiving:
         return home
 
     async def list_versions(self, _: api.ListVersions) -> list[api.HeldDay]:
-        return [self._held(day) for _, day in sorted(self._index.days.items())]
+        at_ms = int(self._term.now_s() * 1000)
+        return [replace(self._held(day), at_ms=at_ms) for _, day in sorted(self._index.days.items())]
 
     def _marks(self, day: Day) -> api.Marks:
         # Nobody is told of an unlisted tap that never signed. Of an empty day, only its archive may know.

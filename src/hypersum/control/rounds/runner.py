@@ -42,6 +42,7 @@ from hypersum.store.blob_names import owner_of
 from hypersum.store.index import DayIndex
 from hypersum.store.waiting import wait_at_most
 from hypersum.work.gathering import Gathered, gather
+from hypersum.work.pages import read_manifest
 from hypersum.work.pieces import Pieces
 from hypersum.work.round import Contents, Round, read_contents
 from hypersum.work.site import all_of
@@ -147,6 +148,14 @@ class Runner:
             return True
         return False
 
+    async def _keep_old_unsigned_taps(self, name: str, *, afresh: bool) -> None:
+        """Before release 0.7.0, only a day's manifest named the taps that it was published without."""
+        if (day := self._index.day(name)).publication and not (day.first_close or day.taken_from):
+            with suppress(*[Unavailable, NotFound, Corrupt] * afresh), self._or_afresh(name, afresh=False):
+                taps = (await read_manifest(self._term.storage, day.publication.manifest)).unsigned_taps
+                day = self._index.day(name)
+                self._index.put(replace(day, own_taps=tuple(sorted({*day.own_taps, *taps}))))
+
     @contextmanager
     def _or_afresh(self, day: str, *, afresh: bool) -> Iterator[None]:
         """If a snapshot can't be read, have the next try take the other way."""
@@ -198,6 +207,7 @@ class Runner:
                 raise Unavailable(state.halted)
             log.info("draft", extra={"fields": {"day": name, "cutoff": draft.cutoff}})
             return self.drafts.keep(name, draft)
+        await self._keep_old_unsigned_taps(name, afresh=failure.afresh)
         ledger = await index.ledger(name)
         sent_since = {receipt.tap for receipt in ledger.receipts[contents.cutoff :]}
         day = index.day(name)

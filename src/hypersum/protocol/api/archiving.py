@@ -111,6 +111,7 @@ class HeldDay(Struct, frozen=True, omit_defaults=True):
     equal_manifests: tuple[bytes, ...] = ()  # As in `Day`, if it is lost.
     measured: Measured | None = None  # Then too: its bytes and services, even if they lack a late file.
     lost_only_bytes: bool = False
+    at_ms: int = 0  # When all this was so, by the cluster's clock.
 
 
 class Home(Struct, frozen=True, omit_defaults=True):
