@@ -50,7 +50,6 @@ def test_a_repair_that_needs_several_audits_waits_for_no_load(tmp_path, load):
     run(scenario, tmp_path, audit_every_s=2)
 
 
-@pytest.mark.xfail(strict=True, reason="J312: each new coordinator gives way afresh before its first audit")
 def test_copies_come_back_in_a_backlog_though_every_coordinator_soon_stalls(tmp_path):
     async def scenario(site):
         await filled(site)

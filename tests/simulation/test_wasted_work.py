@@ -4,8 +4,6 @@ import asyncio
 from itertools import cycle, islice
 from unittest.mock import patch
 
-import pytest
-
 from hypersum.control.coordinator import Coordinator
 from hypersum.protocol.messages import Heartbeat
 from hypersum.protocol.uploads import LEASE_S, OpenUpload
@@ -49,7 +47,6 @@ def test_a_recorded_file_is_not_sent_again_because_its_acknowledgement_was_misse
         simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J32: only an echo shows that a node is up")
 def test_a_node_whose_echoes_lag_is_not_called_down_while_its_calls_arrive():
     async def scenario():
         site = await Site().start()
@@ -67,3 +64,17 @@ def test_a_node_whose_echoes_lag_is_not_called_down_while_its_calls_arrive():
             assert busy.node.me.id not in state.down
 
     simulate(scenario(), 0)
+
+
+def test_a_node_that_no_heartbeat_reaches_is_called_down_though_its_calls_arrive():
+    async def scenario():
+        site = await Site().start()
+        deaf, state = site.others[0], site.leader.node.election.coordinator.term.state
+        deaf.handlers[Heartbeat] = lambda _: asyncio.Event().wait()
+        async with asyncio.timeout(60):
+            while deaf.node.me.id not in state.down:
+                await site.lease(deaf)
+                await asyncio.sleep(1)
+
+    with in_backlog():
+        simulate(scenario(), 0)

@@ -26,6 +26,7 @@ from hypersum.control.restore.survey import RESTORING
 from hypersum.control.rounds.measurer import Measurer
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.call_outcomes import DECIDED, Decisions
+from hypersum.control.state.events import Late
 from hypersum.control.state.incomplete_days import DOUBT, Doubts
 from hypersum.control.state.machine import LINEAGE, MIGRATING
 from hypersum.control.state.term import Term
@@ -250,6 +251,8 @@ class Coordinator:
                     await asyncio.sleep(0)
                 return await self.answer(records.decode(body, BATCHED[call.kind]))
 
+        for node in sorted((call.callers & self.state.quiet) - self.state.down):
+            self.term.handle(Late(node))
         return await asyncio.gather(*(outcome(partial(answer, body)) for body in call.bodies))
 
     async def answer(self, call: api.Call[T]) -> T:
@@ -334,7 +337,7 @@ class Coordinator:
 
     def _is_recorded(self, segment: Segment) -> bool:
         """Whether all its days have this very upload, so that to end it again changes nothing."""
-        return all(
+        return bool(segment.days) and all(
             (ledger := self.index.loaded(day))
             and (at := ledger.index_of(segment.key)) is not None
             and ledger.receipts[at].segment.upload == segment.upload

@@ -18,7 +18,7 @@ from hypersum.control.nodes.coordinator_reach import Canvassing
 from hypersum.control.nodes.heartbeat import HEARTBEAT_S
 from hypersum.control.restore.old_keys import UNMOVED, move_aside
 from hypersum.control.restore.survey import Restored
-from hypersum.control.state.catalog_proof import FOLLOWED_S, UNPROVEN
+from hypersum.control.state.catalog_proof import FOLLOWED_S, UNPROVEN, unheard_witnesses
 from hypersum.control.state.machine import HALTED, LINEAGE, speaks_truly
 from hypersum.control.state.tables import MEMBERS
 from hypersum.errors import HypersumError, Unavailable
@@ -32,6 +32,7 @@ from hypersum.protocol.messages import GetView, Join
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store.catalog import HEAD, Catalog
 from hypersum.store.commits import Commits, Head, decode_head
+from hypersum.store.gaps import Gaps
 from hypersum.work.pieces import Pieces
 from hypersum.work.site import all_of
 
@@ -41,7 +42,8 @@ log = logging.getLogger(__name__)
 POLL_S = 0.25
 TOLD_S = 1.1  # Since a heartbeat.
 STALE_S = 2.0  # Four missed commits.
-STRAINED_STALE_S = 5.0
+STRAINED_STALE_S, LONGEST_STALE_S = 5.0, 20.0
+FORGET_GAP_S = 60.0
 ASK_S = 1.0
 
 
@@ -62,6 +64,7 @@ class Election:
         self._term_ended: asyncio.Future[None] | None = None
         self._defer_until_s: float | None = None  # To a standby, after this node's own restart.
         self._crowd, self._canvassing = Crowd(), Canvassing(storage.follower)
+        self._gaps = Gaps(FORGET_GAP_S)  # Between commits.
 
     async def answer(self, call: Call[T]) -> T:
         if not self.coordinator or not self._term_ended or self._is_unfit():  # It is about to resign.
@@ -146,13 +149,25 @@ class Election:
                 if told:  # Any later commit came before the next heartbeat was due, or more will follow.
                     later = last.commit != told[0].commit
                     seen, changed_s, told = head, told[1] + later * HEARTBEAT_S, None
+                now_s, stale_s = monotonic(), self._stale_s(last.writer)
                 if head != seen:
-                    seen, changed_s = head, monotonic()
-                stale_s = STRAINED_STALE_S if beat and beat.strained else STALE_S
-                stale_s += STALE_S * (self._me in follower.slow)  # So that a sound standby comes first.
-                if (reads := reads + 1) > 2 and monotonic() - changed_s > stale_s:
+                    self._gaps.note(min(stale_s, now_s - changed_s), now_s)
+                    seen, changed_s, reads = head, now_s, 0
+                if (reads := reads + 1) > 2 and now_s - changed_s > stale_s:
+                    self._gaps.note(stale_s, now_s)
                     return head
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1))
+
+    def _stale_s(self, writer: str) -> float:
+        """Return for how long the head may stand still. A busy coordinator's successor would be busier."""
+        follower = self._storage.follower
+        stale_s = STRAINED_STALE_S if follower.heartbeat and follower.heartbeat.strained else STALE_S
+        if (learnt_s := min(LONGEST_STALE_S, self._gaps.patience_s(monotonic()))) > stale_s:
+            members = follower.layout.members
+            # After a long wait the catalog must be proven, which mustn't need a node that may be dead.
+            if not unheard_witnesses(members.values(), members.keys() - follower.down - {writer}):
+                stale_s = learnt_s
+        return stale_s + STALE_S * (self._me in follower.slow)  # So that a sound standby comes first.
 
     async def _defers(self) -> bool:
         """Whether to leave its own last term to a standby, as it does briefly after a restart.
@@ -230,5 +245,6 @@ class Election:
             assert self.coordinator
             self._restored = self.coordinator.restored.result()
         finally:
+            self._gaps.note(STRAINED_STALE_S, monotonic())  # It hasn't watched its own commits.
             self.coordinator = None
             self._term_ended.set_result(None)

@@ -38,16 +38,16 @@ KEEP_PLACE_S = 5.0  # For a caller that has given up.
 class _Queue:
     """Each kind of call has its own, so that a lease never waits for a commit."""
 
-    waiting: deque[tuple[bytes, asyncio.Future[bytes]]] = field(default_factory=deque)
+    waiting: deque[tuple[Forward, asyncio.Future[bytes]]] = field(default_factory=deque)
     senders: set[asyncio.Task[None]] = field(default_factory=set)
     sent_s: float = -inf
 
-    def take(self) -> list[tuple[bytes, asyncio.Future[bytes]]]:
-        batch, size = list[tuple[bytes, asyncio.Future[bytes]]](), 0
+    def take(self) -> list[tuple[Forward, asyncio.Future[bytes]]]:
+        batch, size = list[tuple[Forward, asyncio.Future[bytes]]](), 0
         while self.waiting and len(batch) < BATCH_CALLS and size < BATCH_BYTES:
             if not (call := self.waiting.popleft())[1].done():  # Or its caller has gone.
                 batch.append(call)
-                size += len(call[0])
+                size += len(call[0].body)
         return batch
 
 
@@ -68,7 +68,9 @@ class Funnel:
     async def ask(self, call: Call[T], patience_s: float, *, awaits_room: bool = True) -> T:
         """Return the coordinator's answer, waiting up to `patience_s` for a new coordinator, or for room."""
         follower, give_up_s = self._follower, monotonic() + patience_s
-        forward = Forward(type(call).__name__, records.encode(call))
+        is_reached = follower.heartbeat and follower.heartbeat.strained and follower.has_followed(2 * QUEUE_S)
+        caller = follower.me.id if is_reached else ""
+        forward = Forward(type(call).__name__, records.encode(call), caller=caller)
         while True:
             try:  # A call to itself, since only one of a node's processes has the queues.
                 reply = await follower.peers.call(follower.me.address, forward)
@@ -135,7 +137,7 @@ class Funnel:
 
     async def _enqueue(self, call: Forward) -> bytes:
         queue, reply = self._queues[call.kind], asyncio.Future[bytes]()
-        queue.waiting.append((call.body, reply))
+        queue.waiting.append((call, reply))
         queue.senders = {sender for sender in queue.senders if not sender.done()}
         if len(queue.senders) < BATCHES_AT_ONCE:
             queue.senders.add(asyncio.create_task(self._send(call.kind, queue)))
@@ -147,7 +149,8 @@ class Funnel:
             if (early_s := queue.sent_s + heartbeat.pause_s - monotonic()) > 0.001:
                 await asyncio.sleep(early_s)
             elif batch := queue.take():
-                queue.sent_s, call = monotonic(), AskAll(kind, tuple(body for body, _ in batch))
+                callers = frozenset(one.caller for one, _ in batch if one.caller)
+                queue.sent_s, call = monotonic(), AskAll(kind, tuple(one.body for one, _ in batch), callers)
                 try:
                     replies = await self._follower.way.call(heartbeat.coordinator, call)
                 except HypersumError as error:

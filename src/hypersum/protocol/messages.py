@@ -71,6 +71,7 @@ class Heartbeat(Signed[Echo], frozen=True):
     tokens_signature: bytes = b""
     stands_back: bool = False  # Work that can wait does so: see `control/rounds/standing_back.py`.
     repair_share: float = 0.0  # Of what a node holds, to be kept free: see `room_estimates.repair_share`.
+    owes_audit: bool = False  # Its term has yet to count the copies, or is making lost ones.
 
 
 class TeamEchoes(Struct, frozen=True):
@@ -144,6 +145,7 @@ class Forward(Call[bytes], frozen=True):
     body: bytes
     relayed: bool = False  # It has been sent to a relay, and goes to no other node.
     slow_relay: str = ""  # The address of one that has had it for too long.
+    caller: str = ""  # As in `AskAll`.
 
     @property
     def hasty(self) -> bool:
@@ -155,6 +157,7 @@ class AskAll(Call[list[bytes]], frozen=True):
 
     kind: str
     bodies: tuple[bytes, ...]
+    callers: frozenset[str] = frozenset()  # The nodes that made them, if heartbeats still reach those.
 
 
 class Refusal(Struct, frozen=True):

@@ -16,11 +16,12 @@ from msgspec import Struct
 
 from hypersum.errors import Corrupt, HypersumError, Unavailable
 from hypersum.store.catalog import HEAD, key_range, seal, sealed_puts, unseal
+from hypersum.store.gaps import Gaps
 
 T = TypeVar("T")
 
 NAMESPACE = b"catalog/"
-HEDGE_S = 0.25
+HEDGE_S, LONGEST_HEDGE_S = 0.25, 2.0  # A repeat costs all members a write, and the loser its connection.
 RETRY_S = 0.05  # After a quick refusal, as during an election.
 DEADLINE_S = 4.0
 # A large request gets more time before it is repeated, or the repeats would be what slows it.
@@ -139,7 +140,7 @@ class EtcdCatalog:
     ) -> None:
         self._addresses = list(addresses)  # The last to answer comes first.
         self._is_slow = is_slow
-        self._gateway = Gateway(ssl_context)
+        self._gateway, self._gaps = Gateway(ssl_context), Gaps()
 
     async def read(self, prefix: str) -> dict[str, bytes]:
         for _ in self._addresses:
@@ -209,13 +210,16 @@ class EtcdCatalog:
         cause: HypersumError = Unavailable("no answer")
 
         async def attempt(address: str) -> tuple[str, T]:
-            return address, decode(await self._gateway.post(address, path, body))
+            began_s, answer = loop.time(), decode(await self._gateway.post(address, path, body))
+            self._gaps.note(min(hedge_s, loop.time() - began_s - transfer_s), loop.time())
+            return address, answer
 
+        hedge_s = min(LONGEST_HEDGE_S, max(HEDGE_S, self._gaps.patience_s(loop.time())))
         try:
             for attempts, address in enumerate(itertools.cycle(tuple(self._addresses)), 1):
                 pending.add(asyncio.create_task(attempt(address)))
                 done, _ = await asyncio.wait(
-                    pending, timeout=HEDGE_S + transfer_s, return_when=asyncio.FIRST_COMPLETED
+                    pending, timeout=hedge_s + transfer_s, return_when=asyncio.FIRST_COMPLETED
                 )
                 for task in done:
                     pending.remove(task)

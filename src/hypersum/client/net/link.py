@@ -3,9 +3,10 @@
 import threading
 from collections.abc import Collection
 from dataclasses import dataclass, field
-from math import exp, inf
+from math import inf
 
 from hypersum.protocol.uploads import Lease
+from hypersum.store.gaps import Gaps
 
 STREAMS = 6  # Shards on their way at once, from all files together. A busy node takes 40 MB/s of one.
 # A shard takes about ten round trips to connect and to reach full speed, so a far sender needs more.
@@ -18,7 +19,6 @@ LOCAL_S, FAR_S = 0.001, 0.02
 BURST_S = 0.05  # A limited sender makes up for so much lost time.
 IDLE_WEIGHT = 0.2
 MAX_CHUNKS_IN_ONE, CHUNK_S = 8, 0.5
-GAP_FACTOR, FORGET_GAP_S = 2.0, 20.0
 
 
 @dataclass
@@ -38,7 +38,7 @@ class Link:
     max_bytes_per_s: float = inf  # An operator's limit on all that its uploads send.
     _paid_until_s: float = 0  # When that limit allows the next byte.
     _pacing: threading.Lock = field(default_factory=threading.Lock)
-    _gap: tuple[float, float] = 0, 0  # The longest recent silence, and when it was.
+    _gaps: Gaps = field(default_factory=Gaps)
 
     def streams(self) -> int:
         """Return one upload's share. More than the link needs would only make every node's queue longer."""
@@ -81,17 +81,12 @@ class Link:
     def note_node(self, *, idle: bool) -> None:
         self.idle_share += IDLE_WEIGHT * (idle - self.idle_share)
 
-    def _gap_s(self, now_s: float) -> float:
-        gap_s, at_s = self._gap
-        return gap_s * exp(min(0, at_s - now_s) / FORGET_GAP_S)
-
     def note_gap(self, gap_s: float, now_s: float) -> None:
-        if gap_s > self._gap_s(now_s):
-            self._gap = gap_s, now_s
+        self._gaps.note(gap_s, now_s)
 
     def silence_s(self, now_s: float) -> float:
         """Where long silences end by themselves the cluster is busy, and to send again would be worse."""
         return min(
             MAX_SILENCE_S,
-            max(SILENCE_S + LOSS_ROUND_TRIPS * self.round_trip_s, GAP_FACTOR * self._gap_s(now_s)),
+            max(SILENCE_S + LOSS_ROUND_TRIPS * self.round_trip_s, self._gaps.patience_s(now_s)),
         )

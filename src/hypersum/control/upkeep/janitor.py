@@ -91,7 +91,8 @@ class Janitor:
         self._sections_due: list[str] = []
         self._inherits_uploads = bool(len(term.leases))
         self._is_urgent = False  # Somebody waits for the pass that is under way.
-        self._is_mending = False  # Lost copies are being made, so audits give way to nothing.
+        # Audits give way to nothing while lost copies are being made, or if the last term ended owing one.
+        self._is_mending = bool(term.follower.heartbeat and term.follower.heartbeat.owes_audit)
         self._batch_sections, self._has_seen_own = 1, False  # Those that aren't left to workers.
         self._routine_s = self._swept_s = self._passed_s = monotonic()
         self._epoch = self._term.commits.head.commit
@@ -143,7 +144,9 @@ class Janitor:
                     except Exception as error:
                         log.warning("housekeeping failed: %s", as_error(error))
                     self._passed_s, self._is_urgent = monotonic(), False
-                    self._is_mending = any(t.repairs.total() for t in self.redundancy.troubles.values())
+                    repairs = any(t.repairs.total() for t in self.redundancy.troubles.values())
+                    self._is_mending = repairs or (self._is_mending and not self._has_seen_own)
+                    self._term.owes_audit = repairs or not self._has_seen_own
                     # Slow surveys mean busy nodes, which also miss heartbeats and so owe more surveys.
                     if not any(trouble.orders for trouble in self.redundancy.troubles.values()):
                         await asyncio.sleep(min(MAX_BACKOFF_S, self._passed_s - started_s))

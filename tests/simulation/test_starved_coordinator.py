@@ -1,0 +1,65 @@
+"""A coordinator that is only busy keeps its term, since a successor would have more to do."""
+
+import asyncio
+import random
+from unittest.mock import patch
+
+from hypersum.protocol import api
+from hypersum.store.etcd import EtcdCatalog, Gateway
+from tests.placement.site import run
+from tests.simulation.loop import simulate
+from tests.simulation.network import MemoryCatalog
+
+
+def slow_commits():
+    async def slowly(self, *, commit=MemoryCatalog.commit, **change):
+        await asyncio.sleep(random.uniform(1, 4) * (self is writers[-1]))
+        if is_made := await commit(self, **change):
+            writers.append(self)
+        return is_made
+
+    writers = [None]  # A standby is idle, so its first commit is quick.
+    return patch.object(MemoryCatalog, "commit", slowly)
+
+
+def test_terms_last_however_busy_each_coordinator_is_and_a_dead_one_is_still_replaced(tmp_path, caplog):
+    def terms():
+        return sum(line.startswith("coordinating term") for line in caplog.messages)
+
+    async def scenario(site):
+        await site.found("abcabc")
+        with slow_commits():
+            await asyncio.sleep(300)
+            assert 1 <= terms() <= 3
+            site.stop(dead := await site.coordinator())
+        assert await site.coordinator() is not dead
+
+    caplog.set_level("INFO")
+    run(scenario, tmp_path)
+
+
+def test_a_cluster_of_three_never_waits_so_long_that_it_needs_its_dead_coordinator(tmp_path):
+    async def scenario(site):
+        await site.found("abc")
+        await asyncio.sleep(10)
+        with patch("hypersum.store.gaps.Gaps.patience_s", return_value=60):
+            site.stop(await site.coordinator())
+            await asyncio.sleep(30)
+            assert not await site.ask(api.ListDays())
+
+    run(scenario, tmp_path)
+
+
+def test_a_busy_etcd_is_not_sent_each_commit_several_times():
+    async def post(*_):
+        await asyncio.sleep(random.uniform(0.6, 1))
+        return b'{"succeeded": true, "responses": [{}]}'
+
+    async def scenario():
+        catalog = EtcdCatalog(["a", "b", "c"], None)
+        for _ in range(50):
+            assert await catalog.commit(old_head=None, new_head=b"", puts={}, deletes=())
+
+    with patch.object(Gateway, "post", side_effect=post) as posted:
+        simulate(scenario(), 0)
+    assert posted.call_count < 60
