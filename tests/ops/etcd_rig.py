@@ -179,9 +179,10 @@ class Rig:
     async def leader(self):
         while True:
             for i in self.pids:
-                status = await self.post(i, "maintenance/status")
-                if status.get("leader") == status["header"]["member_id"]:
-                    return i
+                with contextlib.suppress(Unavailable):  # It has no leader just now.
+                    status = await self.post(i, "maintenance/status")
+                    if status.get("leader") == status["header"]["member_id"]:
+                        return i
 
 
 class Writer:

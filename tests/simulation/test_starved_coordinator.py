@@ -5,10 +5,12 @@ import random
 from unittest.mock import patch
 
 from hypersum.protocol import api
+from hypersum.protocol.messages import Ping
 from hypersum.store.etcd import EtcdCatalog, Gateway
 from tests.placement.site import run
 from tests.simulation.loop import simulate
 from tests.simulation.network import MemoryCatalog
+from tests.simulation.test_one_way_links import coordinators, started
 
 
 def slow_commits():
@@ -63,3 +65,14 @@ def test_a_busy_etcd_is_not_sent_each_commit_several_times():
     with patch.object(Gateway, "post", side_effect=post) as posted:
         simulate(scenario(), 0)
     assert posted.call_count < 60
+
+
+def test_a_coordinator_that_answers_pings_late_is_not_voted_out():
+    async def scenario():
+        cluster = await started(7)
+        [busy] = before = coordinators(cluster)
+        cluster.host(busy).handlers[Ping] = lambda call: asyncio.sleep(0 if call.padding else 5, call.padding)
+        await asyncio.sleep(120)
+        assert coordinators(cluster) == before
+
+    simulate(scenario(), 0)

@@ -19,6 +19,7 @@ from hypersum.protocol.messages import Canvass, PassOn, Ping
 T = TypeVar("T")
 
 PING_S = 3.0
+BUSY_S = 60.0  # For so long after a late answer, a node's silence shows no fault of its links.
 PING_EVERY_S = 1.0
 DETOURS_TRIED = 3
 LINK_REST_S = 5.0  # Between one process's pings of doubted links. By then a node that has died is down.
@@ -45,8 +46,38 @@ async def reaches(peers: Peers, endpoint: str, back: str = "") -> bool:
     return False
 
 
-async def on_canvass(peers: Peers, me: str, call: Canvass) -> bool:
-    return not await reaches(peers, call.coordinator, me) and await reaches(peers, call.candidate)
+class Pings:
+    """Tells a busy coordinator from one that is out of reach.
+
+    A late ping is left running and shared, since each new one would cost the busy node a handshake.
+    """
+
+    def __init__(self, peers: Peers, back: str = "") -> None:
+        self._peers, self._call = peers, Ping(back)
+        self._running: dict[str, asyncio.Task[bool]] = {}
+        self._late_s: dict[str, float] = {}  # When each last answered late.
+
+    async def reaches(self, endpoint: str) -> bool:
+        if endpoint not in self._running:
+            self._running[endpoint] = asyncio.create_task(self._ping(endpoint))
+        done, _ = await asyncio.wait([self._running[endpoint]], timeout=PING_S)
+        return any(ping.result() for ping in done) or monotonic() < self._late_s.get(endpoint, -inf) + BUSY_S
+
+    async def _ping(self, endpoint: str) -> bool:
+        began_s = monotonic()
+        try:
+            await self._peers.call(endpoint, self._call)
+        except HypersumError:
+            return False
+        finally:
+            del self._running[endpoint]
+        if monotonic() - began_s >= PING_S:
+            self._late_s[endpoint] = monotonic()
+        return True
+
+
+async def on_canvass(peers: Peers, pings: Pings, call: Canvass) -> bool:
+    return not await pings.reaches(call.coordinator) and await reaches(peers, call.candidate)
 
 
 class Voice:
@@ -121,7 +152,7 @@ class Way:
     def __init__(self, peers: Peers, listeners: Callable[[], Sequence[str]]) -> None:
         self.via = ""  # That node's endpoint.
         self._peers, self._listeners = peers, listeners
-        self._coordinator, self._unanswered_s = "", inf
+        self._coordinator, self._unanswered_s, self._pings = "", inf, Pings(peers)
         self._checking: asyncio.Task[None] | None = None
 
     async def call(self, coordinator: str, call: Call[T]) -> T:
@@ -146,7 +177,9 @@ class Way:
             self._checking = asyncio.create_task(self._check(coordinator))
 
     async def _check(self, coordinator: str) -> None:
-        is_direct, via = await reaches(self._peers, coordinator), ""
+        # A ping that a cut link has swallowed wouldn't show that the link is back.
+        ping = partial(reaches, self._peers) if self.via else self._pings.reaches
+        is_direct, via = await ping(coordinator), ""
         if not is_direct:
             others = list(self._listeners())
             others = [self.via] * bool(self.via) + random.sample(others, min(DETOURS_TRIED, len(others)))

@@ -153,7 +153,7 @@ class Node:
                 messages.GetView: self.follower.on_get_view,
                 messages.Ping: partial(reach.on_ping, self.peers),
                 messages.PassOn: partial(reach.on_pass_on, self.peers),
-                messages.Canvass: partial(reach.on_canvass, self.peers, me.address),
+                messages.Canvass: partial(reach.on_canvass, self.peers, reach.Pings(self.peers, me.address)),
                 messages.Relay: partial(relay.pass_on, self.peers),
                 messages.Forward: self.ingest.funnel.on_forward,
                 messages.Lead: self._on_lead,

@@ -6,6 +6,7 @@ since many silent nodes are more likely busy than dead, and a thousand senders' 
 """
 
 import random
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from math import inf
 from queue import Empty, SimpleQueue
@@ -24,6 +25,7 @@ Ask = Callable[[str, Callable[[Sign], None]], T]
 
 HANDSHAKE_SILENCE_S = 0.25
 MAX_DOUBLINGS = 4
+BREAKS = 3  # Once so many of a node's answers have broken off, each more counts as a refusal.
 SUSPECT_S = 30.0
 FIRST_PAUSE_S = 0.05
 LONGEST_PAUSE_S = 1.0
@@ -83,7 +85,7 @@ class Race(Generic[T]):
         started = next_s = monotonic()
         give_up_s = started + patience_s
         passes = refusals = 0
-        first_refused_s = inf
+        first_refused_s, receiving, breaks = inf, set[str](), Counter[str]()
         while (now := monotonic()) < give_up_s:
             if now >= next_s:
                 # With nobody to ask at all, the roster may be from before the holders joined.
@@ -104,6 +106,8 @@ class Race(Generic[T]):
                 next_s = now + silence_s * self._stretch
                 if event == "working" and len(self._running) == 1 and now >= started + late_s:
                     next_s, late_s = now, inf
+                if event == "receiving":
+                    receiving.add(address)
                 if event != "connected":
                     give_up_s = max(give_up_s, now + patience_s)
                 continue
@@ -123,7 +127,9 @@ class Race(Generic[T]):
                 next_s = now + pause_s(refusals)
                 refusals += 1
                 give_up_s = max(give_up_s, min(now + patience_s, started + busy_s))
-            if not isinstance(event, Unreachable):
+            breaks[address] += address in receiving
+            receiving.discard(address)
+            if not isinstance(event, Unreachable) or breaks[address] > BREAKS:
                 # A job's refusal is received as an answer is, so each one has put `give_up_s` off.
                 first_refused_s = min(first_refused_s, now)
                 if not queue and now > first_refused_s + max(patience_s, busy_s):

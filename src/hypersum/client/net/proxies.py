@@ -20,10 +20,11 @@ class _Tunnel(HTTPSConnection):
     def __init__(self, address: str, proxy: str, timeout_s: float, context: ssl.SSLContext) -> None:
         super().__init__(address, timeout=timeout_s, context=context)
         self._request, self._tls = f"CONNECT {address} HTTP/1.0\r\n\r\n".encode(), context
-        self._proxy = host_of(proxy).strip("[]"), int(proxy.rpartition(":")[2])
+        self.proxy = proxy
 
     def connect(self) -> None:
-        self.sock = socket.create_connection(self._proxy, self.timeout)
+        host, port = host_of(self.proxy).strip("[]"), int(self.proxy.rpartition(":")[2])
+        self.sock = socket.create_connection((host, port), self.timeout)
         self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.sock.sendall(self._request)
         with HTTPResponse(self.sock, method="CONNECT") as reply:
@@ -44,6 +45,11 @@ class Proxies:
         self._suspect_until_s: dict[str, float] = {}
         self._waited_for: list[str] = []  # A silent proxy gathers entries here, so later tries avoid it.
 
+    def suspect(self, failed: HTTPSConnection) -> None:
+        """Its node may be at fault instead, but then another proxy is no worse."""
+        assert isinstance(failed, _Tunnel)
+        self._suspect_until_s[failed.proxy] = monotonic() + SUSPECT_S
+
     def connect(self, address: str, timeout_s: float, context: ssl.SSLContext) -> HTTPSConnection:
         """Return a connection to a node, through the first proxy that gives one."""
         now_s, causes, untrusted = monotonic(), [], []
@@ -59,13 +65,14 @@ class Proxies:
                 connection.connect()
             except (OSError, HTTPException) as error:
                 connection.close()
-                self._suspect_until_s[proxy] = monotonic() + SUSPECT_S
+                self.suspect(connection)
                 cause = getattr(error, "verify_message", None) or getattr(error, "strerror", None) or error
                 causes.append(f"through the proxy {proxy}: {cause}")
                 if isinstance(error, ssl.SSLCertVerificationError):
                     untrusted.append(error)
             else:
-                self._suspect_until_s.pop(proxy, None)
+                if self._suspect_until_s.get(proxy, 0) < now_s + SUSPECT_S:  # Or it has failed meanwhile.
+                    self._suspect_until_s.pop(proxy, None)
                 connection.sock.settimeout(timeout_s)
                 return connection
             finally:

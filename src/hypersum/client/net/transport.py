@@ -133,6 +133,10 @@ class Transport:
             self._idle[connection] = address
             self.close(keep=MAX_IDLE)
 
+    def note_broken(self, connection: HTTPSConnection) -> None:
+        if self._proxies:
+            self._proxies.suspect(connection)
+
     def stream(
         self, address: str, path: str, body: bytes | None, timeout_s: float, on_connect: Callable[[], None]
     ) -> Iterator[bytes]:
@@ -148,6 +152,8 @@ class Transport:
                 check(response)
                 yield from read_body(response)
         except BaseException as error:
+            if isinstance(error, Unreachable):
+                self.note_broken(connection)
             # Senders that are told to wait would otherwise cost a handshake each time they ask.
             if isinstance(error, Unreachable) or not isinstance(error, Unavailable):
                 connection.close()

@@ -78,6 +78,8 @@ class Exchange:
                 link.note_gap(0.7 * self._silence_s, monotonic())
             if self._connection:
                 self._connection.close()
+                if isinstance(error, Unreachable) and not self._cancelled:
+                    self._transport.note_broken(self._connection)
             raise
         self._connection = None
         if self._cancelled:
