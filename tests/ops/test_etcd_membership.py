@@ -20,12 +20,6 @@ async def listed(rig, member=0):
     return (await rig.post(member, "cluster/member/list"))["members"]
 
 
-def is_recorded(rig, member):
-    """A new folder's record follows a moment after it serves. Until then it rightly passes for an old one."""
-    seen = (revision for other in rig.pids for revision in rig.progress(other).seen[member : member + 1])
-    return rig.progress(member).revision >= max([1, *seen])
-
-
 def grow(rig):
     rig.configure(control=(*rig.config.control, new_control(3), new_control(4)))
 
@@ -135,7 +129,6 @@ def test_a_majority_restarts_though_one_has_the_old_address_of_the_other(tmp_pat
         rig.start(2)
         await writer.check(rig)
         await until(lambda: peer_url(new[2]) in rig.progress(0).peer_urls)
-        await until(lambda: is_recorded(rig, 2))
         rig.kill(0, 1, 2)
         for member, control in (0, old), (2, new):
             (count := tmp_path / f"count-{member}").unlink()
@@ -159,7 +152,6 @@ def test_a_member_that_missed_a_replacement_makes_a_majority_with_the_new_machin
         rig.start(2)
         await writer.check(rig)
         await until(lambda: all(peer_url(new[2]) in rig.progress(member).peer_urls for member in (2, 3)))
-        await until(lambda: is_recorded(rig, 2))
         rig.kill(*rig.pids)
         for member, control in (0, old), (3, old), (2, new):
             (count := tmp_path / f"count-{member}").unlink()

@@ -303,10 +303,10 @@ def _are_rivals(one: Progress, other: Progress) -> bool:
     return not (_begins(one.branches, other.branches) or _begins(other.branches, one.branches))
 
 
-def may_have_served(me: int, adverts: Sequence[Advert | None]) -> bool:
-    """Whether this member passes for old by a record that says nothing of what its log holds."""
+def passes_for_old(me: int, adverts: Sequence[Advert | None]) -> bool:
+    """By its record, which a power cut can have left behind its log just as it caught up."""
     founded = _holders(present_in(adverts), majority(len(adverts)))
-    return me in founded and not founded[me].progress.revision and _is_old(me, founded)
+    return me in founded and _is_old(me, founded)
 
 
 def _is_old(member: int, holders: dict[int, Advert]) -> bool:

@@ -243,7 +243,7 @@ class EtcdMember:
                 if isinstance(decision, Start):
                     return decision
                 reason = decision.reason
-                if not is_inspected and present < voters and gate.may_have_served(self._me, adverts):
+                if not is_inspected and present < voters and gate.passes_for_old(self._me, adverts):
                     is_inspected = True
                     await self._inspect(lock)
             elif monotonic() >= join_at:
@@ -258,10 +258,11 @@ class EtcdMember:
 
     async def _inspect(self, lock: int) -> None:
         found = await inspection.revision_in(self._folder, self._program, self._members, self._identity, lock)
-        log.info("etcd's folder has revision %d, and had recorded none", found)
-        recorded = await asyncio.to_thread(etcd_folder.recorded, self._folder)
-        await asyncio.to_thread(etcd_folder.write_progress, self._folder, replace(recorded, revision=found))
-        self._at_gate = replace(self._at_gate, revision=found)
+        log.info("etcd's folder has revision %d, and had recorded %d", found, self._at_gate.revision)
+        if found > self._at_gate.revision:
+            progress = replace(await asyncio.to_thread(etcd_folder.recorded, self._folder), revision=found)
+            await asyncio.to_thread(etcd_folder.write_progress, self._folder, progress)
+            self._at_gate = replace(self._at_gate, revision=found)
 
     async def _join(self, serving: dict[str, Status], adverts: list[Advert | None]) -> Behind:
         for member, advert in zip(self._config.etcd_members, adverts, strict=True):
