@@ -10,7 +10,6 @@ from hypersum.errors import HypersumError, Unavailable
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store.blob_names import JOURNAL
-from hypersum.store.journal import Journal
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.restores import Restored
 from tests.simulation.test_absent_witnesses import lose_catalog, override, start
@@ -159,10 +158,7 @@ def test_an_old_catalogs_checkpoint_leaves_the_journal_that_the_lost_history_res
     simulate(scenario(), 0)
 
 
-LOST_TOO_SOON = pytest.mark.xfail(strict=True, raises=HypersumError, reason="O130: it has no checkpoint yet")
-
-
-@pytest.mark.parametrize("case", ["new", "drained", pytest.param("new, and too soon", marks=LOST_TOO_SOON)])
+@pytest.mark.parametrize("case", ["new", "drained", "new, and too soon"])
 def test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_nodes_know(case):
     were_drained = case == "drained"
 
@@ -181,9 +177,12 @@ def test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_n
         go_back = image_of(cluster, *old)
         await stop(cluster, old[3:], 10)  # Three must be up to record the joins.
         cluster.members = old + new
-        unfinished = patch.object(Journal, "_checkpoint", lambda *_: asyncio.Future())
-        with unfinished if "too soon" in case else nullcontext():
+        never_due = patch("hypersum.store.journal.LAZY_S", 10**6)
+        with never_due if "too soon" in case else nullcontext():
+            await asyncio.sleep(6 * ("too soon" in case))
             await start(cluster, new, 20)
+            if "too soon" in case:
+                await cluster.ask(api.ListTokens())  # It has the joins written.
             await stop(cluster, old[1:3], 10)  # So each later blob has a copy on a new node.
             await cluster.send(FILES[1])
             await stop(cluster, [old[0], *new], 5)

@@ -85,7 +85,7 @@ class Journal:
         self._noted: _Pending | None = None
         self._wanted, self._progressed = asyncio.Event(), asyncio.Condition()
         self._failure = ""
-        self._broken = False
+        self._breaks = self._mended = 0  # Calls of `mend`, and those that a checkpoint has followed.
 
     @classmethod
     async def attach(cls, commits: Commits, lineage: bytes, authority: str = "") -> "Journal":
@@ -139,8 +139,12 @@ class Journal:
                 ) from None
 
     def mend(self) -> None:
-        """Write a new checkpoint, since a blob of the journal is lost."""
-        self._broken = True
+        """Write a checkpoint before any more is answered, since the earlier blobs can't be relied on."""
+        self._breaks += 1
+
+    @property
+    def _is_broken(self) -> bool:
+        return self._mended < self._breaks
 
     async def run(
         self, save: Save, on_written: Callable[[Batch], Mapping[str, bytes]] = lambda _: {}
@@ -160,7 +164,7 @@ class Journal:
             group.create_task(self._compact(save))
             while True:
                 if self._changed > self.written:
-                    await advance(lambda: self._batch(save))
+                    await advance(lambda: self._checkpoint(save) if self._is_broken else self._batch(save))
                 await wait_at_most(self._wanted, LAZY_S)
                 self._wanted.clear()
 
@@ -183,6 +187,7 @@ class Journal:
         return batch
 
     async def _checkpoint(self, save: Save) -> Batch:
+        breaks = self._breaks
         batch = Batch.of_catalog(await self._commits.catalog.read(""), self._lineage)
         if batch.term_id != self._commits.head.term_id:
             raise Unavailable("the coordinator has changed")
@@ -193,6 +198,7 @@ class Journal:
             del self._blobs[other]
             self._unnoted.pop(other, None)
         self._commits.stage({}, replaced[: 2 * MAX_BATCHES])
+        self._mended = max(self._mended, breaks)
         return batch
 
     def _keep(self, key: str, ref: Ref) -> None:
@@ -204,6 +210,5 @@ class Journal:
             checkpoints = [ref.size for key, ref in self._blobs.items() if key.endswith("checkpoint")]
             batch_bytes = sum(ref.size for ref in self._blobs.values()) - sum(checkpoints)
             long = len(self._blobs) > MAX_BATCHES or batch_bytes > max(MIN_CHECKPOINT_BYTES, sum(checkpoints))
-            if long or self._broken:
-                self._broken = False
+            if long or self._is_broken:
                 await self._persistently(lambda: self._checkpoint(save))
