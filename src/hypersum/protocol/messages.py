@@ -18,7 +18,7 @@ from hypersum.plan.task import Order, Result
 from hypersum.protocol.api import Call, Member, NodeReport, Signed
 from hypersum.protocol.uploads import Lease, OpenUpload
 from hypersum.protocol.view import Tokens
-from hypersum.protocol.witness import Witness
+from hypersum.protocol.witness import Proof, Witness
 
 PROTOCOL = 5
 
@@ -35,6 +35,9 @@ class Echo(Struct, frozen=True):
     sent_s: float = 0  # By the node's own clock, for a later heartbeat's `follows_s`.
     stayed: bool = False  # It has run ever since it saw the commit, so its disk is no old image.
     journalled_in: str = ""  # The term of `journalled`. The disks of 0.5.0 don't say.
+    proof: Proof | None = None  # Of the commit that it saw.
+    keeps_proofs: bool = False  # It saw none that the catalog lacks, and will have a proof of any later one.
+    seal: bytes = b""  # At an enrolled site, since a relay passes it on.
 
     @property
     def witness(self) -> Witness:
@@ -47,7 +50,7 @@ class Echo(Struct, frozen=True):
     def digest(self) -> int:
         """Hash all but the clocks and meters, which never stand still and may be a few seconds old."""
         report = replace(self.report, clock_s=0, cpu_s=0, memory_bytes=0, busy=0, unread_s=None)
-        return xxh3_64_intdigest(msgpack.encode(replace(self, report=report, sent_s=0)))
+        return xxh3_64_intdigest(msgpack.encode(replace(self, report=report, sent_s=0, seal=b"")))
 
 
 class Heartbeat(Signed[Echo], frozen=True):
@@ -69,6 +72,7 @@ class Heartbeat(Signed[Echo], frozen=True):
     follows_s: float = 0  # It was made after this time on its receiver's clock, however late it arrives.
     view_digest: bytes = b""  # These two are given if it is signed, and so extend that to the view.
     tokens_signature: bytes = b""
+    proof: Proof | None = None  # If it is signed and trusted.
     stands_back: bool = False  # Work that can wait does so: see `control/rounds/standing_back.py`.
     repair_share: float = 0.0  # Of what a node holds, to be kept free: see `room_estimates.repair_share`.
     owes_audit: bool = False  # Its term has yet to count the copies, or is making lost ones.
@@ -242,6 +246,7 @@ class Admitted(Struct, frozen=True):
     verdict: Verdict
     witness: Witness
     restarted: Boots = frozenset()  # Holders that run under another boot. If any does, nothing was decided.
+    proof: Proof | None = None  # Of `witness`, at an enrolled site.
 
 
 class Admit(Call[Admitted], frozen=True):
