@@ -98,3 +98,20 @@ def test_files_that_one_history_took_together_are_not_judged_again(is_common):
 
     other = link(600, seed=1)
     with_days(scenario)
+
+
+@pytest.mark.parametrize("expired_before", [False, True])
+def test_the_other_historys_strays_wait_in_a_day_that_has_expired(expired_before):
+    async def scenario(days):
+        async def expire():
+            days.index.expire("1970-01-01", "entry")
+
+        if expired_before:
+            await expire()
+        await fork(
+            days, main=[expire] * (not expired_before), side=[[*link(600), link()[0]._replace(time_us=5)]]
+        )
+        assert not await take_in(days, days.read)
+        assert [receipt.packets for receipt in await days.index.kept("1970-01-01")] == [1]
+
+    with_days(scenario)

@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+from datetime import date, timedelta
 
 import pytest
 from msgspec.structs import replace
@@ -24,7 +25,7 @@ def site(start_module_cluster):
 
 @pytest.fixture
 def day():
-    return f"2026-05-{next(NUMBERS):02}"
+    return str(date(2026, 4, 30) + timedelta(next(NUMBERS)))
 
 
 def manifest(place, day):
@@ -334,3 +335,17 @@ def test_a_slow_run_hides_no_withdrawal_that_a_later_one_has_archived(site, day,
     site.archive(day, tmp_path)
     assert all_sound(slow)[0].copied_bytes
     assert manifest(tmp_path, day).unsigned_taps == ("tap1",)
+
+
+def test_a_withdrawal_that_followed_a_take_back_outlasts_going_back_to_before_the_expiry(site, day, tmp_path):
+    send_and_sign(site, day)
+    go_back = site.image(tmp_path / "image")
+    site.expire(day, place := tmp_path / "archive")
+    site.take_back(day, place)
+    site.call(api.WithdrawSignOff("tap1", day))
+    site.archive(day, place)
+    go_back()
+    assert site.take_back(day, place).took_caveats
+    site.send(day, 3)
+    site.archive(day, place)
+    assert [manifest(store, day).unsigned_taps for store in (site.store, place)] == [("tap1",)] * 2

@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from msgspec import Struct
 
+from hypersum.archive.lives import own_lives
 from hypersum.archive.objects import ArchiveFailure
 from hypersum.archive.reading import Archive, Entry
 from hypersum.errors import Corrupt, HypersumError, NotFound
@@ -56,11 +57,12 @@ def for_each_day(days: Iterable[str], work: Callable[[Outcome, Executor], None])
             one.shutdown(wait=False, cancel_futures=True)
 
 
-def with_archived_caveats(archive: Archive, day: api.HeldDay, entries: Iterable[Entry]) -> api.Version:
+def with_archived_caveats(archive: Archive, day: api.HeldDay, entries: list[Entry]) -> api.Version:
     """Return a day's version with what its life's entries say, even if the site has gone back since."""
     assert day.version
     version, digest = day.version, Entry.of(day.version).digest
-    newest = {entry.life: entry for entry in entries if entry.life.partition(".")[0] == version.life}
+    lives = own_lives(archive, version.life, entries)
+    newest = {entry.life: entry for entry in entries if entry.life in lives}
     for entry in (entry for entry in newest.values() if entry.digest != digest):
         with suppress(Corrupt, NotFound):
             version = version.after(archive.version(entry), day.marks)

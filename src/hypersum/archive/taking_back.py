@@ -13,6 +13,7 @@ from itertools import count
 
 from msgspec.structs import replace
 
+from hypersum.archive.lives import branches_beside, lives_after, own_lives
 from hypersum.archive.originals import Originals, copy_name
 from hypersum.archive.reading import (
     Archive,
@@ -46,7 +47,7 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
 
     def work(outcome: Outcome, pool: Executor) -> None:
         day = held.get(outcome.day) or api.HeldDay(outcome.day)
-        known = day.version and with_archived_caveats(archive, day, entries[day.day])
+        known = day.version and with_archived_caveats(archive, day, archive.all_entries()[day.day])
         if known and known != day.version:
             cluster.call(api.TakeCaveats(day.day, known), busy_s=120)
             outcome.took_caveats = True
@@ -63,13 +64,7 @@ def take_day_back(
 ) -> None:
     entry, is_as_it_left = _chosen(archive, day)
     version = archive.version(entry)
-    if (own := day.version) and (
-        ((origin := Entry.parse(own.taken_from)) and origin.covers(entry))
-        or (
-            own.life == version.life
-            and goes_on_from(own.snapshot, cluster.part, version.snapshot, archive.part)
-        )
-    ):
+    if day.version and _has_already(cluster, archive, day.version, entry):
         outcome.version = day.last_version
         return
     if day.has_captures:
@@ -83,6 +78,16 @@ def take_day_back(
         version = replace(version, snapshot=snapshot, taken_from=entry.name)
         cluster.call(api.TakeBack(day.day, version, day.last_version, day.off_site), busy_s=120)
     outcome.version, outcome.copied_bytes = number, sum(writer.sizes)
+
+
+def _has_already(cluster: Cluster, archive: Archive, own: api.Version, entry: Entry) -> bool:
+    if (origin := Entry.parse(own.taken_from)) and origin.covers(entry):
+        return True
+    if entry.life not in own_lives(archive, own.life, archive.all_entries()[own.day]):
+        return False
+    old = archive.version(entry)
+    snapshot = old.snapshot if old.life == own.life else replace(old.snapshot, version=0)
+    return goes_on_from(own.snapshot, cluster.part, snapshot, archive.part)
 
 
 def _equal_of(archive: Archive, day: api.HeldDay) -> tuple[Snapshot, bool]:
@@ -124,8 +129,8 @@ def _chosen(archive: Archive, day: api.HeldDay) -> tuple[Entry, bool]:
     entries = archive.all_entries()[day.day]
     own = last_of_its_life(gone, entries)
     if own and (not day.lacks_marks or any(entry.digest == gone.digest for entry in entries)):
-        heirs = _lives_after(archive, gone._replace(life=own.life), entries)
-        branches = _branches_beside(archive, own, entries) - heirs
+        heirs = lives_after(archive, gone._replace(life=own.life), entries)
+        branches = branches_beside(archive, own.life, entries) - heirs
         choices = [own] * (own in archive.entries_of(day.day))
         if choices := choices + [
             entry for entry in archive.newest(day.day) if entry.life in heirs | branches
@@ -140,14 +145,6 @@ def _chosen(archive: Archive, day: api.HeldDay) -> tuple[Entry, bool]:
     )
 
 
-def _branches_beside(archive: Archive, own: Entry, entries: list[Entry]) -> set[str]:
-    """Return the lives that a site has left behind by going back to old disks, with their heirs."""
-    trunk = own.life.partition(".")[0]
-    others = {e.life: e._replace(version=0) for e in entries if e.life.partition(".")[0] == trunk}
-    del others[own.life]
-    return set(others).union(*(_lives_after(archive, one, entries) for one in others.values()))
-
-
 def _require_files(archive: Archive, entry: Entry, own: Entry) -> None:
     """Sign-offs rest on the files that expired, so to drop any of those is a deletion."""
     new, old = (replace(archive.version(one).snapshot, version=0) for one in (entry, own))
@@ -156,16 +153,6 @@ def _require_files(archive: Archive, entry: Entry, own: Entry) -> None:
             f"that life lacks some files of {own.life}, as which the day expired. "
             f"To do without those, first run `hypersum delete {own.day} --give-up`"
         )
-
-
-def _lives_after(archive: Archive, start: Entry, entries: list[Entry]) -> set[str]:
-    """Return the lives that have gone on from an entry's matrix, as before a site went back to old disks."""
-    others = {entry.life: entry for entry in entries if entry.life != start.life}
-    origins = {life: origin for life, entry in others.items() if (origin := archive.origin(entry))}
-    lives = {life for life, one in origins.items() if one.life == start.life and one.version >= start.version}
-    while more := {life for life, one in origins.items() if one.life in lives} - lives:
-        lives |= more
-    return lives
 
 
 def _only(archive: Archive, entries: list[Entry]) -> Entry:
