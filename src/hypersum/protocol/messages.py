@@ -35,6 +35,7 @@ class Echo(Struct, frozen=True):
     sent_s: float = 0  # By the node's own clock, for a later heartbeat's `follows_s`.
     stayed: bool = False  # It has run ever since it saw the commit, so its disk is no old image.
     journalled_in: str = ""  # The term of `journalled`. The disks of 0.5.0 don't say.
+    of_halts: tuple[Tokens, ...] = ()  # As in its disk's label.
     proof: Proof | None = None  # Of the commit that it saw.
     keeps_proofs: bool = False  # It saw none that the catalog lacks, and will have a proof of any later one.
     seal: bytes = b""  # At an enrolled site, since a relay passes it on.
