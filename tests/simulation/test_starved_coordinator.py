@@ -71,7 +71,7 @@ def test_a_coordinator_that_answers_pings_late_is_not_voted_out():
     async def scenario():
         cluster = await started(7)
         [busy] = before = coordinators(cluster)
-        cluster.host(busy).handlers[Ping] = lambda call: asyncio.sleep(0 if call.padding else 5, call.padding)
+        cluster.host(busy).handlers[Ping] = lambda call: asyncio.sleep(5, call.padding)
         await asyncio.sleep(120)
         assert coordinators(cluster) == before
 

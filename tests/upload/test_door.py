@@ -10,7 +10,7 @@ import uvloop
 from aiohttp import web
 
 from hypersum.protocol.tls_issue import Authority
-from hypersum.server.door import Acceptor, Door
+from hypersum.server.door import Door, accept
 from hypersum.server.node import start
 
 
@@ -26,7 +26,7 @@ async def connected(folder):
     context.load_cert_chain(pem)
     (app := web.Application()).router.add_put("/", refuse)
     door = Door(runner := await start(app), context)
-    async with await asyncio.get_running_loop().create_server(lambda: Acceptor(door.take), "127.0.0.1") as at:
+    async with await accept(door.take, "127.0.0.1", 0, 100) as at:
         trust = ssl.create_default_context(cadata=authority.to_pem()[0].decode())
         reader, writer = await asyncio.open_connection(*at.sockets[0].getsockname(), ssl=trust)
         yield reader, writer

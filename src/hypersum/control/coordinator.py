@@ -69,7 +69,7 @@ Handler = Callable[[Any], Awaitable[Any]]
 
 FILLING_S = 3600  # Since a day's last file.
 CALLS_AT_ONCE = 200  # Of a kind: two commits' worth. Each heartbeat waits for all that was staged before it.
-CALLS_A_TURN = 16  # The loop accepts only one connection in each turn, so turns must be short.
+CALLS_A_TURN = 16  # A commit or a handshake takes several turns of the loop, so those must be short.
 
 ADVISORY = (ReserveFrom, Place, Release, FindStandIns, WantRoom)  # Their answers promise nothing.
 BATCHED: dict[str, type[api.Call[Any]]] = {

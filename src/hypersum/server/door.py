@@ -6,6 +6,7 @@ the others leave them half of the descriptors. journal/limits.md has the reasons
 
 import asyncio
 import resource
+import select
 import socket
 import ssl
 from collections.abc import Callable, Coroutine, Iterator
@@ -25,6 +26,7 @@ MAX_STRANGERS, MAX_CLIENTS = 2048, 4096
 MAX_SWOLLEN = 64  # A connection that has carried a shard keeps about 1 MiB of buffers until it is closed.
 STRANGER_S = 30.0  # For the handshake and the first request's head.
 LINGER_S = 10.0
+ACCEPTS_A_TURN = 64  # Of the loop. Each handshake takes about a millisecond.
 PAUSE_S, TICK_S = 3.0, 0.5  # A process that has stood still so long was paused.
 MAX_HEADERS, MAX_HEADER_BYTES = 32, 1024
 _DISCARDED = bytearray(2**18)
@@ -46,15 +48,31 @@ def failure_reply(error: HypersumError) -> web.Response:
     return web.Response(body=failure_json(error), status=error.status, content_type="application/json")
 
 
-class Acceptor(asyncio.Protocol):
-    """Takes a new connection from the event loop before anything has been read from it."""
+async def accept(take: Callable[[socket.socket], None], host: str, port: int, backlog: int) -> asyncio.Server:
+    """Give `take` each new connection before anything has been read from it, unless its caller has gone.
 
-    def __init__(self, take: Callable[[socket.socket], None]) -> None:
-        self._take = take
+    uvloop accepts only one in each turn. On a busy node their queue would outlast the callers' patience,
+    and it would then shake hands only with those that have given up, while they queued again.
+    """
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        with closing(transport), suppress(OSError):  # No descriptor is left.
-            self._take(transport.get_extra_info("socket").dup())
+    def offer(link: socket.socket) -> None:
+        link.setblocking(False)
+        (poll := select.poll()).register(link, select.POLLRDHUP)
+        link.close() if poll.poll(0) else take(link)
+
+    class Acceptor(asyncio.Protocol):
+        def connection_made(self, transport: asyncio.BaseTransport) -> None:
+            with closing(transport), suppress(OSError):  # No descriptor is left.
+                offer(transport.get_extra_info("socket").dup())
+            for listener in server.sockets:
+                with suppress(OSError), listener.dup() as queue:  # Or no more are waiting.
+                    for _ in range(ACCEPTS_A_TURN):
+                        offer(queue.accept()[0])
+
+    loop = asyncio.get_running_loop()
+    server = await loop.create_server(Acceptor, host, port, backlog=backlog, start_serving=False)
+    await server.start_serving()
+    return server
 
 
 class Door:

@@ -15,7 +15,6 @@ import signal
 import socket
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from time import monotonic
 from typing import Any, TypeVar
@@ -27,7 +26,7 @@ from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig
 from hypersum.server.children import JOBS, fork_children
-from hypersum.server.door import MAX_STRANGERS, Acceptor, share_of_descriptors
+from hypersum.server.door import MAX_STRANGERS, accept, share_of_descriptors
 from hypersum.server.links import (
     FOLLOW_S,
     POLL_S,
@@ -112,8 +111,7 @@ class Front(Node):
 
     async def listen(self, runner: web.AppRunner, host: str, port: int) -> asyncio.Server:
         await web.SockSite(runner, self._link.listener, backlog=BACKLOG).start()
-        loop = asyncio.get_running_loop()
-        return await loop.create_server(partial(Acceptor, self._queue), host, port, backlog=BACKLOG)
+        return await accept(self._queue, host, port, BACKLOG)
 
     def _queue(self, connection: socket.socket) -> None:
         if self._accepted.qsize() >= share_of_descriptors(MAX_STRANGERS):

@@ -59,7 +59,7 @@ from hypersum.protocol.jobs import JobRunner
 from hypersum.protocol.placement import COPIES
 from hypersum.protocol.tls import Identity
 from hypersum.server.budget import Budget
-from hypersum.server.door import Acceptor, Door
+from hypersum.server.door import Door, accept
 from hypersum.store.blob_names import JOURNAL, SCRATCH
 from hypersum.store.blobs import Blobs
 from hypersum.store.payload import PROCESS_ERRORS
@@ -354,8 +354,7 @@ class Node:
         return self.me.id in onlooker.chosen(self.follower.layout.members.values())
 
     async def listen(self, runner: web.AppRunner, host: str, port: int) -> asyncio.Server:
-        loop, door = asyncio.get_running_loop(), Door(runner, self.identity.server_context)
-        return await loop.create_server(partial(Acceptor, door.take), host, port, backlog=BACKLOG)
+        return await accept(Door(runner, self.identity.server_context).take, host, port, BACKLOG)
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         own = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._routine()]
