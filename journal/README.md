@@ -140,6 +140,7 @@ The testers, reviewers and developers that it names were language models.
 | [archive-home](archive-home.md) | Days expire only into one archive, which the cluster knows by id and place |
 | [expired-days](expired-days.md) | An expiry keeps the day's record, and one join brings that and an entry together. One rule says which entries stand |
 | [machine-keys](machine-keys.md) | Each machine has a key with its role, and the coordinator signs what workers pass on, so a stolen worker is no admin and can be shut out |
+| [signed-commits](signed-commits.md) | A claim of a lost commit needs the coordinator's signature, and a relayed report its own node's seal |
 | [moving-on](moving-on.md) | A tap has reached the day of a file's last packet, if that time had come when the file was written |
 | [debts](debts.md) | Each copy of a capture that a watcher sees is owed until as much is acknowledged |
 | [tap-rules](tap-rules.md) | A tap removes a file only on the cluster's fresh word, reads only what a writer has got past, and lets any doubtful file hold a sign-off |

@@ -60,7 +60,7 @@ A round that opens a hundred new connections from a node is projected to cost th
 
 ## What is left open
 
-Workers store and add the data, so one that is taken can read and falsify it until it is shut out. It can also halt the cluster by claiming a lost commit, though it can be [revoked during that halt](bugs/J309.md).
+Workers store and add the data, so one that is taken can read and falsify it until it is shut out. Its claim of a lost commit now [needs a proof](signed-commits.md).
 
 ## A relay's word about its team
 
@@ -78,7 +78,7 @@ That projects to 0.5% of the coordinator's core for each survey that is made eve
 
 Signatures alone were not enough. A survey needs none, so a relay could repeat an old one to bring its ticket back, and then the signed order to delete that had followed it. Now an order also names a serial number, which the node chooses and never uses twice.
 
-Reports of disks and clocks are still relayed unsigned. By forging them, a relay could have published captures go before their time, as any worker could by really filling the disks. They still go only once the holders have signed for sound copies of the matrix.
+Reports of disks and clocks are [sealed by their own nodes](signed-commits.md#reports-through-a-relay).
 
 ## What a test found
 

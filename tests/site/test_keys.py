@@ -29,7 +29,7 @@ from hypersum.protocol import api, messages, repairs
 from hypersum.protocol.tls import Identity
 from hypersum.protocol.tokens import limited_form, new_secret, token_digest
 from hypersum.protocol.view import Grant, Tokens, View
-from hypersum.protocol.witness import Witness, journal_blob
+from hypersum.protocol.witness import Witness, journal_blob, witness_of
 from hypersum.store.blob_names import new_owner
 from hypersum.store.blobs import Blobs
 from hypersum.store.journal import Batch
@@ -288,7 +288,8 @@ def forge_a_batch(site, worker):
     entries = site.client.call(api.Backup()) | {token_key("intruder"): records.encode(INTRUDER)}
     batch = Batch.of_catalog(entries, entries[LINEAGE])
     blob = journal_blob(new_owner(batch.through + 1000), "checkpoint", batch.term_id)
-    data = Signing(site.identity(worker)).journal_blob(replace(batch, through=batch.through + 1000).encode())
+    forged = replace(batch, through=batch.through + 1000).encode()
+    data = Signing(site.identity(worker)).journal_blob(forged, witness_of(blob))
     stop([site.pids[worker]])
     Blobs(site.root / worker / "data").put(blob, data)
     site.start(worker)

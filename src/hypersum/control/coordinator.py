@@ -389,7 +389,7 @@ class Coordinator:
             self.rounds.wake.set()
         if verdict.ack or verdict.searches:  # A search may end in that refusal too.
             await self.journal.secure()
-        return Admitted(verdict, self.term.witness)
+        return Admitted(verdict, self.term.witness, proof=self.term.follower.signing.proof(self.term.witness))
 
     async def _sign_off(self, call: api.SignOff) -> None:
         reports = (report for node, report in self.state.reports.items() if node not in self.state.down)

@@ -18,7 +18,7 @@ from hypersum.errors import Busy, Denied, HypersumError, Stale, Unavailable
 from hypersum.node.joining import ASKS_A_SECOND, ask_in_turn, pause_s
 from hypersum.node.label import copy_refusal, incarnation_of, read_label, write_label
 from hypersum.node.reach import Links, Voice, Way
-from hypersum.node.signing import Signing, view_digest
+from hypersum.node.signing import Signing, proof_in, view_digest
 from hypersum.node.team_heartbeats import TeamHeartbeats
 from hypersum.node.transport import Peers, first_answer
 from hypersum.protocol import api
@@ -28,7 +28,7 @@ from hypersum.protocol.placement import Layout
 from hypersum.protocol.tls_names import plain_host
 from hypersum.protocol.tokens import token_digest
 from hypersum.protocol.view import Grant, Tokens, View
-from hypersum.protocol.witness import Witness, witness_of
+from hypersum.protocol.witness import Lineage, Proof, Witness, witness_of
 from hypersum.work.site import all_of
 
 T = TypeVar("T")
@@ -68,6 +68,7 @@ class Follower:
         self.me, self.peers = replace(me, disk=self.disk.label(me.id)), peers
         peers.disk = self.me.disk
         self.journal_blobs: Callable[[], Iterable[str]] = list  # Those on its disk.
+        self.start_of: Callable[[str], bytes] = lambda _: b""  # Of one of those, as far as its proof.
         self.is_hung: Callable[[], bool] = lambda: False  # Its disk.
         self.control_count, self.quorum = len(config.control), config.quorum
         self.cluster_name = config.name
@@ -212,14 +213,14 @@ class Follower:
         if last.term_id == witness.term_id and last.commit > witness.commit:
             raise Unavailable(f"node {self.me.id} has had a later heartbeat")
         if witness.term_id not in (self.disk.witness.term_id, self._checked_term):
-            known = self.disk.witness, *map(witness_of, self.journal_blobs())
-            if lost := [one for one in known if not view.lineage.includes(one, witness.term_id)]:
-                self.disk = replace(self.disk, witness=max(lost, key=lambda one: one.commit))
+            self._recall_journal(view.lineage, witness.term_id)
             self._checked_term = witness.term_id
         # A deposed coordinator looks the same as a catalog that has gone backwards. It finds out
         # which it is when it tries to commit the halt.
-        disk, ahead = self.disk, not view.lineage.includes(self.disk.witness, witness.term_id)
-        ahead |= view.lineage.has_skipped(disk.witness, Witness(disk.journalled_in, disk.journalled))
+        disk = self.disk
+        ahead = view.lineage.lacks(
+            disk.witness, Witness(disk.journalled_in, disk.journalled), witness.term_id
+        )
         if not ahead or (heartbeat.halted and not heartbeat.trusted):
             self._follow(heartbeat, view)
         if ahead:
@@ -234,13 +235,33 @@ class Follower:
                 sent_s=running_s(),
                 stayed=bool(self._noted and self._noted.term_id == disk.witness.term_id),
                 journalled_in=disk.journalled_in,
+                proof=disk.proof,
             )
         if not heartbeat.trusted:  # It tells nobody anything, and mustn't make an old disk a witness.
             return Echo(
                 self._report(), 0, term_id=self._noted.term_id if self._noted else "", sent_s=running_s()
             )
         self._note(heartbeat, view)
-        return Echo(self._report(), 0, sent_s=running_s())
+        return Echo(self._report(), 0, sent_s=running_s(), keeps_proofs=bool(heartbeat.proof))
+
+    async def answer(self, heartbeat: Heartbeat) -> Echo:
+        return self.signing.sealed(await self.on_heartbeat(heartbeat), self.me.id, heartbeat)
+
+    def _believes(self, witness: Witness, proof: Proof | None) -> bool:
+        """Once its commits come with proofs, one without may be a worker's invention."""
+        proves = self.signing.proves
+        return proves(proof, witness) or not proves(self.disk.proof, self.disk.witness)
+
+    def _recall_journal(self, lineage: Lineage, term_id: str) -> None:
+        """Take the highest commit that the catalog lacks, if a blob of the journal tells of that."""
+        lost = [blob for blob in self.journal_blobs() if not lineage.includes(witness_of(blob), term_id)]
+        known = -1 if lineage.includes(self.disk.witness, term_id) else self.disk.witness.commit
+        for blob in sorted(lost, key=lambda blob: -witness_of(blob).commit):
+            if (witness := witness_of(blob)).commit <= known:
+                return
+            if self._believes(witness, proof := proof_in(self.start_of(blob))):
+                self.disk = replace(self.disk, witness=witness, proof=proof)
+                return
 
     def _note(self, heartbeat: Heartbeat, view: View) -> None:
         """Have the label remember what a restore will ask."""
@@ -253,7 +274,9 @@ class Follower:
         self.disk = replace(self.disk, down=self.down)
         if witness.term_id != seen.term_id or witness.commit > seen.commit:
             term_id = view.lineage.term_of(written := heartbeat.journalled, witness.term_id)
-            self.disk = replace(self.disk, witness=witness, journalled=written, journalled_in=term_id)
+            self.disk = replace(
+                self.disk, witness=witness, proof=heartbeat.proof, journalled=written, journalled_in=term_id
+            )
             self._save_now.set()  # Or after a crash, a restore would take this disk for an old one.
 
     def _follow(self, heartbeat: Heartbeat, view: View) -> None:
@@ -303,7 +326,7 @@ class Follower:
 
     async def on_heartbeat_team(self, call: HeartbeatTeam) -> TeamEchoes:
         follows_s = dict(zip(call.team, call.follows_s, strict=True))
-        own = await self.on_heartbeat(replace(call.heartbeat, follows_s=follows_s.get(self.me.id, 0)))
+        own = await self.answer(replace(call.heartbeat, follows_s=follows_s.get(self.me.id, 0)))
         echoes, late = await self._team.pass_on(call, self.me)
         return call.reply_with({self.me.id: own} | echoes, late)
 
@@ -319,10 +342,10 @@ class Follower:
             self._served = self._fetched, call.known, self._fetched.since(call.known).encode()
         return self._served[2]
 
-    async def remember(self, witness: Witness) -> None:
+    async def remember(self, witness: Witness, proof: Proof | None = None) -> None:
         """Make a commit that is about to be acknowledged part of this disk's memory."""
-        if witness.commit > self.disk.witness.commit:
-            self.disk = replace(self.disk, witness=witness)
+        if witness.commit > self.disk.witness.commit and self._believes(witness, proof):
+            self.disk = replace(self.disk, witness=witness, proof=proof)
         await self.save()
 
     async def save(self) -> None:

@@ -12,7 +12,7 @@ from xxhash import xxh3_64_hexdigest, xxh32_hexdigest
 from hypersum.errors import HypersumError
 from hypersum.plan.records import Versioned
 from hypersum.protocol.view import Tokens
-from hypersum.protocol.witness import Witness
+from hypersum.protocol.witness import Proof, Witness
 from hypersum.store import durable
 from hypersum.store.blobs import Blobs
 from hypersum.store.folder import CATALOG_FILE
@@ -32,6 +32,7 @@ class Disk(Struct, frozen=True):
     in_service: int = 0  # How many nodes then were, which paces joins and tells a restore.
     tokens: Tokens | None = None
     copy_of: str = ""  # A node that was found running on another copy of this disk.
+    proof: Proof | None = None  # Of `witness`, at an enrolled site.
     format: int = DISK_FORMAT
 
     def label(self, node: str) -> str:

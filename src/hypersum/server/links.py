@@ -25,7 +25,7 @@ from hypersum.node.follower import Follower
 from hypersum.node.transport import PROTOCOL_HEADER, Peers
 from hypersum.protocol import api, messages
 from hypersum.protocol.view import View
-from hypersum.protocol.witness import Witness
+from hypersum.protocol.witness import Proof, Witness
 from hypersum.server.node import BACKLOG, ROUTINE_S, Node
 from hypersum.server.rights import CALLER_HEADER, certificate_of
 from hypersum.store.blobs import Blobs
@@ -42,6 +42,7 @@ PASSED_HEADERS = "Authorization", PROTOCOL_HEADER, api.DISK_HEADER
 
 class Remember(api.Call[None], frozen=True):
     witness: Witness
+    proof: Proof | None
 
 
 class Condemn(api.Call[None], frozen=True):
@@ -168,8 +169,8 @@ class LinkedFollower(Follower):
         await asyncio.wait([tasks[child] for child in awake(self.children)], timeout=FOLLOW_S)
         return replace(echo, report=self._report())
 
-    async def remember(self, witness: Witness) -> None:
-        await (self.front.ask(Remember(witness)) if self.front else super().remember(witness))
+    async def remember(self, witness: Witness, proof: Proof | None = None) -> None:
+        await (self.front.ask(Remember(witness, proof)) if self.front else super().remember(witness, proof))
 
 
 class SharedBlobs(Blobs):

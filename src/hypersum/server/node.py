@@ -44,7 +44,7 @@ from hypersum.node.recounting import NodePieces
 from hypersum.node.repair import Repairer
 from hypersum.node.roots import keep_links
 from hypersum.node.showing import on_inventory, on_show_copies
-from hypersum.node.signing import Signing
+from hypersum.node.signing import PROOF_BYTES, Signing
 from hypersum.node.storage import Storage
 from hypersum.node.transport import BUFFER_BYTES, IS_STUCK, Peers
 from hypersum.node.usage import Usage
@@ -123,6 +123,7 @@ class Node:
         self.blobs.prepare()
         self.follower.is_hung = self.is_hung
         self.follower.journal_blobs = partial(self.blobs.inventory, JOURNAL)
+        self.follower.start_of = self._start_of
         self.storage = Storage(self.blobs, self.follower, config.settings)
         self.captures = Captures(self.storage)
         self.counting = Counting(self.storage, shape_of(config.settings).sample_stride)
@@ -148,7 +149,7 @@ class Node:
             self.handlers[messages.Join] = partial(self._on_join, self.election)
         self.handlers.update(
             {
-                messages.Heartbeat: self.follower.on_heartbeat,
+                messages.Heartbeat: self.follower.answer,
                 messages.HeartbeatTeam: self.follower.on_heartbeat_team,
                 messages.GetView: self.follower.on_get_view,
                 messages.Ping: partial(reach.on_ping, self.peers),
@@ -355,6 +356,13 @@ class Node:
 
     async def listen(self, runner: web.AppRunner, host: str, port: int) -> asyncio.Server:
         return await accept(Door(runner, self.identity.server_context).take, host, port, BACKLOG)
+
+    def _start_of(self, blob: str) -> bytes:
+        try:
+            with self.blobs.open(blob) as payload:
+                return payload.at(0, min(PROOF_BYTES, payload.size))
+        except (HypersumError, OSError):
+            return b""
 
     def duties(self) -> list[Coroutine[Any, Any, None]]:
         own = [self.peers.watch(), self.follower.run(), self.etcd.run(), self._routine()]

@@ -200,6 +200,22 @@ class Heartbeats:
             self._echoed[node] = self._echoed.get(node, (0,))[0], now_s
             self._term.handle(events.Late(node))
 
+    def _credible(self, call: HeartbeatTeam, echoes: TeamEchoes) -> TeamEchoes:
+        """Leave out what the relay may have made up. Where all have the authority's key, nothing tells."""
+        follower, members, beat = self._term.follower, self._state.members, call.heartbeat
+        if not (follower.me.enrolled_s and beat.signature):
+            return echoes
+        changed = {
+            node: pair
+            for node, pair in echoes.changed.items()
+            if node in call.team and follower.signing.has_sealed(members[node], pair[0], beat)
+        }
+        known = dict(zip(call.team, call.digests, strict=False))
+        for node in call.team.keys() - known.keys() - changed.keys():
+            self._digests.pop(node, None)  # Or a relay could call an old report unchanged for ever.
+        same = {node: sent_s for node, sent_s in echoes.same.items() if known.get(node)}
+        return TeamEchoes(changed, same, {n: sent_s for n, sent_s in echoes.late.items() if n in call.team})
+
     def _on_relayed(self, relay: str, asking: asyncio.Task[TeamEchoes]) -> None:
         has_failed = asking.cancelled() or asking.exception()
         (self._failed_relays.add if has_failed else self._failed_relays.discard)(relay)
@@ -228,12 +244,14 @@ class Heartbeats:
             asking = asyncio.create_task(follower.peers.call(address, call))
             asking.add_done_callback(partial(self._on_relayed, relay))
             try:
-                echoes = await asyncio.shield(asking)
+                told = await asyncio.shield(asking)
             except asyncio.CancelledError:  # It may only be busy, so its answer is still worth having.
                 self._overdue.add(asking)
                 asking.add_done_callback(self._on_overdue)
                 raise
+            echoes = told if direct else self._credible(call, told)
             is_poor = not direct and is_mostly_silent(team, [*{*team} - echoes.nodes()])
+            is_poor |= echoes.nodes() != told.nodes()
             (self._poor_relays.add if is_poor else self._poor_relays.discard)(relay)
             return echoes
 

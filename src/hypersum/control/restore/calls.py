@@ -59,6 +59,9 @@ class Restoring:
         state = self._state
         self._opening.give_up(call.without)
         self._orphans.give_up(call.without)
+        if call.trust_unsigned and state.doubted:
+            self._term.handle(events.ClaimsTrusted())
+            await self._heartbeats.fresh()
         if state.founded or not state.is_trusted:
             await self._opening.wait()
         give_up_s = monotonic() + RESTORE_WAIT_S

@@ -37,7 +37,7 @@ class JournalHolders:
         state = self._state
         if not state.is_trusted:  # A history that is known to be false leaves no trace.
             raise Busy(state.halted)
-        data = self._term.follower.signing.journal_blob(data)
+        data = self._term.follower.signing.journal_blob(data, self._term.witness)
         with self._term.owner() as owner:
             blob = journal_blob(owner, part, self._term.witness.term_id)
             layout = self._term.follower.layout

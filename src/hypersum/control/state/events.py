@@ -107,6 +107,10 @@ class Founded(Struct, frozen=True):
     """An operator has said that an empty catalog is a new one."""
 
 
+class ClaimsTrusted(Struct, frozen=True):
+    """An operator vouches for the nodes that tell of a lost commit, and can't prove it."""
+
+
 class Proven(Struct, frozen=True):
     """Enough nodes have been heard to know whether the catalog is an old one."""
 
@@ -146,7 +150,7 @@ Event = (
     )
     | (SlotsPlanned | StraysFound | GroupAudited | OwnersListed)
     | (TapHeard | api.SetTap | TokenMade | api.RevokeToken | Resumed | CloseAwaited | BandsCut)
-    | (Founded | Proven)
+    | (Founded | ClaimsTrusted | Proven)
 )
 
 

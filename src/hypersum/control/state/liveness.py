@@ -48,11 +48,13 @@ class Liveness:
             yield from self.on_heard(node, steady_s)
             return
         # It is taken for paused, and not for failing, which would cost a slow disk its slots at once.
+        yield from self.on_unfit(node, "its disk hangs" if report.hung else "it can call no other")
+
+    def on_unfit(self, node: str, cause: str) -> Iterator[Effect]:
         self.misses[node] += 1
         self.quiet.add(node)
         if node not in self.down:
             self.down.add(node)
-            cause = "its disk hangs" if report.hung else "it can call no other"
             yield from (Log(WARNING, f"node {node} is down, since {cause}"), Recheck([node]))
 
     def on_heard(self, node: str, steady_s: float) -> Iterator[Effect]:

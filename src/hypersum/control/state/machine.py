@@ -5,7 +5,7 @@ An event that is refused raises before anything has changed. The days are not he
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Set
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from random import Random
 from typing import assert_never
 
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from hypersum.control.state import events
 from hypersum.control.state.catalog_proof import UNPROVEN, newest
+from hypersum.control.state.claims import Claims, key_of
 from hypersum.control.state.clock import Clock
 from hypersum.control.state.events import Effect, Event, Stage
 from hypersum.control.state.fullness import Fullness, fullness
@@ -20,7 +21,7 @@ from hypersum.control.state.liveness import Liveness
 from hypersum.control.state.silences import Silences
 from hypersum.control.state.slot_plans import grown
 from hypersum.control.state.slowness import Slowness
-from hypersum.control.state.tables import Tables, under
+from hypersum.control.state.tables import Tables, key_host, under
 from hypersum.errors import Unavailable
 from hypersum.plan.bands import Shape
 from hypersum.plan.stored import Ref
@@ -80,6 +81,8 @@ class State:
 
         self._ahead: dict[str, Echo] = {}
         self.ahead: Mapping[str, Echo] = self._ahead  # Of the nodes that saw commits which the catalog lacks.
+        self._term_id, self._claims = start.term_id, Claims(entries)
+        self.doubted: Set[str] = self._claims.doubted.keys()  # They say so too, unproven, and count as down.
         self._unaware: dict[str, str] = {}
         # Those whose disks, as of their last echo, saw none. Each has its `Echo.term_id`.
         self.unaware: Mapping[str, str] = self._unaware
@@ -175,7 +178,8 @@ class State:
         return node in self.down and self.patience_s(node) < 0
 
     def wished_settings(self) -> dict[str, Settings]:
-        return {n: r.settings for n, r in self.reports.items() if r.settings and n not in self.down}
+        wishes = ((node, report.settings) for node, report in self.reports.items() if report.settings)
+        return {node: wish for node, wish in wishes if self.members[node].control and node not in self.down}
 
     def require_all_copies(self, refs: Iterable[Ref]) -> None:
         """With few nodes up, a blob gets fewer copies. That won't do for one that can't be made again."""
@@ -201,6 +205,7 @@ class State:
             case events.TapHeard():
                 return tables.on_tap_heard(event, self.clock.now_s(steady_s))
             case events.Missed():
+                self._claims.doubted.pop(event.node, None)
                 return self._liveness.on_miss(event.node, steady_s, event.patience_s)
             case events.Unasked():
                 self._liveness.on_unasked(event.nodes, steady_s)
@@ -238,6 +243,8 @@ class State:
                 return [Stage({UNPROVEN: False})]
             case events.Founded():
                 pass
+            case events.ClaimsTrusted():
+                return self._claims.on_trusted()
             case events.Proven():
                 self.unproven, self.founded = False, True
                 return [Stage({PROVEN_AT: self._proven_at}, [UNPROVEN])]
@@ -256,21 +263,35 @@ class State:
     def _on_echo(self, node: str, echo: Echo, steady_s: float) -> Iterator[Effect]:
         if echo.report.disk != (member := self.members[node]).disk:
             return  # Another disk has taken its id since this heartbeat left.
+        self._claims.doubted.pop(node, None)
         if echo.ahead > self.lineage.forgotten or self.lineage.has_skipped(echo.witness, echo.written):
+            if not self._believes(member, echo):
+                self._claims.doubted[node] = key_of(member)
+                yield from self._liveness.on_unfit(node, "it tells of a lost commit that it can't prove")
+                return
             self._ahead[node] = echo
             self._unaware.pop(node, None)
         else:
             self._unaware[node] = echo.term_id
+            if echo.keeps_proofs:
+                self._claims.on_following(node)
         self.clock.heard(node, echo.report.clock_s, steady_s)
         self.slowness.on_report(node, echo.report.probes_s)
         yield from self._liveness.on_report(node, echo.report, steady_s)
         if member.state == "out" and not echo.report.is_stuck:
             yield from self._tables.put_member(replace(member, state="in"))
 
+    def _believes(self, member: api.Member, echo: Echo) -> bool:
+        """Once the catalog is in doubt anyway, every claim counts, since it makes a restore more careful."""
+        if self._ahead or not (self.is_trusted and self.founded) or self._claims.is_believed(member):
+            return True
+        return bool((proof := echo.proof) and self.lineage.lacks(proof.witness, proof.written, self._term_id))
+
     def _on_join(self, joined: events.Joined, steady_s: float) -> Iterator[Effect]:
         replaced = [old for old in joined.replaces if old in self.down]
         member, restarted = joined.call.member, joined.call.restarted or bool(replaced)
         before = self.members.get(member.id)
+        self._claims.on_join(member.id)
         if before and before.state == "out":  # Only an echo shows that it can be called again.
             yield from self._tables.put_member(replace(member, state="out"))
         else:
@@ -308,10 +329,8 @@ class State:
             self._tables.honour_admins(last.tokens.admins)
         self.fullness = fullness(self.layout, self.reports)
         self.short_of_room, self.crowded = self.fullness.short, self.fullness.crowded
-        machines, layout = defaultdict[str, list[str]](list), self.layout
-        for node in (node for node, member in self.members.items() if member.state == "in"):
-            machines[layout.machine_of(node)].append(node)
-        self.clock.settle(machines.values())
+        self.clock.settle(self._by_clock())
+        yield from self._claims.on_beat_end(self.members.values())
         self._liveness.on_beat_end(self.members.values(), steady_s)
         yield from self.slowness.on_beat_end(self.down, steady_s, is_busy=beat.is_busy)
         yield from self._silences.save(self.settings.give_up_node_s)
@@ -328,6 +347,16 @@ class State:
         gone = [n for n in self.down if self.members[n].state == "in" and self.is_long_gone(n)]
         for node in sorted(gone) if gone and not self.mostly_silent else ():
             yield from self._tables.put_member(replace(self.members[node], state="out"))
+
+    def _by_clock(self) -> Collection[list[str]]:
+        """Group the nodes in service. One key has one vote, whatever machines its nodes say they are on."""
+        clocks, by_host, layout = defaultdict[str, list[str]](list), dict[str, str](), self.layout
+        for member in (member for member in self.members.values() if member.state == "in"):
+            machine = layout.machine_of(member.id)
+            if member.enrolled_s:
+                machine = by_host.setdefault(key_host(member.address), machine)
+            clocks[machine].append(member.id)
+        return clocks.values()
 
     def _raise_watermark(self, listed: events.OwnersListed) -> Iterator[Effect]:
         self.watermark = self.watermark.raised(listed.floor, listed.open_ids)

@@ -28,6 +28,7 @@ def upkeep(state: State, troubles: Mapping[str, Trouble]) -> Upkeep:
         moving_bytes=sum(trouble.inflow.total() for trouble in troubles.values()),
         moving_s=max(seconds.values(), default=0),
         wrong_clocks=state.clock.errors_s(state.reports.keys() - state.down),
+        doubted=tuple(sorted(state.doubted)),
         clocks_agree=state.clock.agreed,
         other_settings=tuple(sorted(n for n, own in state.wished_settings().items() if own != settings)),
     )
