@@ -162,7 +162,6 @@ INEXACT = {
     "a restart with another filter": lambda: [link()[:6000], link()[5960::2]],
     "a restart with another clock": lambda: [link()[:6000], later(link()[5980:], 300)],
     "threads that each get a copy of every packet": lambda: [link()[:600], later(link()[:620], 1, 2)],
-    "a restart that dropped a packet": lambda: [link()[:6000], link()[5980:5990] + link()[5991:]],
     "one frame at the same times": lambda: [(own := steadily(KEEPALIVES[1:2], 9973))[:6000], own[5980:]],
 }
 
@@ -215,14 +214,10 @@ def test_two_filters_under_two_names_do_not_count_twice():
     with_days(scenario)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="J301: under eight common packets that aren't a run pass for duplicates"
-)
 def test_an_overlap_of_a_few_packets_with_a_drop_does_not_count_twice():
-    need_separate(link()[:600], link()[594:597] + link()[598:1200])
+    count_as([link()[:600], link()[594:597] + link()[598:1200]], link()[:1200])
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="J314: the run doesn't begin where the file seems to")
 def test_an_overlap_after_a_first_packet_that_is_minutes_early_counts_once():
     early = link(seed=1)[0]._replace(time_us=NOON_US - 300 * US)
     count_as([link()[:600], [early, *link()[550:1200]]], [early, *link()[:1200]])

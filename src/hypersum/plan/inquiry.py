@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hypersum.errors import Refused
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.offers import Around, Offer, as_kept, left_elsewhere
-from hypersum.plan.overlaps import Collation, collation, shifts_between
+from hypersum.plan.overlaps import Collation, collation, known_between
 from hypersum.plan.receipt import Common, Receipt, Segment
 from hypersum.plan.scattered import Lookup, Tracing, are_one_file
 from hypersum.plan.screening import are_plainly_distinct
@@ -54,7 +54,7 @@ class Inquiry:
         self._offer, self._commons, self._around, self._listed_taps = offer, commons, around, listed_taps
         self._shared = {fact.other: fact.shared for fact in offer.segment.comparisons}
         self._settled = {one.other for one in commons}
-        self._overlapping = [ledger for _, ledger in around.values() if ledger.shifts]
+        self._overlapping = [ledger for _, ledger in around.values() if ledger.between]
         self._collated = {one.upload: one for one in offer.collated}
         key = offer.segment.key
         pairs = [(one, {one.sought, one.holder}) for one in offer.sightings]
@@ -78,8 +78,8 @@ class Inquiry:
                 or are_one_file(own, other)
             ):
                 continue
-            shifts = shifts_between(own, other, self._commons, self._overlapping)
-            job = collation(new, earlier, shifts, is_suspect=key in self._suspects)
+            known = known_between(own, other, self._commons, self._overlapping)
+            job = collation(new, earlier, known, is_suspect=key in self._suspects)
             if job and not ((done := self._collated.get(other.upload)) and done.answers(job)):
                 yield replace(job, other=as_kept(day, ledger, index))
 

@@ -42,7 +42,7 @@ class Ledger:
         self.chains: set[bytes] = set()  # The heads of captures whose appends may yet be compacted.
         self.repeats: dict[str, set[int]] = {}  # Those of all the receipts, by capture: see `scattered.py`.
         self.commons: dict[str, list[Common]] = {}  # By key, and both ways round: see `overlaps.py`.
-        self.shifts: dict[tuple[bytes, bytes], set[int]] = {}  # Those of the same, by the two files.
+        self.between: dict[tuple[bytes, bytes], list[Common]] = {}  # The same, by the two files.
         self._indexes: dict[str, int] = {}
         self._families: dict[bytes, list[int]] = defaultdict(list)
         # By hour and whether it is stray, and by tap.
@@ -86,7 +86,7 @@ class Ledger:
                 (one.other, one.file, one.seen_from(segment)),
             ):
                 self.commons.setdefault(own_key, []).append(common)
-                self.shifts.setdefault((own_file, common.file), set()).update(common.shifts)
+                self.between.setdefault((own_file, common.file), []).append(common)
         for fact in segment.comparisons:
             if fact.shared and fact.other != key:
                 self._shared.setdefault(key, {})[fact.other] = fact.shared

@@ -1,60 +1,91 @@
 """Matches the prints of two captures, in the time that both cover. `overlaps.py` has the rule.
 
-Packets are equal only if their link type, wire length and captured bytes are, and nearly their time.
-Strays have no say in whether a run is common. One that has the same place in both belongs to it.
+Two writers stamp a packet a little apart, put neighbours in another order, and may each drop a few. So packets
+are first paired, by link type, wire length, captured bytes and nearly their time. The pairs are then judged.
+Strays have no say in that. One that has the same place in both belongs to the overlap.
 """
 
-from collections.abc import Iterator, Set
-from functools import reduce
+from collections.abc import Iterator
 from itertools import islice
 
 import numpy as np
 import numpy.typing as npt
 
+from hypersum.capture import holes
 from hypersum.capture.census import SHARED_START
+from hypersum.capture.holes import Holes
 from hypersum.capture.prints import PRINT, Prints
 from hypersum.capture.sample import US
 from hypersum.plan.overlaps import SKEW_US, USUAL_SKEW_US
-from hypersum.plan.receipt import Run
+from hypersum.plan.pairing import Places, paired
 from hypersum.plan.sharing import ENOUGH_MARKS, MIRRORED, SHARE
 from hypersum.plan.spans import Span
 
-MAX_RUNS = 1000  # Each stray that only one of the two has parts a run, and a receipt keeps them all.
-TRIES = 16  # Places at which a run may begin. More come only of frames that repeat within one microsecond.
+MAX_RANGES = 1000  # Each drop or stray parts a range, and a receipt keeps them all.
+MAX_UNPAIRED = 2**22  # Prints of 32 bytes.
+# A gap is a stretch of packets that only one of the two has. Each of the first few needs so many pairs,
+# and each further one so many. More are a sign of two filters, or of threads with some packets in common.
+FEW_GAPS, PAIRS_FOR_FEW, PAIRS_FOR_MORE = 8, 4, 32
+SWAP = 4  # Places by which a flood's packet may lie beyond the edge of an overlap.
+TRIES = 16  # Places at which an overlap may begin. More come only of frames that repeat within a microsecond.
 _Keys = npt.NDArray[np.uint64]
-_Numbers = npt.NDArray[np.int64]
 
 
 class Side:
-    """The prints of one capture that have been read, and not yet matched."""
+    """The prints of one capture that have been read and have no pair, and the ranges of those that have."""
 
-    def __init__(self, first: int, end: int, common_us: Span, own_us: Span) -> None:
+    def __init__(self, first: int, end: int, common_us: Span, own_us: Span, taken: Holes) -> None:
+        """Those that are `taken` have their pairs in other appends of the other file."""
         self.first, self.end, self._common_us, self._own_us = first, end, common_us, own_us
+        self._taken = taken
         self.timely = self.strays = np.empty(0, PRINT)
+        self.repeated = np.empty(0, np.uint64)  # The frames that come more often than a mirror gives them.
+        self.common: Holes = ()
 
     def take(self, prints: Prints) -> None:
         is_timely = (self._common_us[0] <= prints["time_us"]) & (prints["time_us"] <= self._common_us[1])
-        self.timely = np.concatenate([self.timely, prints[is_timely]])
-        self.strays = np.concatenate([self.strays, prints[~is_timely]])
+        frames = np.concatenate([self.timely["frame"], prints["frame"][is_timely]])
+        frames, counts = np.unique(frames, return_counts=True)
+        self.repeated = frames[(counts > MIRRORED) | np.isin(frames, self.repeated)]
+        is_free = ~_are_in(self._taken, prints["number"])
+        self.timely = np.concatenate([self.timely, prints[is_timely & is_free]])
+        self.strays = np.concatenate([self.strays, prints[~is_timely & is_free]])
 
     def drop(self, count: int) -> None:
         """Forget so many, and the strays before the last of them."""
-        if count:
-            self.strays = self.strays[self.strays["number"] > self.timely["number"][count - 1]]
-            self.timely = self.timely[count:]
+        self.strays = self.strays[self.strays["number"] > self.timely["number"][count - 1]]
+        self.timely = self.timely[count:]
 
-    def begins_at(self, at: int) -> bool:
-        number = self.timely["number"][at]
-        return bool(number - self.first == np.count_nonzero(self._outside() < number))
+    def note(self, numbers: Places) -> None:
+        """Note that these have pairs."""
+        numbers = np.sort(numbers)
+        firsts, lasts = numbers[np.diff(numbers, prepend=-2) != 1], numbers[np.diff(numbers, append=-2) != 1]
+        self.common = holes.joined((*self.common, *zip(firsts.tolist(), (lasts + 1).tolist(), strict=True)))
+        self.timely, self.strays = (
+            own[~_are_in(self.common, own["number"])] for own in (self.timely, self.strays)
+        )
 
-    def ends_at(self, at: int) -> bool:
-        number = self.timely["number"][at]
-        return bool(self.end - 1 - number == np.count_nonzero(self._outside() > number))
+    def between(self, first: int, end: int = holes.NO_END) -> Prints:
+        return self.timely[slice(*np.searchsorted(self.timely["number"], [first, end]))]
 
-    def _outside(self) -> _Numbers:
-        """Return the indexes of those that are no part of their file's time."""
+    def rare(self, prints: Prints) -> Prints:
+        return prints[~np.isin(prints["frame"], self.repeated)]
+
+    @property
+    def ahead(self) -> Prints:
+        """Those after its last pair."""
+        return self.between(self.common[-1][1] if self.common else 0)
+
+    def unpaired(self) -> Places:
+        """Count its packets before, between and after its common ranges, without those of a stray time."""
         times_us = self.strays["time_us"]
-        return np.asarray(self.strays["number"][(times_us < self._own_us[0]) | (self._own_us[1] < times_us)])
+        outside = self.strays["number"][(times_us < self._own_us[0]) | (self._own_us[1] < times_us)]
+        edges = np.array([self.first, *np.ravel(self.common), self.end])
+        return np.diff(edges - np.searchsorted(outside, edges))[::2]
+
+
+def _are_in(ranges: Holes, numbers: Places) -> npt.NDArray[np.bool_]:
+    return np.asarray(np.searchsorted(np.array(ranges, np.int64).ravel(), numbers, side="right") % 2 == 1)
 
 
 def _are_equal(ours: Prints, theirs: Prints, skew_us: int = SKEW_US) -> npt.NDArray[np.bool_]:
@@ -71,119 +102,153 @@ def _places(inner: Prints, outer: Prints, skew_us: int) -> Iterator[int]:
         yield from map(int, islice(np.flatnonzero(is_change), TRIES))
 
 
-def alignment(own: Side, other: Side, shifts: Set[int]) -> tuple[int, int] | None:
-    """Return the places from which the two are equal so far. One is its capture's beginning."""
+def alignment(own: Side, other: Side) -> tuple[int, int] | None:
+    """Return the index in each at which the later one begins. Times alone can't show that in a flood."""
     ours, theirs = own.timely, other.timely
-    tries = []
-    for shift in sorted(shifts):
-        number = max(ours["number"][0], theirs["number"][0] - shift)
-        found = (np.flatnonzero(ours["number"] == number), np.flatnonzero(theirs["number"] == number + shift))
-        tries += [(int(at), int(its), SKEW_US) for at, its in zip(*found, strict=False)]
+
+    def starts(lead: int) -> tuple[int, int]:
+        return int(ours["number"][max(0, lead)]), int(theirs["number"][max(0, -lead)])
+
     for skew_us in 0, SKEW_US:
-        tries += ((0, at, skew_us) for at in _places(ours, theirs, skew_us))
-        tries += ((at, 0, skew_us) for at in _places(theirs, ours, skew_us))
-    for at, its, skew_us in tries:
-        count, begins = min(len(ours) - at, len(theirs) - its), own.begins_at(at) or other.begins_at(its)
-        if begins and _are_equal(ours[at:][:count], theirs[its:][:count], skew_us).all():
-            return at, its
-    return None
-
-
-def _is_telling(own: Side, other: Side, at: int, its: int) -> bool:
-    """Whether a run is more than a mirror's duplicates, a flood, keepalives or a broadcast would give."""
-    count = min(len(own.timely) - at, len(other.timely) - its)
-    ours, theirs = own.timely[at:][:count], other.timely[its:][:count]
-    begin_files = [not side.first and side.begins_at(place) for side, place in ((own, at), (other, its))]
-    needed = 2 if any(begin_files) else ENOUGH_MARKS  # An append may begin anywhere.
-    skews_us, length_us = abs(ours["time_us"] - theirs["time_us"]), int(np.ptp(ours["time_us"]))
-    if length_us and not skews_us.any():
-        return len(np.unique(ours["frame"])) >= needed
-    rare = reduce(
-        np.intersect1d, (_rare(one.timely, one.timely["frame"])[0] for one in (own, other)), ours["frame"]
+        for lead in *(-at for at in _places(ours, theirs, skew_us)), *_places(theirs, ours, skew_us):
+            one, its = ours[max(0, lead) :], theirs[max(0, -lead) :]
+            if _are_equal(one[: len(its)], its[: len(one)], skew_us).all():
+                return starts(lead)
+    rare = own.rare(ours), other.rare(theirs)
+    here, there = (
+        np.searchsorted(prints["number"], few["number"][places[:TRIES]])
+        for prints, few, places in zip((ours, theirs), rare, paired(*rare, SKEW_US), strict=True)
     )
-    if skews_us.any():
-        # Files that begin with the same packet are a conversion, or threads behind a mirror, and no restart.
-        is_close = np.median(skews_us) <= min(USUAL_SKEW_US, length_us / 2)
-        begin_together = all(begin_files) or ours["number"][0] == theirs["number"][0]
-        return bool(is_close) and len(rare) >= needed and not begin_together
-    # It has one tick of a coarse clock. A mirror or a flood that repeats its packets does so nearby too.
-    around = [
-        np.delete(side.timely["frame"], slice(place, place + count))
-        for side, place in ((own, at), (other, its))
-    ]
-    return len(rare) >= ENOUGH_MARKS and all(len(np.unique(one)) >= SHARE * len(one) for one in around)
+    return starts(_median(here - there)) if len(here) else None
 
 
-def is_redated(own: Side, other: Side, places: tuple[int, int]) -> bool:
-    """Whether a stray of one has another time in the other, as when `editcap` dates an untimed packet."""
-    shift = other.timely["number"][places[1]] - own.timely["number"][places[0]]
-    for strays, step, side in (own.strays, shift, other), (other.strays, -shift, own):
-        prints = np.concatenate([side.timely, side.strays])
-        _, here, there = np.intersect1d(strays["number"] + step, prints["number"], return_indices=True)
-        if (
-            (strays["frame"][here] == prints["frame"][there]) & ~_are_equal(strays[here], prints[there])
-        ).any():
-            return True
-    return False
+def _median(numbers: Places) -> int:
+    return int(np.quantile(numbers, 0.5, method="lower"))
 
 
 class Matching:
-    """A run that two sides have in common from their first prints on, as far as it has been followed."""
+    """Pairs the packets of two sides from some indexes on, as they are read."""
 
-    def __init__(self, own: Side, other: Side, places: tuple[int, int], shifts: Set[int]) -> None:
-        self._own, self._other = own, other
-        is_known = int(other.timely["number"][places[1]] - own.timely["number"][places[0]]) in shifts
-        self.is_proven = is_known or _is_telling(own, other, *places)
-        own.drop(places[0])
-        other.drop(places[1])
-        self._times_us = set[int]()  # The first few at which both have a packet.
-        self.runs: list[Run] = []
-
-    @property
-    def is_long(self) -> bool:
-        return len(self._times_us) >= ENOUGH_MARKS
+    def __init__(self, own: Side, other: Side, starts: tuple[int, int]) -> None:
+        self._sides, self._starts = (own, other), starts
+        self._first_pairs = np.empty(0, PRINT), np.empty(0, PRINT)  # Those of the first reading that had any.
+        self._rare = np.empty(0, PRINT)  # Those of them whose frames don't repeat.
+        self._is_in_order = True
+        self.is_converted = False  # Some packet is in both, but with other bytes or a far other time.
 
     def goes_on(self) -> bool:
-        """Match all that both have read, and keep only the last pair. Return whether the run still holds."""
-        count = min(len(self._own.timely), len(self._other.timely))
-        ours, theirs = self._own.timely[:count], self._other.timely[:count]
-        if not _are_equal(ours, theirs).all():
-            return False
-        if not self.is_long:
-            same_us = ours["time_us"][ours["time_us"] == theirs["time_us"]]
-            self._times_us.update(np.unique(same_us)[:ENOUGH_MARKS].tolist())
-        strays = self._own.strays
-        self._note(ours["number"], theirs["number"], strays[strays["number"] < ours["number"][-1]])
-        for side in self._own, self._other:
-            side.drop(count - 1)
-        return len(self.runs) <= MAX_RUNS
+        """Pair all that both have read. Return whether the two may still overlap."""
+        own, other = self._sides
+        pairs = [self._pair(*self._unpaired(only_rare=True), skew_us) for skew_us in (USUAL_SKEW_US, SKEW_US)]
+        # A flood goes on after one of the two has ended. The last of the rare packets shows where that is.
+        most = min(len(own.ahead), len(other.ahead)) if any(len(one) for one, _ in pairs) else None
+        pairs += (self._pair(*self._unpaired(most), skew_us) for skew_us in (USUAL_SKEW_US, SKEW_US))
+        pairs.append(self._pair(*self._unpaired(), USUAL_SKEW_US))
+        ours, theirs = map(np.concatenate, zip(*pairs, strict=True))
+        if len(ours):
+            if not len(self._first_pairs[0]):
+                self._first_pairs = ours, theirs
+                self._rare = own.rare(other.rare(ours))
+            self._is_in_order &= bool((np.diff(theirs["number"][np.argsort(ours["number"])]) > 0).all())
+            self._pair_strays(own, other, ours["number"], theirs["number"])
+            self._pair_strays(other, own, theirs["number"], ours["number"])
+        return all(
+            len(side.common) <= MAX_RANGES and len(side.timely) + len(side.strays) <= MAX_UNPAIRED
+            for side in self._sides
+        )
 
-    def reaches_an_end(self) -> bool:
-        """Call this once one of the two has no more to be read."""
-        own, other = self._own, self._other
-        self._note(own.timely["number"][:1], other.timely["number"][:1], own.strays)
-        return own.ends_at(0) or other.ends_at(0)
+    def _unpaired(self, most_ahead: int | None = None, *, only_rare: bool = False) -> tuple[Prints, Prints]:
+        ours, theirs = (
+            side.between(start, holes.NO_END if most_ahead is None else side.common[-1][1] + most_ahead)
+            for side, start in zip(self._sides, self._starts, strict=True)
+        )
+        return (self._sides[0].rare(ours), self._sides[1].rare(theirs)) if only_rare else (ours, theirs)
 
-    def _note(self, ours: _Numbers, theirs: _Numbers, strays: Prints) -> None:
-        """Add pairs of indexes, and each stray that has its like as far from a pair beside it."""
-        shifts, after, others = theirs - ours, np.searchsorted(ours, strays["number"]), self._other.strays
-        for beside in (after - 1, after) if len(others) else ():
-            wanted = strays["number"] + shifts.take(beside, mode="clip")
-            like = others.take(np.searchsorted(others["number"], wanted), mode="clip")
-            is_new = ~np.isin(strays["number"], ours) & ~np.isin(wanted, theirs)
-            is_pair = is_new & (like["number"] == wanted) & _are_equal(strays, like)
-            ours, theirs = np.append(ours, strays["number"][is_pair]), np.append(theirs, wanted[is_pair])
+    def finish(self) -> None:
+        """Pair those that changed places across an edge, and those that a writer was slow to stamp."""
+        own, other = self._sides
+        self._pair(own.between(0, own.common[-1][1]), other.between(0, other.common[-1][1]), USUAL_SKEW_US)
+        for at, its in self._starts, (own.common[-1][1], other.common[-1][1]):
+            self._pair(own.between(at - SWAP, at + SWAP), other.between(its - SWAP, its + SWAP), SKEW_US)
+        tail = min(side.unpaired()[-1] for side in self._sides)
+        ours, theirs = (side.rare(side.between(0, side.common[-1][1] + tail)) for side in self._sides)
+        self._pair(ours, theirs, US)
+        head, tail = (min(side.unpaired()[at] for side in self._sides) for at in (0, -1))
+        ours, theirs = (one.between(one.common[0][0] - head, one.common[-1][1] + tail) for one in self._sides)
+        # Another snap length changes only the longer packets, which would pass for drops.
+        here, there = paired(ours, theirs, USUAL_SKEW_US, by="rank")
+        one, its = ours["content"][here] >> 16, theirs["content"][there] >> 16
+        is_changed = ours["frame"][here] != theirs["frame"][there]
+        self.is_converted |= bool((is_changed & ((one == its) | (one == 0) | (its == 0))).any())
+
+    def _pair(self, ours: Prints, theirs: Prints, skew_us: int) -> tuple[Prints, Prints]:
+        here, there = paired(ours, theirs, skew_us)
+        for side, numbers in zip(self._sides, (ours["number"][here], theirs["number"][there]), strict=True):
+            side.note(numbers)
+        return ours[here], theirs[there]
+
+    def _pair_strays(self, own: Side, other: Side, ours: Places, theirs: Places) -> None:
+        """Pair each stray that has its like as far from a pair beside it. `editcap` may have redated that."""
+        if not len(own.strays):
+            return
         order = np.argsort(ours)
-        order = order[ours[order] >= (self.runs[-1][0] + self.runs[-1][2] if self.runs else 0)]
-        ours, theirs = ours[order], theirs[order]
-        starts = np.flatnonzero((np.diff(ours, prepend=-2) != 1) | (np.diff(theirs, prepend=-2) != 1))
-        lengths = np.diff(starts, append=len(ours))
-        for first, its, packets in np.column_stack([ours[starts], theirs[starts], lengths]).tolist():
-            before = self.runs[-1][2] if self.runs else 0
-            if self.runs and self.runs[-1] == (first - before, its - before, before):
-                self.runs[-1] = first - before, its - before, before + packets
-            else:
-                self.runs.append((first, its, packets))
+        ours, shifts = ours[order], (theirs - ours)[order]
+        for step in -1, 0, -2, 1, -3, 2:
+            strays, others = own.strays, np.concatenate([other.timely, other.strays])
+            beside = np.searchsorted(ours, strays["number"]) + step
+            wanted = strays["number"] + shifts.take(beside, mode="clip")
+            _, here, there = np.intersect1d(wanted, others["number"], return_indices=True)
+            strays, others = strays[here], others[there]
+            is_pair = _are_equal(strays, others)
+            self.is_converted |= bool((strays["frame"] == others["frame"])[~is_pair].any())
+            own.note(strays["number"][is_pair])
+            other.note(others["number"][is_pair])
+
+    def _gaps(self) -> list[Places]:
+        """Return the lengths of each side's gaps, from the later beginning to the earlier end."""
+        ours, theirs = (side.unpaired() for side in self._sides)
+        for edge in 0, -1:
+            (ours if ours[edge] > theirs[edge] else theirs)[edge] = 0
+        return [ours[ours > 0], theirs[theirs > 0]]
+
+    def _begin_together(self) -> bool:
+        own, other = self._sides
+        begin_files = not any(side.first or side.unpaired()[0] for side in self._sides)
+        return begin_files or own.common[0][0] == other.common[0][0]
+
+    def is_whole(self) -> bool:
+        """Whether nearly all have pairs, from the beginning of one of the two to the end of one."""
+        gaps, pairs = self._gaps(), sum(end - first for first, end in self._sides[0].common)
+        count = sum(map(len, gaps))
+        if self._begin_together():  # No restart does, but a sorted copy may, or an unrelated file.
+            return self._is_in_order and not count
+        are_few = count <= min(pairs / PAIRS_FOR_FEW, FEW_GAPS + pairs / PAIRS_FOR_MORE)
+        return are_few and all(pairs >= SHARE * (pairs + own.sum()) for own in gaps)
+
+    def is_long(self) -> bool:
+        ours, theirs = (own["time_us"] for own in self._first_pairs)
+        return len(np.unique(ours[ours == theirs])) >= ENOUGH_MARKS
+
+    def is_telling(self) -> bool:
+        """Whether the pairs are more than a mirror's duplicates, a flood, keepalives or a broadcast give."""
+        ours, theirs = self._first_pairs
+        _, first = min((side.unpaired()[0], side.first) for side in self._sides)
+        needed = ENOUGH_MARKS if first else 2  # An append may begin anywhere.
+        skews_us, length_us = abs(ours["time_us"] - theirs["time_us"]), int(np.ptp(ours["time_us"]))
+        if skews_us.any():
+            # Files that begin with the same packet are a conversion, or threads behind a mirror.
+            is_close = _median(skews_us) <= min(USUAL_SKEW_US, length_us / 2)
+            return is_close and _frames(self._rare) >= needed and not self._begin_together()
+        if length_us:
+            return _frames(ours) >= needed
+        # They have one tick of a coarse clock. If the two have a mirror's copies, packets nearby repeat more.
+        share = SHARE * _frames(self._rare) / max(1, len(self._rare))
+        around = (side.rare(side.timely) for side in self._sides)
+        return _frames(self._rare) >= ENOUGH_MARKS and all(_frames(one) >= share * len(one) for one in around)
+
+
+def _frames(prints: Prints) -> int:
+    return len(np.unique(prints["frame"]))
 
 
 def _rare(prints: Prints, keys: _Keys) -> tuple[_Keys, Prints]:

@@ -37,18 +37,18 @@ class Collation(Struct, frozen=True):
     own_us: Span  # The time of each, outside which its packets are strays.
     other_us: Span
     sign_us: int | None  # The time of a packet that both samples have.
-    shifts: frozenset[int]  # Those of the runs that the two files are known to have in common.
+    known: tuple[Common, ...]  # What other parts of the two files have in common.
 
 
 class Collated(Struct, frozen=True):
     upload: str  # The other's. If its bytes were gone, a re-send may bring new ones.
-    shifts: frozenset[int]
+    was_known: bool  # Whether the two files were known to overlap.
     common: Common | None = None
     is_shared: bool = False  # They have packets in common that can't be left out.
     is_apart: bool = False  # All their common time was read, and no header is in both.
 
     def answers(self, collation: Collation) -> bool:
-        return self.is_apart or collation.shifts <= self.shifts
+        return self.is_apart or self.was_known or not collation.known
 
 
 class _Marks(NamedTuple):
@@ -103,15 +103,15 @@ def _are_marked_apart(*segments: Segment) -> bool:
 
 
 def collation(
-    new: Receipt, earlier: Receipt, shifts: frozenset[int], *, is_suspect: bool
+    new: Receipt, earlier: Receipt, known: tuple[Common, ...], *, is_suspect: bool
 ) -> Collation | None:
     """Return the reading that two of a tap's files need, unless their samples rule out a common run."""
     own, other = new.segment, earlier.segment
-    if not (shifts or is_suspect) and _are_marked_apart(own, other):
+    if not (known or is_suspect) and _are_marked_apart(own, other):
         return None
     own_us, other_us = spans = own_span(new, HOUR_US), own_span(earlier, HOUR_US)
     common_us = common_span(new, earlier, spans) if own.days == other.days else meet(own_us, other_us)
-    if shifts and common_us[0] > common_us[1] and 0 < (gap := meet(*spans))[0] - gap[1] <= SKEW_US:
+    if known and common_us[0] > common_us[1] and 0 < (gap := meet(*spans))[0] - gap[1] <= SKEW_US:
         common_us = gap[::-1]
     first_us, last_us = common_us
     if first_us > last_us or last_us < new.hours[0].first_s * US:  # A file that has grown adds only its end.
@@ -135,11 +135,11 @@ def collation(
     )
     if (
         signs
-        or shifts
+        or known
         or is_suspect
         or not (is_within or ours.lack_one_of(theirs) or theirs.lack_one_of(ours))
     ):
-        return Collation(other, common_us, own_us, other_us, min(signs, default=None), shifts)
+        return Collation(other, common_us, own_us, other_us, min(signs, default=None), known)
     return None
 
 
@@ -161,13 +161,30 @@ def one_for_each(jobs: Iterable[Collation]) -> tuple[Collation, ...]:
     return tuple(joined.values())
 
 
-def shifts_between(
+def known_between(
     own: Segment, other: Segment, commons: Iterable[Common], ledgers: Iterable[Ledger]
-) -> frozenset[int]:
-    """Return by how much the other file's indexes exceed this one's, in the runs that are known."""
-    files = own.file, other.file
-    known = [shift for ledger in ledgers for shift in ledger.shifts.get(files, ())]
-    return frozenset(known).union(*(one.shifts for one in commons if one.file == other.file))
+) -> tuple[Common, ...]:
+    """Return the first that their two files are known to have in common, and all that is in either part."""
+    if not (own.start and other.start):  # A first packet may be a filler, which many files have.
+        return ()
+    known = {one for ledger in ledgers for one in ledger.between.get((own.file, other.file), ())}
+    known.update(one for one in commons if one.file == other.file)
+    ordered = sorted(known, key=attrgetter("ours", "theirs"))
+    near = (one for one in ordered[1:] if _reaches(one.ours, own) or _reaches(one.theirs, other))
+    return *ordered[:1], *near
+
+
+def _reaches(ranges: Holes, segment: Segment) -> bool:
+    return ranges[0][0] < segment.end and segment.first < ranges[-1][1]
+
+
+def paired_elsewhere(own: Segment, job: Collation) -> tuple[Holes, Holes]:
+    """Return the packets of each whose pairs are in another part of the other's file. None may have two."""
+    apart = [one for one in job.known if not (_reaches(one.ours, own) and _reaches(one.theirs, job.other))]
+    return (
+        holes.joined(hole for one in apart for hole in one.ours),
+        holes.joined(hole for one in apart for hole in one.theirs),
+    )
 
 
 def inherited(segment: Segment, first: int, ledger: Ledger) -> Holes:
@@ -179,6 +196,5 @@ def inherited(segment: Segment, first: int, ledger: Ledger) -> Holes:
 
 def holes_of(new: Receipt, commons: Sequence[Common], ledger: Ledger) -> Holes:
     """Return those that it has inherited, and the runs that it has in common with a day's receipts."""
-    runs = (run for one in commons if ledger.index_of(one.other) is not None for run in one.runs)
-    own = holes.joined((first, first + packets) for first, _, packets in runs)
+    own = holes.joined(hole for one in commons if ledger.index_of(one.other) is not None for hole in one.ours)
     return holes.joined((*new.segment.holes, *holes.within(own, new.first, new.segment.end)))

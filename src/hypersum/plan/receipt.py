@@ -26,23 +26,17 @@ class Comparison(Struct, frozen=True, array_like=True, gc=False):
     rewritten: bool = False  # From release 0.6.0: they are the same packets, but with other identities.
 
 
-Run = tuple[int, int, int]  # Its first index in one capture, that in another, and its packets.
-
-
 class Common(Struct, frozen=True, array_like=True, gc=False):
     """Another such fact: the packets that it has in common with a file of its tap. See `overlaps.py`."""
 
     other: str  # That segment's key,
     file: bytes  # and its `file`.
-    runs: tuple[Run, ...]  # There are several only if strays part them.
-
-    @property
-    def shifts(self) -> set[int]:
-        return {its - first for first, its, _ in self.runs}
+    ours: Holes  # The ranges of those packets in this capture,
+    theirs: Holes  # and in the other.
 
     def seen_from(self, own: "Segment") -> "Common":
         """Return it as a fact about the other, given the segment that has it."""
-        return Common(own.key, own.file, tuple((its, first, packets) for first, its, packets in self.runs))
+        return Common(own.key, own.file, self.theirs, self.ours)
 
 
 class Parent(Struct, frozen=True, gc=False):
@@ -138,7 +132,7 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
 
     @property
     def file(self) -> bytes:
-        """What tells its file from others, which may begin with the same filler. See `files_of`."""
+        """What tells its file from others, which may begin with the same filler."""
         return self.start or self.head or self.identity
 
     def begins_like(self, other: "Segment") -> bool:
@@ -216,12 +210,6 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
             packed=pack([piece.within(day) for piece in self.pieces], self.census.sample),
             trimmed=tuple(piece.within(day) for piece in self.trimmed),
         )
-
-
-def files_of(segments: Sequence[Segment]) -> list[bytes]:
-    """Return the file of each. One that is too short for a `start` is part of the first that has its head."""
-    starts = {one.head: one.start for one in reversed(segments) if one.start}
-    return [one.start or starts.get(one.head, one.file) for one in segments]
 
 
 class Recount(Struct, frozen=True, gc=False):

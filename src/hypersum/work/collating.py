@@ -9,11 +9,12 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from hypersum.capture.holes import Holes
 from hypersum.capture.prints import PRINT
 from hypersum.capture.sample import US, Query
 from hypersum.errors import NotFound
-from hypersum.plan.matching import Matching, Side, alignment, are_shared, is_redated
-from hypersum.plan.overlaps import SKEW_US, Collated, Collation
+from hypersum.plan.matching import Matching, Side, alignment, are_shared
+from hypersum.plan.overlaps import SKEW_US, Collated, Collation, known_between, paired_elsewhere
 from hypersum.plan.receipt import Common, Segment
 from hypersum.plan.sharing import MayRepeat, refusal
 from hypersum.plan.spans import DAY_US, HOUR_US, Span, meet, of_seconds, times_us
@@ -32,8 +33,10 @@ async def collate(
 
     For one that is `restored`, it only reports that sign, since its own history may have read the two.
     """
-    found = []
-    for job in jobs:
+    found = list[Collated]()
+    for asked in jobs:
+        commons = *asked.known, *(one.common for one in found if one.common)
+        job = replace(asked, known=known_between(segment, asked.other, commons, ()))
         try:
             found.append(await _collate(pieces, segment, job))
         except (MayRepeat, NotFound) as error:  # The second is for its own bytes, which a restore may lack.
@@ -41,24 +44,32 @@ async def collate(
                 raise
             if job.sign_us is not None and not restored:
                 raise refusal(job.other) from error.__cause__
-            found.append(Collated(job.other.upload, job.shifts, is_shared=job.sign_us is not None))
+            found.append(Collated(job.other.upload, bool(job.known), is_shared=job.sign_us is not None))
     return found
 
 
 class _Reader(Side):
     def __init__(
-        self, pieces: Pieces, segment: Segment, upload: Segment, common_us: Span, own_us: Span
+        self, pieces: Pieces, segment: Segment, upload: Segment, common_us: Span, own_us: Span, taken: Holes
     ) -> None:
-        super().__init__(segment.first, segment.end, common_us, own_us)
+        super().__init__(segment.first, segment.end, common_us, own_us, taken)
         self._pieces, self._segment, self._upload = pieces, segment, upload
         # A receipt can't tell which packets beyond midnight are strays, so all that are far off are read.
         near_us = meet(own_us, (common_us[0] - HOUR_US, common_us[1] + HOUR_US))
         self._query = Query(*common_us, prints=min(FIRST_BATCH, BATCH), own_us=near_us)
         self.unread = _pieces_for(segment, common_us, near_us)
 
+    @property
+    def is_short(self) -> bool:
+        """Whether it has more to read, and under half a batch is at hand."""
+        return bool(self.unread) and len(self.ahead) < self._query.prints // 2
+
+    def is_past(self, other: "_Reader") -> bool:
+        """Whether it has been read as far as the other's packets go."""
+        return not self.unread or bool((other.ahead["time_us"] < self.ahead["time_us"][-1]).all())
+
     async def fill(self) -> None:
-        """Read on, unless half a batch is at hand."""
-        while self.unread and len(self.timely) < self._query.prints // 2:
+        while self.is_short:
             data = await ask(self._pieces, self._segment, self.unread[0], self._query, self._upload)
             self.take(prints := np.frombuffer(data, PRINT))
             if len(prints) < self._query.prints:
@@ -104,8 +115,8 @@ def _pieces_for(segment: Segment, common_us: Span, own_us: Span) -> list[int]:
 
 async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated:
     async def begin(common_us: Span) -> tuple[_Reader, _Reader] | None:
-        own = _Reader(pieces, segment, segment, common_us, job.own_us)
-        other = _Reader(pieces, job.other, segment, common_us, job.other_us)
+        own = _Reader(pieces, segment, segment, common_us, job.own_us, taken[0])
+        other = _Reader(pieces, job.other, segment, common_us, job.other_us, taken[1])
         # The later one has that time at its beginning, which is the cheaper to read.
         for reader in (own, other) if job.own_us > job.other_us else (other, own):
             await reader.fill()
@@ -115,7 +126,8 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
         await other.reach(own)
         return own, other
 
-    nothing, begin_alike = Collated(job.other.upload, job.shifts), segment.head == job.other.head
+    nothing, begin_alike = Collated(job.other.upload, bool(job.known)), segment.head == job.other.head
+    taken = paired_elsewhere(segment, job)
     # With a margin for each writer's own timestamps, and for the next tick of a coarse clock.
     first_us, last_us = job.common_us
     margin_us = SKEW_US if first_us % US or last_us % US else US
@@ -126,14 +138,15 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
         one[(first_us <= one["time_us"]) & (one["time_us"] <= last_us)] for one in (own.timely, other.timely)
     )
     is_all = not (own.unread or other.unread)
-    if places := alignment(own, other, job.shifts):
-        if await asyncio.to_thread(is_redated, own, other, places):
-            return replace(nothing, is_shared=True)
-        matching = await asyncio.to_thread(Matching, own, other, places, job.shifts)
-        if await _holds(matching, readers):
-            if matching.is_proven and not job.other.separate:
-                return replace(nothing, common=Common(job.other.key, job.other.file, tuple(matching.runs)))
-            if matching.is_proven or matching.is_long:
+    if starts := await asyncio.to_thread(_starts, own, other, job.known):
+        holds = await _follow(matching := Matching(own, other, starts), own, other)
+        is_known = bool(job.known and own.common)
+        if is_known or (holds and matching.is_whole()):
+            is_proven = is_known or await asyncio.to_thread(matching.is_telling)
+            if holds and is_proven and not (matching.is_converted or job.other.separate):
+                common = Common(job.other.key, job.other.file, own.common, other.common)
+                return replace(nothing, common=common)
+            if is_proven or matching.is_long():
                 return replace(nothing, is_shared=True)
     if first_us == last_us:  # A rotation may part a mirror's two copies of some packets.
         return nothing
@@ -151,10 +164,19 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
     return nothing
 
 
-async def _holds(matching: Matching, readers: Sequence[_Reader]) -> bool:
-    """Follow a run until one of the two has no more packets in the common time."""
-    while await asyncio.to_thread(matching.goes_on):
-        await all_of(reader.fill_amply() for reader in readers)
-        if any(len(reader.timely) == 1 for reader in readers):
-            return matching.reaches_an_end()
+def _starts(own: Side, other: Side, known: Sequence[Common]) -> tuple[int, int] | None:
+    """Return the index in each file at which their overlap begins, if they may have one."""
+    if not known:
+        return alignment(own, other)
+    first, its = known[0].ours[0][0], known[0].theirs[0][0]
+    return (first, its) if first < own.end and its < other.end else alignment(own, other) or (0, 0)
+
+
+async def _follow(matching: Matching, own: _Reader, other: _Reader) -> bool:
+    """Pair their packets until one has no more in the common time. Return whether it came to that."""
+    while await asyncio.to_thread(matching.goes_on) and own.common:
+        if not (own.is_short or other.is_short):
+            await asyncio.to_thread(matching.finish)
+            return own.is_past(other) and other.is_past(own)
+        await all_of(reader.fill_amply() for reader in (own, other))
     return False
