@@ -1,6 +1,6 @@
 """Matches the prints of two captures, in the time that both cover. `overlaps.py` has the rule.
 
-Two writers stamp a packet a little apart, put neighbours in another order, and may each drop a few. So packets
+Two writers stamp a packet a little apart, swap neighbours, and may each drop a few. So packets
 are first paired, by link type, wire length, captured bytes and nearly their time. The pairs are then judged.
 Strays have no say in that. One that has the same place in both belongs to the overlap.
 """
@@ -81,7 +81,7 @@ class Side:
         times_us = self.strays["time_us"]
         outside = self.strays["number"][(times_us < self._own_us[0]) | (self._own_us[1] < times_us)]
         edges = np.array([self.first, *np.ravel(self.common), self.end])
-        return np.diff(edges - np.searchsorted(outside, edges))[::2]
+        return np.asarray(np.diff(edges - np.searchsorted(outside, edges))[::2])
 
 
 def _are_in(ranges: Holes, numbers: Places) -> npt.NDArray[np.bool_]:
@@ -139,11 +139,16 @@ class Matching:
     def goes_on(self) -> bool:
         """Pair all that both have read. Return whether the two may still overlap."""
         own, other = self._sides
-        pairs = [self._pair(*self._unpaired(only_rare=True), skew_us) for skew_us in (USUAL_SKEW_US, SKEW_US)]
+        starts, no_ends = self._starts, (holes.NO_END, holes.NO_END)
+        pairs = [self._pair(starts, no_ends, skew_us, only_rare=True) for skew_us in (USUAL_SKEW_US, SKEW_US)]
         # A flood goes on after one of the two has ended. The last of the rare packets shows where that is.
-        most = min(len(own.ahead), len(other.ahead)) if any(len(one) for one, _ in pairs) else None
-        pairs += (self._pair(*self._unpaired(most), skew_us) for skew_us in (USUAL_SKEW_US, SKEW_US))
-        pairs.append(self._pair(*self._unpaired(), USUAL_SKEW_US))
+        has_rare = any(len(one) for one, _ in pairs)
+        ends = self._ends(min(len(own.ahead), len(other.ahead))) if has_rare else no_ends
+        pairs.append(self._pair(starts, ends, USUAL_SKEW_US))
+        # The first few may have changed places across the edge.
+        pairs.append(self._pair((0, 0), (starts[0] + SWAP, starts[1] + SWAP), USUAL_SKEW_US))
+        pairs.append(self._pair(starts, ends, SKEW_US))
+        pairs.append(self._pair(starts, no_ends, USUAL_SKEW_US))
         ours, theirs = map(np.concatenate, zip(*pairs, strict=True))
         if len(ours):
             if not len(self._first_pairs[0]):
@@ -157,22 +162,15 @@ class Matching:
             for side in self._sides
         )
 
-    def _unpaired(self, most_ahead: int | None = None, *, only_rare: bool = False) -> tuple[Prints, Prints]:
-        ours, theirs = (
-            side.between(start, holes.NO_END if most_ahead is None else side.common[-1][1] + most_ahead)
-            for side, start in zip(self._sides, self._starts, strict=True)
-        )
-        return (self._sides[0].rare(ours), self._sides[1].rare(theirs)) if only_rare else (ours, theirs)
+    def _ends(self, more: int) -> tuple[int, int]:
+        """Return the index in each that is so far after its last pair."""
+        return self._sides[0].common[-1][1] + more, self._sides[1].common[-1][1] + more
 
     def finish(self) -> None:
-        """Pair those that changed places across an edge, and those that a writer was slow to stamp."""
-        own, other = self._sides
-        self._pair(own.between(0, own.common[-1][1]), other.between(0, other.common[-1][1]), USUAL_SKEW_US)
-        for at, its in self._starts, (own.common[-1][1], other.common[-1][1]):
-            self._pair(own.between(at - SWAP, at + SWAP), other.between(its - SWAP, its + SWAP), SKEW_US)
-        tail = min(side.unpaired()[-1] for side in self._sides)
-        ours, theirs = (side.rare(side.between(0, side.common[-1][1] + tail)) for side in self._sides)
-        self._pair(ours, theirs, US)
+        """Pair those that a writer was slow to stamp: a flood's at the edges, and rare ones anywhere."""
+        for at, its in self._starts, self._ends(0):
+            self._pair((at - SWAP, its - SWAP), (at + SWAP, its + SWAP), SKEW_US)
+        self._pair((0, 0), self._ends(min(side.unpaired()[-1] for side in self._sides)), US, only_rare=True)
         head, tail = (min(side.unpaired()[at] for side in self._sides) for at in (0, -1))
         ours, theirs = (one.between(one.common[0][0] - head, one.common[-1][1] + tail) for one in self._sides)
         # Another snap length changes only the longer packets, which would pass for drops.
@@ -181,7 +179,14 @@ class Matching:
         is_changed = ours["frame"][here] != theirs["frame"][there]
         self.is_converted |= bool((is_changed & ((one == its) | (one == 0) | (its == 0))).any())
 
-    def _pair(self, ours: Prints, theirs: Prints, skew_us: int) -> tuple[Prints, Prints]:
+    def _pair(
+        self, firsts: tuple[int, int], ends: tuple[int, int], skew_us: int, *, only_rare: bool = False
+    ) -> tuple[Prints, Prints]:
+        """Pair those of a range of each, and return them."""
+        ours, theirs = (
+            side.rare(side.between(first, end)) if only_rare else side.between(first, end)
+            for side, first, end in zip(self._sides, firsts, ends, strict=True)
+        )
         here, there = paired(ours, theirs, skew_us)
         for side, numbers in zip(self._sides, (ours["number"][here], theirs["number"][there]), strict=True):
             side.note(numbers)
