@@ -4,6 +4,6 @@
 - **How it showed:** Release 0.6.0 published a day without a listed tap's sign-off. After the upgrade, that tap is retired, and `rebuild` makes another version. Neither the cluster's readers nor the archive's are told of the tap any more. By the code, a late file does the same. It takes no fault.
 - **Promise:** docs/caveats.md says that a tap that a day was first published without "is named in its later versions too, even if it is retired".
 - **Cause:** `Day.expected_taps` in `plan/day.py` takes those taps from `first_close`, which releases before 0.7.0 didn't store.
-- **Suggested fix:** For a published day without `first_close`, have the round carry over the `unsigned_taps` of the manifest before.
-- **Fix:** None yet.
-- **Test:** `tests/finds/operator/o510_an_upgraded_day_forgets_its_retired_tap.py`.
+- **Fix:** A round of such a day first makes the last manifest's unsigned taps the day's own.
+- **Cost:** It reads that manifest once more. A tap that was listed only for a later version of such a day stays named too.
+- **Test:** `test_so_it_is_if_an_earlier_release_noted_nothing_of_the_close` in `tests/calls/test_expected_taps.py`.

@@ -69,30 +69,35 @@ def test_an_old_catalogs_revocation_stands_though_its_tokens_are_dropped():
     simulate(scenario(), 0)
 
 
-@pytest.mark.parametrize("cause", ["a false claim", "a lost catalog"])
+@pytest.mark.parametrize("cause", ["a false claim", "a lost catalog", "a catalog that is lost twice"])
 def test_a_machine_is_shut_out_during_a_halt_and_stays_so_after_the_restore(cause):
     async def record(admin, call):
         admin._make_token(api.Token.revoking(call.host, 7), bytes(32))
         return []
 
+    async def lose_it(cluster):
+        await stop(cluster, cluster.members, 5)
+        lose_catalog(cluster)
+        await start(cluster, cluster.members)
+
     async def scenario():
         cluster = await started("abcabc")
         await create(cluster, "ana")
-        if cause == "a lost catalog":
-            await stop(cluster, cluster.members, 5)
-            lose_catalog(cluster)
-            await start(cluster, cluster.members)
+        if "lost" in cause:
+            await lose_it(cluster)
         else:
             follower = cluster.host(cluster.members[-1]).node.follower
             follower.disk = replace(follower.disk, witness=Witness("made-up", 10**6))
             await asyncio.sleep(3)
         await asyncio.wait_for(cluster.ask(api.RevokeMachine("stolen")), 30)
         assert await is_shut_out(cluster) and (await cluster.ask(api.GetStatus())).halted
-        await (cluster.ask(api.Restore({})) if cause == "a lost catalog" else override(cluster))
+        if "twice" in cause:
+            await lose_it(cluster)
+        await (cluster.ask(api.Restore({})) if "lost" in cause else override(cluster))
         await stop(cluster, cluster.members, 5)
         await start(cluster, cluster.members)
         assert "ana" in [token.name for token in await cluster.ask(api.ListTokens())]
-        assert await is_shut_out(cluster)
+        assert await is_shut_out(cluster) and any("stolen" in key for key in await cluster.ask(api.Backup()))
 
     with patch.object(Admin, "revoke_machine", record):
         simulate(scenario(), 0)

@@ -222,7 +222,10 @@ class Follower:
             disk.witness, Witness(disk.journalled_in, disk.journalled), witness.term_id
         )
         if not ahead or (heartbeat.halted and not heartbeat.trusted):
+            is_news = view is not self.view
             self._follow(heartbeat, view)
+            if is_news and not heartbeat.trusted:
+                await self._note_halt(Tokens.of(view.grants, heartbeat.tokens_signature))
         if ahead:
             return Echo(
                 self._report(),
@@ -235,6 +238,7 @@ class Follower:
                 sent_s=running_s(),
                 stayed=bool(self._noted and self._noted.term_id == disk.witness.term_id),
                 journalled_in=disk.journalled_in,
+                of_halts=disk.of_halts,
                 proof=disk.proof,
             )
         if not heartbeat.trusted:  # It tells nobody anything, and mustn't make an old disk a witness.
@@ -263,13 +267,23 @@ class Follower:
                 self.disk = replace(self.disk, witness=witness, proof=proof)
                 return
 
+    async def _note_halt(self, tokens: Tokens) -> None:
+        if not tokens.revocations <= self._remembered_revocations():
+            others = (one for one in self.disk.of_halts if not one.revocations <= tokens.revocations)
+            self.disk = replace(self.disk, of_halts=(*others, tokens))
+            await self.save()
+
+    def _remembered_revocations(self) -> set[Grant]:
+        return {grant for one in (self.disk.tokens, *self.disk.of_halts) if one for grant in one.revocations}
+
     def _note(self, heartbeat: Heartbeat, view: View) -> None:
         """Have the label remember what a restore will ask."""
         if view is not self._noted:
             holders = {m.id for m in view.members if m.state != "out" and not m.drained}
             in_service, self._noted = len(holders) if self.me.id in holders else 0, view
             tokens = Tokens.of(view.grants, heartbeat.tokens_signature)
-            self.disk = replace(self.disk, in_service=in_service, tokens=tokens)
+            of_halts = tuple(one for one in self.disk.of_halts if not one.revocations <= tokens.revocations)
+            self.disk = replace(self.disk, in_service=in_service, tokens=tokens, of_halts=of_halts)
         witness, seen = heartbeat.witness, self.disk.witness
         self.disk = replace(self.disk, down=self.down)
         if witness.term_id != seen.term_id or witness.commit > seen.commit:
@@ -312,7 +326,7 @@ class Follower:
 
     def _revocations(self, grants: Iterable[Grant]) -> dict[str, float]:
         """Those that the disk remembers count too, since a lost catalog has none."""
-        known = *grants, *(self.disk.tokens.admins if self.disk.tokens else ())
+        known = *grants, *self._remembered_revocations()
         return dict(sorted((str(g.token.tap), g.token.created_s) for g in known if g.token.role == "node"))
 
     def _shut_out(self, view: View) -> None:
@@ -351,7 +365,8 @@ class Follower:
     async def save(self) -> None:
         wanted = self.disk.witness.commit
         async with self._saving:
-            if self._saved.witness.commit < wanted or self._saved_s < 0:
+            is_behind = self._saved.witness.commit < wanted or self._saved.of_halts != self.disk.of_halts
+            if is_behind or self._saved_s < 0:
                 disk = self.disk
                 # A full disk costs one witness of many, and mustn't cost an acknowledgement.
                 with suppress(OSError):

@@ -31,6 +31,9 @@ class Disk(Struct, frozen=True):
     down: frozenset[str] = frozenset()  # The nodes that then were, and so took no later part of the journal.
     in_service: int = 0  # How many nodes then were, which paces joins and tells a restore.
     tokens: Tokens | None = None
+    of_halts: tuple[
+        Tokens, ...
+    ] = ()  # Those of halted catalogs that revoked a machine, which no journal has.
     copy_of: str = ""  # A node that was found running on another copy of this disk.
     proof: Proof | None = None  # Of `witness`, at an enrolled site.
     format: int = DISK_FORMAT

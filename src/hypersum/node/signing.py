@@ -142,10 +142,14 @@ class Signing:
         """Drop the proof and the tokens that a disk claims to have, unless a coordinator signed them."""
         if echo.proof and not self.proves(echo.proof, echo.witness):
             echo = replace(echo, proof=None)
-        if not (echo.tokens and self._identity and self._identity.enrolled_s):
+        if not ((echo.tokens or echo.of_halts) and self._identity and self._identity.enrolled_s):
             return echo
-        is_true = self._signatures.is_by_control(_text(echo.tokens), echo.tokens.signature)
-        return echo if is_true else replace(echo, tokens=None)
+
+        def is_true(tokens: Tokens) -> bool:
+            return self._signatures.is_by_control(_text(tokens), tokens.signature)
+
+        tokens = echo.tokens if echo.tokens and is_true(echo.tokens) else None
+        return replace(echo, tokens=tokens, of_halts=tuple(filter(is_true, echo.of_halts)))
 
     @cached_property
     def journal_authority(self) -> str:

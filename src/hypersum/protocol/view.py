@@ -41,6 +41,10 @@ class Tokens(Struct, frozen=True):
         admins = tuple(grant for grant in grants if grant.token.role in ("admin", "node"))
         return cls(admins, b"".join(grant.digest[:MARK_BYTES] for grant in grants), signature)
 
+    @property
+    def revocations(self) -> set[Grant]:
+        return {grant for grant in self.admins if grant.token.role == "node"}
+
     def has(self, grant: Grant) -> bool:
         starts = range(0, len(self.marks), MARK_BYTES)
         return any(self.marks.startswith(grant.digest[:MARK_BYTES], start) for start in starts)

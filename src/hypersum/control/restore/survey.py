@@ -256,8 +256,11 @@ def _restored(term: Term, findings: _Findings, admin_token: str) -> Restored:
         )
         remembered = remembered_tokens(found[0], findings.last, gap=findings.gap)
     entries |= restored_tokens(found, remembered, admin_token, term.now_s())
-    revocations = (grant for grant in term.state.grants.values() if grant.token.role == "node")
-    entries |= {token_key(one.token.name): records.encode(one) for one in revocations}  # Also the halt's.
+    of_halts = [one for echo in term.state.ahead.values() for one in echo.of_halts]
+    of_halts += term.follower.disk.of_halts
+    revocations = sorted((grant for one in of_halts for grant in one.revocations), key=lambda one: one.digest)
+    revocations += (grant for grant in term.state.grants.values() if grant.token.role == "node")
+    entries |= {token_key(one.token.name): records.encode(one) for one in revocations}  # Also the halts'.
     entries |= interim_tokens(term.state.honoured)
     ends = (Witness(*end) for history in reversed(found) for end in history.past.ends.items())
     reached = findings.reached if findings.is_whole else commit
