@@ -16,12 +16,14 @@ from hypersum.archive.reading import Archive
 from hypersum.archive.taking_back import take_days_back
 from hypersum.client import health
 from hypersum.client.cluster import Cluster
+from hypersum.control.state.claims import PROVING
 from hypersum.control.state.machine import LINEAGE
 from hypersum.control.state.tables import token_key
 from hypersum.deploy import enrolling
 from hypersum.deploy.local_processes import has_ended, stop
 from hypersum.errors import Denied, HypersumError, Unavailable
 from hypersum.node.follower import Follower
+from hypersum.node.label import read_label, write_label
 from hypersum.node.signing import Signing
 from hypersum.node.transport import Peers, Unwelcome, peer_route
 from hypersum.plan import records
@@ -316,6 +318,23 @@ def test_a_journal_from_before_the_keys_is_restored_on_the_operators_word(tmp_pa
         assert "add --trust-unsigned" in run("cluster", "restore", *site.store, code=1).err
         run("cluster", "restore", "--trust-unsigned", *site.store)
         assert not site.client.publish(day).doubtful and cells_of(site.store[1], day) == traffic.cells()
+
+
+@pytest.mark.slow
+def test_a_loss_without_proof_halts_nothing_until_the_step_that_health_names(tmp_path):
+    with contextlib.closing(Site(tmp_path, CONTROL)) as site:
+        for host in CONTROL, *WORKERS:
+            site.start(host)
+        site.found()
+        liar, folder = WORKERS[0], tmp_path / WORKERS[0] / "data"
+        wait_for(lambda: liar.encode() in site.client.call(api.Backup()).get(PROVING, b""), "it has followed")
+        stop([site.pids[liar]])
+        write_label(folder, replace(read_label(folder, site.config.name), witness=Witness("madeup", 10**6)))
+        site.start(liar, enroll=False)
+        wait_for(lambda: site.client.call(api.GetStatus()).upkeep.doubted, "its claim is heard")
+        assert not site.client.call(api.GetStatus()).halted
+        assert "Restored" in run("cluster", "restore", "--trust-unsigned", "--without", "4", *site.store).err
+        site.wait()
 
 
 def test_a_machine_with_the_wrong_files_is_told_what_to_do(tmp_path):

@@ -276,7 +276,7 @@ def restore(
         bool, typer.Option("--no-backup", help="On the disks of 0.4.0, do without its taps and tokens.")
     ] = False,
     trust_unsigned: Annotated[
-        bool, typer.Option("--trust-unsigned", help="Believe a journal from before the site was enrolled.")
+        bool, typer.Option("--trust-unsigned", help="Believe a journal or a loss that has no proof.")
     ] = False,
     as_json: Json = False,
 ) -> None:
@@ -290,7 +290,7 @@ def restore(
         deadline = time.monotonic() + NOTICE_S
         while not (status := cluster.call(api.GetStatus())).halted and time.monotonic() < deadline:
             time.sleep(POLL_S)
-        if status.halted:
+        if status.halted or (trust_unsigned and status.upkeep.doubted):
             call = api.Restore(records, without, prefer.value if prefer else None, no_backup, trust_unsigned)
             try:
                 days = cluster.call(call, busy_s=RESTORE_PATIENCE_S)

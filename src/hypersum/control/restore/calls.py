@@ -60,8 +60,7 @@ class Restoring:
         self._opening.give_up(call.without)
         self._orphans.give_up(call.without)
         if call.trust_unsigned and state.doubted:
-            self._term.handle(events.ClaimsTrusted())
-            await self._heartbeats.fresh()
+            await self._halt_for_claims()
         if state.founded or not state.is_trusted:
             await self._opening.wait()
         give_up_s = monotonic() + RESTORE_WAIT_S
@@ -77,6 +76,13 @@ class Restoring:
                 self._planning = None
                 work.result()
         raise Busy(state.halted if state.halted == MIGRATING else RESTORING)
+
+    async def _halt_for_claims(self) -> None:
+        while self._state.doubted and self._state.is_trusted:
+            self._term.handle(events.ClaimsTrusted())
+            await self._heartbeats.fresh()
+        if self._state.is_trusted:
+            raise HypersumError("the node that told of a loss has fallen silent: see `hypersum health`")
 
     async def _plan(self, call: api.Restore) -> None:
         try:
