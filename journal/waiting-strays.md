@@ -13,6 +13,10 @@ None of the others was built.
 
 The waiting receipts are the ledger of a day that is off the site. So repeats, appends, overlaps and healing by a second sending needed no new rule.
 Once the day is back, `control/upkeep/waiting_strays.py` offers them as a restore would. The day's captures are gone, so only samples can show that it has those packets already, as when a small old file was merged into a large new one.
-Such a file is kept as data that no day names, and the day is marked as possibly incomplete, since it may have had others too.
+A file that an upload's rules would refuse is then kept as data that no day names, and the day is marked as possibly incomplete.
+
+The first version let every waiting stray pass that the samples didn't refuse. A small file within a large merge has no mark, so it would have counted twice.
+The ordinary rule had the opposite fault, in any day whose captures had expired: three strays within five seconds got their file refused. Now both go by `are_few_strays`: under 100 packets, which are too few to be the other file, need no reading of one that is gone.
+So a cutting of under 100 packets of an expired file can count twice, if it is merged into a large file of another day. Nothing that is kept tells it from wrong times.
 
 Until then the archive's readers lack those few packets, as they lack any late file until the next run. Deleting the day deletes them.

@@ -69,7 +69,7 @@ def test_an_overlap_with_a_file_that_has_gone_stops_the_restore(gone):
     with_days(scenario)
 
 
-@pytest.mark.parametrize("name", ["two filters", "a restart that dropped a packet"])
+@pytest.mark.parametrize("name", ["two filters", "a restart with another snap length"])
 def test_an_inexact_overlap_stops_the_restore(name):
     async def scenario(days):
         first, second = INEXACT[name]()

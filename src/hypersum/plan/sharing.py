@@ -25,6 +25,7 @@ from hypersum.plan.spans import common_span, days_of, meet, own_span, times_us
 SHARE = 3 / 4
 ENOUGH_MARKS = 8  # Fewer may agree by chance.
 BEGINNING_MARKS = 10  # A beginning needs more, since any of its lengths may agree by chance.
+FEW_STRAYS = 100  # Fewer are judged by the samples alone, beside a file that is no longer kept.
 MIRRORED = 2  # A mirror may give a packet so many times in a row.
 SEPARATE = "If they are separate observations, give --separate"
 
@@ -156,6 +157,12 @@ def _are_days_apart(one: Receipt, other: Receipt) -> bool:
     runs = groupby(enumerate(sorted(ours | theirs)), lambda pair: pair[1] - pair[0])
     days_of_runs = ({day for _, day in run} for _, run in runs)
     return any(days.isdisjoint(ours) or days.isdisjoint(theirs) for days in days_of_runs)
+
+
+def are_few_strays(new: Receipt, earlier: Receipt) -> bool:
+    """Whether a file has only some wrong times in a day, which are too few to be a copy of another file."""
+    theirs = sum(hour.packets for hour in earlier.segment.census.hours)
+    return new.is_stray and new.packets < min(FEW_STRAYS, SHARE * theirs)
 
 
 def searches(new: Receipt, earlier: Receipt, shared: int) -> list[Search]:

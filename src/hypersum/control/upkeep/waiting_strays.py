@@ -49,11 +49,8 @@ class WaitingStrays:
                 raise Busy(term.state.halted or "the day has been deleted")
 
         async def offer(one: Offer) -> Verdict:
-            """The day's captures are gone, so samples alone can show that it has these packets."""
             one = replace(one, all_days=all_days)
-            while (verdict := await index.offer(one, check, term.now_s(), term.state.listed_taps)).searches:
-                one = replace(one, distinct=one.distinct | {search.other.key for search in verdict.searches})
-            return verdict
+            return await index.offer(one, check, term.now_s(), term.state.listed_taps)
 
         try:
             await admit(segment, self._pieces, offer, restored=True)

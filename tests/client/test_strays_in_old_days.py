@@ -1,0 +1,31 @@
+"""A few wrong times may fall amid a file that is no longer kept. So may a small file that was merged in."""
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.errors import Refused
+from tests.capture import wire
+from tests.client.copies import with_days
+from tests.client.test_overlaps import HOUR_US
+from tests.client.test_shared_packets import NOON_US, link
+
+
+async def send_beside_a_gone_file(days, old, strays):
+    await days.send(wire.pcap(old))
+    [day] = days.index.days.values()
+    days.index.put(replace(day, expired=1))
+    today = link(start_us=NOON_US + 240 * HOUR_US, seed=2)
+    await days.send(wire.pcap([*today[:500], *strays, *today[500:]]))
+    assert days.total == len(old) + len(strays) + len(today)
+
+
+@pytest.mark.parametrize("first", range(1000, 9000, 2000))
+def test_a_few_strays_get_no_file_refused(first):
+    old, strays = link(span_s=3000), link(span_s=3000, seed=1)[first : first + 30 : 10]
+    with_days(lambda days: send_beside_a_gone_file(days, old, strays))
+
+
+@pytest.mark.parametrize("count", [20, 200])
+def test_a_small_file_that_was_merged_in_does_not_count_again(count):
+    with pytest.raises(Refused):
+        with_days(lambda days: send_beside_a_gone_file(days, link(count), link(count)))
