@@ -5,7 +5,8 @@ SYNC := $(BIN)/uv sync --quiet --frozen --inexact --compile-bytecode --python $(
 # Many tests start a cluster, so a worker has two cores to itself where there are that many.
 JOBS ?= $(shell cores=$$(nproc); echo $$((cores <= 4 ? 2 : cores >= 24 ? 12 : cores / 2)))
 # A simulation follows from its seed only if sets of strings have the same order in every run.
-PYTHONHASHSEED ?= 0
+# So one source always gets one order, and each change of it tries another.
+PYTHONHASHSEED ?= $(firstword $(shell find src -name '*.py' | LC_ALL=C sort | xargs cat | cksum))
 PYTEST := PYTHONHASHSEED=$(PYTHONHASHSEED) $(BIN)/pytest -n $(JOBS) --dist worksteal -ra $(TESTS)
 # pytest ends with 5 if it finds no test, and TESTS may name some of one kind only.
 OR_NONE := $(if $(TESTS),|| [ $$? = 5 ])
