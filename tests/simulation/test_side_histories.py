@@ -54,8 +54,11 @@ class Fork:
     async def true_history(self, shared=(), *calls):
         """The `shared` files are first published without the four, so that both histories can read them."""
         if shared:
-            await stop(self.cluster, self.new, 10)
+            spare = self.old[3:]  # Without them the first, which is in both histories, gets a copy.
+            await stop(self.cluster, [*spare, *self.new], 15)
             await publish(self.cluster, shared, DAY)
+            await asyncio.sleep(6)
+            await start(self.cluster, spare)
         for call in calls:
             await self.cluster.ask(call)
         await asyncio.sleep(6)

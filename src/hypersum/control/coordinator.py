@@ -337,7 +337,9 @@ class Coordinator:
 
     def _is_recorded(self, segment: Segment) -> bool:
         """Whether all its days have this very upload, so that to end it again changes nothing."""
-        return bool(segment.days) and all(
+        if not segment.days or epoch_of(segment.upload) < self.state.lineage.skipped[1]:
+            return False  # A history that a restore has given up may have deleted its blobs.
+        return all(
             (ledger := self.index.loaded(day))
             and (at := ledger.index_of(segment.key)) is not None
             and ledger.receipts[at].segment.upload == segment.upload

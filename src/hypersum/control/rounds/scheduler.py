@@ -20,6 +20,7 @@ from hypersum.node.transport import as_error
 from hypersum.plan.bands import MANY_LEAVES
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import Receipt
+from hypersum.plan.schedule import InputLost
 from hypersum.store.index import DayIndex
 from hypersum.store.waiting import wait_at_most
 from hypersum.work.gathering import CapturesMissing
@@ -297,7 +298,10 @@ class Rounds:
             if isinstance(error, CapturesMissing):
                 failure.missing = error.keys
                 failure.leaves.on_missed_capture()
-            failure.reason, self._failed_s = str(as_error(error)), monotonic()
+            reason, self._failed_s = str(as_error(error)), monotonic()
+            # The tries take turns at the tiles and the captures. Only the latter's failure names a remedy.
+            if not (isinstance(error, InputLost) and failure.missing and failure.reason):
+                failure.reason = reason
             failure.tries, failure.absent = failure.tries + 1, absent.union(self._state.down)
             failure.salvage_tries += running.salvage
             if failure.salvage_tries >= QUICK_TRIES:  # Or every later round would be a salvage too.
@@ -310,7 +314,7 @@ class Rounds:
                 logging.CRITICAL if failure.alarm else logging.WARNING,
                 "a round of %s failed: %s",
                 name,
-                failure.reason,
+                reason,
             )
         finally:
             self.ended.add(name)
