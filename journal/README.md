@@ -81,6 +81,7 @@ The testers, reviewers and developers that it names were language models.
 | [request-threads](request-threads.md) | A client's requests run on reused threads, which ended a livelock of `send` on 240 nodes. A child that is forked during a call raises |
 | [rewritten-copies](rewritten-copies.md) | How 0.6.0 modelled `editcap` to know its copies. The next entry replaced that |
 | [overlapping-files](overlapping-files.md) | A run of packets that two of a tap's files have in common is a hole in the later receipt. Only a reading shows one |
+| [overload](overload.md) | A starved cluster kept changing its coordinator, whose queue of connections was full of callers that had gone. Nodes now drain that queue, and waits follow the recent silences |
 | [stray-times](stray-times.md) | A small run of hours apart from a file's largest is counted, and decides nothing |
 | [waiting-strays](waiting-strays.md) | Stray times in an expired day wait without a number, and the next run brings the day back |
 | [shared-packets](shared-packets.md) | A file that repeats another's packets is refused. A sample of 64 packets in each receipt decides, and the files are read only if it can't |

@@ -1,6 +1,6 @@
 # J17: 959 nodes did not take a full day, and the fixes had met only stand-ins
 
-Status: open in part. Overload has been tried only on one machine, with up to 64 nodes. One machine can't show whether 959 take a full day, so that has no test.
+Status: open in part. The collapses that one machine shows with 15 nodes on a core are fixed. It can't show whether 959 or 2,000 take a full day, so that has no test.
 
 - **Found by** a review of the project's own records.
 - **How it showed:** In the only run on 959 machines no coordinator held, and the senders were stopped at 44% of the day. The [changes since](../crowds.md) had been tried without packets, rounds or audits.
@@ -33,5 +33,7 @@ Status: open in part. Overload has been tried only on one machine, with up to 64
 - **Traced:** 40 nodes and their senders on two cores took 480 files in 183 s, and closed in 9 s. Every answer was right, the term stayed, and no node was called down. Twice an upload was given up because its lease had run out while its sender was alive. On one core, no file had been acknowledged when the run was ended, about three minutes after its nodes were up. That was not traced.
 - **One cause, shown in a simulation:** A renewal waited behind all new senders' requests. Once that queue outlasted the lease, the upload began again, and so added to the load. Whether that is why those two leases ran out is not known.
 - **Fix:** Uploads that have begun have their own queue, on the relays and the coordinator (`PlaceMore`). It costs one more kind of batch.
-- **Still open:** An upload counts as aborted a few seconds after it is recorded. A sender that has missed the acknowledgement is then told to send the whole file again. That is shown only in a simulation. Long rounds and leaves that are made again were not traced, and nothing was run on 2,000 nodes.
-- **Test:** `tests/simulation/test_wasted_work.py`, whose second test is an expected failure.
+- **Also fixed:** An upload counted as aborted a few seconds after it was recorded, so a sender that had missed the acknowledgement sent the whole file again. An upload that all its days have is now acknowledged again, unless a restore came between. The coordinator's lost terms had [four causes](../overload.md), of which the chief was a queue of connections whose callers had gone.
+- **Cost:** Within a minute or two of a stall or a takeover, replacing a dead coordinator can take 20 s and not 2 to 5.
+- **Still open:** Long rounds and leaves that are made again did not occur on one machine, and nothing was run on 2,000 nodes. With 20 nodes on a core, the cluster crawls and still changes its coordinator.
+- **Test:** `tests/simulation/test_wasted_work.py`, `tests/simulation/test_starved_coordinator.py` and `tests/upload/test_accepting.py`.

@@ -9,6 +9,6 @@ Status: open in part.
 - **Cause:** Waits that each have a limit add up. In the failed recovery the coordinator lost its term twice with no fault, and each new one began afresh. The last waited 17 s, read the catalog for 30 s, partly standing back, and audited for 23 s.
   In a backlog, each audit also waited 30 s for the last. In a simulation of 36 nodes, where computing takes no time, an emptied zone was whole after 2 s when idle, 26 s under endless closes, 51 s in a backlog, and 62 s under both.
 - **Fix, in part:** Once an audit has ordered repairs, the next ones give way to nothing until the copies are back (`Janitor._is_mending`).
-- **Still open:** The audit that first finds a loss gives way for up to 30 s, and afresh in each term. If no coordinator lasts that long in a backlog, nothing is repaired. Dropping that wait was not tried: to a new coordinator every node is news, so it would add a whole audit to the load that ended the last term.
+- **Second fix:** The audit that first finds a loss gave way for up to 30 s, and afresh in each term, so short terms repaired nothing. Heartbeats now say whether their term owes an audit, and a successor that inherits the debt gives way to nothing. That adds an audit to the load that ended the last term, but [load now ends far fewer](../overload.md).
 - **Cost:** Closes and backlogs share the coordinator with audits during a repair. That wasn't timed.
-- **Test:** `tests/placement/test_repair_under_load.py`, whose second test is an expected failure.
+- **Test:** `tests/placement/test_repair_under_load.py`.

@@ -76,3 +76,17 @@ def test_a_coordinator_that_answers_pings_late_is_not_voted_out():
         assert coordinators(cluster) == before
 
     simulate(scenario(), 0)
+
+
+def test_etcd_is_not_blamed_for_the_time_in_which_its_caller_stood_still():
+    async def post(*_):
+        for _ in range(20):  # Turns of a loop that has little of a core.
+            asyncio.get_running_loop().now_s += 1
+            await asyncio.sleep(0)
+        return b'{"succeeded": true, "responses": [{}]}'
+
+    async def scenario():
+        assert await EtcdCatalog(["a"], None).commit(old_head=None, new_head=b"", puts={}, deletes=())
+
+    with patch.object(Gateway, "post", side_effect=post):
+        simulate(scenario(), 0)

@@ -218,9 +218,11 @@ class EtcdCatalog:
         try:
             for attempts, address in enumerate(itertools.cycle(tuple(self._addresses)), 1):
                 pending.add(asyncio.create_task(attempt(address)))
+                due_s = loop.time() + hedge_s + transfer_s
                 done, _ = await asyncio.wait(
                     pending, timeout=hedge_s + transfer_s, return_when=asyncio.FIRST_COMPLETED
                 )
+                deadline += max(0, loop.time() - due_s)  # This process stood still, which isn't etcd's fault.
                 for task in done:
                     pending.remove(task)
                     try:
