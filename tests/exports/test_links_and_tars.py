@@ -89,6 +89,42 @@ def test_a_link_that_is_turned_elsewhere_leaves_the_old_caveats_behind(export, t
     assert seen(old) == (100, 1)
 
 
+@pytest.mark.parametrize("days", [DAY, f"3d..{DAY}"])
+@pytest.mark.parametrize("then", ["turned", "removed", "side files linked"])
+def test_an_export_never_writes_into_the_files_of_another(export, tmp_path, then, days):
+    (link := tmp_path / "latest.mtx").symlink_to("old.mtx")
+    export(link).unlink()
+    (tmp_path / "old.mtx").rename(tmp_path / "old.mtx.gz")
+    olds = {path: (path.stat().st_ino, path.read_bytes()) for path in tmp_path.glob("old.mtx.*.*")}
+    if then != "removed":
+        link.symlink_to("new.mtx")
+    for path in olds if then == "side files linked" else ():
+        path.with_name(path.name.replace("old", "new")).symlink_to(path)
+    assert (
+        hypersum.read(export(link, days)).caveats == hypersum.read(export(tmp_path / "a.mtx", days)).caveats
+    )
+    assert hypersum.read(link).sum() == 100
+    assert len(olds) == 2
+    assert olds == {path: (path.stat().st_ino, path.read_bytes()) for path in olds}
+
+
+def test_nor_does_it_get_the_caveats_of_one_that_has_gone(export, tmp_path):
+    new = export(tmp_path / "days/new.grb", DAY)
+    (link := new.with_name("latest.grb")).symlink_to("old.grb")
+    export(link).unlink()
+    new.with_name("old.grb").unlink()
+    link.symlink_to(new.name)
+    assert seen(link) == seen(tar_of(link.parent)) == (100, 0)
+
+
+def test_each_file_may_be_a_link_into_a_store_of_contents(export, tmp_path):
+    matrix = export(tmp_path / "days/m.mtx")
+    for suffix, name in ("", "1.mtx"), (".rest.csv", "2.rest.csv"), (".caveats.txt", "3.txt"):
+        path = matrix.with_name(matrix.name + suffix)
+        path.symlink_to(path.rename(tmp_path / name))
+    assert seen(matrix) == (100, 1)
+
+
 def test_a_selection_by_a_vector_has_the_vector_s_caveats(export, tmp_path):
     senders = hypersum.read(export(tmp_path / "part.grb")).sum(axis=1)
     store = publish(tmp_path, {(DAY, 1): {("10.0.0.1", "10.9.0.1"): 7, ("10.0.0.2", "10.9.0.1"): 5}})

@@ -22,8 +22,13 @@ class Packed(NamedTuple):
 
 
 def matrices_of_tar(path: Path) -> Iterator[Packed]:
+    def has_own(name: str, suffix: str) -> bool:
+        """As in `output.beside`."""
+        side = members.get(name + suffix)
+        return bool(side and not (members[name].issym() and side.issym() and side.linkname.endswith(suffix)))
+
     def first_of(names: list[str], suffix: str) -> IO[bytes] | None:
-        found = (_target(members, name + suffix) for name in names if name + suffix in members)
+        found = (_target(members, name + suffix) for name in names if has_own(name, suffix))
         return next(map(archive.extractfile, found), None)
 
     with tarfile.open(path) as archive:

@@ -1,5 +1,7 @@
 """Where a result is written. A file appears whole or not at all, and is no more readable than it was."""
 
+# ruff: noqa: PTH113, PTH114 (unlike pathlib's, these tests don't raise if the name is too long)
+
 import errno
 import os
 import shutil
@@ -79,19 +81,24 @@ def beside(export: Path, suffix: str) -> Path:
     Earlier releases put it beside the link, and one that lies there is still found.
     """
     own, real = _names(export, suffix)
-    return own if not os.path.lexists(real) and _is_only_the_links(own, suffix) else real
+    is_anothers = os.path.islink(own) and own.readlink().name.endswith(suffix)  # The link once led there.
+    return real if os.path.lexists(real) or is_anothers or not os.path.lexists(own) else own
 
 
 @contextmanager
 def under_both_names(export: Path, suffix: str, *, is_wanted: bool) -> Iterator[None]:
-    """Let the block replace the file beside a link's real file, and give it the link's name too."""
+    """Let the block replace the file beside a link's real file, and give it the link's name too.
+
+    Only those two names change. Whatever a link in their place leads to may be another export's.
+    """
     own, real = _names(export, suffix)
-    if own == real:
-        yield
-        return
-    if _is_only_the_links(own, suffix) and not os.path.lexists(real):
-        real.symlink_to(real_path(own)) if own.is_symlink() else shutil.move(own, real)
-    if is_wanted and real_path(own) != real_path(real):
+    if os.path.isfile(found := beside(export, suffix)) and (found != real or real.is_symlink()):
+        with found.open("rb") as old, durable.writing(real, _OWNER) as file:
+            _grant(file.fileno(), [_Rights.of(found)])
+            shutil.copyfileobj(old, file)  # A failed export must leave the old one whole.
+    elif os.path.islink(real) and not real.exists():
+        real.unlink()
+    if is_wanted and own != real:
         own.unlink(missing_ok=True)
         own.symlink_to(os.path.relpath(real, real_path(own.parent)))
     try:
@@ -104,14 +111,6 @@ def under_both_names(export: Path, suffix: str, *, is_wanted: bool) -> Iterator[
 def _names(export: Path, suffix: str) -> tuple[Path, Path]:
     own = export.with_name(export.name + suffix)
     return own, Path(f"{real_path(export)}{suffix}") if export.is_symlink() else own
-
-
-def _is_only_the_links(own: Path, suffix: str) -> bool:
-    """Whether it is there, and isn't the file of an export to which the link once led."""
-    if not os.path.lexists(own):
-        return False
-    target = str(own.parent / own.readlink()) if own.is_symlink() else ""
-    return not (target.endswith(suffix) and (Path(target.removesuffix(suffix)).exists() or not own.exists()))
 
 
 def is_stream(path: Path) -> bool:

@@ -72,7 +72,7 @@ def find_rest(matrix: Path, digest: str) -> Path:
     """Return where the matrix's rest should be. One without a digest is older than any hidden new rest."""
     if (rest := rest_of(matrix)).exists():
         return rest
-    found = filter(Path.exists, _hidden(real_path(rest)))
+    found = filter(Path.exists, [*_hidden(real_path(rest)), Path(f"{matrix}{REST_SUFFIX}")])
     return next(
         (own for own in found if (digest_of(own) == digest if digest else own.suffix == ".old")), rest
     )
