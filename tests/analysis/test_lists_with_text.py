@@ -1,6 +1,7 @@
 """No address in a list's text is passed over unasked, and text that is no list is refused."""
 
 import json
+from itertools import permutations
 
 import pytest
 
@@ -16,8 +17,6 @@ INSIDE = {
     "https://user@192.0.2.2:8443/24": "192.0.2.2",
     "http://192.0.2.2/24": "192.0.2.2",
     "hxxp[:]//192[.]0[.]2[.]2/a": "192.0.2.2",
-    "192.0.2.2/2/login.php": "192.0.2.2",
-    "192.0.2.4/30?a=b": "192.0.2.4",
     "hxxp[://]192[.]0[.]2[.]2/2": "192.0.2.2",
     "192.0.2.2/gate.php": "192.0.2.2",
     "http://[2001:db8::2]:80/": "2001:db8::2",
@@ -73,9 +72,32 @@ def test_a_feed_may_have_only_what_is_skipped(tmp_path, feed):
     assert read(tmp_path, feed, ":1=skip") == Addresses()
 
 
-def test_a_length_inside_text_that_may_be_a_path_is_asked_about(tmp_path):
-    with pytest.raises(AmbiguousList, match="one host or its network"):
-        read(tmp_path, "url=192.0.2.8/2\n", ":all=inside")
+@pytest.mark.parametrize("form", ["%s\n", "site,nets\nlab,%s\nhq,-\n"])
+@pytest.mark.parametrize(
+    ("text", "hosts", "networks"),
+    [
+        ("url=192.0.2.8/2", "192.0.2.8", "192.0.0.0/2"),
+        ("192.0.2.2/2/login.php", "192.0.2.2", "192.0.0.0/2"),
+        ("10.1.0.0/16/10.3.0.0/16", "10.1.0.0,10.3.0.0", "10.1.0.0/16,10.3.0.0/16"),
+        ("2001:db8::/32?", "2001:db8::", "2001:db8::/32"),
+        *(
+            (f"192.0.2.4/30{rest}", "192.0.2.4", "192.0.2.4/30")
+            for rest in ("?a=b", "?", "/", "-a", ".sh", "x")
+        ),
+    ],
+)
+def test_a_length_inside_text_that_may_be_a_path_is_asked_about(tmp_path, form, text, hosts, networks):
+    with pytest.raises(AmbiguousList, match="one host or its network") as refusal:
+        read(tmp_path, form % text, ":all=inside")
+    found = [read(tmp_path, form % text, f":{offer}") for offer in refusal.value.offers]
+    assert found == [Addresses.parse([hosts]), Addresses.parse([networks])]
+
+
+@pytest.mark.parametrize("form", ["10.9.0.0/16\n%s\n", "site,nets\nhq,10.9.0.0/16\nlab,%s\n"])
+@pytest.mark.parametrize("text", ["%s / %s", "%s and %s.", "(%s) lab@%s"])
+def test_two_entries_in_one_text_are_both_taken_whole(tmp_path, form, text):
+    for pair in permutations(["10.1.0.0/16", "10.3.0.0/16", "10.4.0.1", "2001:db8:1::/48", "2001:db8::1"], 2):
+        assert read(tmp_path, form % (text % pair), ":all=inside") == Addresses.parse(["10.9.0.0/16", *pair])
 
 
 @pytest.mark.parametrize("remark", ["  # was", " #was", "# was", " // was", " ; was", ": #"])
@@ -138,7 +160,7 @@ def test_a_network_and_its_mask_never_become_two_hosts(tmp_path, line, choice):
 
 
 @pytest.mark.parametrize(
-    "choice", ["", ":1", ":3", ":1/2", ":all", ":1=skip", ":all=inside", ":ip", ":ip=skip"]
+    "choice", ["", ":1", ":3", ":1/2", ":all", ":1=skip", ":all=skip", ":all=inside", ":ip", ":ip=skip"]
 )
 @pytest.mark.parametrize(
     "page",
@@ -148,6 +170,8 @@ def test_a_network_and_its_mask_never_become_two_hosts(tmp_path, line, choice):
         "Too Many Requests\n",
         "error,try again later\n",
         json.dumps({"error": "slow down", "status": 429}),
+        json.dumps({"message": "slow down", "documentation_url": "https://feed.example/limits"}),
+        "Error 429\nToo Many Requests\nhttps://feed.example/limits\n",
     ],
     ids=short,
 )

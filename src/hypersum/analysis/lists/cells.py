@@ -10,6 +10,7 @@ from hypersum.analysis.notation import Unreadable, armed, is_like_address, parse
 Row = tuple[int, list[str]]  # Its line, and its cells.
 
 UNADDRESSED = "unaddressed"  # The source of an export's first rows, whose packets have no addresses.
+OR_PATH = "/..."  # See `addresses_in`.
 # What tables write for an empty cell.
 is_blank = re.compile(r"[-\N{EN DASH}\N{EM DASH}]*|none|null|#?n/?a|" + UNADDRESSED, re.IGNORECASE).fullmatch
 # It may be a length, a count or a last octet: `24`, `/24`, `24.0`, `(24)`, `1,024`, `.20` or `0xffffff00`.
@@ -22,26 +23,30 @@ _WORD = re.compile(r"""[^\s,;|"']+""")
 _SPACED_RANGE = re.compile(
     r"(?<=[0-9a-fA-F:])\s*[-\N{EN DASH}\N{EM DASH}]\s*(?=[0-9]+\.[0-9]+\.|\w{0,4}:\w*:)"
 )
-_SPACED_LENGTH = re.compile(r"(?<=[0-9a-fA-F:]) */ *(?=[0-9])")
 _DOTTED = re.compile(r"(?<![0-9])[0-9]{1,3}(?:\.[0-9xXO?*]{1,4}){3}")
 _SHORT_PREFIX = re.compile(r"[0-9]{1,3}(?:\.[0-9]{1,3})?/[0-9]{1,2}")
 _HOST_NAME = re.compile(r"[\w.-]+\.[a-zA-Z]{2,}\.?")
 # What a feed lists beside addresses: a host name, a URL or a hash.
 is_indicator = re.compile(rf"{_HOST_NAME.pattern}|\w+://\S+|[0-9a-fA-F]{{32,}}").fullmatch
 _MASK = re.compile(r"(?:0+|255)(?:\.[0-9]+){3}|(?:128|192|224|240|248|252|254)\.0\.0\.0")
+_NO_ADDRESS = rf"(?!(?!{_MASK.pattern})(?:[0-9]+\.){{3}}|[0-9a-fA-F]+:[0-9a-fA-F]*:)"  # A slash may part two.
+_SPACED_LENGTH = re.compile(rf"(?<=[0-9a-fA-F:]) */ *(?=[0-9]){_NO_ADDRESS}")
 _STIX_TEST = r"ipv[46]-addr:value\s*(?:=|ISSUBSET)\s*'([^']+)'"
 _STIX_PATTERN = re.compile(rf"\[\s*{_STIX_TEST}(?:[\s\]]+OR[\s\[]+{_STIX_TEST})*\s*\]")
 _OCTET = r"(?:25[0-5]|2[0-4][0-9]|[01]?[0-9]?[0-9])"
 # With its length or its range's end. Dotted numbers in a longer name, such as a reverse one, are no address.
 _V4_INSIDE = re.compile(
-    rf"(?<![^\W_])(?<!\w\.)({_OCTET}(?:\.(?:{_OCTET}|\*)){{3}})([-/][0-9.]*[0-9])?(?![^\W_]|\.\w)"
+    rf"(?<![^\W_])(?<!\w\.)({_OCTET}(?:\.(?:{_OCTET}|\*)){{3}})"
+    r"(?:/[0-9.]*[0-9]|(?:-[0-9.]*[0-9])?(?![^\W_]|\.\w))"
 )
 _V6_INSIDE = re.compile(
     r"(?<![^\W_])((?:[0-9a-f]{1,4}|(?=::))(?::[0-9a-f]{0,4}){2,7}(?:(?:\.[0-9]+){3})?)(?<![0-9a-f]:)"
-    r"(/[0-9]+|-[0-9a-f]*:[0-9a-f:]+)?(?![^\W_])",
+    rf"(?:/{_NO_ADDRESS}[0-9]+|(?:-[0-9a-f]*:[0-9a-f:]+)?(?![^\W_]))",
     re.IGNORECASE,
 )
-_BEFORE_HOST = re.compile(r"(?://|@|\\\\)\[?\Z").search
+_URL_START = re.compile(r"://(?:[^\s/]*@)?\[?\Z").search
+_URL_START_CHARACTERS = 200  # With a user's name and password.
+_WORD_END = re.compile(r"""[.:]?(?:[\s,;|"'`()\]}<>]|\Z)""").match
 _BAR_PORT = re.compile(r"\|[0-9]{1,5}\Z")  # As MISP writes it.
 
 
@@ -78,15 +83,20 @@ def mentions_address(cell: str) -> bool:
 
 
 def addresses_in(text: str) -> list[str]:
-    """Return the entries that stand anywhere in a text. A URL's path is no length."""
+    """Return the entries that stand anywhere in a text.
+
+    A number after a slash is a path in a URL, and a length if it ends its word. Any other may be either,
+    and the entry ends in `OR_PATH`.
+    """
     found = []
 
     def take(match: re.Match[str]) -> str:
         if ":" in match[1] and not (is_entries(match[1]) and any(map(str.isdigit, match[1]))):
             return match[0]
-        is_host = _BEFORE_HOST(match.string[max(match.start() - 3, 0) : match.start()])
-        has_path = "/" in match[0] and match.string.startswith(("/", "?"), match.end())
-        found.append(match[1] if is_host or has_path else match[0])
+        if _URL_START(match.string, max(match.start() - _URL_START_CHARACTERS, 0), match.start()):
+            found.append(match[1])
+        else:
+            found.append(match[0] + OR_PATH * ("/" in match[0] and not _WORD_END(match.string, match.end())))
         return " "
 
     if "." in text or ":" in text:

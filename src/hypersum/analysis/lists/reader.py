@@ -12,6 +12,7 @@ from operator import itemgetter
 from pathlib import Path
 
 from hypersum.analysis.lists.cells import (
+    OR_PATH,
     UNADDRESSED,
     Grid,
     Row,
@@ -291,20 +292,27 @@ class Table:
         address, slash, _ = word.partition("/")
         if choice.meaning == HOST:
             return address
+        if choice.meaning == NETWORK:
+            return word.removesuffix(OR_PATH)
+        if word.endswith(OR_PATH):
+            raise self._host_or_network(word, cells)
         is_alone = self._width == 1 and not self.grid.headings
         if choice.meaning or (is_alone and (choice.skips != INSIDE or is_entries(cells[at]))):
             return word
         first, last = parse_range(word)
         if slash and parse_range(address)[0] != first:
-            offers = {
-                replace(choice, meaning=meaning).text(self.grid): result
-                for meaning, result in ((HOST, "each host"), (NETWORK, "their whole networks"))
-            }
-            raise Undecided(f"{word} may be one host or its network", cells, offers)
+            raise self._host_or_network(word, cells)
         is_bare = first == last and not slash and self._is_chosen and choice.places and not choice.joint
         if is_bare and (other := extent_beside(at, cells, self.grid)) is not None:
             raise Undecided(f"column {other + 1} may say how far {word} reaches", cells)
         return word
+
+    def _host_or_network(self, word: str, cells: list[str]) -> Undecided:
+        offers = {
+            replace(self.choice, meaning=meaning).text(self.grid): result
+            for meaning, result in ((HOST, "each host"), (NETWORK, "their whole networks"))
+        }
+        return Undecided(f"{word} may be one host or its network", cells, offers)
 
     @contextmanager
     def _explaining(self) -> Iterator[None]:
@@ -348,14 +356,15 @@ def _inside_text(part: str) -> list[str]:
 
 
 def _is_a_list(rows: Iterable[Row], choice: Choice) -> bool:
-    """Whether text that gives no address has the chosen heading, or what a feed lists and the user skips.
+    """Whether text with no address has the chosen heading, or only what a feed lists and the user skips.
 
     An error page has neither.
     """
-    chosen = (cell for _, cells in rows for at, cell in enumerate(cells) if at in (choice.places or [at]))
-    return choice.is_named or bool(
-        choice.skips and any(is_indicator(armed(c)) or addresses_in(c) for c in chosen)
-    )
+    if choice.is_named or not choice.skips:
+        return choice.is_named
+    chosen = (cell.strip() for _, row in rows for at, cell in enumerate(row) if at in (choice.places or [at]))
+    listed = (is_indicator(armed(c)) or (" " not in c and addresses_in(c)) for c in chosen if not is_blank(c))
+    return bool(next(listed, None)) and all(listed)
 
 
 def _empty_table(grid: Grid, choice: str | None) -> Grid:
@@ -363,7 +372,7 @@ def _empty_table(grid: Grid, choice: str | None) -> Grid:
     for at, (_, headings) in enumerate(grid.text_rows if choice else ()):
         table = Grid(grid.rows, "separators", headings)
         with suppress(Undecided):
-            if _is_a_list(grid.text_rows[at : at + 1], Choice.parse(choice or "", table)):
+            if _is_a_list(grid.text_rows[min(at, 1) :], Choice.parse(choice or "", table)):
                 return replace(
                     table, early_rows=[r for r in grid.text_rows[at + 1 :] if UNADDRESSED not in r[1]]
                 )
