@@ -166,6 +166,7 @@ class Auditor:
         redundancy.note_read(read)
         for section in sections:
             redundancy.record_section(section, sizes[section])
+            redundancy.lacking_bytes[section] = audit.lacking_bytes[section]
             unexplained.record_section(section, unexplained_sizes[section])
         return count, litter
 

@@ -80,6 +80,7 @@ class Audit:
         self.wants: dict[str, list[Want]] = defaultdict(list)  # By node, as are the removals.
         self.removals: dict[str, list[str]] = defaultdict(list)
         self.strays: dict[str, set[str]] = defaultdict(set)  # By group, other nodes that have its blobs.
+        self.lacking_bytes = Counter[str]()  # By day, those of its matrices' missing copies.
         self.thin_groups: set[str] = set()  # In which a stripe has too few places, and so has full copies.
         self.survived: dict[str, int] = {}  # By group, how many machines may be lost, if fewer than two.
         self.unclaimed: dict[str, list[str]] = defaultdict(list)  # By blob, the nodes that have it.
@@ -153,6 +154,8 @@ class Audit:
             if sizes and min(sizes) < least:  # It has been cut short, or can't be read.
                 have[index] = [node for node, own in zip(nodes, sizes, strict=True) if own >= least]
         homes, sound, survived_at_home, is_thin = self._chosen_plan(stripe, have)
+        if kept.kind == "matrix":
+            self.lacking_bytes[kept.days[0]] += stripe.sizes[0] * max(0, len(homes[0]) - len(have[0]))
         if is_thin:
             self.thin_groups.add(kept.group)
         if self._may_code and len(homes) > 1 and len(homes[0]) > 1:  # It is thin, and needn't stay so.

@@ -98,6 +98,7 @@ class Redundancy:
         self._read_s: dict[Roots, float] = {}  # By snapshot, when its copies had all proved sound.
         self.has_begun = self.has_seen_all = False  # In this term, some section or each has had an audit.
         # By manifest, the blobs of the packets of the damaged days that can't be made again.
+        self.lacking_bytes = Counter[str]()  # As in `Audit`.
         self.packet_blobs: dict[Part, frozenset[str]] = {}
         self._sizes: dict[str, Mapping[Days, int]] = {}  # By section.
         self._lost_in: dict[str, dict[str, Roots]] = {}  # By group and day, the snapshot that lacked a blob.

@@ -83,7 +83,9 @@ class RoomMaker:
 
     def size_reserves(self) -> None:
         days = (day for day in self._index.unsettled_days.values() if day.expired < day.published)
-        sizes = [self._redundancy.stored_bytes(day.day) for day in days]
+        stored = {day.day: self._redundancy.stored_bytes(day.day) for day in days}
+        # Missing copies count, or the room would shrink with the very loss that it is kept for.
+        sizes = [(own[0], own[1] + self._redundancy.lacking_bytes[name]) for name, own in stored.items()]
         self._term.repair_share = room_estimates.repair_share(self._state, sizes)
 
     def note_routine_pass(self) -> None:
