@@ -18,11 +18,11 @@ A run of equal packets, from the beginning of one of a tap's files to the end of
 | **Ranges that never change** | Chosen. A hole always points to earlier receipts of the same day, so two followed writers can't leave a packet to each other. It names no key, so compaction can rename those |
 
 A round may let a longer copy stand in for its lost beginning. So each copy inherits the holes of the beginning that it shares.
-The runs are stored too, as facts. They give a deleted day its holes again, and let a single packet of a later append count as common if it has the same shift. A restore works holes out afresh against the history that won, unless the file was `separate` or an earlier release took it.
+The runs are stored too, as facts. They give a deleted day its holes again, and let a single packet of a later append count as common once the two files are known to overlap. A restore works holes out afresh against the history that won, unless the file was `separate` or an earlier release took it.
 
 ## What is a run
 
-Both files are read for the common time, and each packet gives a 64-bit hash. Within that time, one's packets must be the beginning, the middle or the end of the other's.
+Both files are read for the common time, and each packet gives a 64-bit hash. Within that time, packets are [paired](#real-writers), and nearly all of one's must be the beginning, the middle or the end of the other's.
 
 | Guard | Against |
 | --- | --- |
@@ -30,10 +30,27 @@ Both files are read for the common time, and each packet gives a 64-bit hash. Wi
 | Two different frames | Threads that are dealt one flood frame at the same times |
 | It reaches a real beginning and a real end, but for strays | A quiet interface whose only packets in that time are broadcasts |
 | Eight different frames, if it begins only an append | The same, in a followed file |
-| If times differ: by at most 50 µs and half the run's length in the median, with frames that don't repeat, and not from both files' beginnings | A rotation in a fast flood, keepalives on each thread, and threads behind a mirror |
+| If times differ: by at most 50 µs and half the run's length in the median, with frames that don't repeat, and not from near both files' beginnings ([J501](bugs/J501.md)) | A rotation in a fast flood, keepalives on each thread, and threads behind a mirror |
 | No stray of one has another time in the other | `editcap`'s copy of a file with untimed packets |
 
 Two threads that each get a copy of every packet, with the same timestamps, are byte for byte two slices. They now count once without `--separate`, where they were refused.
+
+## Real writers
+
+`experiments.restarted_tcpdumps` restarts tcpdump twice on a loopback of its own, while up to six processes send. In the first 35 overlaps, on a busy machine, the two stamps of a packet were 1 or 2 µs apart in the median and 2.9 ms at most. Fourteen had packets in another order, by up to 95 places, and three had a few that the new writer lacked. Comparing place by place refused such files ([P442](bugs/P442.md)).
+
+| Option | Verdict |
+| --- | --- |
+| More runs, each with its shift | Not built. One overlap of 48,349 packets had 6,302 |
+| Pair any equal frames within 10 ms | Not built. A flood's frames from before the new writer's start would pair with those after the old one's end, and be lost |
+| Pair from the overlap's start on, within 50 µs and then 10 ms | In 120 random pairs with a flood, a few late stamps pulled in frames from beyond the end, and the file was refused |
+| Bound the end too, with four places to spare | 15 of those 120 lost a packet to the spare places |
+| **Pair the rare frames first, bound the others by them, and try the edges last** | Chosen. A fact keeps ranges of both files, and a packet that has a pair in one append gets none in another |
+
+Of 60 such runs, with 120 restarts, none was refused and 58 were exact. The other two had one packet too many, which led to the rule of [T428](bugs/T428.md). With that, the same 60 were exact.
+
+Drops made two new ways to count twice in silence, since whatever has no pair looks like one. So a rare frame is paired over a whole second, and an unpaired packet whose header the other has with other bytes refuses the file.
+The random test keeps a flood's frames 300 µs apart and drops none of them. At 15 µs apart, one that was stamped 20 µs late and swapped across the edge counted twice, and no order of the passes that was tried got every such case right.
 
 ## Wrong guesses
 
@@ -63,4 +80,4 @@ On the same machine, `send` of 3 million packets with 20,000 in common took 2.4 
 
 ## What is left
 
-An overlap of one packet counts twice ([T428](bugs/T428.md)), and so does one of under eight that isn't a run. A wrong time that is too near to be stray can get an exact overlap refused, if it is the later file's first packet. An unsampled overlap of up to 2 s with a file that has gone counts twice. Keeping each file's first and last few marks in its receipt would let that be refused, and wasn't built.
+An overlap of one packet can count twice ([T428](bugs/T428.md)), and so does one of under eight with over a quarter dropped. An unsampled overlap of up to 2 s with a file that has gone counts twice. Keeping each file's first and last few marks in its receipt would let that be refused, and wasn't built.

@@ -4,6 +4,6 @@
 - **How it showed:** Release 0.6.0 took a file that crosses midnight. After the upgrade, its tap sent one that overlaps it on both sides of that midnight. The overlap was left out of one day only, so 999 of 3,000 common packets counted twice, with no refusal or caveat. Three of eight such pairs were wrong on a cluster, and `build` does the same. All eight are right if this release takes both files.
 - **Promise:** The common packets of a tap's overlapping files count once (docs/captures.md).
 - **Cause:** By reading: an old receipt has no sample, so `own_span` in `plan/spans.py` gives only one day's part of its time. `collation` in `plan/overlaps.py` then asks for a reading in one day only. That takes the other day's packets for strays, so the run seems to reach the file's end at midnight. `Inquiry` then calls the file settled for both days.
-- **Suggested fix:** Stretch the span of a receipt that has no sample over its `other_days`. Let a run settle a file only in the days that it was read for.
-- **Fix:** None yet.
-- **Test:** `tests/finds/core/h503_an_overlap_across_midnight_with_a_file_of_0_6_0_counts_twice.py`.
+- **Fix:** For a collation, the time of a receipt with no sample includes the days that it runs into.
+- **Cost:** More of the two files may be read.
+- **Test:** `test_an_overlap_across_midnight_with_an_unsampled_file_counts_once` in `tests/client/test_odd_overlaps.py`.

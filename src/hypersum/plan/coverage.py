@@ -12,12 +12,13 @@ from bisect import bisect_left, insort
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import pairwise
 from operator import attrgetter, itemgetter
 from typing import TypeVar
 
 from msgspec import Struct
 
-from hypersum.capture.census import SHARED_START
+from hypersum.capture.census import SHARED_START, HourCount
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.manifest import Gap
 from hypersum.plan.receipt import Receipt
@@ -137,6 +138,25 @@ def _file_of(receipt: Receipt, grown: dict[bytes, bytes]) -> bytes:
     return grown.setdefault(segment.start, name) if segment.start else name
 
 
+def _between_holes(
+    receipt: Receipt, main: Sequence[HourCount]
+) -> list[tuple[Sequence[HourCount], bool, bool]]:
+    """Return its hours in parts, the last first, and whether each begins and ends its file's day.
+
+    A file isn't open while another has its packets, or the two would pass for two writers.
+    """
+    if not receipt.segment.holes:
+        return [(main, True, True)]
+    strays, parts = receipt.strays, [[main[0]]]
+    hours = (hour for hour in receipt.segment.census.hours if hour.epoch_hour not in strays)
+    seconds = [second for hour in hours for second in (hour.first_s, hour.last_s)]
+    for before, hour in pairwise(main):
+        if any(before.last_s < second < hour.first_s for second in seconds):
+            parts.append([])
+        parts[-1].append(hour)
+    return [(one, one[0].first_s == seconds[0], one[-1].last_s == seconds[-1]) for one in reversed(parts)]
+
+
 @dataclass(frozen=True)
 class Coverage:
     """Some receipts' files and gaps, by tap."""
@@ -157,12 +177,13 @@ class Coverage:
             # Only its first append in a day goes on from another. That may have had only a stray otherwise.
             if segment.parent and day not in (earlier := dict(segment.parent.days)):
                 days += tuple(earlier)
-            hours = [(h.first_s - midnight, h.last_s - midnight, h.packets) for h in main]
-            hours.sort()
-            others = set(map(number_of, days))
-            times_s = 0 if before in others else hours[0][0], DAY_S - 1 if after in others else hours[-1][1]
-            file = File(*times_s, sum([run[2] for run in hours]), tuple(hours))
-            arrived[segment.tap].append((_file_of(receipt, grown), file))
+            others, name = set(map(number_of, days)), _file_of(receipt, grown)
+            for at, (part, begins, ends) in enumerate(_between_holes(receipt, main)):
+                hours = sorted((h.first_s - midnight, h.last_s - midnight, h.packets) for h in part)
+                first_s = 0 if begins and before in others else hours[0][0]
+                last_s = DAY_S - 1 if ends and after in others else hours[-1][1]
+                file = File(first_s, last_s, sum([run[2] for run in hours]), tuple(hours))
+                arrived[segment.tap].append((name + b"-" * at, file))
         changed = {tap: self.taps.get(tap, _Tap()).adding(files) for tap, files in arrived.items()}
         gaps = {**self.gaps, **{tap: own.sweeps[-1].gaps() for tap, own in changed.items()}}
         gaps = {tap: gaps[tap] for tap in sorted(gaps) if gaps[tap]}

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 from hypersum.capture.census import SHARED_START
 from hypersum.plan.receipt import VOID, Common, Receipt, Segment
+from hypersum.plan.strays import may_be_burst
 
 ROTATION_S = 2  # A tap's consecutive files may share this much time.
 MAX_OVERLAPS = 3  # Named in one receipt.
@@ -45,7 +46,7 @@ class Ledger:
         self.between: dict[tuple[bytes, bytes], list[Common]] = {}  # The same, by the two files.
         self._indexes: dict[str, int] = {}
         self._families: dict[bytes, list[int]] = defaultdict(list)
-        # By hour and whether it is stray, and by tap.
+        # By hour and whether it has lone strays, and by tap.
         self._times: dict[tuple[int, bool], dict[str, _Times]] = defaultdict(lambda: defaultdict(list))
         self._shared: dict[str, dict[str, int]] = {}  # The comparisons, by key and both ways round.
         self._spans: dict[tuple[str, int], dict[bytes | str, _Span]] = defaultdict(dict)  # By tap and hour.
@@ -71,7 +72,9 @@ class Ledger:
         self._indexes[key := segment.key] = index
         strays = receipt.strays
         for hour in segment.census.hours:
-            times = self._times[hour.epoch_hour, hour.epoch_hour in strays][segment.tap]
+            times = self._times[hour.epoch_hour, hour.epoch_hour in strays and not may_be_burst(hour)][
+                segment.tap
+            ]
             insort(times, (hour.last_s, hour.first_s, index))
         insort(self._families[segment.head], index)
         if segment.old and segment.head:
@@ -153,8 +156,8 @@ class Ledger:
     def at_same_time(
         self, receipt: Receipt, except_taps: Container[str] = (), only_tap: str = ""
     ) -> list[int]:
-        """Return the indexes of those whose time meets a receipt's, in an hour that isn't stray in both."""
-        found, strays = set[int](), receipt.strays
+        """Return the indexes of those whose time meets a receipt's, unless both have lone strays there."""
+        found, strays = set[int](), receipt.lone_strays
         for hour, is_stray in product(receipt.segment.census.hours, (False, True)):
             if is_stray and hour.epoch_hour in strays:
                 continue

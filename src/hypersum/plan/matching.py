@@ -19,13 +19,14 @@ from hypersum.capture.sample import US
 from hypersum.plan.overlaps import SKEW_US, USUAL_SKEW_US
 from hypersum.plan.pairing import Places, paired
 from hypersum.plan.sharing import ENOUGH_MARKS, MIRRORED, SHARE
-from hypersum.plan.spans import Span
+from hypersum.plan.spans import DAY_US, Span
 
 MAX_RANGES = 1000  # Each drop or stray parts a range, and a receipt keeps them all.
 MAX_UNPAIRED = 2**22  # Prints of 32 bytes.
 # A gap is a stretch of packets that only one of the two has. Each of the first few needs so many pairs,
 # and each further one so many. More are a sign of two filters, or of threads with some packets in common.
 FEW_GAPS, PAIRS_FOR_FEW, PAIRS_FOR_MORE = 8, 4, 32
+PAIRS_FOR_LEAD = 100  # Before a restart's overlap, the old file has a packet for so many pairs.
 SWAP = 4  # Places by which a flood's packet may lie beyond the edge of an overlap.
 TRIES = 16  # Places at which an overlap may begin. More come only of frames that repeat within a microsecond.
 _Keys = npt.NDArray[np.uint64]
@@ -209,6 +210,18 @@ class Matching:
             own.note(strays["number"][is_pair])
             other.note(others["number"][is_pair])
 
+    @property
+    def _pairs(self) -> int:
+        return sum(end - first for first, end in self._sides[0].common)
+
+    def _steps_back(self) -> bool:
+        """Whether the file that begins with their one pair stamped it first. No rotation gives that."""
+        (before, ours), (its_before, theirs) = (
+            (side.unpaired()[0], pair["time_us"][0])
+            for side, pair in zip(self._sides, self._first_pairs, strict=True)
+        )
+        return bool(len(self._rare) and (before - its_before) * (ours - theirs) > 0)
+
     def _gaps(self) -> list[Places]:
         """Return the lengths of each side's gaps, from the later beginning to the earlier end."""
         ours, theirs = (side.unpaired() for side in self._sides)
@@ -223,7 +236,7 @@ class Matching:
 
     def is_whole(self) -> bool:
         """Whether nearly all have pairs, from the beginning of one of the two to the end of one."""
-        gaps, pairs = self._gaps(), sum(end - first for first, end in self._sides[0].common)
+        gaps, pairs = self._gaps(), self._pairs
         count = sum(map(len, gaps))
         if self._begin_together():  # No restart does, but a sorted copy may, or an unrelated file.
             return self._is_in_order and not count
@@ -241,9 +254,13 @@ class Matching:
         needed = ENOUGH_MARKS if first else 2  # An append may begin anywhere.
         skews_us, length_us = abs(ours["time_us"] - theirs["time_us"]), int(np.ptp(ours["time_us"]))
         if skews_us.any():
-            # Files that begin with the same packet are a conversion, or threads behind a mirror.
+            if len(ours) == 1:
+                return not first and skews_us[0] <= USUAL_SKEW_US and self._steps_back()
             is_close = _median(skews_us) <= min(USUAL_SKEW_US, length_us / 2)
-            return is_close and _frames(self._rare) >= needed and not self._begin_together()
+            # Files that begin with nearly the same packet are a conversion, or threads behind a mirror.
+            lead = max(side.first + side.unpaired()[0] for side in self._sides)
+            is_restart = lead >= self._pairs // PAIRS_FOR_LEAD and not self._begin_together()
+            return is_close and _frames(self._rare) >= needed and is_restart
         if length_us:
             return _frames(ours) >= needed
         # They have one tick of a coarse clock. If the two have a mirror's copies, packets nearby repeat more.
@@ -293,6 +310,16 @@ def are_shared(ours: Prints, theirs: Prints, *, begin_alike: bool) -> bool:
     own, its = _in_both(_rare(ours, ours["frame"]), _rare(theirs, theirs["frame"]))
     moved = np.count_nonzero(own["rank"] == its["rank"])
     return bool(moved >= max(ENOUGH_MARKS, SHARE * min(len(np.unique(one["frame"])) for one in sides)))
+
+
+def share_a_stray(ours: Prints, theirs: Prints, own_us: Span, other_us: Span) -> bool:
+    """Whether a stray of one, which has addresses and a set clock, is a timely packet of the other."""
+    times_us = ours["time_us"]
+    is_own, is_its = (
+        (first_us <= times_us) & (times_us <= last_us) for first_us, last_us in (own_us, other_us)
+    )
+    strays = ours[(is_own != is_its) & (ours["content"] != 0) & (times_us >= DAY_US)]
+    return bool(len(strays) and len(paired(strays, theirs, 0)[0]))
 
 
 def _after_header(prints: Prints) -> _Keys:

@@ -1,7 +1,7 @@
 """The packets that two files of one tap both have, as after a writer's restart or with time slices.
 
-    A run of the same packets, from the beginning of one of two files to the end of one, is left out of the
-    file that comes later. Any other packets that they are shown to have in common refuse it.
+    The packets that both have, from the beginning of one of two files to the end of one, are a *run*. It is
+    left out of the file that comes later. Any other packets that they are shown to have in common refuse it.
 
 A false match would lose packets, so only a reading shows a run (`work/collating.py`). Samples merely choose
 what to read. What a receipt leaves out are its *holes*. They never change, and earlier receipts of the same

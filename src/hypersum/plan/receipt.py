@@ -15,7 +15,7 @@ from hypersum.capture.holes import Holes, within
 from hypersum.capture.sample import NEVER_US, US
 from hypersum.periods import day_of
 from hypersum.plan.stored import PackedPieces, Piece, Stored, join_hours, pack, unpack
-from hypersum.plan.strays import stray_hours
+from hypersum.plan.strays import may_be_burst, stray_hours
 
 
 class Comparison(Struct, frozen=True, array_like=True, gc=False):
@@ -272,6 +272,11 @@ class Receipt(Struct, frozen=True, gc=False):
             ends = {day_of(at // US // 3600) for at in (sample.first_us, sample.last_us) if at != NEVER_US}
             days = tuple(ends - {*own.days})
         return stray_hours(own.census.hours, before=own.first, elsewhere=elsewhere, other_days=days)
+
+    @property
+    def lone_strays(self) -> frozenset[int]:
+        """Those of its `strays` in which it isn't compared with another file's."""
+        return self.strays.difference(h.epoch_hour for h in self.segment.census.hours if may_be_burst(h))
 
     @property
     def main_hours(self) -> tuple[HourCount, ...]:

@@ -7,6 +7,7 @@ would give a capture's last tracer a second time is refused. See journal/shared-
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
+from functools import lru_cache
 
 from msgspec import Struct
 
@@ -47,6 +48,11 @@ def _marks(receipt: Receipt) -> bytes:
     return sample.marks or b"" if sample else b""
 
 
+@lru_cache(64)  # Each day of a file has the same.
+def _unpacked(marks: bytes) -> tuple[Mark, ...]:
+    return tuple(read_marks(marks))
+
+
 def _adds(receipt: Receipt, mark: Mark) -> bool:
     return mark.number >= receipt.first and not is_in(receipt.segment.holes, mark.number)
 
@@ -54,7 +60,7 @@ def _adds(receipt: Receipt, mark: Mark) -> bool:
 def _tracers(receipt: Receipt, most: int = TRACERS) -> list[Mark]:
     """Return the lowest marks of the packets that a receipt adds to its day. Repeated frames come last."""
     hours, by_rank, repeated = {hour.epoch_hour for hour in receipt.main_hours}, dict[int, Mark](), []
-    for mark in read_marks(_marks(receipt)):
+    for mark in _unpacked(_marks(receipt)):
         is_added = mark.time_us // (3600 * US) in hours and _adds(receipt, mark)
         if is_added and by_rank.setdefault(mark.rank, mark) is not mark:
             repeated.append(mark)

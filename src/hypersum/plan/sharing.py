@@ -11,7 +11,7 @@ See journal/shared-packets.md.
 
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
-from itertools import accumulate, groupby
+from itertools import accumulate
 
 from msgspec import Struct
 
@@ -21,6 +21,7 @@ from hypersum.errors import Refused
 from hypersum.plan.ledger import ROTATION_S
 from hypersum.plan.receipt import Receipt, Segment
 from hypersum.plan.spans import common_span, days_of, meet, own_span, times_us
+from hypersum.plan.strays import consecutive
 
 SHARE = 3 / 4
 ENOUGH_MARKS = 8  # Fewer may agree by chance.
@@ -154,9 +155,7 @@ def _are_days_apart(one: Receipt, other: Receipt) -> bool:
     It isn't so if the longer file merely goes on past midnight.
     """
     ours, theirs = days_of(one), days_of(other)
-    runs = groupby(enumerate(sorted(ours | theirs)), lambda pair: pair[1] - pair[0])
-    days_of_runs = ({day for _, day in run} for _, run in runs)
-    return any(days.isdisjoint(ours) or days.isdisjoint(theirs) for days in days_of_runs)
+    return any(ours.isdisjoint(run) or theirs.isdisjoint(run) for run in consecutive(sorted(ours | theirs)))
 
 
 def are_few_strays(new: Receipt, earlier: Receipt) -> bool:

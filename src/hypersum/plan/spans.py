@@ -62,7 +62,10 @@ def _past_midnights(span: Span, days: frozenset[int]) -> Span:
 
 
 def own_span(receipt: Receipt, margin_us: int = 0) -> Span:
-    """Return its file's time. In a day that has only its strays, its marks tell that, with a margin."""
+    """Return its file's time. In a day that has only its strays, its marks tell that, with a margin.
+
+    A margin asks for all the time that it may have. With no sample, that includes the days that it runs into.
+    """
     census, strays = receipt.segment.census, receipt.strays
     if not (hours := [hour for hour in census.hours if hour.epoch_hour not in strays]):
         marks = read_marks(census.sample.marks or b"" if census.sample else b"")
@@ -76,16 +79,16 @@ def own_span(receipt: Receipt, margin_us: int = 0) -> Span:
     span = of_seconds(hours[0].first_s, hours[-1].last_s)
     if receipt.other_days and ELSEWHERE not in strays:
         span = _past_midnights(span, days_of(receipt))
-    return meet(span, times_us(census))
+    return span if margin_us and not census.sample else meet(span, times_us(census))
 
 
 def _common_hours(one: Receipt, other: Receipt) -> Span:
     """Return the time of their day in which two may have the same packets.
 
-    An hour is passed over only if it is stray in both. A whole small file may be a stray run of a merge.
+    An hour is passed over only if both have lone strays. A whole small file may be a stray run of a merge.
     """
     ours, theirs = one.segment.census, other.segment.census
-    strays, hours = one.strays & other.strays, {hour.epoch_hour: hour for hour in theirs.hours}
+    strays, hours = one.lone_strays & other.lone_strays, {hour.epoch_hour: hour for hour in theirs.hours}
     pairs = ((hour, hours.get(hour.epoch_hour)) for hour in ours.hours if hour.epoch_hour not in strays)
     each = (meet((own.first_s, own.last_s), (its.first_s, its.last_s)) for own, its in pairs if its)
     if not (seconds := [(first_s, last_s) for first_s, last_s in each if first_s <= last_s]):

@@ -14,6 +14,7 @@ from hypersum.capture.census import HourCount
 from hypersum.periods import DAY_S, start_s
 
 SMALLER = 10
+BURST = 8  # So many packets in several seconds may be a quiet link's real traffic.
 ELSEWHERE = -1  # Stands for all of a file's hours in other days.
 
 
@@ -27,12 +28,16 @@ def numbers_of(days: tuple[str, ...]) -> frozenset[int]:
     return frozenset(map(number_of, days))
 
 
+def may_be_burst(hour: HourCount) -> bool:
+    return hour.packets >= BURST and DAY_S <= hour.first_s < hour.last_s
+
+
 def consecutive(rising: Iterable[int]) -> list[list[int]]:
     groups = groupby(enumerate(rising), lambda pair: pair[1] - pair[0])
     return [[number for _, number in group] for _, group in groups]
 
 
-@lru_cache(256)  # Each comparison of two receipts asks several times.
+@lru_cache(4096)  # Each comparison of two receipts asks several times, and a file may have 400 receipts.
 def stray_hours(
     hours: tuple[HourCount, ...], *, before: int = 0, elsewhere: int = 0, other_days: tuple[str, ...] = ()
 ) -> frozenset[int]:

@@ -13,7 +13,7 @@ from hypersum.capture.holes import Holes
 from hypersum.capture.prints import PRINT
 from hypersum.capture.sample import US, Query
 from hypersum.errors import NotFound
-from hypersum.plan.matching import Matching, Side, alignment, are_shared
+from hypersum.plan.matching import Matching, Side, alignment, are_shared, share_a_stray
 from hypersum.plan.overlaps import SKEW_US, Collated, Collation, known_between, paired_elsewhere
 from hypersum.plan.receipt import Common, Segment
 from hypersum.plan.sharing import MayRepeat, refusal
@@ -148,6 +148,8 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
                 return replace(nothing, common=common)
             if is_proven or matching.is_long():
                 return replace(nothing, is_shared=True)
+    if await asyncio.to_thread(share_a_stray, ours, theirs, job.own_us, job.other_us):
+        return replace(nothing, is_shared=True)
     if first_us == last_us:  # A rotation may part a mirror's two copies of some packets.
         return nothing
     if await asyncio.to_thread(are_shared, ours, theirs, begin_alike=begin_alike):

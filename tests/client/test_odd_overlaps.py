@@ -1,0 +1,78 @@
+"""Common packets that are few, far from their files' time, or in files that are no restart."""
+
+import pytest
+
+from hypersum.capture.census import TRUSTING_RULE
+from hypersum.periods import day_of
+from hypersum.plan.coverage import Coverage
+from tests.capture import wire
+from tests.client.copies import with_days
+from tests.client.test_overlaps import HOUR_US, US, count_as, either_order, later, need_separate, require
+from tests.client.test_real_writers import numbered
+from tests.client.test_shared_packets import NOON_US
+
+UNTOLD = pytest.mark.xfail(strict=True, reason="T428: a rotation between a mirror's copies has these bytes")
+
+
+@either_order
+@pytest.mark.parametrize("skew_us", [-1, pytest.param(0, marks=UNTOLD)])
+def test_an_overlap_of_one_packet_counts_once(skew_us, order):
+    packets = numbered(400)
+    count_as([packets[:200], later(packets[199:], skew_us)][::order], packets)
+
+
+STAGGERED = pytest.mark.xfail(strict=True, reason="J501: a restart with a long overlap has these bytes")
+
+
+@either_order
+@pytest.mark.parametrize("lead", [3, pytest.param(500, marks=STAGGERED)])
+def test_threads_that_each_get_every_packet_are_no_restart(lead, order):
+    packets = numbered(1000 + lead)
+    need_separate(*[packets[:1000], later(packets[lead:], 1, 2)][::order])
+
+
+@either_order
+@pytest.mark.parametrize("at", [0, 150, 299])
+def test_a_common_packet_that_is_stray_in_only_one_file_is_refused(at, order):
+    packets = numbered(600, 10_000)
+    far = later(packets[300:], 5 * HOUR_US)
+    need_separate(*[packets[:300], [*far[:at], packets[at], *far[at:]]][::order])
+
+
+FEW = pytest.mark.xfail(strict=True, reason="H505: so few pass for fillers")
+
+
+@either_order
+@pytest.mark.parametrize("size", [20, pytest.param(5, marks=FEW)])
+def test_a_burst_in_a_quiet_night_counts_once(size, order):
+    packets = numbered(800 + size, 500_000)
+    burst, morning = later(packets[800:], 3 * HOUR_US), later(packets[400:800], 7 * HOUR_US)
+    count_as([packets[:400] + burst, burst + morning][::order], packets[:400] + burst + morning)
+
+
+@pytest.mark.parametrize(
+    "old, new", [((0, 700), (400, 1000)), ((300, 1000), (0, 600)), ((400, 700), (0, 1000))]
+)
+def test_an_overlap_across_midnight_with_an_unsampled_file_counts_once(old, new):
+    async def scenario(days):
+        await days.send(wire.pcap(packets[slice(*old)]), rule=TRUSTING_RULE)
+        await days.send(wire.pcap(packets[slice(*new)]))
+        await require(days, packets)
+
+    packets = later(numbered(1000, US), 12 * HOUR_US - 500 * US)
+    with_days(scenario)
+
+
+ONE_HOUR = pytest.mark.xfail(strict=True, reason="H501: a receipt has no times of a hole within an hour")
+
+
+@pytest.mark.parametrize("step_s", [20, pytest.param(1, marks=ONE_HOUR)])
+def test_a_part_before_its_whole_file_makes_no_gap(step_s):
+    async def scenario(days):
+        for own in packets[400:1600], packets:
+            await days.send(wire.pcap(own))
+        gaps = Coverage().adding(day, (await days.index.ledger(day)).receipts).gaps["a"]
+        assert [(gap.start_s, gap.end_s) for gap in gaps] == [(0, 43_200), (43_201 + 1999 * step_s, 86_400)]
+
+    packets, day = numbered(2000, step_s * US), day_of(NOON_US // HOUR_US)
+    with_days(scenario)
