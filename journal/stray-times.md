@@ -25,4 +25,5 @@ A receipt has only its own day's hours. The rest of its file is taken for one ru
 ## What is left
 
 - A wrong time in a file's own hours, or next to them, stretches it by up to two hours.
+- A quiet link's real burst can pass for strays, so one of eight packets is still compared ([H505](bugs/H505.md)).
 - An append with a stray has packets in two days, and such appends aren't compacted.

@@ -4,6 +4,6 @@
 - **How it showed:** A watcher follows a link of one packet a second. A restarted writer's file begins with the old file's last 16 packets, which were sent as 1, 5, 5 and 5. If it stamps them 1 µs later, the day has 1,516 of 1,500 packets, with no message. With equal times the whole new file is refused, and the day has 1,016. Sent as 2, 5, 5 and 5, they count once. A steady tap of 0.3 packets a second, with an overlap of 33 packets, had its new file refused in both runs. Unlike [T428](T428.md), this costs the whole overlap or file, and the cluster has all of the run when the file comes.
 - **Promise:** A run needs only two different frames and times, and then counts once (docs/captures.md, [J301](J301.md), [J314](J314.md), [T429](T429.md)).
 - **Cause:** `Inquiry.collations` matches a file with each append by itself. `_is_telling` in `plan/matching.py` wants two frames in the append where the file begins, or eight in a later one. No one append has so many, so no shift is ever known.
-- **Suggested fix:** Judge together the matches that consecutive appends of one file have with one shift.
-- **Fix:** None yet.
-- **Test:** `tests/finds/core/h507_an_overlap_in_small_appends_is_never_proven.py`, also with `--same-times`.
+- **Fix:** One common packet is an overlap if the old file's next append goes on with the new file's second. If the new file came first, its first packet counts twice ([T428](T428.md)), and the next append needs only two frames. If that has a single packet too, the overlap is still not proven.
+- **Cost:** One more short reading.
+- **Test:** `test_a_quiet_links_followed_writers_count_once` in `tests/client/test_odd_overlaps.py`, whose last case is expected to fail.

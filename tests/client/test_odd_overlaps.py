@@ -76,3 +76,28 @@ def test_a_part_before_its_whole_file_makes_no_gap(step_s):
 
     packets, day = numbered(2000, step_s * US), day_of(NOON_US // HOUR_US)
     with_days(scenario)
+
+
+NEW_FIRST = pytest.mark.xfail(strict=True, reason="H507: no append of one packet shows an overlap by itself")
+TURNS = [
+    [(0, 299), (1, 299), (0, 304), (1, 700)],
+    [(0, 210), (1, 213), (0, 211), (0, 212), (0, 216), (1, 220), (0, 221), (1, 700)],
+    [(0, 201), (0, 206), (0, 211), (0, 216), (1, 700)],
+    [*((0, end) for end in range(200, 212)), (1, 700)],
+    pytest.param([(1, 700), *((0, end) for end in range(200, 212))], marks=NEW_FIRST),
+]
+
+
+@pytest.mark.parametrize("skew_us", [0, 1])
+@pytest.mark.parametrize("turns", TURNS)
+def test_a_quiet_links_followed_writers_count_once(turns, skew_us):
+    async def scenario(days):
+        parents = [None, None]
+        for writer, end in turns:
+            first = 200 * writer + (parents[writer].packets if parents[writer] else 0)
+            sent = await days.send(wire.pcap(later(packets[first:end], skew_us * writer)), parents[writer])
+            parents[writer] = sent if sent.start else None
+        await require(days, packets)
+
+    packets = numbered(700, US)
+    with_days(scenario)

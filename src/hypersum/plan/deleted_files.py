@@ -7,7 +7,7 @@ from hypersum.plan.receipt import VOID, Receipt, Segment
 
 def file_key(segment: Segment) -> bytes:
     """Return what a file is known by as it grows. One packet won't do: files may begin with equal fillers."""
-    return segment.head if segment.old else segment.start or segment.identity
+    return segment.head if segment.old else segment.sure_file
 
 
 def lost_with(before: dict[str, tuple[int, int]], receipts: Sequence[Receipt]) -> dict[str, tuple[int, int]]:

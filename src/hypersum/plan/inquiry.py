@@ -81,7 +81,10 @@ class Inquiry:
             known = known_between(own, other, self._commons, self._overlapping)
             job = collation(new, earlier, known, is_suspect=key in self._suspects)
             if job and not ((done := self._collated.get(other.upload)) and done.answers(job)):
-                yield replace(job, other=as_kept(day, ledger, index))
+                sequel = (
+                    None if own.first or (at := ledger.sequel(other)) is None else as_kept(day, ledger, at)
+                )
+                yield replace(job, other=as_kept(day, ledger, index), sequel=sequel)
 
     def readings(self, name: str, new: Receipt) -> tuple[Receipt, list[Search], list[Lookup]]:
         """Also return it with its `repeats`. Raises Refused if it would count packets again."""

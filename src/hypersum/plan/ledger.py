@@ -85,7 +85,7 @@ class Ledger:
             self.repeats.setdefault(sought, set()).update(numbers)
         for one in segment.commons:
             for own_key, own_file, common in (
-                (key, segment.file, one),
+                (key, segment.sure_file, one),
                 (one.other, one.file, one.seen_from(segment)),
             ):
                 self.commons.setdefault(own_key, []).append(common)
@@ -143,6 +143,13 @@ class Ledger:
         """If there is one, the day has all its own packets of the capture up to there."""
         family = (self.receipts[index] for index in reversed(self.family(head)))
         return next((receipt for receipt in family if receipt.segment.identity == identity), None)
+
+    def sequel(self, segment: Segment) -> int | None:
+        """Return the index of the append that continues a segment."""
+        family = ((index, self.receipts[index].segment.parent) for index in self.family(segment.head))
+        return next(
+            (index for index, parent in family if parent and parent.identity == segment.identity), None
+        )
 
     def relatives(self, segment: Segment) -> list[int]:
         """Return the indexes of the receipts that begin like a segment, and whose ranges meet its range."""

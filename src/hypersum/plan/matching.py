@@ -220,7 +220,7 @@ class Matching:
             (side.unpaired()[0], pair["time_us"][0])
             for side, pair in zip(self._sides, self._first_pairs, strict=True)
         )
-        return bool(len(self._rare) and (before - its_before) * (ours - theirs) > 0)
+        return bool((before - its_before) * (ours - theirs) > 0)
 
     def _gaps(self) -> list[Places]:
         """Return the lengths of each side's gaps, from the later beginning to the earlier end."""
@@ -243,6 +243,11 @@ class Matching:
         are_few = count <= min(pairs / PAIRS_FOR_FEW, FEW_GAPS + pairs / PAIRS_FOR_MORE)
         return are_few and all(pairs >= SHARE * (pairs + own.sum()) for own in gaps)
 
+    def is_one_packet(self) -> bool:
+        """Whether they have just one pair, which could be one packet that two writers saw."""
+        skews_us = abs(self._first_pairs[0]["time_us"] - self._first_pairs[1]["time_us"])
+        return self._pairs == len(self._rare) == 1 and bool(skews_us[0] <= USUAL_SKEW_US)
+
     def is_long(self) -> bool:
         ours, theirs = (own["time_us"] for own in self._first_pairs)
         return len(np.unique(ours[ours == theirs])) >= ENOUGH_MARKS
@@ -250,12 +255,14 @@ class Matching:
     def is_telling(self) -> bool:
         """Whether the pairs are more than a mirror's duplicates, a flood, keepalives or a broadcast give."""
         ours, theirs = self._first_pairs
+        # An append may begin anywhere. The one before it may have ended with a file's first packet.
+        begins_file = any(not side.first and side.unpaired()[0] <= 1 for side in self._sides)
         _, first = min((side.unpaired()[0], side.first) for side in self._sides)
-        needed = ENOUGH_MARKS if first else 2  # An append may begin anywhere.
+        needed = 2 if begins_file or not first else ENOUGH_MARKS
         skews_us, length_us = abs(ours["time_us"] - theirs["time_us"]), int(np.ptp(ours["time_us"]))
         if skews_us.any():
             if len(ours) == 1:
-                return not first and skews_us[0] <= USUAL_SKEW_US and self._steps_back()
+                return not first and self.is_one_packet() and self._steps_back()
             is_close = _median(skews_us) <= min(USUAL_SKEW_US, length_us / 2)
             # Files that begin with nearly the same packet are a conversion, or threads behind a mirror.
             lead = max(side.first + side.unpaired()[0] for side in self._sides)

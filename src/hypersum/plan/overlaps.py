@@ -38,6 +38,7 @@ class Collation(Struct, frozen=True):
     other_us: Span
     sign_us: int | None  # The time of a packet that both samples have.
     known: tuple[Common, ...]  # What other parts of the two files have in common.
+    sequel: Segment | None = None  # The append that continues the other.
 
 
 class Collated(Struct, frozen=True):
@@ -114,7 +115,9 @@ def collation(
     if known and common_us[0] > common_us[1] and 0 < (gap := meet(*spans))[0] - gap[1] <= SKEW_US:
         common_us = gap[::-1]
     first_us, last_us = common_us
-    if first_us > last_us or last_us < new.hours[0].first_s * US:  # A file that has grown adds only its end.
+    # A file that has grown adds only its end. What was known of it is lost only if it had no `start`.
+    is_counted = last_us < new.hours[0].first_s * US and not 0 < new.first < SHARED_START
+    if first_us > last_us or is_counted:
         return None
     ours, theirs = (
         _marks(one.census.sample.marks or b"" if one.census.sample else b"", span)
@@ -165,10 +168,8 @@ def known_between(
     own: Segment, other: Segment, commons: Iterable[Common], ledgers: Iterable[Ledger]
 ) -> tuple[Common, ...]:
     """Return the first that their two files are known to have in common, and all that is in either part."""
-    if not (own.start and other.start):  # A first packet may be a filler, which many files have.
-        return ()
-    known = {one for ledger in ledgers for one in ledger.between.get((own.file, other.file), ())}
-    known.update(one for one in commons if one.file == other.file)
+    known = {one for ledger in ledgers for one in ledger.between.get((own.sure_file, other.sure_file), ())}
+    known.update(one for one in commons if one.file == other.sure_file)
     ordered = sorted(known, key=attrgetter("ours", "theirs"))
     near = (one for one in ordered[1:] if _reaches(one.ours, own) or _reaches(one.theirs, other))
     return *ordered[:1], *near

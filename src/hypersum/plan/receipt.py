@@ -30,13 +30,13 @@ class Common(Struct, frozen=True, array_like=True, gc=False):
     """Another such fact: the packets that it has in common with a file of its tap. See `overlaps.py`."""
 
     other: str  # That segment's key,
-    file: bytes  # and its `file`.
+    file: bytes  # and its `sure_file`.
     ours: Holes  # The ranges of those packets in this capture,
     theirs: Holes  # and in the other.
 
     def seen_from(self, own: "Segment") -> "Common":
         """Return it as a fact about the other, given the segment that has it."""
-        return Common(own.key, own.file, self.theirs, self.ours)
+        return Common(own.key, own.sure_file, self.theirs, self.ours)
 
 
 class Parent(Struct, frozen=True, gc=False):
@@ -134,6 +134,11 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     def file(self) -> bytes:
         """What tells its file from others, which may begin with the same filler."""
         return self.start or self.head or self.identity
+
+    @property
+    def sure_file(self) -> bytes:
+        """The same, but two files never have one for a filler. It changes until there is a `start`."""
+        return self.start or self.identity
 
     def begins_like(self, other: "Segment") -> bool:
         """Whether they may share a beginning, as far as their first packet and their `start` show."""

@@ -143,8 +143,10 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
         is_known = bool(job.known and own.common)
         if is_known or (holds and matching.is_whole()):
             is_proven = is_known or await asyncio.to_thread(matching.is_telling)
+            common = Common(job.other.key, job.other.sure_file, own.common, other.common)
+            if not is_proven and own.unpaired()[0] <= 1 and matching.is_one_packet():
+                is_proven = await _goes_on_in_sequel(pieces, segment, job, common)
             if holds and is_proven and not (matching.is_converted or job.other.separate):
-                common = Common(job.other.key, job.other.file, own.common, other.common)
                 return replace(nothing, common=common)
             if is_proven or matching.is_long():
                 return replace(nothing, is_shared=True)
@@ -164,6 +166,16 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
             ),
         )
     return nothing
+
+
+async def _goes_on_in_sequel(pieces: Pieces, segment: Segment, job: Collation, common: Common) -> bool:
+    """Whether the next packet of each file is common too. A quiet link's appends have few packets each."""
+    if not job.sequel:
+        return False
+    its_us = times_us(job.sequel.census)
+    next_job = Collation(job.sequel, its_us, job.own_us, its_us, None, (common,))
+    more = (await _collate(pieces, segment, next_job)).common
+    return bool(more and (more.ours[0][0], more.theirs[0][0]) == (common.ours[-1][1], common.theirs[-1][1]))
 
 
 def _starts(own: Side, other: Side, known: Sequence[Common]) -> tuple[int, int] | None:
