@@ -225,7 +225,7 @@ class Follower:
             is_news = view is not self.view
             self._follow(heartbeat, view)
             if is_news and not heartbeat.trusted:
-                await self._note_halt(Tokens.of(view.grants, heartbeat.tokens_signature))
+                await self._note_halt(heartbeat, view)
         if ahead:
             return Echo(
                 self._report(),
@@ -267,8 +267,9 @@ class Follower:
                 self.disk = replace(self.disk, witness=witness, proof=proof)
                 return
 
-    async def _note_halt(self, tokens: Tokens) -> None:
-        if not tokens.revocations <= self._remembered_revocations():
+    async def _note_halt(self, heartbeat: Heartbeat, view: View) -> None:
+        if {grant for grant in view.grants if grant.token.role == "node"} - self._remembered_revocations():
+            tokens = Tokens.of(view.grants, heartbeat.tokens_signature)
             others = (one for one in self.disk.of_halts if not one.revocations <= tokens.revocations)
             self.disk = replace(self.disk, of_halts=(*others, tokens))
             await self.save()
