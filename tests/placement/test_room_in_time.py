@@ -68,9 +68,9 @@ def test_a_day_with_a_rotten_tile_keeps_its_captures_and_the_next_makes_room(tmp
     run(scenario, tmp_path, scrub_bytes_per_s=1)
 
 
-async def fill_until_uploads_stop(site, machines):
+async def fill_until_uploads_stop(site, machines, least_share=0.8):
     await fill_evenly(site, machines)
-    fill_to(0.8, machines)
+    fill_to(least_share, machines)
     while machines[-1].host.node.storage.room()[1] >= 0:
         for machine in machines:
             machine.capacity -= 500
@@ -101,9 +101,12 @@ def with_many_cells(day, file, packets, cells):
     return FILE_HEADER + b"".join(record(second, n, p) for n, p in enumerate(pairs))
 
 
+FULL_ALREADY = pytest.mark.xfail(strict=True, raises=DiskFull, reason="J316: no room was kept for the bytes")
+
+
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=DiskFull, reason="J316: a day's bytes can exceed the reserve")
-def test_captures_make_room_though_the_bytes_that_their_day_owes_are_large(tmp_path):
+@pytest.mark.parametrize("least_share", [0.3, pytest.param(0.8, marks=FULL_ALREADY)])
+def test_captures_make_room_though_the_bytes_that_their_day_owes_are_large(tmp_path, least_share):
     async def scenario(site):
         with without_passes():
             machines = await site.found("aaa")
@@ -111,10 +114,14 @@ def test_captures_make_room_though_the_bytes_that_their_day_owes_are_large(tmp_p
             site.sent[day] += 1000
             await site.publish(day)
             await asyncio.sleep(20)
-            await fill_until_uploads_stop(site, machines)
+            await fill_until_uploads_stop(site, machines, least_share)
         await asyncio.sleep(90)
-        if not await expired(site):
+        if not await measured(site):
             raise DiskFull((await site.health())["late-bytes"])
+        if not await expired(site):  # They took less than was kept for them.
+            await fill_until_uploads_stop(site, machines)
+            await asyncio.sleep(60)
+        assert await expired(site)
         await site.send(capture(day_after(0), 0))
 
     with patch("hypersum.node.storage.MAX_RESERVE_BYTES", 8000):  # A small one is as on large disks.

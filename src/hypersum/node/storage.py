@@ -123,7 +123,8 @@ class Storage:
         for_matrix = min(copies + least * RESERVE_LEFT["matrix"], total * RESERVE_SHARE)
         if purpose == "repair":  # The same loss calls for these, so they must leave all of that.
             for_matrix /= RESERVE_LEFT[purpose]
-        return max(least, MATRIX_ROOM_SHARE * held, for_matrix)
+        for_bytes = beat.owed_share * held if beat and purpose not in ("repair", "read") else 0
+        return max(least, MATRIX_ROOM_SHARE * held, for_matrix, for_bytes)
 
     def room(self, *, claimed: bool = False) -> tuple[int, int]:
         """Return the free bytes, and how many of them uploads may take, which is negative if it is full.

@@ -76,6 +76,7 @@ class Heartbeat(Signed[Echo], frozen=True):
     proof: Proof | None = None  # If it is signed and trusted.
     stands_back: bool = False  # Work that can wait does so: see `control/rounds/standing_back.py`.
     repair_share: float = 0.0  # Of what a node holds, to be kept free: see `room_estimates.repair_share`.
+    owed_share: float = 0.0  # The same, for `room_estimates.owed_share`.
     owes_audit: bool = False  # Its term has yet to count the copies, or is making lost ones.
 
 

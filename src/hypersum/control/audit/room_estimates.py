@@ -17,6 +17,7 @@ from hypersum.control.state.fullness import can_upload, fullness, why_roomy
 from hypersum.control.state.machine import State
 from hypersum.control.state.term import Term
 from hypersum.node.storage import RESERVE_LEFT
+from hypersum.plan.day import Day
 from hypersum.protocol import volumes
 from hypersum.protocol.api import NodeReport
 from hypersum.protocol.cutting import MAX_FILE_BYTES, cut, is_counted_whole, is_small
@@ -31,6 +32,7 @@ UNEVEN_LEAVES = 2  # A leaf lies where its piece was counted.
 SAME_SIZE = 1.05  # A control node, for one, has a little less room than its like.
 # A zone's last node gains all that the lost one held of a day's matrices, which may be twice the average.
 REPAIR_GROWTH = 2
+MEASURES_GROWTH = 3  # A day's bytes and services take twice the room of its packets, and their leaves more.
 
 
 def displaced(term: Term) -> str:
@@ -234,8 +236,25 @@ def repair_share(state: State, sizes: Collection[tuple[int, int]]) -> float:
     their matrices' repair. No more is kept free than they take, so their going always makes up for it.
     """
     needed = REPAIR_GROWTH * max((matrices for _, matrices in sizes), default=0)
-    held = sum(report.used_bytes for node, report in state.reports.items() if node not in state.down)
-    return min(needed, sum(captures for captures, _ in sizes)) / max(1, held)
+    return _share_of_held(state, min(needed, sum(captures for captures, _ in sizes)))
+
+
+def owed_share(state: State, days: Collection[Day], redundancy: Redundancy) -> float:
+    """Return the share that it must keep free for the bytes that the oldest of these days still lacks.
+
+    They are those with published captures. If one has its bytes, its captures can make that room.
+    """
+    if not days or not all(day.owes_measures for day in days):
+        return 0
+    day = min(days, key=lambda day: day.day)
+    assert day.newest and day.newest.measured
+    done, (captures, matrices) = day.newest.measured.cutoff / day.included, redundancy.stored_bytes(day.day)
+    needed = matrices * MEASURES_GROWTH * (1 - done) / (1 + (MEASURES_GROWTH - 1) * done)
+    return _share_of_held(state, min(needed, captures))
+
+
+def _share_of_held(state: State, size: float) -> float:
+    return size / max(1, sum(one.used_bytes for node, one in state.reports.items() if node not in state.down))
 
 
 def least_stored(state: State, size: int) -> float:

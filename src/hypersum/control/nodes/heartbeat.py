@@ -161,6 +161,7 @@ class Heartbeats:
             trusted=trusted,
             stands_back=state.stands_back,
             repair_share=self._term.repair_share,
+            owed_share=self._term.owed_share,
             owes_audit=self._term.owes_audit,
             follows_s=self._sent_s[me.id],
         )

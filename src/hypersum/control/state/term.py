@@ -39,7 +39,7 @@ class Term:
         self.appended_s = float("-inf")  # When the last append was recorded.
         self.saturation = Saturation()
         self.makes_room = False  # For some file, though uploads go on.
-        self.repair_share = 0.0  # As in `Heartbeat`.
+        self.repair_share = self.owed_share = 0.0  # As in `Heartbeat`.
         self.owes_audit = True  # Likewise.
         self.has_captures_to_expire: Callable[[], bool] = lambda: False  # See `RoomMaker`.
         self._running: set[str] = set()  # Ids of this coordinator's own rounds and writes.

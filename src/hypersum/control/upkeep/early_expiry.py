@@ -82,11 +82,12 @@ class RoomMaker:
         self._roomy_s = monotonic()
 
     def size_reserves(self) -> None:
-        days = (day for day in self._index.unsettled_days.values() if day.expired < day.published)
+        days = [day for day in self._index.unsettled_days.values() if day.expired < day.published]
         stored = {day.day: self._redundancy.stored_bytes(day.day) for day in days}
         # Missing copies count, or the room would shrink with the very loss that it is kept for.
         sizes = [(own[0], own[1] + self._redundancy.lacking_bytes[name]) for name, own in stored.items()]
         self._term.repair_share = room_estimates.repair_share(self._state, sizes)
+        self._term.owed_share = room_estimates.owed_share(self._state, days, self._redundancy)
 
     def note_routine_pass(self) -> None:
         state, file = self._state, self.requests.largest()
