@@ -1,6 +1,7 @@
 """What holds a sign-off outlasts any change of a watcher's folders or `--tap`, until its file is back."""
 
 import json
+import shutil
 import sqlite3
 from contextlib import closing
 
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 
 from hypersum.client.send.sending import Sender
 from hypersum.client.send.watch import Watcher
-from hypersum.client.spool import unsent_files
+from hypersum.client.spool import files, unsent_files
 from hypersum.client.spool.files import IDLE_S
 from hypersum.client.spool.notes_file import state_folder
 from tests.client.test_lost_files import capture_at
@@ -21,7 +22,7 @@ from tests.client.test_watch import MONDAY, Tap
 class Site(Tap):
     def __init__(self, folder):
         super().__init__(folder)
-        self.second = 600
+        self.second, self.home = 600, "east"
         for name in "east", "west":
             self.add(f"{name}/a.pcap", capture_at(MONDAY, len(name) + ord(name[0])))
 
@@ -40,18 +41,27 @@ class Site(Tap):
         self.up = True
         self.wait()
 
+    def move(self, home, *, to_another_disk=False):
+        old, new, self.home = self.folder / self.home, self.folder / home, home
+        new.parent.mkdir(parents=True, exist_ok=True)
+        if to_another_disk:
+            shutil.copytree(old, new)
+            shutil.rmtree(old)
+        else:
+            old.rename(new)
+
     def signs_off(self, tap="east"):
         self.signed, self.second = [], self.second + 60
-        self.add(f"east/{self.second}.pcap", capture_at(MONDAY, self.second))
+        self.add(f"{self.home}/{self.second}.pcap", capture_at(MONDAY, self.second))
         self.wait(3 * IDLE_S)
         self.wait()
         return (tap, MONDAY) in self.signed
 
     def require_held_until_it_is_back(self, tap="east"):
         assert not self.signs_off(tap) and any("b.pcap was removed" in note for note in self.notes)
-        self.add("east/found.pcap", LOST)
+        self.add(f"{self.home}/found.pcap", LOST)
         assert self.signs_off(tap)
-        (self.folder / "east/found.pcap").unlink()
+        (self.folder / f"{self.home}/found.pcap").unlink()
         self.wait()
 
 
@@ -143,6 +153,80 @@ def test_a_hold_outlasts_another_spelling_of_its_folder(site, spelling):
     site.require_held_until_it_is_back()
 
 
+@pytest.mark.parametrize("to_another_disk", [False, True])
+@pytest.mark.parametrize("tap", ["east", "north"])
+@pytest.mark.parametrize("watched", ["new", "new/{}"])
+def test_a_hold_goes_with_a_folder_that_is_moved(site, watched, tap, to_another_disk):
+    site.watch("east")
+    site.lose_a_file()
+    site.move(f"new/{tap}", to_another_disk=to_another_disk)
+    site.watch(watched.format(tap))
+    site.watch(watched.format(tap))
+    site.require_held_until_it_is_back(tap)
+    site.watch("new", "west")
+    assert site.signs_off(tap)
+
+
+def test_a_hold_is_found_through_a_link_in_a_watched_folder(site):
+    site.watch("west")
+    site.watch("east")
+    site.lose_a_file()
+    (site.folder / "west/north").symlink_to(site.folder / "east")
+    (site.folder / "east/loop").symlink_to(site.folder / "west")
+    site.watch("west")
+    assert not site.signs_off("north") and site.signed == [("west", MONDAY)]
+    site.require_held_until_it_is_back("north")
+
+
+@pytest.mark.parametrize("is_upgrade", [False, True])
+def test_a_link_of_another_name_holds_the_day_under_both_names(site, is_upgrade):
+    site.watch("east")
+    site.lose_a_file()
+    if is_upgrade:
+        rewrite_notes_as_release_070(site)
+    (site.folder / "north").symlink_to(site.folder / "east")
+    site.watch("north")
+    assert not site.signs_off("north") and not site.signed
+    site.require_held_until_it_is_back("north")
+
+
+def test_a_subfolder_that_is_renamed_under_a_running_watcher_keeps_its_hold(site):
+    site.watch(".")
+    site.lose_a_file()
+    site.move("north")
+    assert not site.signs_off("north") and site.signed == [("west", MONDAY)]
+    site.require_held_until_it_is_back("north")
+
+
+def test_a_hold_with_a_relative_path_is_found_from_the_folder_above(site):
+    (site.folder / "east/a.pcap").unlink()
+    site.watch("east")
+    site.lose_a_file()
+    rewrite_notes_as_release_070(site)
+    site.watch("east")
+    site.watch(".")
+    site.require_held_until_it_is_back()
+
+
+def test_a_folder_that_is_away_holds_no_watcher_that_has_run_beside_it(site):
+    site.watch("west")
+    site.watch("east")
+    site.lose_a_file()
+    site.move("away")
+    site.watch("west")
+    assert site.signs_off("west")
+
+
+def test_a_missing_disk_holds_its_folder_under_any_name(site, monkeypatch):
+    monkeypatch.setattr(files, "is_mounted", (site.folder / "east").__eq__)
+    site.watch("east")
+    with monkeypatch.context() as patch:
+        patch.setattr(files, "is_mounted", lambda _: False)
+        site.watch("east", tap="north")
+        assert not site.signs_off("north") and "mounted again" in site.notes[-1]
+    assert site.signs_off("north")
+
+
 def rewrite_notes_as_release_070(site):
     """It stored a debt's path as that was typed, here in `east`, and one digest for all the folders."""
     site.watcher.close()
@@ -154,6 +238,8 @@ def rewrite_notes_as_release_070(site):
                 (fields := json.loads(value)).pop("places", None)
                 for debt in fields.values() if kind == "debts" else ():
                     debt["path"] = b"b.pcap"
+                    for later in "real_folder", "folder_identity", "taps":
+                        debt.pop(later, None)
                 db.execute("REPLACE INTO entries VALUES (?, ?, ?)", (kind, key, msgspec.json.encode(fields)))
 
 
@@ -171,10 +257,7 @@ def test_a_hold_with_a_relative_path_stays_with_its_own_tap_after_an_upgrade(sit
     site.require_held_until_it_is_back()
 
 
-NO_FOLDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T422: 0.7.0 noted no folder")
-
-
-@pytest.mark.parametrize("is_upgrade", [False, pytest.param(True, marks=NO_FOLDER)])
+@pytest.mark.parametrize("is_upgrade", [False, True])
 def test_a_file_that_is_back_holds_no_other_watcher_of_its_tap(site, monkeypatch, is_upgrade):
     def watch_from(name):
         monkeypatch.chdir(site.folder / name)

@@ -33,8 +33,8 @@ from hypersum.client.send.sending import Outcome, Sender, Vanished
 from hypersum.client.send.workers import in_background
 from hypersum.client.spool import files as tapfiles
 from hypersum.client.spool.day_end import MovingOn
-from hypersum.client.spool.files import AHEAD_S, IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
-from hypersum.client.spool.notes import ANY_TAP, SentLog
+from hypersum.client.spool.files import AHEAD_S, ANY_TAP, IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
+from hypersum.client.spool.notes import SentLog
 from hypersum.client.spool.notes_file import NotesFile
 from hypersum.client.spool.openings import forms_of
 from hypersum.client.spool.removed_files import SentByHand

@@ -30,6 +30,7 @@ LATE_S = 1  # A writer with several queues may store a packet this long after a 
 AHEAD_S = 60  # A capture card's clock may be this far ahead of the files'. TAI is, by 37 s.
 HOLE_BYTES = 24  # The shortest capture, which has only a header.
 READ_BYTES = 2**20
+ANY_TAP = ""
 _XFS_IOC_FSGEOMETRY_V1, _XFS_GEOMETRY_BYTES, _XFS_UUID = 0x80705864, 112, slice(64, 80)  # From xfs_fs.h.
 
 

@@ -1,8 +1,11 @@
 """At each start, a watcher takes what holds sign-offs in its folders from all the other notes of them.
 
-It never writes to those. It notes which debts it has taken, and the notes that they came from give them up at
-their own next start, so that one which has been paid can't return. That is so only within one cluster, since
-a file that went unsent is missing in every cluster that hasn't had it.
+A debt goes with its folder, however that is named or reached, and holds every tap that it may be of. If
+nothing shows where the folder is now, it holds each watcher that may have it.
+
+A watcher never writes to other notes. It notes which debts it has taken, and the notes that they came from
+give them up at their own next start, so that one which has been paid can't return. That is so only within one
+cluster, since a file that went unsent is missing in every cluster that hasn't had it.
 """
 
 import json
@@ -10,16 +13,16 @@ import os
 import secrets
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 
-from hypersum.capture import names
-from hypersum.client.spool.files import day_at
+from hypersum.client.spool.files import ANY_TAP, day_at
+from hypersum.client.spool.folders import Folder, Folders
 from hypersum.client.spool.notes_file import (
     DEBTS,
-    FOLDER,
     NAME,
     OWNER,
     TAKEN,
@@ -43,6 +46,54 @@ class _Debt(NamedTuple):
         """Return the entry which says that it has been taken from the notes of that name."""
         return TAKEN, digest_of((name, self.key, self.inode, self.fields.get("copy"))).encode()
 
+    @property
+    def content(self) -> str:
+        """This stays the same in all the notes that take it."""
+        copy = self.fields.get("copy", {})
+        return repr((self.key[1], copy.get("size"), copy.get("modified_ns")))
+
+    @property
+    def taps(self) -> set[str]:
+        return {self.key[0], *self.fields.get("taps", ())} - {ANY_TAP}
+
+
+class _Placing:
+    """Where debts lie among a watcher's folders."""
+
+    def __init__(self, folders: Folders) -> None:
+        self._folders, self._find, self._at = folders, cache(folders.find), cache(Folder.at)
+
+    def _folder_of(self, debt: _Debt) -> Folder | None:
+        """Release 0.7.0 noted only a path as it was typed, and not the folder in which that was."""
+        if identity := debt.fields.get("folder_identity"):
+            return Folder(debt.path.parent, _path_in(debt.fields["real_folder"]), identity)
+        return self._at(debt.path.parent) if debt.path.is_absolute() else None
+
+    def found(self, debt: _Debt) -> list[Folder]:
+        return self._find(folder) if (folder := self._folder_of(debt)) else []
+
+    def may_be_here(self, debt: _Debt, *, is_shared: bool, may_have_moved: bool) -> bool:
+        """Judge one whose folder isn't found. A move to another disk leaves neither path nor identity."""
+        if debt.fields.get("is_corrected") or ((folder := self._folder_of(debt)) and folder.is_in_place()):
+            return False
+        return is_shared or bool(debt.taps & self._folders.names) or (may_have_moved and bool(folder))
+
+    def as_own(self, debt: _Debt, *, is_local: bool = True) -> _Debt:
+        """Return it with this watcher's path and tap. Its earlier taps may still be owed a sign-off."""
+        folders, fields, path = self._folders, dict(debt.fields), debt.path
+        if found := self.found(debt):
+            tap, taps = folders.tap_of(best := found[0]), set(map(folders.tap_of, found))
+            fields["path"] = bytes(path := best.path / path.name)
+            if best.identity:
+                fields |= {"real_folder": bytes(best.real), "folder_identity": best.identity}
+        else:
+            tap = folders.tap or debt.key[0]
+            taps = set() if tap in folders.taps else {ANY_TAP}
+        if not is_local:  # Equal paths don't make another host's tap this one's.
+            tap, taps = debt.key[0], set()
+        fields["taps"] = sorted((taps | debt.taps) - {tap})
+        return _Debt((tap, debt.key[1]), debt.inode, path, msgspec.to_builtins(fields))
+
 
 def join_holds(file: NotesFile, entries: Entries, today: str) -> list[Any]:
     """Add other notes' holds to `entries`, and return the rows of their disks."""
@@ -54,25 +105,30 @@ def join_holds(file: NotesFile, entries: Entries, today: str) -> list[Any]:
     same_cluster = (one for one in others if _is_local(file, one) and file.owner.has_cluster_of(one.owner))
     taken = {key for one in same_cluster for key in one.entries if key[0] == TAKEN}
     name, own = entries.setdefault((NAME, b""), file.path.name.encode()), list(_debts_in(entries))
-    own_reals = _folders_in(entries)
-    debts = [one for one in own if not (one.mark(name) in taken and file.find(one.path.parent, own_reals))]
-    if debts != own:
+    placing, given_up = _Placing(file.folders), {one.content: one for one in own if one.mark(name) in taken}
+    debts = [placing.as_own(one) for one in own if one.mark(name) not in taken]
+    if given_up:
         entries[NAME, b""] = secrets.token_hex(8).encode()  # Those that come back are not taken.
     disks = list[Any]()
     for other in others:
         name = other.entries.get((NAME, b""), other.path.name.encode())
-        reals = _folders_in(other.entries)
-        is_shared = file.shares_a_folder(other.owner) or any(file.find(one, reals) for one in other.sent_from)
+        is_local, is_shared = _is_local(file, other), file.shares_a_folder(other.owner)
+        is_shared = is_shared or any(file.folders.find(Folder.at(one)) for one in other.sent_from)
+        is_near = is_shared or (is_local and file.owner.has_cluster_of(other.owner))
+        may_have_moved = is_first and other.is_idle
         found = [
-            (debt, here)
+            debt
             for debt in _debts_in(other.entries)
-            if (here := _placed(debt, file, reals, is_shared=is_shared))
+            if placing.found(debt)
+            or debt.content in given_up
+            or (is_near and placing.may_be_here(debt, is_shared=is_shared, may_have_moved=may_have_moved))
         ]
-        for debt, here in found:
+        for debt in found:
             if (mark := debt.mark(name)) not in taken and mark not in entries:
                 entries[mark] = b""
-                new = here if _is_local(file, other) else here._replace(key=debt.key)
-                debts.append(_dated(new, other) if is_upgrade else new)
+                known = debt if placing.found(debt) else given_up.get(debt.content, debt)
+                new = placing.as_own(known, is_local=is_local)
+                debts.append(_dated(new, other) if is_upgrade and debt.content not in given_up else new)
         unread = b""
         if other.is_lost and (mark := (TAKEN, digest_of((name, other.written_ns)).encode())) not in entries:
             entries[mark], unread = b"", today.encode()
@@ -83,40 +139,15 @@ def join_holds(file: NotesFile, entries: Entries, today: str) -> list[Any]:
             entries[UNREAD, b""] = unread
     if debts != own:
         _store(debts, entries)
-    for given in own_reals:
-        if not any(debt.path.is_relative_to(given) for debt in debts):
-            entries.pop((FOLDER, bytes(given)), None)
-    entries |= {(FOLDER, bytes(given)): bytes(real) for given, real in file.folders.items()}
     return disks
 
 
-def _folders_in(entries: Entries) -> dict[Path, Path]:
-    """Return the real path that each folder had when it was given. A link may have gone since."""
-    return {
-        Path(os.fsdecode(given)): Path(os.fsdecode(real))
-        for (kind, given), real in entries.items()
-        if kind == FOLDER and isinstance(given, bytes) and isinstance(real, bytes)
-    }
-
-
 def _is_local(file: NotesFile, other: OtherNotes) -> bool:
-    return bool(other.owner and other.owner.host == file.owner.host) or file.owner.has_a_folder_of(
-        other.owner
-    )
+    return bool(other.owner and other.owner.host == file.owner.host) or file.shares_a_folder(other.owner)
 
 
-def _placed(debt: _Debt, file: NotesFile, reals: dict[Path, Path], *, is_shared: bool) -> _Debt | None:
-    """Return it with the path and the tap that this watcher would give it, if it is of these folders."""
-    if folder := file.find(debt.path.parent, reals):
-        path, key = folder / debt.path.name, (file.tap or names.tap_in(folder), debt.key[1])
-        return _Debt(key, debt.inode, path, debt.fields | {"path": bytes(path)})
-    if debt.path.is_absolute():
-        return None
-    # Release 0.7.0 noted a path as it was typed, and not the folder in which that was.
-    if is_shared:
-        return debt._replace(key=(file.tap or debt.key[0], debt.key[1]))
-    folder = file.find(debt.path.absolute().parent, {})
-    return debt if folder and debt.key[0] == (file.tap or names.tap_in(folder)) else None
+def _path_in(field: str) -> Path:
+    return Path(os.fsdecode(msgspec.convert(field, bytes)))
 
 
 def _dated(debt: _Debt, other: OtherNotes) -> _Debt:
@@ -130,7 +161,7 @@ def _debts_in(entries: Entries) -> Iterator[_Debt]:
         if kind == DEBTS:
             with suppress(msgspec.DecodeError, KeyError, TypeError, ValueError):
                 for inode, fields in msgspec.json.decode(value, type=dict[int, dict[str, Any]]).items():
-                    path = Path(os.fsdecode(msgspec.convert(fields["path"], bytes)))
+                    path = _path_in(fields["path"])
                     yield _Debt(msgspec.convert(json.loads(key), tuple[str, int]), inode, path, fields)
 
 

@@ -18,7 +18,7 @@ from typing import Generic, NamedTuple, TypeVar
 
 import msgspec
 
-from hypersum.client.spool.files import Disk, Stamp
+from hypersum.client.spool.files import ANY_TAP, Disk, Stamp
 from hypersum.client.spool.holds import join_holds
 from hypersum.client.spool.notes_file import HOLDS, OWNER, UNREAD, Entries, NotesFile, Rows
 from hypersum.client.spool.openings import IDENTITY_DIGITS, forms_of
@@ -33,7 +33,6 @@ KEPT_FILES = 50_000  # Of signed days. If an older one is deleted, it needs `sen
 NO_TIME = -1
 _LIVES = "lives VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)"
 _NOT_SAVED = "until it can be written, a restart sends files again and forgets those that went unsent"
-ANY_TAP = ""
 K = TypeVar("K")
 V = TypeVar("V")
 
@@ -95,12 +94,23 @@ class SentLog:
         self._load(defaultdict(list, rows))
         saved = dict(self.entries), dict(self._disks)
         self._load(defaultdict(list, disks=join_holds(file, self.entries, today)))
+        self._place_disks()
         self._is_saved &= saved == (self.entries, self._disks)
         self.entries[OWNER, b""] = msgspec.json.encode(file.owner)
         if not is_whole:
             self.entries[UNREAD, b""] = today.encode()
         self.catch_up()
         self.sync()
+
+    def _place_disks(self) -> None:
+        """A disk holds the taps of the folders on it, whatever they were called when it was noted."""
+        folders, latest = self._file.folders, dict[Disk, str]()
+        for (_, disk), day in self._disks.items():
+            latest[disk] = max(day, latest.get(disk, ""))
+        for disk, day in latest.items():
+            for folder in folders.all:
+                if folder.real.is_relative_to(disk.point):
+                    self._disks.setdefault((folders.tap_of(folder), disk), day)
 
     def may_lack_holds(self, day: str) -> bool:
         """Return whether notes that could not be read may have held this day."""

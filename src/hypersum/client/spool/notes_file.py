@@ -20,6 +20,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from hypersum.client.spool.files import identity_of, numbers_of, split_at_process
+from hypersum.client.spool.folders import Folders
 from hypersum.paths import for_sqlite, real_path
 from hypersum.protocol.config import ClientConfig
 from hypersum.store import durable
@@ -41,7 +42,7 @@ CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (
 """
 TABLES = "days", "lives", "disks", "entries", "sent", "marks"
 # Kinds of entries. UNREAD has the latest day on which holds may have been lost. See `holds.py` for the rest.
-HOLDS = OWNER, DEBTS, UNREAD, NAME, TAKEN, FOLDER = "owner", "debts", "unread", "name", "taken", "folder"
+HOLDS = OWNER, DEBTS, UNREAD, NAME, TAKEN = "owner", "debts", "unread", "name", "taken"
 LOCK_WAIT_S = 5.0  # For a watcher that is just ending.
 _MACHINE_ID = Path("/etc/machine-id")
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
@@ -67,9 +68,6 @@ class Owner(msgspec.Struct, frozen=True):
 
     def has_cluster_of(self, other: "Owner | None") -> bool:
         return bool(other and (self.authority == other.authority or self.access == other.access))
-
-    def has_a_folder_of(self, other: "Owner | None") -> bool:
-        return bool(other and {*self.places} & {*other.places})
 
     def continues(self, other: "Owner") -> bool:
         """Return whether both are one watcher. A container gets another host name each time it is made."""
@@ -104,8 +102,9 @@ class NotesFile:
             machine = _MACHINE_ID.read_bytes()
         with suppress(OSError):
             places = sorted(map(identity_of, reals))
-        self.tap, self.folders = tap, dict(zip(map(Path.absolute, folders), reals, strict=True))
-        self._spools = {digest_of(places), *(digest_of([place]) for place in places)}
+        self.folders = Folders(folders, tap)
+        near = {one.identity for one in (*self.folders.all, *self.folders.above)}
+        self._near = {digest_of(places), *map(digest_of, near), *(digest_of([place]) for place in near)}
         self.owner = owner = Owner(
             _digest_of_folders(tap, reals),
             digest_of(config.ca_certificate),
@@ -178,20 +177,8 @@ class NotesFile:
                 yield _other_notes(path)
 
     def shares_a_folder(self, other: Owner | None) -> bool:
-        """Release 0.7.0 noted only one digest for all its folders."""
-        return self.owner.has_a_folder_of(other) or bool(other and other.spool in self._spools)
-
-    def find(self, folder: Path, reals: dict[Path, Path]) -> Path | None:
-        """Return this watcher's spelling of a noted folder, if it has it. `reals` are from the same notes."""
-        if not folder.is_absolute():
-            return None
-        noted = (reals[given] / folder.relative_to(given) for given in filter(folder.is_relative_to, reals))
-        for form in folder, (then := next(noted, folder)), real_path(then):
-            for given, real in self.folders.items():
-                for top in filter(form.is_relative_to, (real, given)):
-                    if ".." not in (inner := form.relative_to(top)).parts:
-                        return given / inner
-        return None
+        """Whether one of its folders is, holds or lies in one of these. 0.7.0 noted only `spool`."""
+        return bool(other and self._near & {other.spool, *other.places})
 
     def connect(self) -> sqlite3.Connection:
         """Return the database, for writing."""

@@ -8,6 +8,7 @@ Files that come and go unseen hold nothing. The cluster tells readers of the tim
 import os
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import cache
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
@@ -17,7 +18,8 @@ from msgspec.structs import replace
 
 from hypersum.capture.compression import MAGIC_BYTES, Content, codec_of
 from hypersum.capture.files import uncompressed_name
-from hypersum.client.spool.files import AHEAD_S, Stamp, day_at, is_set_aside
+from hypersum.client.spool.files import AHEAD_S, ANY_TAP, Stamp, day_at, is_set_aside
+from hypersum.client.spool.folders import Folder
 from hypersum.client.spool.notes import SentLog, Table
 from hypersum.client.spool.notes_file import DEBTS
 from hypersum.client.spool.openings import first_packets, may_be_one, share_only_a_filler
@@ -66,6 +68,17 @@ class Debt(Struct, frozen=True):
     is_refused: bool = False  # Then a corrected copy settles it, even a shorter one.
     is_corrected: bool = False  # It is settled, and kept only so that its file isn't owed anew.
     refused_ns: int = 0  # The change time of the file that was refused.
+    real_folder: bytes = b""
+    folder_identity: str = ""
+    taps: tuple[str, ...] = ()  # Others that its folder has named or may name. It holds them too.
+
+    @classmethod
+    def of(cls, sight: "Sight", copy: Copy, *, is_open: bool, since: str) -> "Debt":
+        path, folder = bytes(sight.path.absolute()), Folder.at(sight.path.parent)
+        return cls(path, copy, is_open, since, real_folder=bytes(folder.real), folder_identity=folder.identity)
+
+    def holds(self, key: CaptureKey, tap: str) -> bool:
+        return tap == key[0] or not {tap, ANY_TAP}.isdisjoint(self.taps)
 
     def is_unreadable(self, key: CaptureKey) -> bool:
         """Whether it was refused, and has no first packet to be known by."""
@@ -152,7 +165,7 @@ class Owed:
             if is_cut if key[1] else earlier.gone_on:
                 debts[min([0, *debts]) - 1] = earlier  # Its inode is now another copy's.
         if key[1] and not self._is_sent(key, copy):
-            debts[inode] = Debt(bytes(sight.path.absolute()), copy, is_open, sight.day(now_s))
+            debts[inode] = Debt.of(sight, copy, is_open=is_open, since=sight.day(now_s))
         self._debts.put(key, debts)
 
     def note_gone(self, sight: Sight, now_s: float) -> None:
@@ -161,7 +174,7 @@ class Owed:
         if inode in debts and not _own(debts, sight):
             return self.note(sight, now_s, is_open=True)
         if key[1] and not self._is_sent(key, copy := self._copy_of(sight, may_read=False)):
-            debt = debts.get(inode) or Debt(bytes(sight.path.absolute()), copy, True, sight.day(now_s))
+            debt = debts.get(inode) or Debt.of(sight, copy, is_open=True, since=sight.day(now_s))
             self._debts.put(key, debts | {inode: replace(debt, copy=copy)})
 
     def _copy_of(self, sight: Sight, *, may_read: bool = True) -> Copy:
@@ -186,7 +199,7 @@ class Owed:
         is_noted = debt and debt.is_unreadable(sight.key)
         if not (is_noted or sight.key[1] or is_set_aside(sight.path)) and _is_in_place(sight):
             # Nothing shows how early its packets are.
-            debt = Debt(bytes(sight.path.absolute()), self._copy_of(sight, may_read=False), False, since="")
+            debt = Debt.of(sight, self._copy_of(sight, may_read=False), is_open=False, since="")
             debt = replace(debt, is_corrected=any(_corrects(one, debt) for one in self._sights))
         if debt:
             debt = replace(debt, is_refused=True, refused_ns=sight.stamp.changed_ns)
@@ -242,14 +255,25 @@ class Owed:
         """Note what has gone, given all that is there."""
         keys, heads = {one.key for one in sights}, {(one.key, one.stamp.inode): one.head for one in sights}
 
+        taps = {tap for tap, _ in keys}
+
+        @cache
+        def taps_by_folder() -> dict[str, str]:
+            folders = {one.path.parent: one.key[0] for one in sights}
+            return {Folder.at(path).identity: tap for path, tap in folders.items()}
+
         def what_is_left(key: CaptureKey, inode: int, debt: Debt) -> Debt | None:
+            if debt.folder_identity and (debt.gone_on or (key, inode) not in heads):
+                tap = taps_by_folder().get(debt.folder_identity, key[0])  # It may just have been renamed.
+                debt = debt if debt.holds(key, tap) else replace(debt, taps=(*debt.taps, tap))
             if debt.is_corrected:
                 return _while_it_stays(inode, debt, sights)
             if debt.is_unreadable(key):
                 return _what_is_left_of_unreadable(inode, debt, sights, now_s)
             if (key, inode) in heads and may_be_one(heads[key, inode], debt.copy.head):
                 return replace(debt, gone_on="") if debt.gone_on else debt
-            if not key[1] or self._is_sent(key, debt.copy):
+            held = (tap for tap in (key[0], *(taps if debt.taps else ())) if debt.holds(key, tap))
+            if not key[1] or any(self._is_sent((tap, key[1]), debt.copy) for tap in held):
                 return None
             last_s = min(debt.copy.modified_ns / 1e9, now_s) if debt.is_refused else now_s
             return debt if debt.gone_on else replace(debt, gone_on=max(debt.since, day_at(last_s)))
@@ -266,7 +290,7 @@ class Owed:
         """Each may have had packets up to the day on which it was missed."""
         for key, debts in self._debts.items():
             for debt in debts.values():
-                if key[0] == tap and debt.since <= day <= debt.gone_on:
+                if debt.holds(key, tap) and debt.since <= day <= debt.gone_on:
                     yield f"{_path_of(debt)} was removed or overwritten before all of it was sent"
 
 
