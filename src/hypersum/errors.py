@@ -5,6 +5,7 @@ class HypersumError(Exception):
     """Something a user can act on. `status` is how the HTTP API reports it."""
 
     status = 400
+    code = ""  # Tells it from the other errors with its status.
 
 
 class Refused(HypersumError):
@@ -29,6 +30,12 @@ class Denied(HypersumError):
     """The token is missing, revoked or of the wrong role."""
 
     status = 403
+
+
+class OtherTap(Denied):
+    """The token is sound, but is for another tap."""
+
+    code = "other-tap"
 
 
 class NotFound(HypersumError):
@@ -67,8 +74,9 @@ class InvariantError(HypersumError):
     status = 500
 
 
-def from_status(status: int, message: str) -> HypersumError:
+def from_status(status: int, message: str, code: str = "") -> HypersumError:
     """Rebuild the error that a node reported."""
     final = Refused, ChainEnded, Stale, Denied, NotFound, Corrupt, InvariantError
     kinds = *final, Unavailable, Busy, DiskFull
-    return {kind.status: kind for kind in kinds}.get(status, HypersumError)(message)
+    general = {kind.status: kind for kind in kinds}.get(status, HypersumError)
+    return (OtherTap if code == OtherTap.code else general)(message)

@@ -18,7 +18,7 @@ from hypersum.client.send import watch
 from hypersum.client.send.sending import Sender, send
 from hypersum.client.spool import files
 from hypersum.client.spool import notes as sent_log
-from hypersum.errors import Denied, HypersumError
+from hypersum.errors import Denied, HypersumError, OtherTap
 from hypersum.periods import DAY_S, start_s
 from tests.client.commands import COMMAND, wait_for, write
 from tests.client.test_live import Capture
@@ -327,7 +327,9 @@ def test_a_sign_off_that_is_owed_for_a_subfolders_tap_needs_no_token_for_it(tap,
     tap.add("keep/a.pcap", pcap(MONDAY))
     tap.wait()
     cause = "is unknown or revoked" if is_revoked else "'east' is for the tap 'east', not 'keep'"
-    monkeypatch.setattr(tap, "sign_off", fail_with(Denied(f"the token {cause}")))
+    monkeypatch.setattr(
+        tap, "sign_off", fail_with((Denied if is_revoked else OtherTap)(f"the token {cause}"))
+    )
     tap.restart()
     with pytest.raises(Denied) if is_revoked else nullcontext():
         tap.wait(10 * watch.IDLE_S)

@@ -41,7 +41,8 @@ def share_of_descriptors(most: int) -> int:
 
 
 def failure_json(error: HypersumError) -> bytes:
-    return msgspec.json.encode({"error": str(error), "status": error.status})
+    code = {"code": error.code} if error.code else {}
+    return msgspec.json.encode({"error": str(error), "status": error.status, **code})
 
 
 def failure_reply(error: HypersumError) -> web.Response:

@@ -13,7 +13,7 @@ from aiohttp.typedefs import Handler
 from msgspec.structs import replace
 
 from hypersum.control import coordinator
-from hypersum.errors import Denied, HypersumError, NotFound, Refused, Unavailable
+from hypersum.errors import Denied, HypersumError, NotFound, OtherTap, Refused, Unavailable
 from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node.receiving import SENDER_SILENCE_S
 from hypersum.node.roots import find_roots, for_new_reader
@@ -287,7 +287,7 @@ class Routes:
 
     def _check_tap(self, request: web.Request, tap: str) -> None:
         if (token := request[_TOKEN]).tap not in (None, tap):
-            raise Denied(
+            raise OtherTap(
                 f"the token {token.name!r} is for the tap {token.tap!r}, not {tap!r}: give --tap {token.tap}"
             )
 

@@ -37,6 +37,7 @@ class Untrusted(HypersumError):
 class Failure(msgspec.Struct):
     error: str
     status: int = 400
+    code: str = ""
 
 
 @contextmanager
@@ -61,10 +62,12 @@ def check(response: HTTPResponse) -> None:
     if response.status == 200:
         return
     try:
-        message = msgspec.json.decode(response.read(), type=Failure).error
+        failure = msgspec.json.decode(response.read(), type=Failure)
     except msgspec.DecodeError:
-        message = f"HTTP {response.status} {response.reason}"
-    raise Denied(message) if response.status == 401 else from_status(response.status, message)
+        failure = Failure(f"HTTP {response.status} {response.reason}")
+    raise from_status(
+        Denied.status if response.status == 401 else response.status, failure.error, failure.code
+    )
 
 
 def read_body(response: HTTPResponse) -> Iterator[bytes]:

@@ -359,9 +359,10 @@ class Following:
     def is_held(self, path: Path, parent: Parent) -> bool:
         """The cluster takes an append only if each of the file's days holds all the packets before it."""
         sender, tap = self._sender, self._sender.tap_of(path)
-        ask = partial(sender.cluster.upload, tap, names.name_of(path), NO_RECORDS, parent=parent)
         try:
-            ack = self._wait_for(partial(ask, timeout_s=sender.timeout_s))
+            with sender.as_tap(tap) as cluster:
+                ask = partial(cluster.upload, tap, names.name_of(path), NO_RECORDS, parent=parent)
+                ack = self._wait_for(partial(ask, timeout_s=sender.timeout_s))
         except (Unavailable, Untrusted, Denied):
             raise
         except HypersumError:

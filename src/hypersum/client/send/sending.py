@@ -12,7 +12,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import wait
-from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field, replace
 from functools import cache, partial
 from io import FileIO
@@ -36,7 +36,7 @@ from hypersum.client.spool.unfinished import Unfinished, skipped_captures, surve
 from hypersum.client.upload.bodies import Body, FileSource
 from hypersum.client.upload.bundles import bundled, is_tiny
 from hypersum.client.upload.driver import Unfit, lack_of_room
-from hypersum.errors import Denied, DiskFull, HypersumError, Refused, Unavailable
+from hypersum.errors import Denied, DiskFull, HypersumError, OtherTap, Refused, Unavailable
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import api
 from hypersum.protocol.cutting import is_small
@@ -102,6 +102,16 @@ class Sender:
     def tap_of(self, path: Path) -> str:
         return self.tap or names.tap_of(path)
 
+    @contextmanager
+    def as_tap(self, tap: str) -> Iterator[Cluster]:
+        """Every request in a tap's name is made within this, so that Denied always means a useless token."""
+        try:
+            yield self.cluster
+        except OtherTap as error:
+            if self.may_be_foreign(tap):
+                raise Refused(str(error)) from error
+            raise
+
     def upload(self, paths: Sequence[Path]) -> Iterator[Outcome]:
         """Yield each file's outcome as it comes. Files that are given up unsent have none.
 
@@ -151,7 +161,8 @@ class Sender:
             raise type(error)(f"{unsent:,} of {len(paths):,} files not acknowledged: {error}")
 
     def sign_off(self, call: api.SignOff, *, waits: bool = True) -> None:
-        self.cluster.sign_off(call, self.timeout_s if waits else 0)
+        with self.as_tap(call.tap) as cluster:
+            cluster.sign_off(call, self.timeout_s if waits else 0)
         self.on_note(f"{call.tap} has signed off {call.day}")
 
     def set_aside_if_holed(self, outcome: Outcome) -> None:
@@ -170,10 +181,11 @@ class Sender:
         files = [(names.name_of(path), data) for path, (_, data) in read.items()]
         self.before_ending()
         try:
-            acks = self.cluster.upload_tiny(tap, files, self.timeout_s)
-        except HypersumError as error:
-            if isinstance(error, Unavailable | Untrusted | Denied) and not self.is_foreign(tap, error):
-                raise
+            with self.as_tap(tap) as cluster:
+                acks = cluster.upload_tiny(tap, files, self.timeout_s)
+        except (Unavailable, Untrusted, Denied):
+            raise
+        except HypersumError:
             return {}
         for (path, (stamp, data)), ack in zip(read.items(), acks, strict=True):
             if ack:
@@ -201,33 +213,27 @@ class Sender:
             say_once(f"{path}: trying again: {error}")
 
         try:
-            # Its parts would fill the disks again, so it only asks until the answer changes.
-            if (known := self._unfit.pop(path, None)) and known[0] == version:
-                answer = self.cluster.call(known[1])
-                if answer == known[2] or answer not in ("", api.MAKING_ROOM, api.UNCOMPARED):
-                    raise lack_of_room(known[1], answer)
-            name = "stdin" if path == STDIN else names.name_of(path)
-            return self.cluster.upload(
-                tap,
-                name,
-                body,
-                timeout_s=self.timeout_s,
-                on_sent=on_sent,
-                on_retry=on_retry,
-                parent=parent,
-                separate=self.separate,
-                before_ending=self.before_ending,
-            )
+            with self.as_tap(tap) as cluster:
+                # Its parts would fill the disks again, so it only asks until the answer changes.
+                if (known := self._unfit.pop(path, None)) and known[0] == version:
+                    answer = cluster.call(known[1])
+                    if answer == known[2] or answer not in ("", api.MAKING_ROOM, api.UNCOMPARED):
+                        raise lack_of_room(known[1], answer)
+                name = "stdin" if path == STDIN else names.name_of(path)
+                return cluster.upload(
+                    tap,
+                    name,
+                    body,
+                    timeout_s=self.timeout_s,
+                    on_sent=on_sent,
+                    on_retry=on_retry,
+                    parent=parent,
+                    separate=self.separate,
+                    before_ending=self.before_ending,
+                )
         except Unfit as error:
             self._unfit[path] = version, error.request, error.answer
             raise
-        except Denied as error:
-            if self.is_foreign(tap, error):
-                raise Refused(str(error)) from error
-            raise
-
-    def is_foreign(self, tap: str, error: HypersumError) -> bool:
-        return isinstance(error, Denied) and " is for the tap " in str(error) and self.may_be_foreign(tap)
 
     def _upload(self, path: Path, tap: str, on_all_sent: Callable[[], None]) -> Outcome:
         counted, stamp, was_open = 0, None, False

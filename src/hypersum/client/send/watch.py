@@ -388,17 +388,14 @@ class Watcher:
             except Busy as error:
                 self._on_refusal(tap, day, f"the sign-off of {day} waits: {error}", UNDER_WAY_S, PAUSE_S)
                 continue
-            except (Unavailable, Untrusted):
+            except (Unavailable, Untrusted, Denied):
                 raise
             except NotFound as error:  # Only more packets can change that.
-                deleted = (
-                    f"{tap} doesn't sign off {day}, which has been deleted and may lack some of its files: "
-                    f"once it has them all, run `hypersum send --tap {tap} --done {day}`"
+                self._sender.on_note(
+                    f"{tap} doesn't sign off {day}, since {error}. "
+                    f"If the day has all of its files, run `hypersum send --tap {tap} --done {day}`"
                 )
-                self._sender.on_note(str(error) if "was withdrawn" in str(error) else deleted)
             except HypersumError as error:
-                if isinstance(error, Denied) and not self._sender.is_foreign(tap, error):
-                    raise
                 self._on_refusal(tap, day, str(error), RETRY_S, 0)
                 continue
             self._log.sign(tap, day)

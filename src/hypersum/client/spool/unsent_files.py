@@ -75,7 +75,9 @@ class Debt(Struct, frozen=True):
     @classmethod
     def of(cls, sight: "Sight", copy: Copy, *, is_open: bool, since: str) -> "Debt":
         path, folder = bytes(sight.path.absolute()), Folder.at(sight.path.parent)
-        return cls(path, copy, is_open, since, real_folder=bytes(folder.real), folder_identity=folder.identity)
+        return cls(
+            path, copy, is_open, since, real_folder=bytes(folder.real), folder_identity=folder.identity
+        )
 
     def holds(self, key: CaptureKey, tap: str) -> bool:
         return tap == key[0] or not {tap, ANY_TAP}.isdisjoint(self.taps)

@@ -59,10 +59,7 @@ class Days:
         ):
             raise NotFound(f"{call.day} has been deleted with files that {call.tap} hasn't sent again")
         if call.ended and call.tap in day.withdrawn_taps and call.tap not in day.resumed:
-            raise NotFound(
-                f"{call.tap} doesn't sign off {call.day}, since its sign-off was withdrawn and it has added "
-                f"no packets: if the day is whole, run `hypersum send --tap {call.tap} --done {call.day}`"
-            )
+            raise NotFound(f"{call.tap}'s sign-off was withdrawn, and it has added no packets to {call.day}")
         now_s = self._term.now_s()
         day = day.signed(call.tap, now_s + self._state.clock.doubt_s)
         if call.ended and now_s + EARLY_S < start_s(call.day) + DAY_S:
