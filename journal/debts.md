@@ -29,3 +29,25 @@ If it isn't, the day is held, even when the file itself could be sent.
 | Hold if it goes between looks over three seconds apart, and read dumpcap's numbers (chosen) | Files without numbers that come and go while nothing is owed leave no trace, so no watcher could know of them. |
 
 `tests/client/test_file_histories.py` checks both directions over seeded histories of one writer's files. The costs are in the bugs' files, and were not timed.
+
+## A debt goes with its folder
+
+Three waves of bugs came from knowing a debt's folder by its path ([T305](bugs/T305.md), [T421](bugs/T421.md), [T501](bugs/T501.md), [T504](bugs/T504.md)). Each fix taught the watcher another spelling, and a debt that matched none was dropped.
+Now a debt notes its folder's file system and inode, and its real path (`client/spool/holds.py`).
+
+| Its folder | The debt holds |
+| --- | --- |
+| Is among those that the watcher reaches, by identity or by path | Each tap that those name, and the taps that it held before |
+| Is still in its place, and isn't reached | Nothing here |
+| Is nowhere to be found | This watcher if the notes share a folder. On the same host and cluster, also if they share a tap's name, or if this watcher is new and the other has stopped. If the watcher has no tap of that name, it holds all its taps |
+
+A copy that is acknowledged under any tap that it holds pays it, since the cluster counts a capture once.
+
+| Option | Why not |
+| --- | --- |
+| Identity alone | A move to another disk changes it, and a new folder may get a removed one's inode |
+| A marker file in each folder | A watcher may have no right to write there, and copiers would copy or delete it |
+| Every debt holds every watcher of its user | Each running watcher owes its open file, so each restart would hold its neighbours' day |
+| Choose one tap for each debt | The notes may owe a sign-off under the old name too, and would give it for a short day |
+
+Two limits remain. Files that are moved out of a folder which stays take no hold along, since that looks like two spools. And other notes are read only at a start, so a folder that is moved from one watcher to another that is running brings its holds at that one's next start.
