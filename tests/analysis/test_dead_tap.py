@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from hypersum.analysis.hunt.events import episodes
 from hypersum.analysis.hunt.follow import Follower
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.hunt.taps import quiet_taps
@@ -141,7 +142,8 @@ def test_stray_packets_and_silent_nights_neither_make_nor_hide_a_quiet_tap(tmp_p
             write_captures(tmp_path / "in", traffic, tap)
     build([tmp_path / "in"], store := tmp_path / "store", jobs=1)
     found = [each for each in read(store, f"hunt {names[-1]}") if each["kind"] == "quiet-tap"]
-    assert {each["address"]: each["hours"] for each in found} == {tap: [*own] for tap, own in quiet.items()}
+    expected = [(tap, [*hours]) for tap, own in quiet.items() for hours in episodes(own)]
+    assert sorted((each["address"], each["hours"]) for each in found) == sorted(expected)
 
 
 @pytest.mark.parametrize("seed", range(10))

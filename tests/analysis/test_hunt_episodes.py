@@ -57,7 +57,6 @@ def test_an_upload_right_after_a_download_is_no_reply_to_it(days):
     assert sorted((f.kind, f.address, f.value) for f in found) == [UPLOAD[1], DOWNLOAD[1]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R433: the finding has the smaller one's size")
 @pytest.mark.parametrize("days", [DAYS[-1:], FEW_DAYS], ids=len)
 def test_a_flood_soon_after_a_smaller_one_is_given_with_its_size(days):
     found = news(on_the_last_day({3: CROWD[0], 5: [cells(many(250, 130), HOST, 360)]}, days), site=HOME)

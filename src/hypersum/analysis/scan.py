@@ -14,6 +14,7 @@ from msgspec import Meta, Struct
 from hypersum.analysis.addresses import Addresses, words_of
 from hypersum.analysis.grouping import GroupTable, Regroup, regrouped
 from hypersum.analysis.hunt.by_service import ByService
+from hypersum.analysis.hunt.meetings import Meet
 from hypersum.analysis.hunt.survey import Survey
 from hypersum.analysis.job import Job, pack
 from hypersum.analysis.reductions import Bin, Compare, Piece, Sight, Summarize, Tabulate, Take, Tally
@@ -54,7 +55,9 @@ class Recipe(Struct, frozen=True):
     """What all scans of a sweep do: add each layer's tiles, select as `Selection` describes, and reduce."""
 
     section: Section
-    reduction: Take | Summarize | Tally | Tabulate | Bin | Compare | Sight | Regroup | Survey | ByService
+    reduction: (
+        Take | Summarize | Tally | Tabulate | Bin | Compare | Sight | Regroup | Survey | Meet | ByService
+    )
     filter: Filter = Filter()
     rollup: Rollup = Rollup()
     min_packets: Count = 1

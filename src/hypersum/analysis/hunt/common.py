@@ -69,7 +69,7 @@ def _answers(event: Event, other: Event, events: Sequence[Event], has_home: bool
         return other.manner == "carpet" and event.packets * EVEN <= other.packets
     if event.rule == "packets":
         # Peers say more than packets, since one request may get many.
-        if any(own.rule in PEER_RULES and own.peak == event.peak for own in events):
+        if any(own.rule in PEER_RULES and own.peak == event.peak and event.is_during(own) for own in events):
             return other.rule in PEER_RULES and other.peak == event.peak
         return other.rule == "packets" and (event.value, event.by_destination) < (
             other.value,

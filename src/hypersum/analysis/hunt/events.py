@@ -4,7 +4,7 @@ An event is one rule that fired for one address in one stretch of a day. Several
 """
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from typing import Annotated, Literal
 
 import numpy as np
@@ -17,7 +17,7 @@ from hypersum.analysis.notation import Range, address_text, prefix_range
 from hypersum.analysis.rows import column_of
 from hypersum.forks import cached
 from hypersum.matrix.cells import Cells
-from hypersum.periods import HOURS
+from hypersum.periods import HOURS, WHOLE_DAY
 
 Floats = NDArray[np.float64]
 Marks = NDArray[np.bool_]
@@ -82,7 +82,7 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
     bits: int
     day: int  # A position in `Frame.days`.
     hours: tuple[int, ...]
-    peak: int  # The hour of `value`, or WHOLE_DAY.
+    peak: int  # The hour of `value`, or WHOLE_DAY if that is a sum of hours.
     value: int
     usual: int
     score: float  # How many times the rule's least excess it has, given the address's own history.
@@ -101,6 +101,18 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
     is_of_peer: bool = False  # `value` and `usual` are those of a transfer's peer.
     busiest: tuple[int, int] = 0, 0  # What a prefix's busiest host has of `value`, and of `usual`.
     answers: int = 0  # The packets that a flood's victim sent in the peak, if they are more than it got.
+    low: int = 0  # The fewest new peers that another day had.
+    is_part: bool = False  # `value` is the sum of `hours` alone, and not of the day.
+
+    @property
+    def span(self) -> tuple[int, ...]:
+        """The hours in which `value` arose."""
+        return self.hours if self.peak == WHOLE_DAY else (self.peak,)
+
+    def is_during(self, other: "Event") -> bool:
+        """Whether the other may explain this one, or take it in. None does so at another time of the day."""
+        span = set(self.span)
+        return not span.isdisjoint(other.hours) and 2 * len(span & near(other.hours)) >= len(span)
 
     @property
     def group(self) -> Hashable:
@@ -184,6 +196,19 @@ def episodes(hours: Iterable[int]) -> list[tuple[int, ...]]:
         goes_on = found and hour - found[-1][-1] <= PAUSE_HOURS
         found.append((*found.pop(), hour) if goes_on else (hour,))
     return found
+
+
+def near(hours: Iterable[int]) -> set[int]:
+    """Return the hours that no pause parts from these."""
+    return {hour + step for hour in hours for step in range(-PAUSE_HOURS, PAUSE_HOURS + 1)}
+
+
+def apart(
+    stretches: Iterable[tuple[int, ...]], hours: Iterable[int], stands_out: Callable[[tuple[int, ...]], bool]
+) -> tuple[list[tuple[int, ...]], tuple[int, ...]]:
+    """Return the stretches that are incidents by themselves, and the other hours, which may add up to one."""
+    alone = list(filter(stands_out, stretches))
+    return alone, tuple(hour for hour in hours if not any(hour in own for own in alone))
 
 
 def hours_of(marks: Marks) -> tuple[int, ...]:

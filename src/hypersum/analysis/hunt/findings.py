@@ -129,6 +129,8 @@ class Writer:
         value, usual = event.value - event.busiest[0], event.usual - event.busiest[1]
         has_history = len(self.history.views) > 1
         when = "the day" if event.peak == WHOLE_DAY else f"hour {event.peak}"
+        if event.is_part:
+            when = f"hour{'s' * (len(event.hours) > 1)} {hours_text(event.hours)}"
         if event.rule == "beacon":
             why = f"sent {peer} a steady {value:,} packet{'s' * (value != 1)} an hour"
             why += f", in {len(event.hours)} hours"
@@ -157,7 +159,8 @@ class Writer:
             return f"{did} in {when}, with {event.packets / value:.1f} packets for each"
         if event.rule in ("new-peers", "new-neighbours"):
             when = f"{event.run + 1} days" if event.run else when
-            return f"{did} in {when}, against at most {usual:,} in as long before"
+            before = "on an earlier day" if event.is_part and not event.run else "in as long before"
+            return f"{did} in {when}, against at most {usual:,} {before}"
         frame = self.history.frame
         alike = "like" if frame.like(0, frame.others(0)) else "earlier"
         then = "on earlier days" if event.peak == WHOLE_DAY else f"at that time on {alike} days"

@@ -41,7 +41,7 @@ PAUSE_S = 3.0
 PATIENCE_S = 5.0  # A whole hunt is waited for so long, unless its day's last was slow.
 SLOW_S, REST_TIMES, MAX_REST_S = 2.0, 9, 900.0  # After a slow one, the next waits so many times as long.
 WEBHOOK_TIMEOUT_S = 10.0
-EPISODIC = ("scan", "flood", "transfer", "change")  # An address may have several of each in a day.
+EPISODIC = ("scan", "flood", "transfer", "change", "quiet-tap")  # An address may have several in a day.
 SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;
 BEGIN EXCLUSIVE;

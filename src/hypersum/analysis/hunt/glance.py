@@ -17,6 +17,7 @@ from hypersum.analysis.hunt.findings import kind_of
 from hypersum.analysis.hunt.history import History
 from hypersum.analysis.hunt.incidents import UNHEARD_OF
 from hypersum.analysis.hunt.ordinary import hourly_packets
+from hypersum.analysis.hunt.stretches import in_stretches
 from hypersum.analysis.view import View
 from hypersum.periods import HOURS
 
@@ -49,7 +50,7 @@ class Lookout:
         due = nlargest(MAX_SUSPECTS, grown, key=lambda e: e.score / max(bars.get(e.group, 0), UNHEARD_OF))
         # The strongest are read with them, since they may be the cause of the others.
         ranges = {event.range for event in due + nlargest(MAX_SUSPECTS, suspects, key=lambda e: e.score)}
-        events = history.survey(rows=Addresses.of(ranges)) if due else []
+        events = in_stretches(history, history.survey(rows=Addresses.of(ranges))) if due else []
         self._packets[day] = [packets[hour] - growth[hour] * (hour not in hours) for hour in HOURS]
         self._scores[day] = scores | {_name(event): event.score for event in due}
 

@@ -22,7 +22,7 @@ from hypersum.analysis.threads import each
 from hypersum.analysis.view import View, pages_of
 from hypersum.matrix.cells import concatenate
 from hypersum.matrix.keys import Section
-from hypersum.periods import HOURS, WHOLE_DAY
+from hypersum.periods import HOURS
 from hypersum.plan.manifest import Manifest
 
 T = TypeVar("T")
@@ -77,12 +77,12 @@ class History:
     def name(self, day: int = 0) -> str:
         return self.views[day].selection.days[0]
 
-    def period(self, period: int, day: int = 0) -> View:
-        return self.views[day] if period == WHOLE_DAY else self.views[day].where(hours=(period,))
+    def during(self, hours: Iterable[int], day: int = 0) -> View:
+        return self.views[day].where(hours=tuple(sorted(hours)))
 
     @property
     def hours(self) -> list[View]:
-        return [self.period(hour) for hour in HOURS]
+        return [self.during([hour]) for hour in HOURS]
 
     @property
     def earlier(self) -> View:
@@ -98,7 +98,7 @@ class History:
 
     def survey(self, layers: Sequence[View] = (), rows: Addresses | None = None) -> list[Event]:
         """Return the strongest events of all rows, or of some. `layers` replace the days' hours."""
-        layers = layers or [self.period(n, day) for day in range(len(self.views)) for n in HOURS]
+        layers = layers or [self.during([n], day) for day in range(len(self.views)) for n in HOURS]
         pages_of(layers)
 
         def of_section(section: Section) -> list[Event]:
@@ -110,7 +110,7 @@ class History:
     def with_peer(self, event: Event) -> Event:
         """Name the other end of a transfer whose row no single scan held."""
         section = section_of(event.address, event.by_destination)
-        view = between(self.period(event.peak, event.day), section, Addresses.of([event.range]))
+        view = between(self.during(event.span, event.day), section, Addresses.of([event.range]))
         tops = [cells for piece in view.reduce(section, Take(1)) for cells in piece.cells()]
         return with_busiest_peer(event, concatenate(tops), self.frame)
 

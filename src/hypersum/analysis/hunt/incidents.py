@@ -2,13 +2,14 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from itertools import compress
 
 import numpy as np
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses, packed, words_of
 from hypersum.analysis.hunt.beacons import KNOWN_CALLERS
-from hypersum.analysis.hunt.events import PEER_RULES, Event, hours_of
+from hypersum.analysis.hunt.events import PEER_RULES, Event
 from hypersum.analysis.hunt.findings import Kind, kind_of
 from hypersum.analysis.hunt.history import History, between, in_batches, look_up, section_of
 from hypersum.analysis.hunt.rules import CARPET_LINKS, MIN_NEW_NEIGHBOURS, SHARED_TIMES, SUBNET, WIDER
@@ -25,7 +26,7 @@ STRAY_SHARE = 0.03  # Of a carpet's packets, at each side, that the named prefix
 MAX_SILENT_CAUSES = 10  # So many of the largest silences are tried as the cause of the others.
 REPLY_TIMES = 100  # A victim's replies on one link have at most so many times what its sources average.
 CHANCE_SHARE = 0.01  # Of random addresses, fewer than this lie inside.
-MAX_NEIGHBOURS = 1000  # So many new ones are enough to tell the hours.
+MAX_NEIGHBOURS = 1000  # So many new ones are enough to tell a sweep.
 _RULES = ("peers", "new-neighbours", "new-peers", "thin", "packets", "silence", "beacon")
 
 
@@ -58,12 +59,10 @@ def _by_time(events: Sequence[Event]) -> list[list[Event]]:
     """Put each event with the most telling one that accounts for it. One that none does is an incident."""
 
     def accounts_for(lead: Event, event: Event) -> bool:
-        if event.peak == WHOLE_DAY:
-            return not set(lead.hours).isdisjoint(event.hours)
         # These two count peers with a few packets each. A new neighbour may get any number.
-        if lead.peak == WHOLE_DAY and lead.rule in ("new-peers", "thin") and event.rule == "packets":
-            return event.peak in lead.hours and event.excess <= REPLY_TIMES * lead.value
-        return event.peak in lead.hours
+        is_light = lead.peak == WHOLE_DAY != event.peak and lead.rule in ("new-peers", "thin")
+        is_more = is_light and event.rule == "packets" and event.excess > REPLY_TIMES * lead.value
+        return event.is_during(lead) and not is_more
 
     incidents = list[list[Event]]()
     for event in sorted(events, key=lambda event: (_telling(event), -event.score)):
@@ -119,8 +118,8 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
     scans += (event for event in lateral if event.is_stranger)  # A forged source may lie inside.
     scans = _unexplained(history, scans, [*carpets, *floods])
     scans += (event for event in lateral if not event.is_stranger)
-    answers = {(flood.address, flood.answers) for flood in floods}
-    changes = [event for event in kinds["change"] if (event.address, event.value) not in answers]
+    answers = {(flood.address, flood.answers, hour) for flood in floods for hour in flood.hours}
+    changes = [event for event in kinds["change"] if (event.address, event.value, event.peak) not in answers]
     changes = _outside(changes, [*carpets, *subnets])
     transfers = list(_transfers(kinds["transfer"], [*carpets, *floods], kinds["beacon"]))
     changes = _unexplained(history, changes, [*carpets, *floods, *scans, *scanners, *_both_ends(transfers)])
@@ -129,11 +128,11 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
     changes += _unexplained(history, trickles, _both_ends(kinds["beacon"]))
     senders = [event for event in changes if event.is_prefix and not event.by_destination]
     others = [event for event in changes if event.by_destination or not event.is_prefix]
-    narrowed = [*filter(None, each(lambda event: _among_neighbours(history, event), scans[:most]))]
+    settling = set(compress(scans, each(lambda event: _is_settling_in(history, event), scans[:most])))
     return [
         *named,
         *floods,
-        *_without_strays([*narrowed, *scans[most:]]),
+        *_without_strays([event for event in scans if event not in settling]),
         *transfers,
         *kinds["beacon"],
         *senders,
@@ -176,7 +175,7 @@ def _outside(events: Sequence[Event], prefixes: Sequence[Event]) -> list[Event]:
     lengths = {prefix.bits for prefix in prefixes}
 
     def is_part(event: Event, whole: Event) -> bool:
-        if event.peak not in (WHOLE_DAY, *whole.hours):
+        if not event.is_during(whole):
             return False
         if event.is_prefix or event.rule == "silence":
             return True
@@ -200,19 +199,20 @@ def _unexplained(
     history: History, events: Sequence[Event], others: Sequence[Event], day: int = 0
 ) -> list[Event]:
     """Drop the events that have half of their excess with the others' addresses, in those ones' hours."""
-    groups = defaultdict[tuple[int, int, int, bool], list[Event]](list)
+    groups = defaultdict[Hashable, list[Event]](list)
     for event in events if others else ():
-        groups[event.peak, len(event.address), event.bits, event.by_destination].append(event)
+        groups[event.span, len(event.address), event.bits, event.by_destination].append(event)
 
     def explained(own: list[Event]) -> list[Event]:
-        first, width = own[0], len(own[0].address)
-        if not (during := [other.range for other in others if first.peak in (WHOLE_DAY, *other.hours)]):
+        first, width, span = own[0], len(own[0].address), set(own[0].span)
+        if not (during := [other for other in others if not span.isdisjoint(other.hours)]):
             return []
         addresses = words_of(b"".join(event.address for event in own), width)
         unique, which = np.unique(addresses, axis=0, return_inverse=True)
-        section, layers = section_of(first.address, first.by_destination), [history.period(first.peak, day)]
+        shared = span & {hour for other in during for hour in other.hours}
+        section, layers = section_of(first.address, first.by_destination), [history.during(shared, day)]
         lengths = Lengths(min(first.bits, 32), first.bits)
-        rows = look_up(layers, section, unique, lengths, Addresses.of(during))[which.ravel()]
+        rows = look_up(layers, section, unique, lengths, Addresses.of(e.range for e in during))[which.ravel()]
         shares = np.where([event.rule in PEER_RULES for event in own], rows.degree[:, 0], rows.packets[:, 0])
         return [
             event for event, share in zip(own, shares, strict=True) if 2 * share * event.days > event.excess
@@ -234,15 +234,16 @@ def _carpets(history: History, events: Sequence[Event], most: int) -> list[Event
     def lead(own: Sequence[Event]) -> Event:
         return max(own, key=lambda event: (event.peak != WHOLE_DAY, event.score))
 
-    def to_read(own: Sequence[Event]) -> tuple[Section, int, int]:
-        """Return the section, the period, and the one to compare that with."""
+    def to_read(own: Sequence[Event]) -> tuple[Section, tuple[int, ...], tuple[int, ...]]:
+        """Return the section, the hours, and those to compare them with."""
         event = lead(own)
-        calm = min(history.frame.full_hours, key=lambda hour: hour in event.hours)
-        return section_of(event.address, True), event.peak, event.peak if history.like_day() else calm
+        hit = [part.hours for one in targets[WIDER[-1].text(event.address)] for part in one]
+        calm = min(history.frame.full_hours, key=lambda hour: sum(hour in hours for hours in hit))
+        return section_of(event.address, True), event.span, event.span if history.like_day() else (calm,)
 
     def all_named(carpets: Sequence[list[Event]]) -> Iterator[Event]:
-        section, peak, before = to_read(carpets[0])
-        layers = [history.period(peak), history.period(before, history.like_day())]
+        section, span, before = to_read(carpets[0])
+        layers = [history.during(span), history.during(before, history.like_day())]
         view = between(layers[0], section, Addresses.of(part.range for own in carpets for part in own))
         hosts = concatenate(list(joined(view.reduce(section, Tabulate(), layers))))
         for own in carpets:
@@ -265,7 +266,8 @@ def _carpets(history: History, events: Sequence[Event], most: int) -> list[Event
         event = replace(event, address=prefix_range(first, bits)[0], bits=bits, score=own[0].score)
         within = hosts[Addresses.of([event.range]).holds(hosts.addresses)]
         (value, usual), links = within.packets.sum(axis=0).tolist(), int(within.degree[:, 0].sum())
-        event = replace(event, packets=value, links=links, hosts=len(within))
+        is_part = 1 < len(event.span) < len(HOURS)
+        event = replace(event, packets=value, links=links, hosts=len(within), is_part=is_part)
         hours = tuple(sorted({hour for part in own if part.peak != WHOLE_DAY for hour in part.hours}))
         return replace(event, rule="packets", value=value, usual=usual, hours=hours or event.hours)
 
@@ -291,15 +293,15 @@ def _narrowest(parts: Sequence[Event]) -> list[Event]:
 
 def _is_together(lead: Event, other: Event) -> bool:
     """Whether two carpets of a /16 are one. The lead's peak is the period whose hosts will name both."""
-    periods = (WHOLE_DAY,) if other.peak == WHOLE_DAY else other.hours
-    return lead.peak in periods or _is_within(other, lead)
+    is_alike = (lead.peak == WHOLE_DAY) == (other.peak == WHOLE_DAY)
+    return (is_alike and lead.is_during(other)) or _is_within(other, lead)
 
 
 def _is_within(event: Event, lead: Event) -> bool:
     """Whether their prefixes nest, and the event has its peak in the lead's hours."""
     bits = min(lead.bits, event.bits)
     is_nested = prefix_range(lead.address, bits) == prefix_range(event.address, bits)
-    return is_nested and event.peak in (WHOLE_DAY, *lead.hours * (lead.peak != WHOLE_DAY))
+    return is_nested and event.is_during(lead) and (event.peak == WHOLE_DAY or lead.peak != WHOLE_DAY)
 
 
 def _transfers(events: Sequence[Event], floods: Sequence[Event], beacons: Sequence[Event]) -> Iterator[Event]:
@@ -328,27 +330,19 @@ def _is_of_flood(transfer: Event, flood: Event) -> bool:
     return transfer.packets * max(flood.hosts, 1) <= SHARED_TIMES * packets
 
 
-def _among_neighbours(history: History, event: Event) -> Event | None:
-    """Narrow a host's day to the hours in which it met its new neighbours.
-
-    Return None for a newcomer, or somebody back from a holiday, who met the servers that everybody uses.
-    """
-    if event.rule != "new-neighbours":
-        return event
-    section, day = section_of(event.address, False), history.views[0].where(hours=event.hours)
+def _is_settling_in(history: History, event: Event) -> bool:
+    """Whether it is a newcomer, or somebody back from a holiday, who met the servers that everybody uses."""
+    if event.rule != "new-neighbours" or event.is_resident or event.run:
+        return False
+    section, day = section_of(event.address, False), history.during(event.hours)
     view = between(day, section, Addresses.of([event.range]), history.frame.inside)
     found = view.reduce(section, Compare(new=True, top=MAX_NEIGHBOURS), [day, history.earlier])
     new = distinct(
         [np.empty((0, section.words // 2 or 1), np.uint64), *(column_of(part.keys) for part in found)]
     )
-    if not event.is_resident and not event.run:
-        like = [history.views[history.like_day()]]
-        callers = look_up(like, section.transposed, new, Lengths(), history.frame.inside).degree
-        if (callers < KNOWN_CALLERS).sum() < MIN_NEW_NEIGHBOURS:
-            return None
-    peers = Addresses.covering([(new, new)])
-    met = look_up(history.hours, section, words_of(event.address, len(event.address)), Lengths(), peers)
-    return replace(event, hours=hours_of((met.degree[0] > 0) & np.isin(HOURS, event.hours)) or event.hours)
+    like = [history.views[history.like_day()]]
+    callers = look_up(like, section.transposed, new, Lengths(), history.frame.inside).degree
+    return bool((callers < KNOWN_CALLERS).sum() < MIN_NEW_NEIGHBOURS)
 
 
 def _silences(history: History, events: Sequence[Event]) -> list[Event]:

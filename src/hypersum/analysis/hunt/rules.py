@@ -5,7 +5,6 @@ on this network. The nodes apply the rules, and so does the reader, to the rows 
 """
 
 from collections.abc import Iterator, Sequence
-from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -21,8 +20,10 @@ from hypersum.analysis.hunt.events import (
     Manner,
     Marks,
     Rule,
+    apart,
     episodes,
     hours_of,
+    near,
 )
 from hypersum.analysis.hunt.tables import PROBE_PACKETS, TOTALS, Measure, New, Table
 from hypersum.analysis.selection import Lengths
@@ -60,13 +61,36 @@ class Rise(NamedTuple):
     marks: Marks
     usual: Floats
     score: Floats
+    low: Floats
+
+
+class _Stretch(NamedTuple):
+    hours: tuple[int, ...]
+    peak: int
+    counts: Counts  # Each measure in the peak,
+    lowest: Counts  # and the least that it was before.
+    score: float
 
 
 def rise(values: Floats, high: Floats, low: Floats, least: Floats | float) -> Rise:
     """The one test for more than usual. A steady address needs twice its highest, an erratic one 4 times."""
     spread, excess = np.maximum(high - low, np.sqrt(high)), values - high
     marks = (values >= least) & (excess >= high) & (excess >= RANGES * spread)
-    return Rise(marks, high, np.where(marks, excess / np.maximum(spread, least), 0))
+    return Rise(marks, high, np.where(marks, excess / np.maximum(spread, least), 0), low)
+
+
+def is_rise(value: float, high: float, low: float, least: float) -> bool:
+    values, highs, lows = np.array([[value], [high], [low]], float)
+    return bool(rise(values, highs, lows, least).marks[0])
+
+
+def _by_weight(hours: tuple[int, ...], peers: Counts, packets: Counts) -> Iterator[tuple[int, ...]]:
+    """Set apart the hours with far more packets than the widest, which can't speak for them."""
+    while hours:
+        widest = max(hours, key=lambda hour: peers[hour])
+        most = max(2 * packets[widest], PROBE_PACKETS * peers[widest], MIN_PACKETS)
+        yield tuple(hour for hour in hours if packets[hour] <= most)
+        hours = tuple(hour for hour in hours if packets[hour] > most)
 
 
 def least_new(rule: Rule, by_destination: bool) -> int:
@@ -104,6 +128,16 @@ def _may_fall_silent(packets: Words, frame: Frame) -> Marks:
     return np.asarray(
         (packets[:, WHOLE_DAY].max(axis=0) >= SILENT_TOTAL) & (days >= min(len(packets) - 1, 2))
     )
+
+
+def _outages(missing: Floats) -> list[tuple[int, ...]]:
+    """Return the hours of each silence, given the packets that each hour lacks."""
+
+    def stands_out(hours: tuple[int, ...]) -> bool:
+        return bool(missing[list(hours)].sum() >= SILENT_TOTAL)
+
+    alone, rest = apart(episodes(silent := hours_of(missing > 0)), silent, stands_out)
+    return [*alone, *filter(stands_out, [rest])]
 
 
 def events_of(table: Table, frame: Frame, section: Section, lengths: Lengths) -> Iterator[Event]:
@@ -182,10 +216,10 @@ class _Rows:
             low = np.vstack([np.where(np.isfinite(low), low, 0), totals[like].min(axis=0) * is_steady])
             return rise(values[day], high, low, least), is_steady
 
-        is_told = np.zeros(len(self._table), bool)
+        is_told = np.zeros(values[0].shape, bool)
         for day in self._days if len(self._days) > 1 else ():
             found, is_steady = against(day, self._frame.others(day))
-            run = np.zeros(len(is_told), np.int64)
+            run = np.zeros(len(self._table), np.int64)
             for length in range(1, ONGOING_DAYS + 1) if day == 0 else ():
                 if not (others := list(self._days[length + 1 :])):
                     break
@@ -195,12 +229,15 @@ class _Rows:
                 longer = self._midnights([own.marks for own in each]) == length
                 found = Rise(*(np.where(longer, *pair) for pair in zip(each[0], found, strict=True)))
                 run[longer] = length
-            is_told |= (day == 0) & found.marks.any(axis=0)
+            is_told |= (day == 0) & found.marks
             yield from self._risen(rule, day, found, is_steady=is_steady, run=run)
 
         found, has_history = self._within_day(values[0], least), len(self._days) > 1
-        found.marks[:, is_told | (has_history & (found.marks.sum(axis=0) > BURST_HOURS))] = False
-        yield from self._risen(rule, 0, found, is_recurring=np.full(len(is_told), has_history))
+        found.marks[is_told] = False
+        found.marks[:, has_history & (found.marks.sum(axis=0) > BURST_HOURS)] = False
+        for at in np.flatnonzero(is_told.any(axis=0)):
+            found.marks[sorted(near(hours_of(is_told[:, at])).intersection(HOURS)), at] = False
+        yield from self._risen(rule, 0, found, is_recurring=np.full(len(self._table), has_history))
 
     def _within_day(self, values: Floats, least: Floats) -> Rise:
         """The day's own hours stand in for history: its quiet ones, and for a short rise its busy ones."""
@@ -210,46 +247,22 @@ class _Rows:
         marks[WHOLE_DAY] = False
         # A working day rises over the night too, so a rise ranks by how far it tops the busy hours.
         score = np.where(marks, (values - quiet) / np.maximum(busy - quiet, least), 0)
-        return Rise(marks, np.broadcast_to(quiet, values.shape), score)
+        return Rise(marks, usual := np.broadcast_to(quiet, values.shape), score, usual)
 
     def _risen(self, rule: Rule, day: int, found: Rise, **columns: NDArray[Any]) -> Iterator[Event]:
-        counts, others = self._table.counts, self._frame.others(day)
         is_steady = columns.get("is_steady", np.zeros(len(self._table), bool))
         measure, top = _MEASURES[rule]
-
-        def stretches(at: int) -> Iterator[tuple[int, tuple[int, ...], int, Counts, Counts, Marks]]:
-            """Yield each episode of a row. The hours of a host's transfers are apart from its others."""
-            own = counts[:, day, :, at].astype(np.int64)
-            # Its part that is largest now may be all that was there before.
-            lowest = (
-                counts[..., at][:, others].min(axis=1) if others else own[:, :WHOLE_DAY].min(axis=1)[:, None]
-            )
-            gains = own - lowest.astype(np.int64)
-            is_one = 2 * gains[top] > own[measure] - found.usual[:, at].astype(np.int64)
-            sizes = own[measure] - own[top] * (self._lengths != HOST)
-            apart = is_one & (rule == "packets" and self._lengths == HOST)
-            parts = [run for sort in (apart, ~apart) for run in episodes(hours_of(found.marks[:, at] & sort))]
-            for hours in parts or [()]:
-                yield (
-                    at,
-                    hours,
-                    hours[sizes[list(hours)].argmax()] if hours else WHOLE_DAY,
-                    own,
-                    gains,
-                    is_one,
-                )
-
         rows = np.flatnonzero(found.marks.any(axis=0)).tolist()
-        for at, hours, peak, own, gains, is_one in chain.from_iterable(map(stretches, rows)):
-            value, usual = int(own[measure, peak]), int(found.usual[peak, at])
-            grown, is_one_part = gains[:, peak], is_one[peak]
-            before = own[:, peak] - grown
+        stretches = ((row, *own) for row in rows for own in self._stretches(rule, day, row, found))
+        for at, hours, peak, own, before, score in stretches:
+            value, usual, grown = int(own[measure]), int(found.usual[peak, at]), own - before
+            is_one_part = 2 * grown[top] > value - usual
             manner: Manner = "one-link" if is_one_part and rule == "packets" else ""
             if self._lengths != HOST:
-                hosts, usual = own[Measure.HOSTS, peak], usual + int(before[top])
+                hosts, usual = own[Measure.HOSTS], usual + int(before[top])
                 is_spread = hosts >= CARPET_HOSTS and grown[Measure.PEERS] >= CARPET_LINKS * hosts
                 is_spread &= (
-                    SHARED_TIMES * grown[top] <= value - usual and own[Measure.PACKETS, peak] >= MIN_PACKETS
+                    SHARED_TIMES * grown[top] <= value - usual and own[Measure.PACKETS] >= MIN_PACKETS
                 )
                 # One host may be flooded as well, while half of its subnet gets the carpet.
                 if self._lengths == SUBNET and rule == "peers" and hosts >= CARPET_BESIDE_HOSTS:
@@ -260,16 +273,67 @@ class _Rows:
                     continue  # A host, a subnet or a scanner speaks for itself.
             elif manner and value < (MIN_PACKETS if is_steady[at] else MIN_TRANSFER):
                 continue
-            scores = found.score[:, at]
-            if (score := scores[list(hours)].max(initial=0)) == scores[:WHOLE_DAY].max():
-                score = scores.max()  # The whole day's goes to its strongest episode.
             more = {
                 name: column[at].item() for name, column in columns.items() if name != "run" or 0 in hours
             }
-            hours = hours or hours_of(own[measure] > 0)
+            more["is_part"] = value != int(self._table.counts[measure, day, peak, at])
             if self._lengths != HOST and not manner:
-                more["busiest"] = int(own[top, peak]), int(before[top])
+                more["busiest"] = int(own[top]), int(before[top])
             yield self._event(rule, day, at, hours, peak, value, usual, score, manner, **more)
+
+    def _stretches(self, rule: Rule, day: int, at: int, found: Rise) -> Iterator[_Stretch]:
+        """Yield each episode of a row. The hours of a host's transfers are apart from its others."""
+        counts, others = self._table.counts[..., at].astype(np.int64), self._frame.others(day)
+        (measure, top), own, is_host = _MEASURES[rule], counts[:, day], self._lengths == HOST
+        marks, usual, scores = found.marks[:, at], found.usual[:, at], found.score[:, at]
+        # Its part that is largest now may be all that was there before.
+        lowest = (counts[:, others] if others else own[:, :WHOLE_DAY, None]).min(axis=1)
+        lowest = np.broadcast_to(lowest, own.shape)
+        sizes = own[measure] - own[top] * (not is_host)
+        is_link = 2 * (own - lowest)[top] > own[measure] - usual.astype(np.int64)
+        is_link &= rule == "packets" and is_host
+        parts = [run for sort in (is_link, ~is_link) for run in episodes(hours_of(marks & sort))]
+        if rule == "peers" and is_host:
+            spread = np.maximum(counts[Measure.PACKETS] - counts[Measure.TOP_PACKETS], 0)[:, :WHOLE_DAY]
+            packets = spread[day] - (spread[others] if others else spread[0, ~marks[:WHOLE_DAY]]).max(
+                initial=0
+            )
+            parts = [part for hours in parts for part in _by_weight(hours, sizes, packets)]
+        for hours in parts:
+            peak, score = hours[sizes[list(hours)].argmax()], scores[list(hours)].max()
+            if score == scores[:WHOLE_DAY].max():
+                score = scores.max()  # The whole day's goes to its strongest episode.
+            yield _Stretch(hours, peak, own[:, peak], lowest[:, peak], score)
+        if not marks[WHOLE_DAY] or (day and parts):
+            return
+
+        # The other hours may add up to more. The busy ones have some of their share of that.
+        high, taken = usual[WHOLE_DAY], near(hours_of(marks))
+        unit, free = (sizes[WHOLE_DAY] - high) / scores[WHOLE_DAY], [h for h in HOURS if h not in taken]
+        more = own[measure] - np.median(counts[measure, others], axis=0)
+        ordinary = np.clip(sizes - more, 0, sizes)
+        least = max((sizes[free].sum() - high) / len(HOURS) / 2, 1)
+        busy = tuple(hour for hour in free if more[hour] >= least)
+
+        def with_ordinary(hours: tuple[int, ...]) -> float:
+            """Return the day's packets if all its other hours had been ordinary."""
+            return float(np.where(np.isin(HOURS, hours), sizes[:WHOLE_DAY], ordinary[:WHOLE_DAY]).sum())
+
+        def stands_out(hours: tuple[int, ...]) -> bool:
+            low = found.low[WHOLE_DAY, at]
+            return not day and is_rise(with_ordinary(hours), high, low, DAY_TIMES * MIN_PACKETS)
+
+        alone, rest = apart(episodes(busy), free, stands_out)
+        if not (parts or alone):
+            hours = busy or hours_of(sizes > 0)
+            yield _Stretch(hours, WHOLE_DAY, own[:, WHOLE_DAY], lowest[:, WHOLE_DAY], scores[WHOLE_DAY])
+            return
+        for hours in *alone, *filter(stands_out, [rest]):
+            now, before = (np.minimum(c[:, WHOLE_DAY], c[:, list(hours)].sum(axis=1)) for c in (own, lowest))
+            score = (with_ordinary(hours) - high) / unit
+            yield _Stretch(
+                tuple(hour for hour in hours if hour in busy) or hours, WHOLE_DAY, now, before, score
+            )
 
     def new_peers(self, rule: Rule) -> Iterator[Event]:
         """More peers that it has on no other day than other days have. A slow scan adds up over days."""
@@ -279,7 +343,7 @@ class _Rows:
         is_slow = (counts[Measure.PEERS, :, :WHOLE_DAY] > 0).sum(axis=1) > BURST_HOURS
         for day in self._days if len(self._days) > 1 and len(self._table) else ():
             runs = np.full(len(self._table), -1)
-            usual, score = np.zeros((2, len(runs)))
+            usual, lowest, score = np.zeros((3, len(runs)))
             for length in self._days:
                 if not (others := self._frame.others(day, length)):
                     break
@@ -297,18 +361,22 @@ class _Rows:
                 if length > ONGOING_DAYS or (length and len(self._frame.like(day, others)) < 2):
                     # So few days are left to compare with that it must do little but probe.
                     marks &= new[day] >= ROAMING_SHARE * counts[Measure.PEERS, day, WHOLE_DAY]
-                runs[marks], usual[marks] = length, high[marks]
+                runs[marks], usual[marks], lowest[marks] = length, high[marks], low[marks]
                 excess = total - (length + 1) * high
                 score[marks] = (excess / np.maximum(high - low, least))[marks]
             for at in np.flatnonzero(runs >= 0).tolist():
                 run, peers = int(runs[at]), counts[Measure.PEERS, day, :, at]
                 value = int(new[day : day + run + 1, at].sum())
-                if self._lengths != HOST and 2 * counts[Measure.TOP_PEERS, day, WHOLE_DAY, at] > new[day, at]:
-                    continue
+                widest = int(counts[Measure.TOP_PEERS, day, WHOLE_DAY, at]) * (self._lengths != HOST)
+                more: dict[str, Any] = {"run": run, "low": int(lowest[at])}
+                if 2 * widest > new[day, at]:  # That host speaks for itself, but only in its own hours.
+                    if day or new[day, at] - widest < least / 2:
+                        continue
+                    more["busiest"] = widest, 0
                 manner: Manner = "days-long" if run >= 2 else "slow" if is_slow[day, at] else ""
                 manner = manner if rule == "new-peers" else ""
                 hours, before = hours_of(peers > 0), int(usual[at]) * (run + 1)
-                yield self._event(rule, day, at, hours, WHOLE_DAY, value, before, score[at], manner, run=run)
+                yield self._event(rule, day, at, hours, WHOLE_DAY, value, before, score[at], manner, **more)
 
     def thin(self) -> Iterator[Event]:
         """Many peers with a packet or two each, or always other ones. It needs no history to stand out."""
@@ -328,7 +396,9 @@ class _Rows:
             marks[WHOLE_DAY] |= self._is_inside & (swept >= MIN_PEERS) & (2 * swept > all_day)
         for at in np.flatnonzero(marks.any(axis=0) & (all_day >= MIN_PEERS // 5)).tolist():
             own = peers[0, :, at]
-            for marked in episodes(hours_of(marks[:, at])) or [()]:
+            parts = episodes(hours_of(marks[:, at]))
+            may_have_more = marks[WHOLE_DAY, at] and self._is_inside[at] and not has_history
+            for marked in [*parts, ()] if may_have_more or not parts else parts:
                 peak = marked[own[list(marked)].argmax()] if marked else WHOLE_DAY
                 usual = int(peers[1:, peak, at].max(initial=0))
                 value, hours = int(own[peak]), marked or hours_of(own > 0)
@@ -357,16 +427,16 @@ class _Rows:
             is_steady = HOUR_RATIO * lowest > highs[others].max(axis=(0, 1), initial=0)
             if self._lengths == HOST:  # People take days off, so it must be one that is always on.
                 marks &= is_steady | ((lowest > 0) & (packets[day, :WHOLE_DAY] == 0))
-            missing = ((low - packets[day, :WHOLE_DAY]) * marks).sum(axis=0)
-            for at in np.flatnonzero(missing >= SILENT_TOTAL).tolist():
-                hours = hours_of(marks[:, at])
+            missing = (low - packets[day, :WHOLE_DAY]) * marks
+            rows = np.flatnonzero(missing.sum(axis=0) >= SILENT_TOTAL).tolist()
+            for at, hours in [(row, own) for row in rows for own in _outages(missing[:, row])]:
                 peak = hours[low[list(hours), at].argmax()]
                 value, usual = int(packets[day, peak, at]), int(low[peak, at])
                 if self._lengths != HOST and others:
                     before = counts[: Measure.TOP_PEERS, others, peak, at]
                     if (2 * before[Measure.TOP_PACKETS] > before[Measure.PACKETS]).all():
                         continue
-                score = missing[at] / SILENT_TOTAL
+                score = missing[list(hours), at].sum() / SILENT_TOTAL
                 yield self._event(
                     "silence", day, at, hours, peak, value, usual, score, is_steady=bool(is_steady[at])
                 )

@@ -22,14 +22,15 @@ from hypersum.analysis.hunt.events import (
     MIN_DAYS,
     Event,
     Frame,
+    near,
 )
 from hypersum.analysis.hunt.findings import Finding, Writer, first_id_of, kind_of, numbered
 from hypersum.analysis.hunt.glance import URGENT, Lookout
 from hypersum.analysis.hunt.history import History, Note, calendar, is_weekend, weekday
-from hypersum.analysis.hunt.incidents import causes, is_news, one_each
+from hypersum.analysis.hunt.incidents import causes, one_each
 from hypersum.analysis.hunt.ordinary import FULL_SHARE, day_growth, ordinary_hours
-from hypersum.analysis.hunt.remainders import remainders
 from hypersum.analysis.hunt.site import Site
+from hypersum.analysis.hunt.stretches import in_stretches
 from hypersum.analysis.hunt.taps import quiet_taps
 from hypersum.analysis.hunt.transfers import transfers
 from hypersum.analysis.hunt.volumes import with_volumes
@@ -260,7 +261,7 @@ class _Search:
         latest = past.whole(max(past.manifests)) if past.manifests else None
         quiet = list(quiet_taps(whole, for_taps, latest, options, arrived))
         quiet = [found for found in quiet if not view.selection.taps or found.address in view.selection.taps]
-        yield from ((RECURRING if found.recurring else NEW, found) for found in quiet)
+        yield from _in_order((RECURRING if found.recurring else NEW, found) for found in quiet)
         if not full_hours:
             return
 
@@ -291,7 +292,7 @@ class _Search:
         events = _with_peers(history, events)
         sizes = Counter((len(e.address), e.group) for e in events if e.day == 0 and not e.is_recurring)
         self.has_more = max(sizes.values(), default=0) > frame.most_events
-        events = _without_echoes(writer, events)
+        events = _without_echoes(writer, events if self.is_glance else in_stretches(history, events))
         if not self.is_glance:
             lookout.learn(history, bars(events, frame, writer.has_home))
 
@@ -302,8 +303,6 @@ class _Search:
 
         today = [event for event in events if event.day == 0 and counts(event)]
         common = lookout.bars(history)
-        if not self.is_glance:
-            today += remainders(history, [event for event in today if is_news(event, common)], self.most)
         judged = one_each(today, common)
         news, rest = ([event for event, is_new in judged if is_new == wanted] for wanted in (True, False))
         scanners = [event for event in rest if kind_of(event) == "scan"]
@@ -318,8 +317,8 @@ class _Search:
                 tier = MAY_BE_HABIT
             finding = writer.finding(event, is_news=True)
             yield tier, replace(finding, id=ids.get(finding.id, finding.id))
-        named = {end for event in told for end in (event.address, event.peer)}
-        rest = [event for event in rest if event.address not in named or event.rule == "beacon"]
+        named = {(end, hour) for e in told for end in (e.address, e.peer) for hour in near(e.hours)}
+        rest = [e for e in rest if e.rule == "beacon" or all((e.address, h) not in named for h in e.hours)]
         for event in causes(history, rest, (), self.most) if self.lists_recurring else rest:
             yield RECURRING, writer.finding(event, is_news=False)
 
@@ -332,9 +331,8 @@ class _Search:
             lasting = [event for event in told if event.run == run]
             ends = [*(e.range for e in lasting), *((e.peer, e.peer) for e in lasting if e.peer)]
             then = Writer(history := writer.history.as_of(run), (), writer.has_home)
-            events = _without_echoes(then, _with_peers(history, history.survey(rows=Addresses.of(ends))))
-            events = [event for event in events if event.day == 0]
-            events += remainders(history, [event for event in events if is_news(event, common)], self.most)
+            events = [event for event in history.survey(rows=Addresses.of(ends)) if event.day == 0]
+            events = _without_echoes(then, in_stretches(history, _with_peers(history, events)))
             news = causes(history, [e for e, is_new in one_each(events, common) if is_new], (), self.most)
             found = _in_order((NEW, then.finding(event, is_news=True)) for event in news if not event.run)
             ids |= _last_ids(found)

@@ -23,7 +23,7 @@ from hypersum.analysis.reductions import Reduction
 from hypersum.analysis.rows import mask_of, run_starts
 from hypersum.analysis.selection import Lengths
 from hypersum.errors import HypersumError
-from hypersum.matrix.cells import Cells
+from hypersum.matrix.cells import Cells, add
 from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS
 
@@ -79,7 +79,8 @@ class Survey(Reduction[bytes], frozen=True):
             if not event.lacks_peer:
                 return event
             first = section.prefix + event.address
-            row = cells.days[event.day][event.peak].between(first, first + b"\xff" * (len(event.address) + 1))
+            last = first + b"\xff" * (len(event.address) + 1)
+            row = add([cells.days[event.day][hour].between(first, last) for hour in event.span])
             return with_busiest_peer(event, row, frame)
 
         return Sightings(_strongest(found(), frame) if len(cells.rows) else [], edges).compressed()

@@ -6,7 +6,7 @@ from math import log10
 import numpy as np
 
 from hypersum.analysis.addresses import Words
-from hypersum.analysis.hunt.events import Floats, Marks
+from hypersum.analysis.hunt.events import Floats, Marks, episodes
 from hypersum.analysis.hunt.findings import Finding, command, finding_id
 from hypersum.analysis.hunt.history import is_weekend
 from hypersum.analysis.hunt.ordinary import (
@@ -81,7 +81,7 @@ def quiet_taps(
         marks = marks & ((packets < QUIET_PACKETS) | (as_low < 2))
         if not packets.any() and (tap in manifest.unsigned_taps or arrived == len(HOURS)):
             marks = watched
-        if hours := _hours(marks):
+        for hours in map(list, episodes(_hours(marks))):
             value, baseline = int(packets[hours].sum()), round(due[hours].sum())
             why = f"saw {value:,} packets in hours {hours_text(hours)}, "
             unexpected = "and has not signed off" if tap in manifest.unsigned_taps else "and is absent"

@@ -32,7 +32,7 @@ def transfers(history: History, events: Iterable[Event]) -> Iterator[Event]:
             unsure.append(event)
         elif event.day == 0:
             unchecked.append(event)
-    sure += in_batches(partial(_with_replies, history), unsure, lambda e: (e.day, e.peak, e.bits))
+    sure += in_batches(partial(_with_replies, history), unsure, lambda e: (e.day, e.span, e.bits))
     # Beside a larger one of the same hours, it must be known to be more than that one's replies.
     one_way, told = {e for e in sure if e.manner == "one-link"}, defaultdict[Hashable, set[int]](set)
     for event in sorted([*sure, *unchecked], key=lambda event: (event.is_recurring, -event.packets)):
@@ -47,10 +47,8 @@ def _link(event: Event) -> Hashable:
 
 def _is_part(event: Event, lead: Event) -> bool:
     """Whether two events of a link are one transfer, as its two ends or its replies show it."""
-    if event.peak == WHOLE_DAY:
-        return not set(event.hours).isdisjoint(lead.hours)
     is_same_way = _from_sender(event).address == _from_sender(lead).address
-    return event.peak in lead.hours if is_same_way else event.peak == lead.peak
+    return event.is_during(lead) and (is_same_way or event.peak in (WHOLE_DAY, lead.peak))
 
 
 def _one(events: Sequence[Event]) -> tuple[Event, bool]:
@@ -71,7 +69,7 @@ def _one(events: Sequence[Event]) -> tuple[Event, bool]:
 
 def _with_replies(history: History, events: Sequence[Event]) -> Iterator[Event]:
     """Drop those of one period that are themselves the replies, to something that didn't stand out."""
-    period, section = history.period(events[0].peak, events[0].day), section_of(events[0].address, False)
+    period, section = history.during(events[0].span, events[0].day), section_of(events[0].address, False)
     peers, senders = (Addresses.of(one.range for one in own) for own in (map(_swapped, events), events))
     pieces = between(period, section, peers, senders).reduce(section, Take(len(events) ** 2))
     chunks = (cells for piece in pieces for cells in piece.cells())
