@@ -43,4 +43,5 @@ Every finished run's answers were right. Each row is one run, and other work sha
 - **Nothing was run on 2,000 nodes,** so these causes are not known to be the ones that those runs met. The last of them kept its term.
 - **Long rounds that make leaves again did not occur here,** and are not traced. The longest round that ended took 31 s.
 - With 20 nodes on each core the cluster still crawls. Before the fix of cause 1 it took 30 files in two minutes. After it, and without the second half of 4, it took 208 in three and a half, in four terms, and some nodes heard no heartbeat for a minute. Both runs were stopped.
+- With all the fixes, 40 nodes on one core took three files in five minutes, and voted one coordinator out.
 - About 200 leases ran out in the last run of the table. No sender was told to send a file again for that.

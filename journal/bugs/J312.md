@@ -1,6 +1,6 @@
 # J312: redundancy was not shown to return within 180 s
 
-Status: open in part.
+Status: fixed, but the rerun of its seed has no verdict.
 
 - **Found by** a review of the project's own records.
 - **How it showed:** In `crowds`, seed 4703, a zone came back with old disks, and the first audit came after 140 s.
@@ -10,5 +10,6 @@ Status: open in part.
   In a backlog, each audit also waited 30 s for the last. In a simulation of 36 nodes, where computing takes no time, an emptied zone was whole after 2 s when idle, 26 s under endless closes, 51 s in a backlog, and 62 s under both.
 - **Fix, in part:** Once an audit has ordered repairs, the next ones give way to nothing until the copies are back (`Janitor._is_mending`).
 - **Second fix:** The audit that first finds a loss gave way for up to 30 s, and afresh in each term, so short terms repaired nothing. Heartbeats now say whether their term owes an audit, and a successor that inherits the debt gives way to nothing. That adds an audit to the load that ended the last term, but [load now ends far fewer](../overload.md).
+- **Rerun after both:** Seed 4703 with a count of 10, on six cores of a busy machine. Its four recoveries took 59, 58, 159 and 46 s, so the zone's is still near the limit of 180. Its load was still running six minutes after the last, for a reason that wasn't traced, and it was then stopped. **So its days weren't read back, and its history wasn't judged.**
 - **Cost:** Closes and backlogs share the coordinator with audits during a repair. That wasn't timed.
 - **Test:** `tests/placement/test_repair_under_load.py`.

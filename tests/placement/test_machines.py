@@ -255,6 +255,8 @@ def test_health_names_a_node_that_is_switched_off_before_its_drain_has_ended(tmp
     async def scenario(site):
         leaving = (await filled(site, "abcab"))[4]
         things = [thing for thing in await promised(site) if "journal" not in thing[0][0]]
+        while await site.health():  # The first audit may still be standing back.
+            await asyncio.sleep(1)
         with patch.object(Rounds, "closing", True):  # A close holds up the audit that would miss the copies.
             await asyncio.sleep(1)
             assert not await site.ask(api.Drain(leaving.id))
