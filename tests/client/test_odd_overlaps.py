@@ -63,10 +63,7 @@ def test_an_overlap_across_midnight_with_an_unsampled_file_counts_once(old, new)
     with_days(scenario)
 
 
-ONE_HOUR = pytest.mark.xfail(strict=True, reason="H501: a receipt has no times of a hole within an hour")
-
-
-@pytest.mark.parametrize("step_s", [20, pytest.param(1, marks=ONE_HOUR)])
+@pytest.mark.parametrize("step_s", [20, 1])
 def test_a_part_before_its_whole_file_makes_no_gap(step_s):
     async def scenario(days):
         for own in packets[400:1600], packets:
@@ -75,6 +72,24 @@ def test_a_part_before_its_whole_file_makes_no_gap(step_s):
         assert [(gap.start_s, gap.end_s) for gap in gaps] == [(0, 43_200), (43_201 + 1999 * step_s, 86_400)]
 
     packets, day = numbered(2000, step_s * US), day_of(NOON_US // HOUR_US)
+    with_days(scenario)
+
+
+@pytest.mark.parametrize(
+    "parts", [[(610, 890)], [(603, 690), (695, 790), (800, 897)], [(500, 700), (650, 895)], [(605, 900)]]
+)
+def test_parts_before_their_whole_file_hide_no_lost_neighbour(parts):
+    async def scenario(days):
+        for first, end in *parts, *((first, first + 300) for first in (0, 300, 600, 1200, 1500)):
+            await days.send(wire.pcap(packets[first:end]))
+        receipts, by_one = (await days.index.ledger(day)).receipts, Coverage()
+        for receipt in receipts:
+            by_one = by_one.adding(day, [receipt])
+        for found in by_one, Coverage().adding(day, receipts):
+            gaps = [(gap.start_s - 43_200, gap.end_s - 43_200) for gap in found.gaps["a"]]
+            assert gaps == [(-43_200, 0), (900, 1200), (1800, 43_200)]
+
+    packets, day = numbered(1800, US), day_of(NOON_US // HOUR_US)
     with_days(scenario)
 
 

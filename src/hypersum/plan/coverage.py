@@ -10,18 +10,18 @@ steps that they can change, so a round's work follows its own receipts, and thei
 
 from bisect import bisect_left, insort
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import pairwise
 from operator import attrgetter, itemgetter
 from typing import TypeVar
 
 from msgspec import Struct
 
-from hypersum.capture.census import SHARED_START, HourCount
+from hypersum.capture.census import SHARED_START
+from hypersum.capture.holes import within
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.manifest import Gap
-from hypersum.plan.receipt import Receipt
+from hypersum.plan.receipt import Receipt, Segment
 from hypersum.plan.strays import ELSEWHERE, number_of
 from hypersum.plan.stretches import BEGINS, Edge, File, Habits, Pace, Run, Sweep, edges_of, mirrored
 
@@ -71,12 +71,13 @@ class _Tap(Struct, frozen=True):
     steps: Sequence[_Step] = (_Step(0),)  # Midnight, and then those in which a file begins or ends.
     sweeps: Sequence[Sweep] = ()  # One for each step.
 
-    def adding(self, arrived: Iterable[tuple[bytes, File]]) -> "_Tap":
+    def adding(self, arrived: Iterable[tuple[bytes, File]], gone: Collection[bytes] = ()) -> "_Tap":
+        """The files that are `gone` arrive again, as parts of others."""
         changed: dict[bytes, File] = {}
         for head, file in arrived:
             known = changed.get(head) or self.files.get(head)
             changed[head] = known.joined(file) if known else file
-        both = [self.files[head] for head in changed if head in self.files], list(changed.values())
+        both = [self.files[head] for head in (*changed, *gone) if head in self.files], list(changed.values())
         runs = [[run for file in files for run in file.hours] for files in both]
         beginning = _replaced(self.beginning, *both)
         ending = _replaced(self.ending, *([(file.last_s + 1, file) for file in files] for files in both))
@@ -92,7 +93,10 @@ class _Tap(Struct, frozen=True):
         sweeps = list(self.sweeps[:kept]) if goes_on else [Sweep.at_midnight(habits)]
         for step in steps[len(sweeps) :]:
             sweeps.append(sweeps[-1].after(step.edges, step.seamless, pace))
-        return _Tap({**self.files, **changed}, beginning, ending, lengths_s, pace, steps, sweeps)
+        named = {**self.files, **changed}
+        for head in gone:
+            del named[head]
+        return _Tap(named, beginning, ending, lengths_s, pace, steps, sweeps)
 
 
 def _replaced(
@@ -135,26 +139,26 @@ def _file_of(receipt: Receipt, grown: dict[bytes, bytes]) -> bytes:
         return grown.get(segment.file, segment.file)
     first_s = min(hour.first_s for hour in segment.census.hours if hour.epoch_hour not in receipt.strays)
     name = b"%b@%d" % (segment.head, first_s)
-    return grown.setdefault(segment.start, name) if segment.start else name
+    known_as = segment.start or segment.key.encode()
+    return name if _whole(name, grown) == known_as else grown.setdefault(known_as, name)
 
 
-def _between_holes(
-    receipt: Receipt, main: Sequence[HourCount]
-) -> list[tuple[Sequence[HourCount], bool, bool]]:
-    """Return its hours in parts, the last first, and whether each begins and ends its file's day.
+def _whole(name: bytes, grown: Mapping[bytes, bytes]) -> bytes:
+    """Return the name of the file that this one has become a part of, or its own."""
+    while name in grown:
+        name = grown[name]
+    return name
 
-    A file isn't open while another has its packets, or the two would pass for two writers.
+
+def _parts_inside(segment: Segment, grown: Mapping[bytes, bytes]) -> Iterator[bytes]:
+    """Name the files that have packets from its middle.
+
+    They are one file with it. Otherwise they would pass for a second writer, and it for a quiet one.
     """
-    if not receipt.segment.holes:
-        return [(main, True, True)]
-    strays, parts = receipt.strays, [[main[0]]]
-    hours = (hour for hour in receipt.segment.census.hours if hour.epoch_hour not in strays)
-    seconds = [second for hour in hours for second in (hour.first_s, hour.last_s)]
-    for before, hour in pairwise(main):
-        if any(before.last_s < second < hour.first_s for second in seconds):
-            parts.append([])
-        parts[-1].append(hour)
-    return [(one, one[0].first_s == seconds[0], one[-1].last_s == seconds[-1]) for one in reversed(parts)]
+    inner = tuple((lo, hi) for lo, hi in segment.holes if lo and (hi < segment.end or segment.parent))
+    for common in segment.commons if inner else ():
+        if any(within(inner, lo, hi) for lo, hi in common.ours):
+            yield grown.get(common.other.encode(), common.file)
 
 
 @dataclass(frozen=True)
@@ -163,13 +167,13 @@ class Coverage:
 
     taps: Mapping[str, _Tap] = field(default_factory=dict)
     gaps: Mapping[str, tuple[Gap, ...]] = field(default_factory=dict)  # Only of the taps that have some.
-    grown: Mapping[bytes, bytes] = field(default_factory=dict)  # See `_file_of`.
+    grown: Mapping[bytes, bytes] = field(default_factory=dict)  # See `_file_of` and `_whole`.
 
     def adding(self, day: str, receipts: Iterable[Receipt]) -> "Coverage":
         midnight = start_s(day)
         before, after = number_of(day) - 1, number_of(day) + 1
         arrived: dict[str, list[tuple[bytes, File]]] = defaultdict(list)
-        grown = dict(self.grown)
+        grown, gone = dict(self.grown), defaultdict[str, list[bytes]](list)
         for receipt in receipts:
             if not (main := receipt.main_hours):
                 continue
@@ -177,14 +181,27 @@ class Coverage:
             # Only its first append in a day goes on from another. That may have had only a stray otherwise.
             if segment.parent and day not in (earlier := dict(segment.parent.days)):
                 days += tuple(earlier)
-            others, name = set(map(number_of, days)), _file_of(receipt, grown)
-            for at, (part, begins, ends) in enumerate(_between_holes(receipt, main)):
-                hours = sorted((h.first_s - midnight, h.last_s - midnight, h.packets) for h in part)
-                first_s = 0 if begins and before in others else hours[0][0]
-                last_s = DAY_S - 1 if ends and after in others else hours[-1][1]
-                file = File(first_s, last_s, sum([run[2] for run in hours]), tuple(hours))
-                arrived[segment.tap].append((name + b"-" * at, file))
-        changed = {tap: self.taps.get(tap, _Tap()).adding(files) for tap, files in arrived.items()}
+            others, name = set(map(number_of, days)), _whole(_file_of(receipt, grown), grown)
+            if segment.holes:  # At a midnight in a hole, the other file is open.
+                own = [hour for hour in segment.census.hours if hour.epoch_hour not in receipt.strays]
+                others -= {before} if own[0].first_s < main[0].first_s else set()
+                others -= {after} if own[-1].last_s > main[-1].last_s else set()
+            hours = sorted([(h.first_s - midnight, h.last_s - midnight, h.packets) for h in main])
+            times_s = 0 if before in others else hours[0][0], DAY_S - 1 if after in others else hours[-1][1]
+            arrived[tap := segment.tap].append(
+                (name, File(*times_s, sum([run[2] for run in hours]), tuple(hours)))
+            )
+            for part in {_whole(one, grown) for one in _parts_inside(segment, grown)} - {name}:
+                grown[part] = name
+                if tap in self.taps and part in self.taps[tap].files:
+                    gone[tap].append(part)
+                    arrived[tap].append((name, self.taps[tap].files[part]))
+        changed = {
+            tap: self.taps.get(tap, _Tap()).adding(
+                [(_whole(name, grown), file) for name, file in files], gone[tap]
+            )
+            for tap, files in arrived.items()
+        }
         gaps = {**self.gaps, **{tap: own.sweeps[-1].gaps() for tap, own in changed.items()}}
         gaps = {tap: gaps[tap] for tap in sorted(gaps) if gaps[tap]}
         return Coverage({**self.taps, **changed}, gaps, grown)
