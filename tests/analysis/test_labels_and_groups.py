@@ -78,7 +78,14 @@ def test_a_database_names_an_ipv4_address_inside_an_ipv6_one(tmp_path, count):
     assert found == ["AS64500"] * (1 + count) + ["other"] * (5 - count)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R402: groups follow only four usual prefixes")
-def test_a_database_may_lead_any_prefix_to_its_ipv4_addresses(tmp_path):
-    (path := tmp_path / "asn.mmdb").write_bytes(database([f"{0x64FF9B << 64:096b}"]))
-    assert names(path, ["64:ff9b::c633:6407"]) == ["AS64500"]
+@pytest.mark.parametrize("bits", [3, 31, 32, 33, 48, 63, 64, 65, 95, 96])
+def test_a_database_may_lead_any_prefix_to_its_ipv4_addresses(tmp_path, bits):
+    alias = ("110" * 32)[:bits]
+    (path := tmp_path / "asn.mmdb").write_bytes(database([f"{0x64FF9B << 64:096b}", alias]))
+    inside = [f"{alias}{ipv4:032b}".ljust(128, "1") for ipv4 in (0xC6000000, 0xC6FFFFFF, 0xC7000000, 0)]
+    addresses = [
+        "64:ff9b::c633:6407",
+        *(str(ip_address(int(one, 2))) for one in inside),
+        "64:ff9c::c633:6407",
+    ]
+    assert names(path, addresses) == ["AS64500"] * 3 + ["other"] * 3

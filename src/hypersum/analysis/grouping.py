@@ -9,7 +9,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import MAX_SENT_BYTES, Words, comparable, words_of
-from hypersum.analysis.notation import EMBEDDINGS, V4, Embedding
+from hypersum.analysis.notation import V6, Embedding, prefix_range
 from hypersum.analysis.reductions import TILE_BYTES, Piece, Reduction
 from hypersum.analysis.rows import column_of, join, rekeyed, row_of, run_starts
 from hypersum.errors import HypersumError
@@ -29,7 +29,7 @@ class GroupTable(Struct, frozen=True, array_like=True, dict=True):
     data: (
         bytes  # Compressed rows of words: where a run of addresses begins, and its group. The first is at 0.
     )
-    # IPv6 addresses of these forms have the group of the IPv4 address inside them.
+    # IPv6 addresses in these prefixes have the group of the IPv4 address inside them.
     embeddings: tuple[Embedding, ...] = ()
     ipv4_data: bytes = b""
 
@@ -45,11 +45,10 @@ class GroupTable(Struct, frozen=True, array_like=True, dict=True):
         at = comparable(rows[:, :-1]).searchsorted(comparable(addresses[firsts]), "right") - 1
         found = np.zeros_like(addresses)
         found[:, -1] = np.repeat(rows[at, -1], np.diff(firsts, append=len(addresses)))
-        for start in (EMBEDDINGS[name] for name in set(self.embeddings)):
-            octets = addresses.astype(">u8", order="C").view(np.uint8)
-            if (own := (octets[:, : len(start)] == list(start)).all(axis=1)).any():
-                inside = words_of(octets[own, len(start) : len(start) + V4].tobytes(), V4)
-                found[own, -1] = self._ipv4.numbers(inside)[:, -1]
+        for start, bits in self.embeddings:
+            first, last = words_of(b"".join(prefix_range(start, bits)), V6)
+            if (own := ((first <= addresses) & (addresses <= last)).all(axis=1)).any():
+                found[own, -1] = self._ipv4.numbers(_ipv4_after(addresses[own], bits))[:, -1]
         return found
 
     @cached
@@ -61,6 +60,15 @@ class GroupTable(Struct, frozen=True, array_like=True, dict=True):
         if zstandard.frame_content_size(self.data) > MAX_SENT_BYTES:  # The library allocates what it claims.
             raise HypersumError("a table of groups has too many ranges: use a shorter file")
         return np.frombuffer(zstandard.decompress(self.data), np.uint64)
+
+
+def _ipv4_after(addresses: Words, bits: int) -> Words:
+    """Return the 32 bits that follow the first so many of each IPv6 address."""
+    word, spare = divmod(bits, 64)
+    rest = addresses[:, [word]] << np.uint64(spare)
+    if spare > 32:
+        rest |= addresses[:, [1]] >> np.uint64(64 - spare)
+    return rest >> np.uint64(32)
 
 
 def regrouped(cells: Cells, rows: GroupTable | None, columns: GroupTable | None) -> Cells:

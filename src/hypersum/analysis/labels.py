@@ -10,7 +10,6 @@ import msgspec
 from hypersum.analysis.lists.reader import Table, split_choice
 from hypersum.analysis.lists.text import SPACES
 from hypersum.analysis.notation import (
-    EMBEDDINGS,
     V4,
     V6,
     Embedding,
@@ -18,6 +17,7 @@ from hypersum.analysis.notation import (
     address_text,
     parse_range,
     prefix_length,
+    prefix_range,
     prefixes,
     range_text,
 )
@@ -96,8 +96,7 @@ def named_prefixes(file: str) -> tuple[list[NamedPrefix], tuple[Embedding, ...]]
         return sorted(_Prefixes(Path(file).expanduser()).entries()), ()
     if field not in _FIELDS:
         raise HypersumError(f"{file}: a database is grouped by :asn, by :country, or by its whole labels")
-    named = sorted((database := _Database(path)).entries(field))
-    return named, database.embeddings(named[0])
+    return _Database(path).entries(field)
 
 
 class _Prefixes:
@@ -179,30 +178,36 @@ class _Database:
             raise HypersumError(f"{path}: {error}: download it again") from None
         self._only_ipv4 = self._reader.metadata().ip_version == 4
 
-    def entries(self, field: str | None) -> Iterator[NamedPrefix]:
-        is_named = False
+    def entries(self, field: str | None) -> tuple[list[NamedPrefix], tuple[Embedding, ...]]:
+        named, own, lowest = [], set[int](), None
         try:
             for network, record in self._reader:
+                width, first = network.max_prefixlen // 8, int(network.network_address)
+                if width == V6:
+                    own.add(first)
+                elif not lowest or first < lowest[0]:
+                    lowest = first, network.prefixlen
                 if name := record and _describe(record, field):
-                    is_named = True
-                    yield network.max_prefixlen // 8, int(network.network_address), network.prefixlen, name
+                    named.append((width, first, network.prefixlen, name))
+            embeddings = tuple(self._embeddings(own, lowest[1])) if lowest and not self._only_ipv4 else ()
         except self._damaged as error:
             raise HypersumError(f"{self._path}: {error}: download it again") from None
-        if not is_named:
+        if not named:
             raise HypersumError(f"{self._path} gives no address {f'its {field}' if field else 'a name'}")
+        return sorted(named), embeddings
 
-    def embeddings(self, sample: NamedPrefix) -> tuple[Embedding, ...]:
-        """Return the prefixes that lead to its IPv4 tree, which `entries` walks only once."""
-        width, first, bits, _ = sample
-        if self._only_ipv4 or width != V4:
-            return ()
-        look_up, record = self._reader.get_with_prefix_len, self._reader.get(address_text(first.to_bytes(V4)))
-        return tuple(
-            name
-            for name, start in EMBEDDINGS.items()
-            if look_up(address_text((start + first.to_bytes(V4)).ljust(V6, b"\0")))
-            == (record, 8 * len(start) + bits)
-        )
+    def _embeddings(self, own: set[int], lowest_bits: int) -> Iterator[Embedding]:
+        """Yield the prefixes that lead to its IPv4 tree, which iterating walks only once.
+
+        Look-ups step through all of IPv6. A record that is none of its `own` is the lowest IPv4 network's.
+        """
+        at = 0
+        while at < 1 << 8 * V6:
+            record, bits = self._reader.get_with_prefix_len(address_text(address := at.to_bytes(V6)))
+            if record is not None and at not in own and 0 <= bits - lowest_bits <= 8 * (V6 - V4):
+                bits -= lowest_bits
+                yield prefix_range(address, bits)[0], bits
+            at = int.from_bytes(prefix_range(address, bits)[1]) + 1
 
     def find(self, address: bytes, bits: int) -> str | None:
         if self._only_ipv4 and len(address) != V4:

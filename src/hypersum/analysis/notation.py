@@ -3,7 +3,6 @@
 import ipaddress
 import re
 from socket import AF_INET, AF_INET6, inet_ntop, inet_pton
-from typing import Literal
 
 from hypersum.errors import HypersumError
 
@@ -12,14 +11,7 @@ Range = tuple[bytes, bytes]  # First and last, both included: the last address h
 V4, V6 = 4, 16
 MAPPED = bytes(10) + b"\xff\xff"  # What an IPv4 address follows in its IPv6 form.
 ONLY_IPV6 = "%ipv6"  # After a mapped address, it leaves the IPv4 form out.
-Embedding = Literal["compatible", "mapped", "teredo", "6to4"]
-# What an IPv4 address follows in each.
-EMBEDDINGS: dict[Embedding, bytes] = {
-    "compatible": bytes(12),
-    "mapped": MAPPED,
-    "teredo": b"\x20\x01\0\0",
-    "6to4": b"\x20\x02",
-}
+Embedding = tuple[bytes, int]  # An IPv6 prefix that an IPv4 address follows: its first address and length.
 
 _LONGEST_WORD = 200  # No entry is longer, and the time to match a word grows with its square.
 _DEFANGED = re.compile(r"[\[({](?:([.:/]|://)|dot)[\])}]")
