@@ -6,7 +6,7 @@ from itertools import permutations
 import pytest
 
 from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.lists.reader import AmbiguousList
+from hypersum.analysis.lists.reader import AmbiguousList, passed_over
 from hypersum.errors import HypersumError
 from tests.analysis.stores import publish
 from tests.analysis.test_commands import run
@@ -186,6 +186,17 @@ def test_rows_below_a_named_heading_are_data_even_if_none_has_an_address(tmp_pat
     assert read(tmp_path, "n,ip\n1,bad.example\n", ":ip=skip") == Addresses()
     assert read(tmp_path, "src,dst,packets\nunaddressed,llc,4\n", ":dst") == Addresses()
     assert read(tmp_path, '{"made": "today", "ips": []}', ":ips") == Addresses()
+
+
+@pytest.mark.parametrize("choice", ["", ":1", ":all"])
+def test_a_name_that_passes_for_a_heading_is_told(tmp_path, caplog, choice):
+    one = Addresses.parse(["10.0.0.1"])
+    assert read(tmp_path, "Our hosts\nip\n10.0.0.1\n", choice) == one
+    assert read(tmp_path, "ip.src\n10.0.0.1\n", ":ip.src") == one
+    assert not caplog.messages
+    assert read(tmp_path, text := "# feed\na.example\nb[.]example\n10.0.0.1\n", choice) == one
+    assert "line 2: took 'a.example' and 1 more for a heading" in caplog.text
+    assert "line 2: took 'a.example'" in passed_over(text)[0]
 
 
 def test_a_hunt_says_that_it_watches_nothing(tmp_path):

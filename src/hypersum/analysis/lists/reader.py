@@ -77,18 +77,24 @@ def entries(items: Iterable[str], *, files: bool = False) -> Iterator[Range]:
             yield from map(itemgetter(0), Table.open(item[1:]))
         elif _ONE_WORD(item):
             yield from meanings(item)
-        elif re.search(r"[\t\r\n]", item) and item.strip():
+        elif _is_pasted(item):
             yield from map(itemgetter(0), Table.pasted(item, _warn if files else lambda _: None))
         else:  # An unset shell variable must not quietly select nothing.
             for word in words_of(_TYPED_REMARK.sub("", _INVISIBLE.sub("", item)), typed=True) or [item]:
                 yield from meanings(word)
 
 
+def _is_pasted(item: str) -> bool:
+    return bool(re.search(r"[\t\r\n]", item) and item.strip())
+
+
 def passed_over(text: str) -> list[str]:
     """Return the note on pasted lines, which `entries` gives only to a caller with `files`."""
     notes: list[str] = []
-    if (line := _CHOICE_LINE.match(text)) and f"={SKIP}" in line[1]:
-        deque(Table.pasted(text, notes.append), maxlen=0)
+    if _is_pasted(text):
+        table = Table.pasted(text, notes.append)
+        if table.choice.skips == SKIP or table.grid.doubtful_titles:
+            deque(table, maxlen=0)
     return notes
 
 
@@ -136,7 +142,7 @@ class Table:
         """Read lines, of which the first may be `:CHOICE`."""
         if line := _CHOICE_LINE.match(text):
             return cls(text[line.end() :], "the list", line[1].strip(), "", on_note=on_note)
-        return cls(text, "the list", None, "")
+        return cls(text, "the list", None, "", on_note=on_note)
 
     def __iter__(self) -> Iterator[tuple[Range, Sequence[str]]]:
         """The entry's own cells are blank in the row that comes with it."""
@@ -146,6 +152,12 @@ class Table:
             elif (row := next(self.grid.rows(), None)) and not _is_a_list(self.grid.rows(), self.choice):
                 self._line = 0
                 raise _no_list(row[1])
+        if (titles := self.grid.doubtful_titles) and not (self.choice.is_named or self.choice.skips):
+            more = f" and {len(titles) - 1:,} more" * (len(titles) > 1)
+            self._on_note(
+                f"{self._where(titles[0][0])}: took {titles[0][1][0][:80]!r}{more} for a heading: "
+                f"names select nothing, and the choice :1={SKIP} leaves them out without this note"
+            )
         if passed := self._passed:
             self._passed = 0
             self._on_note(

@@ -15,10 +15,11 @@ from hypersum.analysis.lists.cells import (
     closed_up,
     holds_address,
     is_entries,
+    is_indicator,
     is_number,
     mentions_address,
 )
-from hypersum.analysis.notation import Unreadable
+from hypersum.analysis.notation import Unreadable, armed
 
 SPACES = "spaces"
 # In the order in which they are tried. A cell often holds a comma, and seldom a tab.
@@ -70,7 +71,10 @@ def grid_of_text(text: str) -> Grid:
 
     if not separator:
         mistyped = [row for row in above if _NUMERIC(" ".join(row[1]))]
-        return Grid(rows, SPACES, [" ".join(cells) for _, cells in above][-1:], mistyped)
+        names = [row for row in above if row not in mistyped and is_indicator(armed(" ".join(row[1])))]
+        return Grid(
+            rows, SPACES, [" ".join(cells) for _, cells in above][-1:], mistyped, doubtful_titles=names
+        )
     remarks = [
         _uncommented(line, separator) for line in islice(_lines(text), start - 1) if _REMARK.match(line)
     ]
