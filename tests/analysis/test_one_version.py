@@ -16,7 +16,7 @@ from hypersum.build import build
 from hypersum.errors import HypersumError, NotFound
 from hypersum.periods import start_s
 from hypersum.store.folder import Folder
-from tests.analysis.stores import publish, write_captures
+from tests.analysis.stores import pcap, publish, write_captures
 from tests.analysis.test_commands import read, run
 
 FIRST, BEFORE, DAY = "2026-03-01", "2026-03-02", "2026-03-03"
@@ -29,7 +29,11 @@ def store(tmp_path_factory):
     folder = tmp_path_factory.mktemp("days")
     traffic = {(day, hour): {STEADY: 360} for day in (FIRST, BEFORE, DAY) for hour in (13, 14)}
     traffic[DAY, 14] |= {LATE: 5}
-    store = publish(folder, traffic)
+    for first in write_captures(folder / "captures", traffic).glob("*/*-13.pcap"):  # One file, and no gap.
+        second = first.with_name(first.name.replace("-13.", "-14."))
+        first.write_bytes(first.read_bytes() + second.read_bytes()[len(pcap([])) :])
+        second.unlink()
+    build([folder / "captures"], store := folder / "store", jobs=1)
     build([write_captures(folder / "late", {(DAY, 13): {LATE: 7}}, "west")], store, jobs=1)
     return store
 
@@ -133,6 +137,16 @@ def test_a_tap_that_the_other_side_lacks_is_named(store, other):
     assert [(one["kind"], one["taps"]) for one in rows[0]["caveats"]] == [("no_tap", ["west"])]
 
 
+@pytest.mark.parametrize(
+    "sides", [f"{DAY}T14 --against {FIRST}T00..{DAY}T13", f"{FIRST}T00..{DAY}T13 --against {DAY}T14"]
+)
+def test_so_is_one_that_only_some_days_of_a_side_lack(store, sides):
+    (caveat,) = (
+        one for one in read(store, f"diff {sides} --tap west")[0]["caveats"] if one["kind"] == "no_tap"
+    )
+    assert f"nothing from west on {FIRST}..{BEFORE}" in caveat["text"]
+
+
 @pytest.mark.parametrize("line", [f"query {DAY} --new-since 1d", f"diff {DAY} --against 1d"])
 def test_an_unfinished_day_that_an_answer_rests_on_is_named(store, filling, line):
     filling(BEFORE, 2000)
@@ -161,3 +175,9 @@ def test_a_finding_of_a_superseded_version_names_it_in_its_command(tmp_path):
     with pytest.warns(UserWarning, match="earlier days"):
         found = day.hunt(home="10.0.0.0/8")
     assert ["--version 1" in one.command for one in found if one.kind == "scan"] == [True]
+
+
+def test_verifying_a_tap_does_not_vouch_for_the_day(store):
+    done = run(store, f"verify {DAY} --tap west")
+    assert done.stdout == f"{DAY} version 2: the 7 packets of west match 1 receipt\n"
+    assert "tiles were not read" in done.stderr

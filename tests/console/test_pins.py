@@ -128,6 +128,42 @@ def test_scaled_figures_are_named_so_on_the_page_and_in_its_export(browser, runn
     assert not texts(browser, ".caveat")
 
 
+def test_a_tap_that_the_other_side_lacks_is_compared_and_named(browser, changing, tmp_path):
+    add_late(tmp_path, DAY, 7, "west")
+    for other in {"against_day": "1d"}, {"against_day": DAY, "against_version": 1}:
+        found = changing.get("changes", day=DAY, tap="west", **other)[1]
+        assert [entry["change"] for entry in found["entries"]] == [100]
+        assert [(one["kind"], one["taps"]) for one in found["caveats"]] == [("no_tap", ["west"])]
+        both, whole = (
+            changing.get("changes", day=DAY, **other, **tap)[1] for tap in ({"tap": "tap,west"}, {})
+        )
+        assert both["entries"] == whole["entries"]
+    assert changing.get("changes", day=DAY, tap="wets", against_day="1d")[0] == 400
+    sign_in(browser, changing, f"view=compare&day={DAY}&against={BEFORE}&tap=west")
+    wait_for(browser, ".new td")
+    assert "nothing from west" in "".join(texts(browser, ".new .caveat"))
+
+
+@pytest.mark.parametrize(
+    ("call", "more"),
+    [
+        ("overview", {}),
+        ("stats", {}),
+        ("series", {"each": "day"}),
+        ("top", {"by": "links"}),
+        ("host", {"address": LATE[0]}),
+        ("changes", {"against_day": FIRST}),
+    ],
+)
+def test_a_dashboard_gets_the_caveats_with_each_answer(running, call, more):
+    def kinds(day):
+        status, found = running.get(call, day=day, skip_missing=1, **more)
+        assert status == 200
+        return [one["kind"] for one in (found[0] if call == "series" else found).get("caveats", ())]
+
+    assert (kinds(DAY), kinds(f"{DAY}..2020-02-04")) == ([], ["missing"])
+
+
 def test_a_range_has_the_findings_of_its_whole_days_each_with_its_day(browser, running):
     sign_in(browser, running, "day=2020-03-02T22..2020-03-03T01")
     wait_for(browser, ".findings")

@@ -113,10 +113,19 @@ def verify(
     for day in view.manifests:
         report = check(view, day, deep=deep)
         problems += report.problems
+        if view.selection.taps:
+            note(f"{day}: the published tiles were not read: verify the day without --tap for those")
         if report.expired:
             note(f"{day}: {report.expired:,} captures are no longer kept, and were not counted again")
         if as_json:
             print_json(report)
+        elif report.ok and view.selection.taps:
+            print(
+                f"{day} version {report.version}: the {report.packets:,} packets of "
+                f"{', '.join(view.selection.taps)} match {count_text(report.receipts, 'receipt')}"
+                + f", {count_text(report.recounted, 'capture')} counted again"
+                * deep
+            )
         elif report.ok:
             recounted = f", {count_text(report.recounted, 'capture')} counted again" if deep else ""
             recounted += "" if report.bytes is None else f", as do {report.bytes:,} bytes and their services"

@@ -4,7 +4,7 @@ from hypersum.console.query import Query
 from hypersum.errors import HypersumError, NotFound
 
 _PINNED = {"day", "version", "snapshot"}
-_SELECTION = _PINNED | {"hour", "tap", "new_since", "skip_missing"}
+_SELECTION = _PINNED | {"hour", "tap", "new_since", "skip_missing", "other_side"}
 _SELECTION |= {"src", "dst", "either", "exclude", "not_src", "not_dst"}
 PARAMETERS = {
     "days": set(),

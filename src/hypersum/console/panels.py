@@ -19,7 +19,13 @@ from hypersum.analysis.lists.reader import entries
 from hypersum.analysis.measured import may_come
 from hypersum.analysis.query import host, stats, top
 from hypersum.analysis.query.contacts import contacts
-from hypersum.analysis.query.diff import has_same_hours, largest_changes, require_apart, scaling_note
+from hypersum.analysis.query.diff import (
+    has_same_hours,
+    largest_changes,
+    require_apart,
+    scaling_note,
+    unlike_sides,
+)
 from hypersum.analysis.query.groups import Grouped, Groups
 from hypersum.analysis.query.seen import End, seen
 from hypersum.analysis.query.series import series
@@ -167,6 +173,16 @@ def changes(view: View, against: View, query: Query) -> object:
     only, scaled = one_of(query, "only", ("new", "gone")), scaling_note(view, against)
     largest, matched = largest_changes(view, against, _length(query), new=only == "new", gone=only == "gone")
     return {"entries": largest, "matched": matched} | ({"scaled": scaled} if scaled else {})
+
+
+def with_caveats(answer: object, sides: list[View]) -> object:
+    """Add `caveats` as `--json` does: to the object, or to a list's first."""
+    notes = [note for side in sides for note in side.notes() if note.is_shortfall and note.kind != "so_far"]
+    notes += unlike_sides(*sides) if len(sides) > 1 else ()
+    if not (notes and answer):
+        return answer
+    plain, told = to_builtins(answer), {"caveats": [*{note.text: note for note in notes}.values()]}
+    return plain | told if isinstance(plain, dict) else [plain[0] | told, *plain[1:]]
 
 
 def labelled(answer: object, labels: Labels) -> object:

@@ -27,7 +27,7 @@ from hypersum.console.access import OWN_REFUSED, Access
 from hypersum.console.calls import require_known
 from hypersum.console.days import Day, days
 from hypersum.console.filling import FollowedCluster, filling
-from hypersum.console.panels import PANELS, changes, findings, labelled, quantities, ranking
+from hypersum.console.panels import PANELS, changes, findings, labelled, quantities, ranking, with_caveats
 from hypersum.console.pins import Pins, all_hours, identity, view_id
 from hypersum.console.query import FieldError, Query, in_a_pages_words, is_set, list_notes, read, taps_of
 from hypersum.console.recent import Recent
@@ -85,7 +85,8 @@ class Console:
             return self._fillings.get((day, *moment), lambda: self._filling(day))
         wholes = [whole := self._pins.open(source, query)]
         wholes += [self._pins.open_against(whole, query)] if name == "changes" else []
-        views = [self._narrowed(each, query) for each in wholes]
+        views = [first := self._narrowed(whole, query)]
+        views += [self._narrowed(other, query, first) for other in wholes[1:]]
         if name == "pin":  # A snapshot and its caveats are those of all taps, as a page's findings are.
             groups = [path.name for path in self._labels.paths]
             return msgspec.json.encode(self._pins.pin(whole, list_notes(query)) | {"groups": groups})
@@ -96,7 +97,7 @@ class Console:
                 if name == "changes"
                 else self._panels[name](views[0], query)
             )
-            return msgspec.json.encode(labelled(found, self._labels))
+            return msgspec.json.encode(with_caveats(labelled(found, self._labels), views))
 
         baseline = []
         if name == "findings":  # They depend on earlier days too, and repeat those days' caveats.
@@ -119,13 +120,21 @@ class Console:
         except Denied as error:  # The reader's own token is good, so this must not sign them out.
             raise HypersumError(f"{OWN_REFUSED}: {error}") from None
 
-    def _narrowed(self, view: View, query: Query) -> View:
+    def _narrowed(self, view: View, query: Query, first: View | None = None) -> View:
+        """A comparison's other side has the taps of its `first`, whose source reads the sums of both."""
+
         def sums(taps: tuple[str, ...]) -> tuple[Source, dict[str, Manifest]]:
-            return (summed := view.of_taps(taps)).source, summed.manifests
+            summed = (
+                View.open(first.source, view.selection, view.found)
+                if first
+                else view.of_taps(taps, expected=taps)
+            )
+            return summed.source, summed.manifests
 
         def of_taps(text: str) -> View:
-            taps = taps_of(text, view.known_taps)
-            kept = self._of_taps.get((id(view.source), view_id(view), taps), partial(sums, taps))
+            taps = first.selection.taps if first else taps_of(text, view.known_taps)
+            view.require_taps(taps, expected=taps if first or is_set(query, "other_side") else ())
+            kept = self._of_taps.get((id((first or view).source), view_id(view), taps), partial(sums, taps))
             return view.with_sums(taps, *kept)
 
         narrowed = read(query, "tap", of_taps) or view
@@ -203,15 +212,3 @@ def _shorten_bad_request(record: logging.LogRecord) -> bool:
         record.msg, record.args = "a malformed request was refused (%s)", (type(error).__name__,)
         record.exc_info = None
     return True
-
-
-def _view_id(view: View) -> str:
-    first, *others = map(_snapshot_id, view.manifests.values())
-    return sha256(repr((first, others)).encode()).hexdigest() if others else first
-
-
-def _snapshot_id(manifest: Manifest) -> str:
-    """A withdrawn sign-off or a new doubt changes no cell, but it does change caveats and findings."""
-    marks = manifest.unsigned_taps, manifest.doubtful, manifest.silences
-    caveats = sha256(repr(marks).encode()).hexdigest()[:16]
-    return f"{manifest.day}.{manifest.version}.{manifest.cutoff}.{manifest.created_s}.{caveats}"

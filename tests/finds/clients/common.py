@@ -51,13 +51,3 @@ def built(folder, packets, day=DAY):
 def answered_flood(hour):
     """The host that `scan` uses hears from 3,000 sources, and answers each."""
     return [one for at, host, peer in scan(hour, 3000) for one in ((at, peer, host), (at, host, peer))]
-
-
-def new_tap(folder, first_day):
-    """Return a store of four days up to DAY, which have the tap west from that day on."""
-    for day in "2027-01-02", "2027-01-03", "2027-01-04", DAY:
-        for number, tap in enumerate(["east", "west"][: 1 + (day >= first_day)]):
-            packets = [(60 * minute, f"10.0.{number}.1", "10.0.0.5") for minute in range(1440)]
-            pcap(folder / f"taps/{tap}/{day}.pcap", packets, day)
-    ok("build", folder / "taps", "--out", folder / "store")
-    return folder / "store"

@@ -63,12 +63,19 @@ def open_against(
 
 def unlike_sides(view: View, against: View) -> Iterator[Caveat]:
     """Say in what ways the other side is no like for the view."""
-    day = against.selection.days[0]
-    if taps := sorted(set(view.selection.taps) - against.known_taps):
-        text = f"`against` has nothing from {', '.join(taps)}, so all that was seen there passes for new"
-        yield Caveat(day, "no_tap", text, tuple(taps))
+    sides = (
+        (against, "`against`", "passes for new, or a rise"),
+        (view, "the selection", "may pass for a fall"),
+    )
+    for side, name, effect in sides:
+        lacks = {day: set(view.selection.taps) - side.where(days=(day,)).known_taps for day in side.manifests}
+        if days := [day for day in lacks if lacks[day]]:
+            taps = sorted(set[str]().union(*lacks.values()))
+            some = "some of " * any(len(lacks[day]) < len(taps) for day in days)
+            text = f"{name} has nothing from {some}{', '.join(taps)} on {days_text(days)}"
+            yield Caveat(days[0], "no_tap", f"{text}, so steady traffic there {effect}", tuple(taps))
     if scaled := scaling_note(view, against):
-        yield Caveat(day, "scaled", scaled)
+        yield Caveat(against.selection.days[0], "scaled", scaled)
 
 
 def _publications(view: View) -> View:

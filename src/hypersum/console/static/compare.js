@@ -14,7 +14,8 @@ export function compareView(state, pin, other, days) {
   const changes = (name, title, only, columns, from = state) => {
     const load = (n) => pin.panel("changes", { ...against, only, n });
     const first = load(FIRST_ROWS);
-    return card(name, title, later(first.then(({ scaled }) => [
+    return card(name, title, later(first.then(({ scaled, caveats: told = [] }) => [
+      ...caveats(told.filter(({ kind }) => kind === "no_tap").map(({ text }) => text.replace("`against`", "The other side"))),
       ...caveats(scaled && columns.against ? [`${scaled.replace("`against`", "The other side")}. The totals and charts are not.`] : []),
       list(from, `${name}-${only === "gone" ? state.day : other.day}`, { src: "src", dst: "dst", ...(scaled ? asScaled(columns) : columns) }, load, first),
     ])));

@@ -62,7 +62,7 @@ async function pinned(state, days, signal) {
     // A day is compared with itself only across two of its versions.
     if (state.against === state.day && (state.against_version ?? state.version) === state.version) state.against = state.against_version = null;
     state.against ||= (others.findLast(({ day }) => day < state.day) ?? others[0])?.day;
-    other = state.against ? await pinDay(state.against, state.against_version, state, days, signal) : null;
+    other = state.against ? await pinDay(state.against, state.against_version, state, days, signal, { other_side: 1 }) : null;
     if (other) Object.assign(state, { against: other.day, against_version: other.query.version });
   }
   const view = Object.hasOwn(VIEWS, state.view) ? VIEWS[state.view] : huntView;

@@ -48,8 +48,8 @@ async function askForPin(day, version, filters, days, signal) {
   return hasEnded && !pin.is_filling ? ask(pin.day, null) : pin;
 }
 
-export async function pinDay(day, version, state, days, signal) {
-  const filters = { ...filtersOf(state), skip_missing: 1 };
+export async function pinDay(day, version, state, days, signal, side = {}) {
+  const filters = { ...filtersOf(state), skip_missing: 1, ...side };
   const pin = await askForPin(day, version, filters, days, signal);
   const soFar = pin.in_link === "so-far";
   const query = { day: pin.day, version: pin.in_link, snapshot: pin.snapshot };
