@@ -281,7 +281,8 @@ class Receipt(Struct, frozen=True, gc=False):
     @property
     def lone_strays(self) -> frozenset[int]:
         """Those of its `strays` in which it isn't compared with another file's."""
-        return self.strays.difference(h.epoch_hour for h in self.segment.census.hours if may_be_burst(h))
+        strays, hours = self.strays, self.segment.census.hours
+        return strays and strays.difference(h.epoch_hour for h in hours if may_be_burst(h))
 
     @property
     def main_hours(self) -> tuple[HourCount, ...]:

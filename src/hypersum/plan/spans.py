@@ -88,7 +88,8 @@ def _common_hours(one: Receipt, other: Receipt) -> Span:
     An hour is passed over only if both have lone strays. A whole small file may be a stray run of a merge.
     """
     ours, theirs = one.segment.census, other.segment.census
-    strays, hours = one.lone_strays & other.lone_strays, {hour.epoch_hour: hour for hour in theirs.hours}
+    strays = (lone := one.lone_strays) and lone & other.lone_strays
+    hours = {hour.epoch_hour: hour for hour in theirs.hours}
     pairs = ((hour, hours.get(hour.epoch_hour)) for hour in ours.hours if hour.epoch_hour not in strays)
     each = (meet((own.first_s, own.last_s), (its.first_s, its.last_s)) for own, its in pairs if its)
     if not (seconds := [(first_s, last_s) for first_s, last_s in each if first_s <= last_s]):
