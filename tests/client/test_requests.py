@@ -3,15 +3,17 @@
 import random
 import socket
 import threading
+from contextlib import nullcontext
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
+from hypersum.client import requester
 from hypersum.client.cluster import Cluster
 from hypersum.client.net import hedged_call
 from hypersum.client.net.hedged_call import Race, Suspects
 from hypersum.client.net.transport import Unreachable, Untrusted
-from hypersum.errors import Corrupt, Denied, HypersumError, NotFound, Unavailable
+from hypersum.errors import Busy, Corrupt, Denied, HypersumError, NotFound, Unavailable
 from hypersum.plan import records
 from hypersum.plan.manifest import DayInfo, Part
 from hypersum.plan.receipt import VOID, Receipt, Segment
@@ -195,3 +197,18 @@ def test_refusals_that_come_as_a_reply_s_body_do_not_renew_the_patience(monkeypa
             lambda _: ["a", "b"], silence_s=9, handshake_s=9, patience_s=30
         )
     assert len(asked) >= 15
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_a_change_whose_stamps_grow_old_ends_with_the_coordinators_own_answer(fakes, monkeypatch, is_busy):
+    def new_term(request):
+        waits_s.append(14 if is_busy else 100)
+        fail(412, "the call's stamp is too old")(request)
+
+    waits_s = []
+    monkeypatch.setattr(requester, "monotonic", lambda: sum(waits_s))
+    routes = [fail(429, "still under way"), new_term] * 10 if is_busy else [new_term, answer(None)]
+    cluster = fakes.client(fakes.node(sign_off=in_turn(*routes)), patience_s=20)
+    with pytest.raises(Busy, match="still under way") if is_busy else nullcontext():
+        cluster.sign_off(api.SignOff("east", "2027-01-04"), 20)
+    assert len(waits_s) == 1 + is_busy

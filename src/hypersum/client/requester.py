@@ -118,13 +118,19 @@ class Requester:
         began_s, stamp = monotonic(), call.stamp
         while True:
             left_s = began_s + busy_s - monotonic()
+            # A new stamp doesn't begin the wait for a busy cluster again, but it does get its answer.
+            if (late_s := monotonic() - began_s - max(patience_s, busy_s)) > 0:
+                final_errors = (*final_errors, Busy)
             stamp = stamp or self._race(api.GetStamp(call.in_halt), patience_s, left_s, via, call.route())
             call, stamp = call.stamped(stamp), None
             try:
                 return cast(T, self._race(call, patience_s, left_s, via, final_errors=final_errors))
             except Stale as error:
-                if monotonic() > began_s + max(patience_s, busy_s) + api.STAMP_S:
-                    raise Unavailable(str(error)) from error
+                if late_s > api.STAMP_S:
+                    raise Unavailable(
+                        f"gave up after {monotonic() - began_s:.0f} s, since each try was held up, or was "
+                        "overtaken by another call or a new coordinator: see `hypersum health`"
+                    ) from error
             except Unavailable as error:
                 if not isinstance(error, Busy):
                     error.args = (f"{error}. It may have taken effect, or may within {api.STAMP_S:.0f} s",)
