@@ -150,14 +150,7 @@ def test_a_new_file_does_not_make_up_for_a_deleted_one_with_its_filler(tap, is_t
     assert signs_off(tap)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T423: 0.7.0 noted only a file's first packet")
-@pytest.mark.usefixtures("as_if_rotated")
-def test_a_new_file_does_not_make_up_for_one_of_release_070_with_its_filler(tap):
-    def bring(second):
-        write(tap.folder / f"{second}.pcap", after_a_filler(0, tap.noon_s + second))
-        tap.wait(10, steps=10)
-
-    bring(0)
+def delete_with_notes_of_release_070(tap):
     tap.watcher.close()
     (notes,) = state_folder().glob("watch-*.sqlite")
     with closing(sqlite3.connect(notes)) as db, db:
@@ -165,7 +158,25 @@ def test_a_new_file_does_not_make_up_for_one_of_release_070_with_its_filler(tap)
     delete_day(tap)
     tap.restart()
     tap.now_s += DAY_S
-    bring(60)
-    assert not signs_off(tap)
+
+
+@pytest.mark.parametrize("is_timed", [False, True])
+@pytest.mark.usefixtures("as_if_rotated")
+def test_a_new_file_does_not_make_up_for_one_of_release_070_with_its_filler(tap, is_timed):
+    def bring(second):
+        write(tap.folder / f"{second}.pcap", after_a_filler(tap.noon_s * is_timed, tap.noon_s + second))
+        tap.wait(10, steps=10)
+
     bring(0)
+    delete_with_notes_of_release_070(tap)
+    bring(60)
+    assert not signs_off(tap) and f"--done {tap.day}" in tap.notes[-1]
+
+
+@pytest.mark.usefixtures("as_if_rotated")
+def test_a_file_of_release_070_without_a_filler_makes_up_for_itself(tap):
+    write(tap.folder / "a.pcap", data := Capture(tap.noon_s).data())
+    tap.wait(10, steps=10)
+    delete_with_notes_of_release_070(tap)
+    write(tap.folder / "a.pcap", data)
     assert signs_off(tap)

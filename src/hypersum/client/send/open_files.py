@@ -300,7 +300,12 @@ class Following:
         if read and (ack := chain.mark.ack if chain.mark else chain.ack):
             written_s = read.sight.stamp.modified_ns / 1e9
             self._log.note_days(
-                track.tap, read.sight.span(ack)[0], ack, anew=track.new_days, seen=read.sight.head
+                track.tap,
+                read.sight.span(ack)[0],
+                ack,
+                anew=track.new_days,
+                seen=read.sight.head,
+                is_steady=read.sight.is_steady,
             )
             self._moving.note_end(track.tap, ack.head, chain.latest_s, written_s, self._clock())
         track.new_days = ()

@@ -341,7 +341,15 @@ class Watcher:
             days = outcome.result.days * anew
             is_as_seen = outcome.stamp == file.stamp
             first_us, seen = (file.sight.span(outcome.result)[0], file.sight.head) if is_as_seen else (0, "")
-            self._log.note_days(outcome.tap, first_us, outcome.result, anew=days, is_whole=True, seen=seen)
+            self._log.note_days(
+                outcome.tap,
+                first_us,
+                outcome.result,
+                anew=days,
+                is_whole=True,
+                seen=seen,
+                is_steady=is_as_seen and file.sight.is_steady,
+            )
             self._note_reached(outcome.tap, outcome.path, outcome.stamp, outcome.result)
             if outcome.was_open:
                 file.closed, file.retry_s = False, inf  # Until it changes, or is closed.

@@ -204,21 +204,24 @@ class SentLog:
         anew: Container[str],
         is_whole: bool = False,
         seen: str = "",
+        is_steady: bool = False,
     ) -> None:
         """Days that were sent something `anew` are signed off again, since they may have been deleted.
 
-        `seen` is the head of the file's `Sight`, if that is known.
+        `seen` and `is_steady` are from the file's `Sight`, if that is known. The first is its head.
         """
         for day in ack.days:
             length = ack.packets if is_whole or day in anew else 0
             # A mark of 0.5.0 has no head.
             is_news = bool(ack.head) and self._note_file(
-                tap, day, first_us or NO_TIME, ack, length, seen=seen
+                tap, day, first_us or NO_TIME, ack, length, seen=seen, is_steady=is_steady
             )
             if (tap, day) not in self._signed or (self._signed[tap, day] and (day in anew or is_news)):
                 self._put_day(tap, day, signed=False)
 
-    def _note_file(self, tap: str, day: str, first_us: int, ack: Ack, length: int, *, seen: str) -> bool:
+    def _note_file(
+        self, tap: str, day: str, first_us: int, ack: Ack, length: int, *, seen: str, is_steady: bool
+    ) -> bool:
         """Return whether it is news to the day's present life.
 
         A file makes up for one that a deletion took if it has at least as many packets, and is that file
@@ -228,6 +231,8 @@ class SentLog:
         files, life = self._lives.setdefault((tap, day), {}), ack.lives.get(day, 0)
         name, started = ack.head + (ack.start or seen), self._started[tap, day]
         earlier = next(filter(files.get, [name, *(ack.head + form for form in forms_of(seen))]), "")
+        if earlier == ack.head != name and life > files[earlier].life and not is_steady:
+            earlier = ""  # Only its first packet was noted, and other files may begin with that.
         if not (earlier or ack.start) and ack.head in started:
             return False  # It is too short for a start, so it may be the beginning of a file that is noted.
         own = files.get(earlier) or _Held(0, life, NO_TIME)

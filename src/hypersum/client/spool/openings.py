@@ -80,6 +80,7 @@ class FirstPackets(NamedTuple):
     # A head thus grows with its file, and begins with each of its earlier forms.
     head: str = ""
     earliest_us: int = 0  # Of the first packet and the one after that jump.
+    is_steady: bool = False  # Each has a time, and none jumps. So the first is no filler.
 
 
 def first_packets(path: Path) -> FirstPackets:
@@ -105,7 +106,8 @@ def first_packets(path: Path) -> FirstPackets:
                 cursor.records.may_grow = True  # A half-written packet would make it another capture.
             elif jumps:
                 found, has_jumped = found._replace(earliest_us=min(found.first_us, time_us)), True
-            found = found._replace(head=found.head + window.position.identity.hex())
+            is_steady = count == window.packets > 1 and not has_jumped
+            found = found._replace(head=found.head + window.position.identity.hex(), is_steady=is_steady)
     return found
 
 

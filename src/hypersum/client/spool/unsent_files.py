@@ -96,6 +96,7 @@ class Sight(NamedTuple):
     codec: str
     head: str = ""  # If it was read: see `FirstPackets`.
     earliest_us: int = 0
+    is_steady: bool = False
     has_room: bool = False
 
     @classmethod
