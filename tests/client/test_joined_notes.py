@@ -167,6 +167,14 @@ def test_a_hold_goes_with_a_folder_that_is_moved(site, watched, tap, to_another_
     assert site.signs_off(tap)
 
 
+def test_a_subfolder_that_has_gone_holds_each_tap_that_it_may_have_become(site):
+    site.watch(".")
+    site.lose_a_file()
+    site.move("north", to_another_disk=True)
+    site.watch(".")
+    site.require_held_until_it_is_back("north")
+
+
 def test_a_hold_is_found_through_a_link_in_a_watched_folder(site):
     site.watch("west")
     site.watch("east")

@@ -1,7 +1,7 @@
 """A watcher's folders and all that it reaches from them, known by what they are as well as by their paths."""
 
 import os
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -34,15 +34,18 @@ class Folders:
         self.above = [Folder.at(path) for path in {path for one in self._given for path in one.real.parents}]
         self.taps = set(map(self.tap_of, self.all))
         self.names = self.taps | {names.tap_in(path) for one in self.all for path in (one.path, one.real)}
+        self._known_as = defaultdict[object, list[Folder]](list)
+        for one in self.all:
+            for name in (one.identity, one.real) if one.identity else ():
+                self._known_as[name].append(one)
 
     def tap_of(self, folder: Folder) -> str:
         return self.tap or names.tap_in(folder.path)
 
     def find(self, noted: Folder) -> list[Folder]:
         """Return those that it may be: first itself wherever it is now, then whatever has its path."""
-        found = [one for one in self.all if noted.identity and one.identity == noted.identity]
         paths = dict.fromkeys((noted.path, noted.real, real_path(noted.path), real_path(noted.real)))
-        found += (one for one in self.all if one.real in paths)
+        found = [one for name in (noted.identity, *paths) for one in self._known_as.get(name, ())]
         for path in paths:  # It may have been removed.
             for given in self._given:
                 for top in filter(path.is_relative_to, (given.real, given.path)):

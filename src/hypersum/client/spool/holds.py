@@ -69,14 +69,18 @@ class _Placing:
             return Folder(debt.path.parent, _path_in(debt.fields["real_folder"]), identity)
         return self._at(debt.path.parent) if debt.path.is_absolute() else None
 
+    def _is_in_place(self, debt: _Debt) -> bool:
+        return bool((folder := self._folder_of(debt)) and folder.is_in_place())
+
     def found(self, debt: _Debt) -> list[Folder]:
         return self._find(folder) if (folder := self._folder_of(debt)) else []
 
     def may_be_here(self, debt: _Debt, *, is_shared: bool, may_have_moved: bool) -> bool:
         """Judge one whose folder isn't found. A move to another disk leaves neither path nor identity."""
-        if debt.fields.get("is_corrected") or ((folder := self._folder_of(debt)) and folder.is_in_place()):
+        if debt.fields.get("is_corrected") or self._is_in_place(debt):
             return False
-        return is_shared or bool(debt.taps & self._folders.names) or (may_have_moved and bool(folder))
+        may_have_moved &= bool(self._folder_of(debt))
+        return is_shared or bool(debt.taps & self._folders.names) or may_have_moved
 
     def as_own(self, debt: _Debt, *, is_local: bool = True) -> _Debt:
         """Return it with this watcher's path and tap. Its earlier taps may still be owed a sign-off."""
@@ -87,8 +91,9 @@ class _Placing:
             if best.identity:
                 fields |= {"real_folder": bytes(best.real), "folder_identity": best.identity}
         else:
-            tap = folders.tap or debt.key[0]
-            taps = set() if tap in folders.taps else {ANY_TAP}
+            tap, taps = folders.tap or debt.key[0], set()
+        if tap not in folders.taps and not self._is_in_place(debt):
+            taps.add(ANY_TAP)
         if not is_local:  # Equal paths don't make another host's tap this one's.
             tap, taps = debt.key[0], set()
         fields["taps"] = sorted((taps | debt.taps) - {tap})
