@@ -25,7 +25,6 @@ from hypersum.errors import Corrupt, DiskFull, HypersumError, InvariantError, No
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol.api import ASK_FOR_ROOM_S, MAKING_ROOM, UNCOMPARED, AskForRoom, Call, GetRoster
 from hypersum.protocol.cutting import MAX_FILE_BYTES
-from hypersum.protocol.placement import Layout
 from hypersum.protocol.stripes import Bytes
 from hypersum.protocol.uploads import (
     MAX_LINE_BYTES,
@@ -159,6 +158,8 @@ class Upload:
 
     def _trial(self, tap: str, name: str, parent: Parent | None) -> AskForRoom:
         """Have a node read the file, and judge it as it would an upload."""
+        from hypersum.protocol.placement import Layout  # It needs NumPy, which a tap has no other use for.
+
         roster = self.call(GetRoster(), patience_s=self.patience_s)
         ring = Layout(roster.members, roster.groups).ring
         node = random.choice([one for one in ring if one.id not in roster.down] or roster.members)
