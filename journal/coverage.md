@@ -91,6 +91,6 @@ Besides the cost and the generator's bursts above, it found that `diff --against
 - So does a second interface that goes from busy to nearly silent at a rotation.
 - A lost file beside a quiet one is missed: an office's first busy hour (5,043 of 67,254 packets), or a night's backup that fits in one file. The receipts are those of a quiet link.
 - A thread that stops at 02:00 is missed, and so is a file of 5,000 packets that lasted 2 s in a burst.
-- The readers of a `build` folder hear of no gap, even between two files. Only `taps` shows it.
+- The readers of a `build` folder hear of no gap that reaches a midnight ([W3](bugs/W3.md)).
 - `publish`, `status` and `days` tell of no gaps. `hunt` tells of its baseline's only on standard error. An array that is indexed by a vector doesn't take that vector's caveats.
 - One packet with a wrong time can stretch a file over many hours, which makes a second writer and a needless note.

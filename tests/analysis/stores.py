@@ -87,7 +87,9 @@ class Memory:
         }
         inputs[WHOLE_DAY] = [tile for tiles in inputs.values() for tile in tiles]
         periods = {period: self._period(tiles) for period, tiles in inputs.items()}
-        self.published[day] = Manifest(day, 1, 0, made_s, periods, self._part(b""), taps or {}, unsigned, {})
+        self.published[day] = Manifest(
+            day, 1, 0, made_s, periods, self._part(b""), taps or {}, unsigned, {}, gaps={}
+        )
         return self
 
     def _period(self, inputs):

@@ -204,6 +204,26 @@ def test_a_folder_has_no_such_caveat_though_taps_shows_the_gap(tmp_path):
     assert (done.err, json.loads(done.out)[0]["gaps"]) == ("", [[43171, DAY_S]])
 
 
+def test_a_folder_tells_of_a_file_that_it_lacks_between_two_others(tmp_path):
+    (tmp_path / "east").mkdir()
+    for hour in 3, 5:
+        (tmp_path / f"east/{hour}.pcap").write_bytes(capture(DAY, hour, hour + 1, 1))
+    run("build", tmp_path / "east", "--out", tmp_path / "store", "--jobs", 1)
+    (caveat,) = json.loads(run("stats", DAY, "--json", "--store", tmp_path / "store").out)["caveats"]
+    assert caveat["gaps"] == {"east": [[4 * HOUR - 29, 5 * HOUR]]}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="W3: a folder's outer gaps, and `days`, tell nothing"
+)
+@pytest.mark.parametrize("words", [("stats", DAY), ("days",)])
+def test_a_folder_tells_that_it_has_half_a_day(tmp_path, words):
+    (tmp_path / "east").mkdir()
+    (tmp_path / "east/a.pcap").write_bytes(capture(DAY, 0, 12, 1))
+    run("build", tmp_path / "east", "--out", tmp_path / "store", "--jobs", 1)
+    assert "no file" in run(*words, "--store", tmp_path / "store").err
+
+
 def told(gaps, *, version=1, unsigned=()):
     taps = dict.fromkeys(gaps, TapHours((1,) * 24, 1))
     manifest = Manifest(DAY, version, 0, 2.0**32, {}, (), taps, unsigned, {}, gaps=gaps, of_cluster=True)

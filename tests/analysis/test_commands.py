@@ -81,10 +81,12 @@ def test_query_as_a_table_and_as_json(store, options):
 
 def test_top_and_stats(store, tmp_path):
     cells = oracle.select(TRAFFIC, DAY)
-    assert read(store, f"stats {DAY}") == (nine := oracle.quantities(cells)) | {"n_bytes": ANY}
+    told = (found := read(store, f"stats {DAY}")).pop("caveats")
+    assert [one["gaps"] for one in told] == [{"tap": [[7200, 32400], [39600, 82800]]}]
+    assert found == (nine := oracle.quantities(cells)) | {"n_bytes": ANY}
     assert read(store, f"stats {DAY} --bytes")["n_bytes"] >= 34 * nine["n_packets"]
     (fan_in,), (link,) = (read(store, f"top {DAY} --by {by} -n 1") for by in ("fan-in", "links"))
-    assert fan_in == {"address": SERVER, "value": oracle.quantities(cells)["max_fan_in"]}
+    assert fan_in == {"address": SERVER, "value": nine["max_fan_in"], "caveats": told}
     assert (link["src"], link["dst"], link["value"]) == oracle.ranking(cells, "links")[0]
     bins = read(store, f"stats {DAY} --degrees")["degrees"]["fan_out"]["bins"]
     degrees = [degree for _, degree in oracle.ranking(cells, "fan-out")]

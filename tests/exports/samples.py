@@ -52,7 +52,7 @@ def view_of(hours, tile_cells=150, **selection):
         tiles[hour] = encode(to_chunks(matrix | transposed(addressed)))
     periods = {hour: store._period([tile]) for hour, tile in tiles.items()}
     periods[WHOLE_DAY] = store._period(list(tiles.values()))
-    store.published[DAY] = Manifest(DAY, 1, 0, 2.0**40, periods, store._part(b""), {}, (), {})
+    store.published[DAY] = Manifest(DAY, 1, 0, 2.0**40, periods, store._part(b""), {}, (), {}, gaps={})
     return View.open(store, Selection.parse(DAY, **selection))
 
 

@@ -70,7 +70,7 @@ def caveats(
     def of_day(manifest: Manifest) -> list[Caveat]:
         return list(_of_day(source, selection, manifest, is_own=not serves or manifest.day in serves))
 
-    reads = any(manifest.gaps is None and manifest.of_cluster for manifest in manifests.values())
+    reads = any(manifest.gaps is None for manifest in manifests.values())
     found = each(of_day, list(manifests.values())) if reads else map(of_day, manifests.values())
     return [caveat for own in found for caveat in own]
 
@@ -97,7 +97,7 @@ def _of_day(source: Source, selection: Selection, manifest: Manifest, *, is_own:
         yield Caveat(day, "unsigned", text, unsigned)
     try:
         # A `build` folder often holds a part of a day on purpose.
-        gaps = gaps_of(source, manifest, selection.hours_of(day)) if manifest.of_cluster else {}
+        gaps = gaps_of(source, manifest, selection.hours_of(day), only_inner=not manifest.of_cluster)
     except HypersumError as error:
         yield Caveat(day, "unchecked", f"{doubt}its receipts can't be read, to look for gaps: {error}")
     else:
@@ -133,12 +133,13 @@ def is_unfinished(manifest: Manifest) -> bool:
 
 
 def gaps_of(
-    source: Source, manifest: Manifest, hours: Sequence[int], *, reached_s: int = 0
+    source: Source, manifest: Manifest, hours: Sequence[int], *, reached_s: int = 0, only_inner: bool = False
 ) -> dict[str, list[Gap]]:
     """Return the gaps of each of the manifest's taps that has some in these hours, cut to them.
 
     Those that are no longer than the operator allows the tap to be silent are left out. While a day fills,
     a gap needs a file after it, or must begin `LAG_S` before the time that other taps have `reached_s`.
+    `only_inner` leaves out those that reach a midnight.
     """
     stored = _gaps_from_receipts(source, manifest) if manifest.gaps is None else manifest.gaps
     # A file from the future has a wrong clock, and ends no gap.
@@ -157,6 +158,7 @@ def gaps_of(
             Gap(max(gap.start_s, lo), min(gap.end_s, hi), gap.lacking, gap.writers)
             for gap in past
             if gap.length_s > manifest.silences.get(tap, 0)
+            if not only_inner or 0 < gap.start_s < gap.end_s < DAY_S
             for lo, hi in zip(starts, ends, strict=True)
             if lo < gap.end_s - gap.edge_s and gap.start_s + gap.edge_s < hi
         ]
