@@ -35,3 +35,30 @@ What goes on past midnight has its addresses hunted on its first day too, and ta
 
 After R421 to R428 were fixed, the campus's seeds 40 to 42 gave what they did just before: 1.48 findings on a quiet day, and 87 of 99 incidents in the first ten. So did 2 offices: 0.24, and 72 of 72.
 The benchmarks' other sizes and seeds, and the speed of a hunt, were not measured again.
+
+## Only in the hours that they share
+
+A third wave came: [R503](bugs/R503.md) to [R506](bugs/R506.md). Each earlier fix had repaired one comparison, but the fault was in the events. One about a whole day had every hour in which its address was active, so every comparison found a shared hour.
+
+Now an event gets its own hours before any two are compared. `apart` in `events.py` is the rule for cutting: a stretch that stands out alone is an incident, and the other hours may add up to one more.
+A stretch stands out if the day would, had its other hours been ordinary. That serves new peers, packets that add up, and silences. `Event.is_during` is the rule for joining and explaining.
+The survey counts new peers only by the day, so `stretches.py` asks once more for the rows that stood out. The nodes answer with the number of new links for each set of hours, which gives the exact peers of any stretch. It replaces `remainders.py`.
+
+| Option | Result |
+| --- | --- |
+| Count the remainders before replies are dropped | It mends R504 alone, and two small scans stay one. Not built |
+| Count new peers by the hour in the survey | Every row of every day would pay, and hourly counts don't add up to distinct peers. Not built |
+| Judge a stretch by its own peers against a whole earlier day's | Built first. With 24 ordinary new peers a day, a scan of 70 was found alone and lost beside another incident |
+| Let bursts that are too small for a day's rule add up | Built first. Two bursts of 3,000 became one event of 6,000, which made a flood look like its reply |
+
+`tests/analysis/test_hunt_pairs.py` draws pairs of incidents of one host or subnet, for three routines and with 0, 1 or 3 earlier days. `HUNT_PAIRS` sets how many.
+The first build differed from the single incidents in 7 of 600 pairs. The second lost or changed no finding in 1,200 others. In four of those, traffic that was too small for a finding by itself added up with the other incident, which the test allows.
+
+The same pass found that an upload hid an earlier beacon on its link, and that a slow upload was reported at 1,900 packets an hour but not at 3,000. Both are fixed.
+
+It costs up to two more questions for each section and length of prefix, which read the rows that stood out on all the days, in a glance too. That time was not measured.
+
+| Network, seeds 40 to 42 | Findings on a quiet day: before, with stretches, and with the fixes of beacons, slow uploads and lopsided floods | Incidents in the first ten |
+| --- | --- | --- |
+| 2 offices | 0.24, 0.24, 0.24 | 72, 72, 72 of 72 |
+| Campus of 200 | 1.48, 1.48, 1.52 | 87, 87, 86 of 99. Each misses one |

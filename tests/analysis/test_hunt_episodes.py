@@ -156,3 +156,21 @@ def test_a_slow_scan_explains_no_heavy_traffic():
 
     found = news(store_of(traffic, FEW_DAYS), site=HOME)
     assert sorted((f.kind, f.value) for f in found) == [("change", 60_000), ("scan", 60)]
+
+
+def test_an_upload_hides_no_earlier_beacon_on_its_link():
+    talks = {hour: [cells(HOST, PEER, 12)] for hour in range(1, 9)} | {17: UPLOAD[0]}
+    found = news(on_the_last_day(talks, FEW_DAYS), site=HOME)
+    assert sorted((f.kind, f.hours) for f in found) == [("beacon", [*range(1, 9)]), ("transfer", [17])]
+
+
+@pytest.mark.parametrize("packets", [1900, 3000])
+def test_a_slow_upload_adds_up_at_any_rate(packets):
+    talks = {hour: [cells(HOST, PEER, packets)] for hour in range(5)}
+    (found,) = news(on_the_last_day(talks, FEW_DAYS), site=HOME)
+    assert (found.kind, found.value) == ("transfer", 5 * packets)
+
+
+def test_a_download_beside_two_smaller_ones_is_no_flood():
+    talks = {9: [cells(PEER, HOST, 60_000), cells(many(2), HOST, 20_000), cells(many(30, 130), HOST, 80)]}
+    assert {f.kind for f in news(on_the_last_day(talks, FEW_DAYS), site=HOME)} == {"transfer"}

@@ -1,6 +1,8 @@
 """What is new comes first and once, with its replies, and the analyst's files say what is theirs."""
 
 import json
+import os
+import shutil
 from ipaddress import IPv4Address
 
 import numpy as np
@@ -12,6 +14,7 @@ from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt import search
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.hunt.site import Known, Site
+from hypersum.analysis.hunt.site_files import SiteFiles
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
@@ -273,11 +276,51 @@ def test_a_follower_takes_the_same_files(folder, hook):  # noqa: F811
         assert told(found()) == told(hook.accepted) == TOLD
 
 
+def rewrite(path, text):
+    """Replace a file with one that was written long ago."""
+    (new := path.with_suffix(".new")).write_text(text)
+    os.utime(new, (0, 0))
+    new.replace(path)
+
+
+def test_a_follower_reads_a_changed_feed_and_outlives_a_broken_one(folder, tmp_path):
+    folder = shutil.copytree(folder, tmp_path / "own", ignore=shutil.ignore_patterns("state*"))
+    feed = (path := folder / "feed.txt").read_text()
+    rewrite(path, "198.51.100.1\n")
+    with command(folder, "--store", folder / "store", *options(folder)) as (found, notes):
+        wait_for(found, "the flood")
+        rewrite(path, "<html>Not found</html>\n")
+        wait_for(lambda: any("had before" in note for note in notes()), "the note")
+        rewrite(path, feed)
+        wait_for(lambda: len(found()) >= len(TOLD), "the contacts")
+        assert sorted(told(found())) == sorted(TOLD)
+
+
+def test_the_console_reads_changed_files(folder, tmp_path):
+    from hypersum.analysis.labels import Labels
+    from hypersum.console.server import Console
+
+    folder = shutil.copytree(folder, tmp_path / "own")
+    files = SiteFiles(["10.0.0.0/8"], folder / "known.csv", [f"@{folder}/feed.txt", "192.0.2.78"])
+    console = Console(folder / "store", Labels([]), files)
+
+    def kinds():
+        answer = console.answer(console.access.own_token, "findings", {"day": FOLLOWED})
+        return sorted(one["kind"] for one in json.loads(answer)["found"])
+
+    assert kinds() == ["contact"] * 3 + ["flood"]
+    rewrite(folder / "feed.txt", "198.51.100.1\n")
+    assert kinds() == ["contact", "flood"]
+    rewrite(folder / "known.csv", "beacon,10.0.0.0/8\nflood,10.0.0.0/8\n")
+    (folder / "feed.txt").unlink()
+    assert kinds() == ["contact"]
+
+
 def test_the_console_takes_the_same_files(folder):
     from hypersum.analysis.labels import Labels
     from hypersum.console.server import Console
 
-    site = Site.read(["10.0.0.0/8"], folder / "known.csv", [f"@{folder}/feed.txt"])
+    site = SiteFiles(["10.0.0.0/8"], folder / "known.csv", [f"@{folder}/feed.txt"])
     console = Console(folder / "store", Labels([]), site)
     assert (
         told(json.loads(console.answer(console.access.own_token, "findings", {"day": FOLLOWED}))["found"])

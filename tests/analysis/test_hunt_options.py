@@ -5,7 +5,7 @@ from hashlib import sha256
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.follow import Follower
-from hypersum.analysis.hunt.site import Site
+from hypersum.analysis.hunt.site_files import SiteFiles
 from tests.analysis.stores import publish
 from tests.analysis.test_commands import run
 
@@ -16,8 +16,8 @@ def test_a_watched_address_is_no_file_s_name(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     for name in WATCHED, "feed.txt":
         (tmp_path / name).write_text("10.5.0.1\n")
-    assert Site.read(None, None, [WATCHED]).watch == Addresses.parse([WATCHED])
-    assert Site.read(None, None, ["feed.txt"]).watch == Addresses.parse(["10.5.0.1"])
+    assert SiteFiles(watch=[WATCHED]).site.watch == Addresses.parse([WATCHED])
+    assert SiteFiles(watch=["feed.txt"]).site.watch == Addresses.parse(["10.5.0.1"])
 
 
 def test_each_set_of_options_has_its_own_state_and_begins_with_that_of_0_7(tmp_path, monkeypatch):

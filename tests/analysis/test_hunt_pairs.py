@@ -68,6 +68,19 @@ INCIDENTS = {
     "small shared scan": (2, lambda h, at: [cells(hosts(80, 40), outside(80, h), 1)]),
     "carpet": (1, lambda h, at: [cells(outside(3000, h), hosts(3000, 200), 1)]),
     "answered carpet": (1, lambda h, at: answered(outside(3000, h), hosts(3000, 200))),
+    "slow carpet": (7, lambda h, at: [cells(outside(1500, h), hosts(1500, 200), 1)]),
+    "subnet's burst": (1, lambda h, at: [cells(hosts(30, 30), outside(30, h), 500)]),
+    "subnet's trickle": (7, lambda h, at: [cells(hosts(30, 30), outside(30, h), 60)]),
+    "scanned": (1, lambda h, at: answered(outside(1, h), hosts(250, 250))),
+    "inside flood": (
+        1,
+        lambda h, at: answered(inside(20, h) + 65536 * 50 * np.arange(20) % 2**22, HOST, 900),
+    ),
+    "lopsided flood": (
+        1,
+        lambda h, at: [cells(outside(10, h), HOST, 3000), cells(outside(1, h), HOST, 30_000)],
+    ),
+    "slow download": (4, lambda h, at: answered(outside(1, at), HOST, 4000, 1000)),
     "outage": (3, lambda h, at: []),
 }
 SETTINGS = list(product(["idle", "server", "browsing"], [0, 1, 3]))  # The host's routine, and earlier days.

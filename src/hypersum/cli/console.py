@@ -32,7 +32,7 @@ def console(
     import socket
     import ssl
 
-    from hypersum.analysis.hunt.site import Site
+    from hypersum.analysis.hunt.site_files import SiteFiles
     from hypersum.console.server import Console, serve
 
     tls = None
@@ -47,7 +47,7 @@ def console(
         ) from None
     if not tls and not all(address.is_loopback for address in addresses):
         raise HypersumError(f"on {host}, tokens would cross the network in the clear: add --certificate")
-    server = Console(store, open_labels(labels), Site.read(home, known, watch))
+    server = Console(store, open_labels(labels), SiteFiles(home, known, watch, note))
 
     def announce(bound_port: int) -> None:
         name = socket.gethostname() if addresses[0].is_unspecified else f"[{host}]" if ":" in host else host

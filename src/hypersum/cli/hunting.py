@@ -40,6 +40,7 @@ from hypersum.paths import real_path
 
 if TYPE_CHECKING:
     from hypersum.analysis.hunt.follow import Search
+    from hypersum.analysis.hunt.site_files import SiteFiles
     from hypersum.analysis.view import View
 
 _SET = "ADDRESS|PREFIX|@FILE"
@@ -197,7 +198,7 @@ def hunt(
     """Find what is new: scans, floods, transfers, beacons, changes, quiet taps and contacts with a feed."""
     from hypersum.analysis.hunt import search
     from hypersum.analysis.hunt.glance import Lookout
-    from hypersum.analysis.hunt.site import Site
+    from hypersum.analysis.hunt.site_files import SiteFiles
 
     if not follow and (state or (webhook and webhook != os.environ.get("HYPERSUM_WEBHOOK"))):
         raise typer.BadParameter("--webhook and --state go with --follow")
@@ -210,13 +211,14 @@ def hunt(
     named = any(word.startswith("--store") for word in sys.argv)
     ending = f" --store {shlex.quote(str(choice.store))}" if named else ""
     days, names = search.parse_baseline(baseline), open_labels(labels)
-    once, site, lookout = cache(note), Site.read(home, known, watch), Lookout()
-    look = partial(search.hunt, baseline_days=days, site=site, recurring=everything, narrowed=options)
+    once, files, lookout = cache(note), SiteFiles(home, known, watch, note), Lookout()
+    look = partial(search.hunt, baseline_days=days, recurring=everything, narrowed=options)
 
     def findings(view: "View", is_glance: bool = False) -> list[dict[str, Any]]:
         if follow:
             found = look(
                 view,
+                site=files.site,
                 most=search.MAX_FOLLOWED,
                 lookout=lookout,
                 is_glance=is_glance,
@@ -224,7 +226,7 @@ def hunt(
                 on_lack=once,
             )
         else:
-            found = look(view, on_note=note, on_lack=note, on_baseline=note)
+            found = look(view, site=files.site, on_note=note, on_lack=note, on_baseline=note)
         return list(names.added_to([replace(each, command=each.command + ending) for each in found]))
 
     if follow:
@@ -234,6 +236,7 @@ def hunt(
         _follow(
             choice,
             findings,
+            files,
             state or _state_file(identity, [home, known and str(known), everything]),
             webhook,
         )
@@ -284,7 +287,7 @@ def _state_file(identity: object, more: object) -> Path:
     return path
 
 
-def _follow(choice: Choice, findings: "Search", state: Path, webhook: str | None) -> None:
+def _follow(choice: Choice, findings: "Search", files: "SiteFiles", state: Path, webhook: str | None) -> None:
     from hypersum.analysis.hunt.follow import Follower, Webhook
     from hypersum.analysis.store import open_source
 
@@ -301,6 +304,7 @@ def _follow(choice: Choice, findings: "Search", state: Path, webhook: str | None
         webhook=Webhook(webhook) if webhook else None,
         on_finding=print_json,
         on_note=note,
+        edition=lambda: files.current().edition,
     )
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
     note(f"following new findings, which are remembered in {state}")

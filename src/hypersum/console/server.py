@@ -18,7 +18,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
-from hypersum.analysis.hunt.site import Site
+from hypersum.analysis.hunt.site_files import SiteFiles
 from hypersum.analysis.labels import Labels
 from hypersum.analysis.query.groups import Groups
 from hypersum.analysis.store import open_source
@@ -54,9 +54,11 @@ HEADERS = {
 
 
 class Console:
-    def __init__(self, store: Path, labels: Labels, site: Site | None = None) -> None:
-        self._panels = PANELS | {
-            "findings": partial(findings, site=site),
+    def __init__(self, store: Path, labels: Labels, files: SiteFiles | None = None) -> None:
+        self._files = files or SiteFiles()
+        self._panels: dict[str, Callable[[View, Query], object]] = {
+            **PANELS,
+            "findings": self._findings,
             "top": partial(ranking, groups=self._groups_of),
             "stats": partial(quantities, groups=self._groups_of),
         }
@@ -99,12 +101,16 @@ class Console:
             )
             return msgspec.json.encode(with_caveats(labelled(found, self._labels), views))
 
-        baseline = []
+        baseline, edition = [], 0
         if name == "findings":  # They depend on earlier days too, and repeat those days' caveats.
             earlier = [old for old in look_at_days() if old.day <= max(whole.manifests)]
             baseline = [(old.day, old.version, old.life, old.marks) for old in earlier]
-        key = name, list(map(identity, wholes)), sorted(query.items()), baseline
+            edition = self._files.current().edition
+        key = name, list(map(identity, wholes)), sorted(query.items()), baseline, edition
         return self._answers.get(sha256(repr(key).encode()).digest(), work_out)
+
+    def _findings(self, view: View, query: Query) -> object:
+        return findings(view, query, self._files.site)
 
     def _groups_of(self, name: str) -> Groups:
         """Readers name only the console's own files of labels, and a database's field after a colon."""

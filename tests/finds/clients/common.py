@@ -12,7 +12,6 @@ from lib import CLEANUP, CONTROL, HYPERSUM, Cluster, command, last_line, need, r
 __all__ = ["CLEANUP", "CONTROL", "HYPERSUM", "Cluster", "command", "last_line", "need", "run", "until"]
 
 DAY = "2027-01-05"
-USUAL = [(3600 * hour + 50 * n, f"10.0.1.{n + 1}", "10.0.0.5") for hour in range(24) for n in range(60)] * 9
 
 
 def pcap(path, packets, day=DAY):
@@ -29,12 +28,6 @@ def pcap(path, packets, day=DAY):
     return path
 
 
-def scan(hour, count):
-    return [
-        (3600 * hour + n % 3600, "10.0.1.7", f"{100 + hour}.{n % 250}.{n // 250}.9") for n in range(count)
-    ]
-
-
 def ok(*words):
     """Run a command that must succeed, and return its output."""
     done = command(*words)
@@ -46,8 +39,3 @@ def built(folder, packets, day=DAY):
     """Add a day of these packets to the folder's store, and return the store."""
     ok("build", pcap(folder / "east" / f"{day}.pcap", packets, day), "--out", folder / "store")
     return folder / "store"
-
-
-def answered_flood(hour):
-    """The host that `scan` uses hears from 3,000 sources, and answers each."""
-    return [one for at, host, peer in scan(hour, 3000) for one in ((at, peer, host), (at, host, peer))]

@@ -10,9 +10,18 @@ from math import comb, lgamma, log
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.lib.stride_tricks import sliding_window_view
 
 from hypersum.analysis.addresses import Words, packed
-from hypersum.analysis.hunt.events import ONGOING_DAYS, Event, Floats, Frame, hours_of
+from hypersum.analysis.hunt.events import (
+    HOUR_RATIO,
+    ONGOING_DAYS,
+    PAUSE_HOURS,
+    Event,
+    Floats,
+    Frame,
+    hours_of,
+)
 from hypersum.analysis.hunt.tables import Layers
 from hypersum.analysis.rows import column_of, look_up, range_sums, row_of
 from hypersum.matrix.cells import Cells, add
@@ -65,6 +74,8 @@ def _of_day(keys: Words, day: int, eve: Sequence[Cells], layers: Layers, frame: 
     ends = len(HOURS) + HOURS[-1] - (packets[is_new, ::-1] > 0).argmax(axis=1)
     last_hours = np.take_along_axis(both, ends[:, None] + np.arange(-HOURS[-1], 1), axis=1)
     score[is_new] = np.maximum(_evenness(packets[is_new]), _evenness(last_hours))
+    packets[is_new], alone = _even_stretches(packets[is_new])
+    score[is_new] = np.maximum(score[is_new], alone)
     if day == 0 and len(frame.full_hours) >= EXACT_HOURS:
         full = packets[:, frame.full_hours]
         lasting = np.flatnonzero(~is_new & ((full == 0).sum(axis=1) <= SLIPS))
@@ -99,7 +110,7 @@ def _of_day(keys: Words, day: int, eve: Sequence[Cells], layers: Layers, frame: 
                 0 if is_new[at] else round(totals[at, 1:].max(initial=0) / len(own)),
                 float(score[at]),
                 bool(is_inside[n]),
-                packets=int(totals[at, day]),
+                packets=int(own.sum()),
                 manner="slow" if 2 * len(own) > len(HOURS) else "",  # It outlasts a working day.
                 is_resident=others > 0,
                 has_inside_peers=bool(calls_inside[n]),
@@ -150,6 +161,18 @@ def _evenness(packets: Floats) -> Floats:
     allowed = VARIATION * 2 ** ((last - first + 1) / MIN_HOURS - 1)
     is_lasting = (is_active.sum(axis=1) >= MIN_HOURS) & (variation <= MOST_VARIATION)
     return np.asarray(is_lasting * allowed / np.maximum(variation, LEAST_VARIATION))
+
+
+def _even_stretches(packets: Floats) -> tuple[Floats, Floats]:
+    """Judge each stretch of a row alone. Return the rows without far larger hours, and their best scores."""
+    before = np.pad(packets > 0, [(0, 0), (PAUSE_HOURS, 0)])[:, :-1]
+    begins = (packets > 0) & ~sliding_window_view(before, PAUSE_HOURS, axis=1).any(axis=2)
+    numbers, (most, best) = begins.cumsum(axis=1), np.zeros((2, len(packets)))
+    for number in range(1, numbers.max(initial=0) + 1):
+        score = _evenness(own := packets * (numbers == number))
+        most = np.maximum(most, own.max(axis=1) * (score >= 1))
+        best = np.maximum(best, score)
+    return packets * (packets <= np.where(most, HOUR_RATIO * most, np.inf)[:, None]), best
 
 
 def _log_chance(counts: Floats) -> Floats:

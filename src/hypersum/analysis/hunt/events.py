@@ -30,6 +30,9 @@ MAX_COMMON_EVENTS = 200  # or if they will only be counted.
 MAX_EARLIER_EVENTS = 40  # On each earlier day. They only show what is common.
 HOUR_RATIO = 8  # A day's ordinary swing between night and afternoon is 2 to 4 times.
 PAUSE_HOURS = 3  # So many hours without it end an incident.
+MIN_PACKETS = 2000  # The least rise of an hour, on a network of any size.
+FEW_LINKS, CROWD_SHARE = 3, 1 / 8  # So many downloads at once are no flood, unless the others have this much,
+ERRATIC_TIMES = 4  # and so many times the usual, which is a rise for any host.
 MIN_DAYS = 3  # With fewer earlier days, their strongest event may well be an incident.
 ONGOING_DAYS = 3  # What began on one of so many days before is still news.
 
@@ -183,6 +186,14 @@ def strongest(events: Iterable[Event], frame: Frame) -> list[Event]:
 
 
 def with_busiest_peer(event: Event, row: Cells, frame: Frame) -> Event:
+    """Name a transfer's other end. `row` has at least its FEW_LINKS busiest links.
+
+    It is a flood instead if the other sources would be one without those, and have a real share.
+    """
+    others = event.value - int(np.sort(row.counts)[-FEW_LINKS:].sum())
+    least = max(MIN_PACKETS, CROWD_SHARE * event.value, ERRATIC_TIMES * event.usual)
+    if event.by_destination and event.peak != WHOLE_DAY and others >= least:
+        return replace(event, manner="")
     top = int(row.counts.argmax())
     peer = column_of(row.keys[top : top + 1])
     is_inside = bool(frame.inside.holds(peer)[0])

@@ -105,13 +105,16 @@ class Follower:
         webhook: Webhook | None,
         on_finding: Callable[[dict[str, Any]], None],
         on_note: Callable[[str], None],
+        edition: Callable[[], int] = int,
     ) -> None:
+        """When `edition` changes, `search` goes by other lists, so the days are hunted again."""
+        self._edition, self._editions = edition, dict[str, int]()  # With which each day's last hunt began.
         self._source, self._selection, self._search, self._state = source, selection, search, state
         self._webhook, self._on_finding, self._on_note = webhook, on_finding, on_note
         self._note_once = cache(on_note)
         self._troubles: list[str] = []
         self._denied_s: float | None = -math.inf  # Since when. A token that has never worked gets no time.
-        self._running: Future[tuple[Stamp, Findings]] | None = None  # A whole hunt.
+        self._running: Future[tuple[Stamp, int, Findings]] | None = None  # A whole hunt.
         self._due_s: dict[str, float] = {}  # Of each day that has had one: when its next may begin.
         self._glanced: dict[str, Stamp] = {}
         try:
@@ -213,23 +216,23 @@ class Follower:
             self._note_once(caveat)
         stamp = day, manifest.version, manifest.created_s
         hunted = self._db.execute("SELECT * FROM hunted WHERE day = ?", [day]).fetchone()
-        if (
-            stamp == hunted and day in self._due_s
-        ):  # After a restart, glances must learn again what is common.
+        edition = self._edition()
+        # After a restart it is hunted again too, since glances must learn what is common.
+        if stamp == hunted and self._editions.get(day) == edition:
             return
         view = view.of_taps(wanted, expected=wanted) if wanted else view
         if not self._running and time.monotonic() >= self._due_s.get(day, 0):
-            self._running = self._background.submit(self._hunt_whole, stamp, view)
+            self._running = self._background.submit(self._hunt_whole, stamp, edition, view)
             if self._collect(0 if self._due_s.get(day) else PATIENCE_S):
                 return
         if self._glanced.get(day) != stamp and self._due_s:
             self._report(self._search(view, True))
             self._glanced[day] = stamp
 
-    def _hunt_whole(self, stamp: Stamp, view: View) -> tuple[Stamp, Findings]:
+    def _hunt_whole(self, stamp: Stamp, edition: int, view: View) -> tuple[Stamp, int, Findings]:
         began_s = time.monotonic()
         try:
-            return stamp, self._search(view, False)
+            return stamp, edition, self._search(view, False)
         finally:  # One that keeps failing rests too, or no other day would get its turn.
             took_s = (now_s := time.monotonic()) - began_s
             self._due_s[stamp[0]] = now_s + min(REST_TIMES * took_s, MAX_REST_S) if took_s > SLOW_S else 0
@@ -239,8 +242,9 @@ class Follower:
         if not (running := self._running) or not wait([running], patience_s).done:
             return False
         self._running = None
-        stamp, findings = running.result()
+        stamp, edition, findings = running.result()
         self._report(findings)
+        self._editions[stamp[0]] = edition
         with self._db:
             self._db.execute("REPLACE INTO hunted VALUES (?, ?, ?)", stamp)
         return True

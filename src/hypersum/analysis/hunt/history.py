@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses, Words
-from hypersum.analysis.hunt.events import Day, Event, Frame, with_busiest_peer
+from hypersum.analysis.hunt.events import FEW_LINKS, Day, Event, Frame, with_busiest_peer
 from hypersum.analysis.hunt.ordinary import STRAY_SHARE, hourly_packets
 from hypersum.analysis.hunt.survey import Survey, gathered
 from hypersum.analysis.reductions import Tabulate, Take
@@ -111,7 +111,7 @@ class History:
         """Name the other end of a transfer whose row no single scan held."""
         section = section_of(event.address, event.by_destination)
         view = between(self.during(event.span, event.day), section, Addresses.of([event.range]))
-        tops = [cells for piece in view.reduce(section, Take(1)) for cells in piece.cells()]
+        tops = [cells for piece in view.reduce(section, Take(FEW_LINKS)) for cells in piece.cells()]
         return with_busiest_peer(event, concatenate(tops), self.frame)
 
     def like_day(self) -> int:

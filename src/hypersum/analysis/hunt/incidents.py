@@ -313,7 +313,8 @@ def _transfers(events: Sequence[Event], floods: Sequence[Event], beacons: Sequen
     lengths = {bits for _, bits in victims}
     for event in events:
         beacon = calls.get(ends := frozenset((event.address, event.peer or b"")))
-        if beacon and event.packets <= 2 * (beacon.packets if event.peak == WHOLE_DAY else beacon.value):
+        most = 2 * (beacon.packets if event.peak == WHOLE_DAY else beacon.value) if beacon else 0
+        if beacon and event.packets <= most and event.is_during(beacon):
             continue
         keys = ((prefix_range(end, bits)[0], bits) for end in ends for bits in lengths if bits <= event.bits)
         if not any(_is_of_flood(event, flood) for key in keys for flood in victims.get(key, ())):

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from hypersum.analysis.addresses import Words, packed
 from hypersum.analysis.hunt.events import (
     HOUR_RATIO,
+    MIN_PACKETS,
     ONGOING_DAYS,
     Event,
     Floats,
@@ -37,7 +38,6 @@ WIDER = (Lengths(20, 40), Lengths(16, 32))  # Only for destinations, since a flo
 
 # The least that counts, on a network of any size.
 MIN_PEERS = 100  # In an hour.
-MIN_PACKETS = 2000  # In an hour.
 MIN_TRANSFER = 5000  # On one link, unless the host is steady.
 DAY_TIMES = 4  # A whole day needs so many times an hour's least.
 MIN_NEW_PEERS = 50  # Of a source. A destination needs a day's least of peers.
@@ -253,7 +253,9 @@ class _Rows:
         is_steady = columns.get("is_steady", np.zeros(len(self._table), bool))
         measure, top = _MEASURES[rule]
         rows = np.flatnonzero(found.marks.any(axis=0)).tolist()
-        stretches = ((row, *own) for row in rows for own in self._stretches(rule, day, row, found))
+        stretches = (
+            (row, *own) for row in rows for own in self._stretches(rule, day, row, found, is_steady[row])
+        )
         for at, hours, peak, own, before, score in stretches:
             value, usual, grown = int(own[measure]), int(found.usual[peak, at]), own - before
             is_one_part = 2 * grown[top] > value - usual
@@ -271,8 +273,6 @@ class _Rows:
                 needs_carpet = self._lengths in WIDER or (self._section.by_destination and rule == "peers")
                 if not manner and (is_one_part or needs_carpet):
                     continue  # A host, a subnet or a scanner speaks for itself.
-            elif manner and value < (MIN_PACKETS if is_steady[at] else MIN_TRANSFER):
-                continue
             more = {
                 name: column[at].item() for name, column in columns.items() if name != "run" or 0 in hours
             }
@@ -281,7 +281,7 @@ class _Rows:
                 more["busiest"] = int(own[top]), int(before[top])
             yield self._event(rule, day, at, hours, peak, value, usual, score, manner, **more)
 
-    def _stretches(self, rule: Rule, day: int, at: int, found: Rise) -> Iterator[_Stretch]:
+    def _stretches(self, rule: Rule, day: int, at: int, found: Rise, is_steady: bool) -> Iterator[_Stretch]:
         """Yield each episode of a row. The hours of a host's transfers are apart from its others."""
         counts, others = self._table.counts[..., at].astype(np.int64), self._frame.others(day)
         (measure, top), own, is_host = _MEASURES[rule], counts[:, day], self._lengths == HOST
@@ -293,6 +293,10 @@ class _Rows:
         is_link = 2 * (own - lowest)[top] > own[measure] - usual.astype(np.int64)
         is_link &= rule == "packets" and is_host
         parts = [run for sort in (is_link, ~is_link) for run in episodes(hours_of(marks & sort))]
+        if not is_steady:  # Smaller transfers count only if they add up.
+            parts = [
+                hours for hours in parts if not is_link[hours[0]] or sizes[list(hours)].max() >= MIN_TRANSFER
+            ]
         if rule == "peers" and is_host:
             spread = np.maximum(counts[Measure.PACKETS] - counts[Measure.TOP_PACKETS], 0)[:, :WHOLE_DAY]
             packets = spread[day] - (spread[others] if others else spread[0, ~marks[:WHOLE_DAY]]).max(
@@ -308,7 +312,7 @@ class _Rows:
             return
 
         # The other hours may add up to more. The busy ones have some of their share of that.
-        high, taken = usual[WHOLE_DAY], near(hours_of(marks))
+        high, taken = usual[WHOLE_DAY], near(hour for hours in parts for hour in hours)
         unit, free = (sizes[WHOLE_DAY] - high) / scores[WHOLE_DAY], [h for h in HOURS if h not in taken]
         more = own[measure] - np.median(counts[measure, others], axis=0)
         ordinary = np.clip(sizes - more, 0, sizes)

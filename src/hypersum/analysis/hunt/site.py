@@ -2,7 +2,6 @@
 
 import csv
 from collections import defaultdict
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import date
 from pathlib import Path
@@ -10,7 +9,6 @@ from typing import NamedTuple, get_args
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.findings import Direction, Finding, Kind
-from hypersum.analysis.lists.cells import is_entries
 from hypersum.analysis.notation import Range, parse_range
 from hypersum.errors import HypersumError
 
@@ -73,19 +71,7 @@ class Site:
     home: Addresses | None = None
     known: Known = field(default_factory=Known)
     watch: Addresses | None = None
-
-    @classmethod
-    def read(cls, home: Iterable[str] | None, known: Path | None, watch: Iterable[str] | None) -> "Site":
-        """Read the options as a command gives them. A feed may be a file's name without its `@`."""
-        feeds = [
-            f"@{item}" if Path(item[:255]).is_file() and not is_entries(item) else item
-            for item in watch or ()
-        ]
-        return cls(
-            Addresses.parse(home, files=True) if home else None,
-            Known.read(known) if known else Known(),
-            Addresses.parse(feeds, files=True) if feeds else None,
-        )
+    edition: int = 0  # How often its files have changed.
 
     @property
     def inside(self) -> Addresses:
