@@ -1,0 +1,9 @@
+# O523: `delete --give-up` drops waiting strays, and says that it deletes no capture
+
+- **Found by** an independent tester of the fixes to the archive, restores and full disks. It came with the fix of [P303](P303.md). Release 0.7.0 refused the file.
+- **How it showed:** An expired day acknowledges a file's five strays, and the tap removes the file. The home archive is lost. `archive DAY --from OLDER` advises `delete DAY --give-up`, which prints "deleted 0 captures", and its `--dry-run` says the same. The day comes back from the older copy without those packets, and has no caveat. Neither `status` nor `health` ever showed that they were waiting.
+- **Promise:** An acknowledged capture is kept until its day is published, and `delete` says what it takes.
+- **Cause:** `Losses.delete` in `control/calls/delete_and_salvage.py` returns an empty `Deletion` for a day that is off the site, while `DayIndex.give_up_archived` forgets its waiting receipts. They were never in the archive that is given up.
+- **Suggested fix:** Keep them waiting until the day comes back or gets a file. At least count them in the reply.
+- **Fix:** None yet.
+- **Test:** `tests/finds/operator/o523_giving_up_an_archive_drops_waiting_strays_unsaid.py`.
