@@ -5,5 +5,5 @@
 - **Promise:** A restarted writer's overlap counts once, and costs no file (J314, T429). docs/captures.md does ask for one run, but doesn't name another order among the causes of a refusal after a restart.
 - **Cause:** Two cores seem to reach the two capture sockets in different orders. `alignment` and `Matching.goes_on` in `plan/matching.py` compare the packets place by place.
 - **Fix:** Packets are paired one to one in any order, and a few may have no pair: see [overlapping files](../overlapping-files.md#real-writers). The script then gave 20,000 packets.
-- **Cost:** Two interfaces of one tap that differ in under about 3% of their frames pass for two writers, unless `--separate` is given. Identical frames within 10 ms can't be told apart: if each writer drops another one, the files are those of two writers that stamped one packet apart. Their count is then off by as many, where the file used to be refused. The same goes for such a frame that changes places across the overlap's edge.
+- **Cost:** Two interfaces of one tap that differ in under about 3% of their frames pass for two writers, unless `--separate` is given. Unless the two writers have the very same stamps, identical frames within 10 ms can't be told apart: if each writer drops another one, the files are those of two writers that stamped one packet apart. Their count is then off by as many, where the file used to be refused. The same goes for such a frame that changes places across the overlap's edge.
 - **Test:** `tests/client/test_real_writers.py`. The flood's case is its expected failure.

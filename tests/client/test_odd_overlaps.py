@@ -1,5 +1,7 @@
 """Common packets that are few, far from their files' time, or in files that are no restart."""
 
+import random
+
 import pytest
 
 from hypersum.capture.census import TRUSTING_RULE
@@ -93,7 +95,7 @@ def test_parts_before_their_whole_file_hide_no_lost_neighbour(parts):
     with_days(scenario)
 
 
-NEW_FIRST = pytest.mark.xfail(strict=True, reason="H507: no append of one packet shows an overlap by itself")
+NEW_FIRST = pytest.mark.xfail(strict=True, reason="T428: the first common packet shows no overlap")
 TURNS = [
     [(0, 299), (1, 299), (0, 304), (1, 700)],
     [(0, 210), (1, 213), (0, 211), (0, 212), (0, 216), (1, 220), (0, 221), (1, 700)],
@@ -115,4 +117,24 @@ def test_a_quiet_links_followed_writers_count_once(turns, skew_us):
         await require(days, packets)
 
     packets = numbered(700, US)
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_only_the_first_packet_of_a_quiet_live_overlap_can_count_twice(seed):
+    async def scenario(days):
+        parents, sent, now = [None, None], [0, 0], first - 2
+        while now < len(packets):
+            now += rng.choice(sizes) if now < len(files[0]) + 3 else 100
+            for at in rng.sample([0, 1], 2):
+                if (end := min(len(files[at]), now - first * at)) > sent[at]:
+                    more = files[at][sent[at] if parents[at] else 0 : end]
+                    parent, sent[at] = await days.send(wire.pcap(more), parents[at]), end
+                    parents[at] = parent if parent.start else None
+        await require(days, packets + [packets[first]] * (days.total > len(packets)))
+
+    rng = random.Random(seed)
+    packets, first = later(numbered(300, rng.choice([300_000, 3 * US])), 123), rng.choice([20, 97, 150])
+    sizes, skews_us = rng.choice([[1], [1, 2, 3], [5, 7]]), rng.choice([(0,), (0, -1), (1,)])
+    files = [packets[: first + rng.choice([3, 5, 9])], later(packets[first:], *skews_us)]
     with_days(scenario)

@@ -63,10 +63,13 @@ def test_links_with_a_tenth_of_their_own_are_no_restart(order):
     need_separate(*[one[:900], other[400:]][::order])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P442: the flood's frames can't be told apart")
-def test_each_writer_may_drop_another_packet_of_a_fast_flood():
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="P442: its frames can't be told apart")
+
+
+@pytest.mark.parametrize("skew_us", [0, pytest.param(1, marks=UNTOLD)])
+def test_each_writer_may_drop_another_packet_of_a_fast_flood(skew_us):
     packets = numbered(1200, 5, lambda n: n % 3 and n)
-    count_as([packets[:450] + packets[451:600], packets[390:480] + packets[481:]], packets)
+    count_as([packets[:450] + packets[451:600], later(packets[390:480] + packets[481:], 0, skew_us)], packets)
 
 
 def written(rng, packets, first, end, lost):

@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterator, Sequence
 from msgspec.structs import replace
 
 from hypersum.errors import Refused
+from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.offers import Around, Offer, as_kept, left_elsewhere
 from hypersum.plan.overlaps import Collation, collation, known_between
@@ -43,6 +44,16 @@ def _doubtful(offer: Offer, new: Receipt, ledger: Ledger, listed_taps: Collectio
     others = [ledger.receipts[index] for index in indexes]
     screened = zip(indexes, others, are_plainly_distinct(new, others), strict=True)
     return [index for index, other, is_plain in screened if not is_plain or is_known(other)]
+
+
+def _neighbour(own: Segment, other: Segment, day: Day, ledger: Ledger) -> dict[str, Segment]:
+    """Return the append that may go on with a packet which one of the two has at its file's beginning."""
+    if own.parent:
+        before = None if other.parent else ledger.ending_with(own.head, own.parent.identity)
+        field, index = "prequel", ledger.index_of(before.segment.key) if before else None
+    else:
+        field, index = "sequel", ledger.sequel(other)
+    return {} if index is None else {field: as_kept(day, ledger, index)}
 
 
 class Inquiry:
@@ -81,10 +92,7 @@ class Inquiry:
             known = known_between(own, other, self._commons, self._overlapping)
             job = collation(new, earlier, known, is_suspect=key in self._suspects)
             if job and not ((done := self._collated.get(other.upload)) and done.answers(job)):
-                sequel = (
-                    None if own.first or (at := ledger.sequel(other)) is None else as_kept(day, ledger, at)
-                )
-                yield replace(job, other=as_kept(day, ledger, index), sequel=sequel)
+                yield replace(job, other=as_kept(day, ledger, index), **_neighbour(own, other, day, ledger))
 
     def readings(self, name: str, new: Receipt) -> tuple[Receipt, list[Search], list[Lookup]]:
         """Also return it with its `repeats`. Raises Refused if it would count packets again."""

@@ -27,6 +27,7 @@ MAX_UNPAIRED = 2**22  # Prints of 32 bytes.
 # and each further one so many. More are a sign of two filters, or of threads with some packets in common.
 FEW_GAPS, PAIRS_FOR_FEW, PAIRS_FOR_MORE = 8, 4, 32
 PAIRS_FOR_LEAD = 100  # Before a restart's overlap, the old file has a packet for so many pairs.
+SAME_STAMPS = 100  # Writers that each read the clock don't agree on so many values of its last three digits.
 SWAP = 4  # Places by which a flood's packet may lie beyond the edge of an overlap.
 TRIES = 16  # Places at which an overlap may begin. More come only of frames that repeat within a microsecond.
 _Keys = npt.NDArray[np.uint64]
@@ -134,7 +135,7 @@ class Matching:
         self._sides, self._starts = (own, other), starts
         self._first_pairs = np.empty(0, PRINT), np.empty(0, PRINT)  # Those of the first reading that had any.
         self._rare = np.empty(0, PRINT)  # Those of them whose frames don't repeat.
-        self._is_in_order = True
+        self._is_in_order, self._flood_skews_us = True, (USUAL_SKEW_US, SKEW_US)
         self.is_converted = False  # Some packet is in both, but with other bytes or a far other time.
 
     def goes_on(self) -> bool:
@@ -145,11 +146,13 @@ class Matching:
         # A flood goes on after one of the two has ended. The last of the rare packets shows where that is.
         has_rare = any(len(one) for one, _ in pairs)
         ends = self._ends(min(len(own.ahead), len(other.ahead))) if has_rare else no_ends
-        pairs.append(self._pair(starts, ends, USUAL_SKEW_US))
+        self._note_stamps(*map(np.concatenate, zip(*pairs, strict=True)))
+        usual_us, most_us = self._flood_skews_us
+        pairs.append(self._pair(starts, ends, usual_us))
         # The first few may have changed places across the edge.
-        pairs.append(self._pair((0, 0), (starts[0] + SWAP, starts[1] + SWAP), USUAL_SKEW_US))
-        pairs.append(self._pair(starts, ends, SKEW_US))
-        pairs.append(self._pair(starts, no_ends, USUAL_SKEW_US))
+        pairs.append(self._pair((0, 0), (starts[0] + SWAP, starts[1] + SWAP), usual_us))
+        pairs.append(self._pair(starts, ends, most_us))
+        pairs.append(self._pair(starts, no_ends, usual_us))
         ours, theirs = map(np.concatenate, zip(*pairs, strict=True))
         if len(ours):
             if not len(self._first_pairs[0]):
@@ -163,6 +166,13 @@ class Matching:
             for side in self._sides
         )
 
+    def _note_stamps(self, ours: Prints, theirs: Prints) -> None:
+        """If both writers got each packet with its stamp, times tell a flood's frames apart."""
+        if (ours["time_us"] != theirs["time_us"]).any():
+            self._flood_skews_us = USUAL_SKEW_US, SKEW_US
+        elif len(np.unique(ours["time_us"] % 1000)) >= SAME_STAMPS:
+            self._flood_skews_us = 0, 0
+
     def _ends(self, more: int) -> tuple[int, int]:
         """Return the index in each that is so far after its last pair."""
         return self._sides[0].common[-1][1] + more, self._sides[1].common[-1][1] + more
@@ -170,7 +180,7 @@ class Matching:
     def finish(self) -> None:
         """Pair those that a writer was slow to stamp: a flood's at the edges, and rare ones anywhere."""
         for at, its in self._starts, self._ends(0):
-            self._pair((at - SWAP, its - SWAP), (at + SWAP, its + SWAP), SKEW_US)
+            self._pair((at - SWAP, its - SWAP), (at + SWAP, its + SWAP), self._flood_skews_us[1])
         self._pair((0, 0), self._ends(min(side.unpaired()[-1] for side in self._sides)), US, only_rare=True)
         head, tail = (min(side.unpaired()[at] for side in self._sides) for at in (0, -1))
         ours, theirs = (one.between(one.common[0][0] - head, one.common[-1][1] + tail) for one in self._sides)
@@ -244,9 +254,14 @@ class Matching:
         return are_few and all(pairs >= SHARE * (pairs + own.sum()) for own in gaps)
 
     def is_one_packet(self) -> bool:
-        """Whether they have just one pair, which could be one packet that two writers saw."""
+        """Whether they have just one pair, which could be one of a new writer's first two packets."""
         skews_us = abs(self._first_pairs[0]["time_us"] - self._first_pairs[1]["time_us"])
-        return self._pairs == len(self._rare) == 1 and bool(skews_us[0] <= USUAL_SKEW_US)
+        is_close = self._pairs == len(self._rare) == 1 and bool(skews_us[0] <= USUAL_SKEW_US)
+        return is_close and self._begins_a_file()
+
+    def _begins_a_file(self) -> bool:
+        """An earlier append of the other may have ended with that file's first packet."""
+        return any(not side.first and side.unpaired()[0] <= 1 for side in self._sides)
 
     def is_long(self) -> bool:
         ours, theirs = (own["time_us"] for own in self._first_pairs)
@@ -255,10 +270,12 @@ class Matching:
     def is_telling(self) -> bool:
         """Whether the pairs are more than a mirror's duplicates, a flood, keepalives or a broadcast give."""
         ours, theirs = self._first_pairs
-        # An append may begin anywhere. The one before it may have ended with a file's first packet.
-        begins_file = any(not side.first and side.unpaired()[0] <= 1 for side in self._sides)
+        new, old = sorted(self._sides, key=lambda side: side.end)
+        may_go_on = old.first or old.end < SHARED_START or not old.unpaired()[-1]
+        if new.end == 1 and may_go_on and self.is_one_packet() and not self._begin_together():
+            return True  # It is all that a new writer has yet. A refusal would cost the old one's rest.
         _, first = min((side.unpaired()[0], side.first) for side in self._sides)
-        needed = 2 if begins_file or not first else ENOUGH_MARKS
+        needed = 2 if self._begins_a_file() or not first else ENOUGH_MARKS  # An append may begin anywhere.
         skews_us, length_us = abs(ours["time_us"] - theirs["time_us"]), int(np.ptp(ours["time_us"]))
         if skews_us.any():
             if len(ours) == 1:

@@ -39,6 +39,7 @@ class Collation(Struct, frozen=True):
     sign_us: int | None  # The time of a packet that both samples have.
     known: tuple[Common, ...]  # What other parts of the two files have in common.
     sequel: Segment | None = None  # The append that continues the other.
+    prequel: Segment | None = None  # What the upload continues.
 
 
 class Collated(Struct, frozen=True):
@@ -112,7 +113,9 @@ def collation(
         return None
     own_us, other_us = spans = own_span(new, HOUR_US), own_span(earlier, HOUR_US)
     common_us = common_span(new, earlier, spans) if own.days == other.days else meet(own_us, other_us)
-    if known and common_us[0] > common_us[1] and 0 < (gap := meet(*spans))[0] - gap[1] <= SKEW_US:
+    gap = meet(*spans)
+    reach_us = SKEW_US if known else USUAL_SKEW_US * (not (own.start and other.start))  # One has just begun.
+    if common_us[0] > common_us[1] and 0 < gap[0] - gap[1] <= reach_us:
         common_us = gap[::-1]
     first_us, last_us = common_us
     # A file that has grown adds only its end. What was known of it is lost only if it had no `start`.

@@ -5,11 +5,12 @@
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 
 import numpy as np
 from msgspec.structs import replace
 
-from hypersum.capture.holes import Holes
+from hypersum.capture.holes import Holes, joined
 from hypersum.capture.prints import PRINT
 from hypersum.capture.sample import US, Query
 from hypersum.errors import NotFound
@@ -18,6 +19,7 @@ from hypersum.plan.overlaps import SKEW_US, Collated, Collation, known_between, 
 from hypersum.plan.receipt import Common, Segment
 from hypersum.plan.sharing import MayRepeat, refusal
 from hypersum.plan.spans import DAY_US, HOUR_US, Span, meet, of_seconds, times_us
+from hypersum.plan.strays import consecutive
 from hypersum.work.pieces import Pieces
 from hypersum.work.searching import ask
 from hypersum.work.site import all_of
@@ -54,8 +56,7 @@ class _Reader(Side):
     ) -> None:
         super().__init__(segment.first, segment.end, common_us, own_us, taken)
         self._pieces, self._segment, self._upload = pieces, segment, upload
-        # A receipt can't tell which packets beyond midnight are strays, so all that are far off are read.
-        near_us = meet(own_us, (common_us[0] - HOUR_US, common_us[1] + HOUR_US))
+        near_us = meet(own_us, _around(segment, common_us))
         self._query = Query(*common_us, prints=min(FIRST_BATCH, BATCH), own_us=near_us)
         self.unread = _pieces_for(segment, common_us, near_us)
 
@@ -88,6 +89,15 @@ class _Reader(Side):
         """Each reading decodes its piece from the start, and a folder's file is one piece."""
         self._query = replace(self._query, prints=BATCH)
         await self.fill()
+
+
+def _around(segment: Segment, common_us: Span) -> Span:
+    """Return some time with the hours that run into it. A receipt can't tell if the others are stray."""
+    times_us = [common_us[0] - HOUR_US, common_us[1] + HOUR_US]
+    for run in consecutive(hour.epoch_hour for hour in segment.census.hours):
+        if run[0] <= common_us[1] // HOUR_US and common_us[0] // HOUR_US <= run[-1]:
+            times_us += run[0] * HOUR_US, (run[-1] + 1) * HOUR_US - 1
+    return min(times_us), max(times_us)
 
 
 def _pieces_for(segment: Segment, common_us: Span, own_us: Span) -> list[int]:
@@ -144,8 +154,8 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
         if is_known or (holds and matching.is_whole()):
             is_proven = is_known or await asyncio.to_thread(matching.is_telling)
             common = Common(job.other.key, job.other.sure_file, own.common, other.common)
-            if not is_proven and own.unpaired()[0] <= 1 and matching.is_one_packet():
-                is_proven = await _goes_on_in_sequel(pieces, segment, job, common)
+            if not is_proven and matching.is_one_packet():
+                is_proven = await _goes_on_beside(pieces, segment, job, common)
             if holds and is_proven and not (matching.is_converted or job.other.separate):
                 return replace(nothing, common=common)
             if is_proven or matching.is_long():
@@ -168,14 +178,19 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
     return nothing
 
 
-async def _goes_on_in_sequel(pieces: Pieces, segment: Segment, job: Collation, common: Common) -> bool:
-    """Whether the next packet of each file is common too. A quiet link's appends have few packets each."""
-    if not job.sequel:
+async def _goes_on_beside(pieces: Pieces, segment: Segment, job: Collation, common: Common) -> bool:
+    """Whether the packet beside one in each file is common too. A quiet link's appends have few packets."""
+    if not (neighbour := job.sequel or job.prequel):
         return False
-    its_us = times_us(job.sequel.census)
-    next_job = Collation(job.sequel, its_us, job.own_us, its_us, None, (common,))
-    more = (await _collate(pieces, segment, next_job)).common
-    return bool(more and (more.ours[0][0], more.theirs[0][0]) == (common.ours[-1][1], common.theirs[-1][1]))
+    its_us, own = times_us(neighbour.census), job.prequel or segment
+    spans = (job.own_us, its_us) if job.sequel else (its_us, job.other_us)
+    with suppress(NotFound):
+        found = await _collate(
+            pieces, own, Collation(job.sequel or job.other, its_us, *spans, None, (common,))
+        )
+        if more := found.common:
+            return len(joined(common.ours + more.ours)) == len(joined(common.theirs + more.theirs)) == 1
+    return False
 
 
 def _starts(own: Side, other: Side, known: Sequence[Common]) -> tuple[int, int] | None:
