@@ -3,7 +3,8 @@
 import random
 import socket
 import ssl
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from http.client import HTTPException, HTTPResponse, HTTPSConnection
 from time import monotonic
 
@@ -50,6 +51,15 @@ class Proxies:
         assert isinstance(failed, _Tunnel)
         self._suspect_until_s[failed.proxy] = monotonic() + SUSPECT_S
 
+    @contextmanager
+    def waiting_for(self, connection: HTTPSConnection) -> Iterator[None]:
+        assert isinstance(connection, _Tunnel)
+        self._waited_for.append(connection.proxy)
+        try:
+            yield
+        finally:
+            self._waited_for.remove(connection.proxy)
+
     def connect(self, address: str, timeout_s: float, context: ssl.SSLContext) -> HTTPSConnection:
         """Return a connection to a node, through the first proxy that gives one."""
         now_s, causes, untrusted = monotonic(), [], []
@@ -60,9 +70,9 @@ class Proxies:
         for proxy in (order := sorted(self._addresses, key=rank)):
             wait_s = timeout_s if proxy == order[-1] else min(timeout_s, FAILOVER_S)
             connection = _Tunnel(address, proxy, wait_s, context)
-            self._waited_for.append(proxy)
             try:
-                connection.connect()
+                with self.waiting_for(connection):
+                    connection.connect()
             except (OSError, HTTPException) as error:
                 connection.close()
                 self.suspect(connection)
@@ -75,8 +85,6 @@ class Proxies:
                     self._suspect_until_s.pop(proxy, None)
                 connection.sock.settimeout(timeout_s)
                 return connection
-            finally:
-                self._waited_for.remove(proxy)
         message = ", and ".join(sorted(causes))
         if len(untrusted) < len(order):  # One that inspects TLS says nothing of those that may come back.
             raise OSError(message)

@@ -8,7 +8,7 @@ import ssl
 import sys
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from http.client import HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
 
 import msgspec
@@ -145,9 +145,10 @@ class Transport:
     ) -> Iterator[bytes]:
         """POST `body`, or GET if there is none, and yield the reply's body."""
         connection = self.take(address, timeout_s)
-        on_connect()
+        waiting = self._proxies.waiting_for(connection) if self._proxies else nullcontext()
         try:
-            with network_errors(address):
+            with network_errors(address), waiting:
+                on_connect()
                 method = "GET" if body is None else "POST"
                 headers = self._admin_headers if needs_whole_token(method, path) else self.headers
                 connection.request(method, path, body, headers)
