@@ -16,7 +16,8 @@ Once the day is back, `control/upkeep/waiting_strays.py` offers them as a restor
 A file that an upload's rules would refuse is then kept as data that no day names, and the day is marked as possibly incomplete.
 
 The first version let every waiting stray pass that the samples didn't refuse. A small file within a large merge has no mark, so it would have counted twice.
-The ordinary rule had the opposite fault, in any day whose captures had expired: three strays within five seconds got their file refused. Now both go by `are_few_strays`: under 100 packets, which are too few to be the other file, need no reading of one that is gone.
-So a cutting of under 100 packets of an expired file can count twice, if it is merged into a large file of another day. Nothing that is kept tells it from wrong times.
+The second let under 100 strays pass beside any file that was gone. A cutting of that file, merged into a large file of another day, then counted twice ([J460](bugs/J460.md)), so that was undone. Nothing that is kept tells such a cutting from wrong times, and a refusal has a remedy, which a silent miscount lacks.
 
-Until then the archive's readers lack those few packets, as they lack any late file until the next run. Deleting the day deletes them.
+So strays wait only if they should need no reading: those within two seconds, or those of a file that came with `--separate`. To acknowledge the others would promise a count that can seldom be made ([J463](bugs/J463.md)).
+
+Until the next run, the archive's readers lack those few packets, as they lack any late file. Deleting the day deletes them.

@@ -6,5 +6,5 @@
 - **Fix:** `with_archived_caveats` adds the lasting doubts of that life's entries, and the withdrawals whose ids the cluster doesn't know. `--to` writes the result, and `--from` gives it to the cluster with the call `take-caveats`. An entry now says whether its doubt ends when absent nodes return, or such a doubt could never be lifted.
 - **Cost:** A run reads a changed day's last entry once more. A sign-off ends a forgotten withdrawal in the archive only if it comes after a `--from`. That also holds if a tap withdraws four more times between two runs, since a day keeps four ids. A doubt that 0.7.0 archived is taken for a lasting one.
 - **The rest:** A doubt that waits for absent nodes now has an id, and the catalog remembers those that have ended. One that the cluster knows in neither way will last. A withdrawal that 0.7.0 archived has no id, so it counts as forgotten if the cluster's same or earlier version doesn't have it, or if the day never had one of that tap.
-- **What can't be done:** Under 0.7.0, a tap withdraws twice, and the site goes back to between the two. If it then publishes past the archived version before any run, its record and the entry are just as if there had been one withdrawal, which has ended.
+- **What can't be done:** Under 0.7.0, a tap withdraws twice, and the site goes back to between the two. If it then publishes past the archived version before any run, its record and the entry are just as if there had been one withdrawal, which has ended. The expected failure is `test_a_site_that_went_back_to_between_two_withdrawals_of_0_7_keeps_the_second`.
 - **Test:** `test_a_site_that_went_back_erases_no_archived_withdrawal_or_doubt` and `test_a_site_that_went_back_erases_no_caveat_that_has_no_id`, in `tests/site/test_expired_days.py`.

@@ -1,9 +1,12 @@
 """A restore treats two histories' overlapping files as if one history had been sent them all."""
 
 import random
+from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
+from hypersum.store.index import DayIndex
 from tests.capture import wire
 from tests.client.copies import Pieces, with_days
 from tests.client.test_overlaps import HOUR_US, INEXACT, US, frames, slices_of, stream_of
@@ -56,6 +59,23 @@ def test_random_slices_in_two_histories_count_as_the_stream(seed):
 
     packets = stream_of(rng := random.Random(seed), 900)
     files = [packets[first:end] for first, end in slices_of(rng, len(packets), 6)]
+    with_days(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P443: it may have come with --separate")
+def test_an_overlap_of_files_that_an_earlier_release_took_counts_once():
+    async def scenario(days):
+        async def offer(one, *args, **options):
+            unsaid = replace(one, segment=replace(one.segment, separate=None))
+            return await DayIndex.offer(days.index, unsaid, *args, **options)
+
+        async def send_as_0_7(packets):
+            with patch.object(days.index, "offer", offer):
+                await days.send(wire.pcap(packets))
+
+        await fork(days, main=[lambda: send_as_0_7(link()[:6000])], side=[lambda: send_as_0_7(link()[4000:])])
+        await require_restored(days, link())
+
     with_days(scenario)
 
 

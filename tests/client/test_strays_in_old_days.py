@@ -20,9 +20,25 @@ async def send_beside_a_gone_file(days, old, strays):
 
 
 @pytest.mark.parametrize("first", range(1000, 9000, 2000))
-def test_a_few_strays_get_no_file_refused(first):
-    old, strays = link(span_s=3000), link(span_s=3000, seed=1)[first : first + 30 : 10]
+def test_strays_within_two_seconds_get_no_file_refused(first):
+    old, strays = link(span_s=3000), link(span_s=3000, seed=1)[first : first + 3]
     with_days(lambda days: send_beside_a_gone_file(days, old, strays))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=Refused, reason="P303: they look like a cutting of the file that is gone"
+)
+def test_strays_that_are_seconds_apart_get_no_file_refused():
+    old, strays = link(span_s=3000), link(span_s=3000, seed=1)[1000:1030:10]
+    with_days(lambda days: send_beside_a_gone_file(days, old, strays))
+
+
+@pytest.mark.parametrize("first", range(1000, 9000, 2000))
+@pytest.mark.parametrize("count", [20, 90])
+def test_a_cutting_that_was_merged_in_does_not_count_again(first, count):
+    old = link(span_s=3000)
+    with pytest.raises(Refused):
+        with_days(lambda days: send_beside_a_gone_file(days, old, old[first : first + count]))
 
 
 @pytest.mark.parametrize("count", [20, 200])

@@ -150,6 +150,21 @@ def test_a_site_that_went_back_erases_no_caveat_that_has_no_id(site, day, tmp_pa
     assert not manifest(tmp_path, day).unsigned_taps
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O421: it looks like the one that has ended")
+def test_a_site_that_went_back_to_between_two_withdrawals_of_0_7_keeps_the_second(site, day, tmp_path):
+    send_and_sign(site, day)
+    site.call(api.WithdrawSignOff("tap1", day))
+    site.call(api.SignOff("tap1", day))
+    site.send(day, 3)
+    site.archive(day, tmp_path)
+    version = (archive := Archive(tmp_path)).version(entry := archive.entry(day))
+    snapshot = replace(version.snapshot, withdrawn=("tap1",))
+    archive.put_entry(replace(version, signed_off=(), ended={}, snapshot=snapshot), entry.life, [entry])
+    site.send(day, 4)
+    site.archive(day, tmp_path)
+    assert manifest(tmp_path, day).unsigned_taps == ("tap1",)
+
+
 def test_an_expiry_hides_no_file_that_a_deletion_took(site, day, tmp_path):
     site.send(day, 1)
     site.call(api.Delete(day))

@@ -5,6 +5,7 @@ from concurrent.futures import Executor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from time import monotonic
 
 import msgspec
 from msgspec.structs import replace
@@ -18,6 +19,8 @@ from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.store.folder import CATALOG_FILE
+
+BYTES_WAIT_S = 120.0
 
 
 def all_sound(outcomes: Iterable[Outcome]) -> list[Outcome]:
@@ -64,8 +67,7 @@ def copy_days(
                 entry = _amend(archive, entry, day, outcome)
                 outcome.checked_bytes = archive.read_back(entry, pool.map) if checks else 0
                 if day.has_strays and expiry.may_recall:
-                    take_day_back(cluster, archive, pool, day, Outcome(day.day))
-                    outcome.expired, outcome.came_back = False, True
+                    entry = _count_strays(cluster, archive, day, outcome, pool)
             elif day.day in expiry.lost or own or first == last:
                 raise NotFound(_lack_text(archive, day, is_lost=day.day in expiry.lost))
             outcome.elsewhere = not entry
@@ -79,6 +81,28 @@ def copy_days(
     outcomes = for_each_day(sorted(asked | due | expired), work)
     told = asked | due
     return (one for one in outcomes if one.day in told or one.copied_bytes or one.came_back or one.error)
+
+
+def _count_strays(
+    cluster: Cluster, archive: Archive, day: api.HeldDay, outcome: Outcome, pool: Executor
+) -> Entry:
+    """Bring an expired day back, and return the entry of a version that has its waiting strays."""
+    take_day_back(cluster, archive, pool, day, Outcome(day.day))
+    outcome.expired, outcome.came_back = False, True
+    cluster.publish(day.day)
+    _wait_for_bytes(cluster, day.day)
+    [day] = (one for one in cluster.call(api.ListVersions()) if one.day == day.day)
+    if not day.version:
+        raise HypersumError("it has changed since it was taken back: run this again")
+    outcome.version = day.version.snapshot.version
+    return _copy(cluster, archive, day, archive.all_entries()[day.day], outcome, pool, check=False)
+
+
+def _wait_for_bytes(cluster: Cluster, day: str) -> None:
+    """Without them, the archive's newest version would have no bytes or services until the next run."""
+    found, give_up_s = cluster.manifest(day), monotonic() + BYTES_WAIT_S
+    while found.measured and not (found.is_measured or found.measured.lacks) and monotonic() < give_up_s:
+        found = cluster.next_measured(found)
 
 
 def _lack_text(archive: Archive, day: api.HeldDay, *, is_lost: bool) -> str:

@@ -405,6 +405,7 @@ class Coordinator:
         if not call.all_days:
             troubled = self.janitor.redundancy.troubled_days()
             days = [day for day in days if day.day in troubled or self._days.needs_attention(day)]
+        keepers = sorted({*(day.day for day in days), *self.index.waiting})
         return api.ClusterStatus(
             coordinator=self.term.follower.me.id,
             term=self.term.commits.head.term,
@@ -412,7 +413,7 @@ class Coordinator:
             reports={m.id: state.reports[m.id] for m in roster.members if m.id in state.reports},
             copies=state.layout.copies,
             days=tuple(map(self._days.status, days)),
-            usage=tuple(map(self.janitor.redundancy.usage, days)),
+            usage=tuple(map(self.janitor.redundancy.usage, map(self.index.day, keepers))),
             halted=self._restoring.obstacle or self._halt(),
             upkeep=self.janitor.upkeep(),
             closes=self._days.closes(),

@@ -16,7 +16,7 @@ from hypersum.plan.overlaps import Collation, collation, known_between
 from hypersum.plan.receipt import Common, Receipt, Segment
 from hypersum.plan.scattered import Lookup, Tracing, are_one_file
 from hypersum.plan.screening import are_plainly_distinct
-from hypersum.plan.sharing import Search, are_few_strays, refusal, searches
+from hypersum.plan.sharing import Search, refusal, searches
 
 
 def _other_observers(tap: str, listed_taps: Collection[str]) -> set[str]:
@@ -124,9 +124,7 @@ class Inquiry:
                 except Refused as error:
                     refusals.append(error)
                 else:
-                    own = [replace(one, other=as_kept(day, ledger, index)) for one in own]
-                    are_few = bool(own) and are_few_strays(new, ledger.receipts[index])
-                    wanted += (one for one in own if one.other.is_readable or not are_few)
+                    wanted += (replace(one, other=as_kept(day, ledger, index)) for one in own)
         if refusals:
             raise refusals[0]
 

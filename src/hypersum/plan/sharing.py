@@ -26,7 +26,6 @@ from hypersum.plan.strays import consecutive
 SHARE = 3 / 4
 ENOUGH_MARKS = 8  # Fewer may agree by chance.
 BEGINNING_MARKS = 10  # A beginning needs more, since any of its lengths may agree by chance.
-FEW_STRAYS = 100  # Fewer are judged by the samples alone, beside a file that is no longer kept.
 MIRRORED = 2  # A mirror may give a packet so many times in a row.
 SEPARATE = "If they are separate observations, give --separate"
 
@@ -156,12 +155,6 @@ def _are_days_apart(one: Receipt, other: Receipt) -> bool:
     """
     ours, theirs = days_of(one), days_of(other)
     return any(ours.isdisjoint(run) or theirs.isdisjoint(run) for run in consecutive(sorted(ours | theirs)))
-
-
-def are_few_strays(new: Receipt, earlier: Receipt) -> bool:
-    """Whether a file has only some wrong times in a day, which are too few to be a copy of another file."""
-    theirs = sum(hour.packets for hour in earlier.segment.census.hours)
-    return new.is_stray and new.packets < min(FEW_STRAYS, SHARE * theirs)
 
 
 def searches(new: Receipt, earlier: Receipt, shared: int) -> list[Search]:
