@@ -9,12 +9,13 @@ from msgspec.structs import replace
 from hypersum.control.calls.admin import Admin
 from hypersum.control.state import events
 from hypersum.protocol import api
+from hypersum.protocol.messages import Join
 from hypersum.protocol.view import Grant
 from hypersum.protocol.witness import Witness
 from hypersum.store.blob_names import JOURNAL
 from tests.simulation.loop import simulate
 from tests.simulation.test_absent_witnesses import lose_catalog, override, start
-from tests.simulation.test_old_catalogs import stop
+from tests.simulation.test_old_catalogs import image_of, stop
 from tests.simulation.test_restores import started
 from tests.simulation.test_side_histories import create, forked
 
@@ -24,6 +25,17 @@ async def revoke(cluster):
     term = cluster.host(await cluster.coordinator()).node.election.coordinator.term
     term.handle(events.TokenMade(Grant(api.Token.revoking("stolen", 7), bytes(32))))
     await create(cluster, "ana")  # It returns once both are in the journal.
+
+
+async def record(admin, call):
+    admin._make_token(api.Token.revoking(call.host, 7), bytes(32))
+    return []
+
+
+async def lose_it(cluster):
+    await stop(cluster, cluster.members, 5)
+    lose_catalog(cluster)
+    await start(cluster, cluster.members)
 
 
 async def is_shut_out(cluster):
@@ -71,15 +83,6 @@ def test_an_old_catalogs_revocation_stands_though_its_tokens_are_dropped():
 
 @pytest.mark.parametrize("cause", ["a false claim", "a lost catalog", "a catalog that is lost twice"])
 def test_a_machine_is_shut_out_during_a_halt_and_stays_so_after_the_restore(cause):
-    async def record(admin, call):
-        admin._make_token(api.Token.revoking(call.host, 7), bytes(32))
-        return []
-
-    async def lose_it(cluster):
-        await stop(cluster, cluster.members, 5)
-        lose_catalog(cluster)
-        await start(cluster, cluster.members)
-
     async def scenario():
         cluster = await started("abcabc")
         await create(cluster, "ana")
@@ -98,6 +101,55 @@ def test_a_machine_is_shut_out_during_a_halt_and_stays_so_after_the_restore(caus
         await start(cluster, cluster.members)
         assert "ana" in [token.name for token in await cluster.ask(api.ListTokens())]
         assert await is_shut_out(cluster) and any("stolen" in key for key in await cluster.ask(api.Backup()))
+
+    with patch.object(Admin, "revoke_machine", record):
+        simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("is_then_lost", [False, True])
+def test_so_it_does_if_the_halt_ends_since_the_newer_disks_are_back(is_then_lost):
+    async def scenario():
+        cluster = await started("abcabc")
+        controls = [member for member in cluster.members if member.control]
+        go_back = image_of(cluster, *controls)
+        await create(cluster, "ana")
+        await asyncio.sleep(3)
+        await stop(cluster, controls, 20)
+        go_forward = image_of(cluster, *controls)
+        go_back()
+        await start(cluster, controls)
+        await asyncio.wait_for(cluster.ask(api.RevokeMachine("stolen")), 30)
+        assert await is_shut_out(cluster) and (await cluster.ask(api.GetStatus())).halted
+        await stop(cluster, controls, 20)
+        go_forward()
+        await start(cluster, controls)
+        assert await is_shut_out(cluster)
+        if is_then_lost:
+            await lose_it(cluster)
+            await cluster.ask(api.Restore({}))
+        assert not (await cluster.ask(api.GetStatus())).halted
+        assert any("stolen" in key for key in await cluster.ask(api.Backup()))
+
+    with patch.object(Admin, "revoke_machine", record):
+        simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize(("is_in_halt", "until_s"), [(True, 9), (False, 7)])
+def test_a_restore_extends_a_revocation_only_to_the_keys_that_it_could_not_know(is_in_halt, until_s):
+    async def scenario():
+        cluster = await started("abcabc")
+        if not is_in_halt:
+            await revoke(cluster)
+        term = cluster.host(await cluster.coordinator()).node.election.coordinator.term
+        member = replace(cluster.members[-1], id="s", address="stolen:1", disk="", enrolled_s=9)
+        term.handle(events.Joined(Join(member, False)))
+        await create(cluster, "later")
+        await lose_it(cluster)
+        if is_in_halt:
+            await asyncio.wait_for(cluster.ask(api.RevokeMachine("stolen")), 30)
+        await cluster.ask(api.Restore({}, without=1))
+        await asyncio.sleep(3)
+        assert cluster.host(await cluster.coordinator()).node.follower.revoked_s == {"stolen": until_s}
 
     with patch.object(Admin, "revoke_machine", record):
         simulate(scenario(), 0)

@@ -52,6 +52,18 @@ def test_a_cluster_of_three_never_waits_so_long_that_it_needs_its_dead_coordinat
     run(scenario, tmp_path)
 
 
+def test_a_patient_standby_needs_none_of_the_nodes_that_died_with_the_coordinator(tmp_path):
+    async def scenario(site):
+        machines = await site.found("abcabc")
+        await asyncio.sleep(10)
+        with patch("hypersum.store.gaps.Gaps.patience_s", return_value=60):
+            site.stop(await site.coordinator(), *machines[-2:])
+            await asyncio.sleep(30)
+            assert not await site.ask(api.ListDays())
+
+    run(scenario, tmp_path)
+
+
 def test_a_busy_etcd_is_not_sent_each_commit_several_times():
     async def post(*_):
         await asyncio.sleep(random.uniform(0.6, 1))

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import random
 from contextlib import suppress
+from math import inf
 from time import monotonic
 from typing import Any, TypeVar, cast
 
@@ -22,6 +23,7 @@ from hypersum.control.state.catalog_proof import FOLLOWED_S, UNPROVEN, unheard_w
 from hypersum.control.state.machine import HALTED, LINEAGE, speaks_truly
 from hypersum.control.state.tables import MEMBERS
 from hypersum.errors import HypersumError, Unavailable
+from hypersum.node.follower import running_s
 from hypersum.node.joining import Crowd
 from hypersum.node.reach import reaches
 from hypersum.node.storage import Storage
@@ -65,6 +67,9 @@ class Election:
         self._defer_until_s: float | None = None  # To a standby, after this node's own restart.
         self._crowd, self._canvassing = Crowd(), Canvassing(storage.follower)
         self._gaps = Gaps(FORGET_GAP_S)  # Between commits.
+        self._watched_s = (
+            -inf
+        )  # When its last reading of the head began, if it had kept watch until that ended.
 
     async def answer(self, call: Call[T]) -> T:
         if not self.coordinator or not self._term_ended or self._is_unfit():  # It is about to resign.
@@ -132,7 +137,7 @@ class Election:
                 await asyncio.sleep(POLL_S / 2)
                 continue
             try:
-                head = (await self._catalog.read(HEAD)).get(HEAD)
+                head = await self._read_head()
             except Unavailable:
                 reads = 0  # The coordinator couldn't commit either, and gets a moment to.
             else:
@@ -158,13 +163,31 @@ class Election:
                     return head
             await asyncio.sleep(POLL_S * random.uniform(0.5, 1))
 
+    async def _read_head(self) -> bytes | None:
+        began_s = running_s()
+        head = (await self._catalog.read(HEAD)).get(HEAD)
+        if self._has_kept_watch():
+            self._watched_s = began_s
+        return head
+
+    def _has_kept_watch(self) -> bool:
+        """Whether, since it followed a coordinator, etcd has had no time to go on without its best member.
+
+        Its own patience mustn't cost it that, or it would need the nodes that died with the coordinator.
+        """
+        has_followed, is_watching = (
+            self._storage.follower.has_followed,
+            running_s() - self._watched_s <= FOLLOWED_S,
+        )
+        return has_followed(FOLLOWED_S + LONGEST_STALE_S * is_watching)
+
     def _stale_s(self, writer: str) -> float:
         """Return for how long the head may stand still. A busy coordinator's successor would be busier."""
         follower = self._storage.follower
         stale_s = STRAINED_STALE_S if follower.heartbeat and follower.heartbeat.strained else STALE_S
         if (learnt_s := min(LONGEST_STALE_S, self._gaps.patience_s(monotonic()))) > stale_s:
             members = follower.layout.members
-            # After a long wait the catalog must be proven, which mustn't need a node that may be dead.
+            # If etcd falls silent too, the catalog must be proven, which mustn't need the silent writer.
             if not unheard_witnesses(members.values(), members.keys() - follower.down - {writer}):
                 stale_s = learnt_s
         return stale_s + STALE_S * (self._me in follower.slow)  # So that a sound standby comes first.
@@ -210,7 +233,7 @@ class Election:
                 raise Unavailable(f"the node at {listed.address} has the id {self._me}")
 
     async def _term(self, old_head: bytes | None) -> None:
-        if not self._storage.follower.has_followed(FOLLOWED_S):
+        if not self._has_kept_watch():
             await self._require_no_rival()
         found = await asyncio.gather(*map(self._catalog.read, (LINEAGE, HALTED, UNPROVEN)))
         stored, flags = found[0].get(LINEAGE), found[1] | found[2]
@@ -221,7 +244,7 @@ class Election:
         # It was worked out from this node's last term, so it is void if another has coordinated since.
         restored, self._restored = self._restored if before and self._is_own(before) else None, None
         puts = {LINEAGE: records.encode(lineage)} | ({UNMOVED: b""} if before and before.format == 1 else {})
-        followed = self._storage.follower.has_followed(FOLLOWED_S)
+        followed = self._has_kept_watch()
         if not before or not (followed or UNPROVEN in flags):
             puts[UNPROVEN] = records.encode(not before)
         machine = self._storage.follower.me.endpoint

@@ -246,7 +246,13 @@ class Follower:
                 self._report(), 0, term_id=self._noted.term_id if self._noted else "", sent_s=running_s()
             )
         self._note(heartbeat, view)
-        return Echo(self._report(), 0, sent_s=running_s(), keeps_proofs=bool(heartbeat.proof))
+        return Echo(
+            self._report(),
+            0,
+            sent_s=running_s(),
+            of_halts=self.disk.of_halts,
+            keeps_proofs=bool(heartbeat.proof),
+        )
 
     async def answer(self, heartbeat: Heartbeat) -> Echo:
         return self.signing.sealed(await self.on_heartbeat(heartbeat), self.me.id, heartbeat)

@@ -62,6 +62,7 @@ class _Pending(Struct, frozen=True):
     keys: tuple[str, ...] = ()
     deletes: tuple[str, ...] = ()
     authority: str = ""  # Under which all of its blobs are signed, if they are.
+    is_broken: bool = False  # It is owed a checkpoint: see `Journal.mend`.
 
 
 def _journalled(puts: Mapping[str, bytes], deletes: Sequence[str] = ()) -> Changes:
@@ -103,7 +104,7 @@ class Journal:
         unwritten = Changes({key: found[key] for key in pending.keys if key in found}, pending.deletes)
         journal = commits.observer = cls(commits, lineage, pending.after, unwritten)
         journal._blobs = {key: records.decode(v, Ref) for key, v in entries.items() if key.startswith(BLOBS)}
-        journal.notes, journal._authority = entries, authority
+        journal.notes, journal._authority, journal._breaks = entries, authority, int(pending.is_broken)
         return journal
 
     def refs(self) -> list[Ref]:
@@ -115,7 +116,7 @@ class Journal:
         more, self._unnoted = self._unnoted, {}
         pending = _Pending()
         if self.written:
-            pending = _Pending(self.written, tuple(owed.puts), owed.deletes, self._authority)
+            pending = _Pending(self.written, tuple(owed.puts), owed.deletes, self._authority, self._is_broken)
         if pending != self._noted:
             more[PENDING], self._noted = records.encode(pending), pending
         return {key: value for key, value in more.items() if not key.startswith(tuple(deletes))}

@@ -1,18 +1,29 @@
 """The tokens of a restored catalog. None that is known to be revoked is among them, and an admin's is."""
 
 import logging
+import os
 from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from hypersum.control.restore.histories import History, replayed
 from hypersum.control.state.machine import INTERIM
-from hypersum.control.state.tables import REVOKED, TOKENS, revoked_key, spare_name, token_key, under
+from hypersum.control.state.tables import (
+    FORMER_KEYS,
+    MEMBERS,
+    REVOKED,
+    TOKENS,
+    key_host,
+    revoked_key,
+    spare_name,
+    token_key,
+    under,
+)
 from hypersum.errors import HypersumError
 from hypersum.node.follower import first_digest
 from hypersum.plan import records
 from hypersum.plan.changes import Changes
-from hypersum.protocol.api import Token
+from hypersum.protocol.api import Member, Token
 from hypersum.protocol.messages import Echo
 from hypersum.protocol.view import Grant, Tokens
 
@@ -126,6 +137,23 @@ def restored_tokens(
     if dropped := sorted({grant.token.name for grant in known if revoked_key(grant.digest) not in settled}):
         log.warning("these tokens are dropped, so create again any that is needed: %s", ", ".join(dropped))
     return _entries(kept.values()) | {key: value for key, value in tombstones.items() if key not in explained}
+
+
+def machines_shut_out(revocations: Iterable[Grant], found: Sequence[History]) -> dict[str, bytes]:
+    """Return their entries. Each also reaches the keys of a lost history that it was made in ignorance of."""
+    grants = {grant.token.name: grant for grant in revocations}
+    for token in [grant.token for grant in grants.values()]:
+        host = str(token.tap)
+        for lost in (one.entries for one in found if not one.is_present):
+            if token_key(token.name) in lost:
+                continue
+            dates_s = under(lost, f"{FORMER_KEYS}{host}/", int)
+            dates_s += (
+                one.enrolled_s for one in under(lost, MEMBERS, Member) if key_host(one.address) == host
+            )
+            if (later := Token.revoking(host, max(dates_s, default=0))).created_s > token.created_s:
+                grants.setdefault(later.name, Grant(later, os.urandom(32)))
+    return _entries(grants.values())
 
 
 def interim_tokens(grants: Iterable[Grant]) -> dict[str, bytes]:

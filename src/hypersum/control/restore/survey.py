@@ -18,11 +18,16 @@ from hypersum.control.restore.histories import History, histories
 from hypersum.control.restore.merge_histories import joined, merge
 from hypersum.control.restore.old_keys import OLD, old_catalog
 from hypersum.control.restore.reoffer import ORPHANS
-from hypersum.control.restore.restored_tokens import interim_tokens, remembered_tokens, restored_tokens
+from hypersum.control.restore.restored_tokens import (
+    interim_tokens,
+    machines_shut_out,
+    remembered_tokens,
+    restored_tokens,
+)
 from hypersum.control.state.catalog_proof import names_text, newest
 from hypersum.control.state.incomplete_days import DOUBT, Doubt
 from hypersum.control.state.machine import HALTED, LINEAGE, WATERMARK, speaks_truly
-from hypersum.control.state.tables import MEMBERS, REVOKED, TAPS, TOKENS, token_key, under
+from hypersum.control.state.tables import MEMBERS, REVOKED, TAPS, TOKENS, under
 from hypersum.control.state.term import Term
 from hypersum.control.state.unexplained_blobs import UNEXPLAINED, unexplained_entries
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
@@ -256,11 +261,11 @@ def _restored(term: Term, findings: _Findings, admin_token: str) -> Restored:
         )
         remembered = remembered_tokens(found[0], findings.last, gap=findings.gap)
     entries |= restored_tokens(found, remembered, admin_token, term.now_s())
-    of_halts = [one for echo in term.state.ahead.values() for one in echo.of_halts]
+    of_halts = [one for echo in term.state.ahead.values() for one in (*echo.of_halts, echo.tokens) if one]
     of_halts += term.follower.disk.of_halts
     revocations = sorted((grant for one in of_halts for grant in one.revocations), key=lambda one: one.digest)
     revocations += (grant for grant in term.state.grants.values() if grant.token.role == "node")
-    entries |= {token_key(one.token.name): records.encode(one) for one in revocations}  # Also the halts'.
+    entries |= machines_shut_out(revocations, found)
     entries |= interim_tokens(term.state.honoured)
     ends = (Witness(*end) for history in reversed(found) for end in history.past.ends.items())
     reached = findings.reached if findings.is_whole else commit

@@ -275,6 +275,8 @@ class State:
             self._unaware[node] = echo.term_id
             if echo.keeps_proofs:
                 self._claims.on_following(node)
+            for tokens in echo.of_halts:
+                yield from self._tables.take_revocations(tokens)
         self.clock.heard(node, echo.report.clock_s, steady_s)
         self.slowness.on_report(node, echo.report.probes_s)
         yield from self._liveness.on_report(node, echo.report, steady_s)

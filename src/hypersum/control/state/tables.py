@@ -19,7 +19,7 @@ from hypersum.protocol import api
 from hypersum.protocol.config import host_of
 from hypersum.protocol.placement import Layout
 from hypersum.protocol.tls_names import plain_host
-from hypersum.protocol.view import Grant, View
+from hypersum.protocol.view import Grant, Tokens, View
 from hypersum.protocol.witness import Lineage, Witness
 
 T = TypeVar("T")
@@ -192,6 +192,13 @@ class Tables:
             raise HypersumError("another token has this secret: create one with a new secret")
         self.grants[name], self._view = replace(grant, term_id=self._term_id), None
         yield Stage({token_key(name): self.grants[name]})
+
+    def take_revocations(self, of_halt: Tokens) -> Iterator[Effect]:
+        """Shut out the machines that a halted catalog did, though no restore has ended that halt."""
+        for grant in sorted(of_halt.revocations, key=lambda one: one.digest):
+            if (name := grant.token.name) not in self.grants:
+                self.grants[name], self._view = grant, None
+                yield Stage({token_key(name): grant})
 
     def on_revoke(self, name: str) -> Iterator[Effect]:
         if name not in self.grants:
