@@ -83,7 +83,7 @@ The testers, reviewers and developers that it names were language models.
 | [overlapping-files](overlapping-files.md) | A run of packets that two of a tap's files have in common is a hole in the later receipt. Only a reading shows one |
 | [overload](overload.md) | A starved cluster kept changing its coordinator, whose queue of connections was full of callers that had gone. Nodes now drain that queue, and waits follow the recent silences |
 | [stray-times](stray-times.md) | A small run of hours apart from a file's largest is counted, and decides nothing |
-| [waiting-strays](waiting-strays.md) | Stray times in an expired day wait without a number, and the next run brings the day back |
+| [waiting-strays](waiting-strays.md) | Letting stray times wait for an expired day lost packets and filled disks, so they are refused |
 | [shared-packets](shared-packets.md) | A file that repeats another's packets is refused. A sample of 64 packets in each receipt decides, and the files are read only if it can't |
 | [late-binding](late-binding.md) | A shard goes to the first node of its group that is ready, and small buffers let a walk stop the network. A slow tap's core and the nodes' still hold equal files above the target |
 | [last-second](last-second.md) | The hour and the day share their new cells, teams are smaller, and workers keep their tiles. Answers come 0.7 to 1.0 s after the last acknowledgement on 36 machines, 1.2 to 1.8 s on 120, and 4 s with ten times the cells |

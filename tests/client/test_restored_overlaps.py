@@ -1,6 +1,7 @@
 """A restore treats two histories' overlapping files as if one history had been sent them all."""
 
 import random
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -107,6 +108,19 @@ def test_a_part_under_another_taps_name_stops_the_restore():
     with_days(scenario)
 
 
+@pytest.mark.parametrize("separate", [False, True])
+def test_files_that_cannot_be_compared_count_on_the_operators_word_and_their_overlap_once(separate):
+    async def scenario(days):
+        side = [partial(days.send, wire.pcap(own), tap="b") for own in (short[:300], short[200:])]
+        await fork(days, main=[long], side=side)
+        days.gone.add("1-0")
+        assert await take_in(days, days.read, separate=separate) != separate
+        assert await days.packets() == frames(long + short * separate)
+
+    long, short = link(span_s=3000), link(500, start_us=NOON_US + 100 * US, span_s=4, seed=1)
+    with_days(scenario)
+
+
 @pytest.mark.parametrize("is_common", [False, True])
 def test_files_that_one_history_took_together_are_not_judged_again(is_common):
     async def scenario(days):
@@ -117,21 +131,4 @@ def test_files_that_one_history_took_together_are_not_judged_again(is_common):
         await require_restored(days, [*other, *link(600), *link(600)[9:]])
 
     other = link(600, seed=1)
-    with_days(scenario)
-
-
-@pytest.mark.parametrize("expired_before", [False, True])
-def test_the_other_historys_strays_wait_in_a_day_that_has_expired(expired_before):
-    async def scenario(days):
-        async def expire():
-            days.index.expire("1970-01-01", "entry")
-
-        if expired_before:
-            await expire()
-        await fork(
-            days, main=[expire] * (not expired_before), side=[[*link(600), link()[0]._replace(time_us=5)]]
-        )
-        assert not await take_in(days, days.read)
-        assert [receipt.packets for receipt in await days.index.kept("1970-01-01")] == [1]
-
     with_days(scenario)

@@ -45,3 +45,17 @@ def test_a_cutting_that_was_merged_in_does_not_count_again(first, count):
 def test_a_small_file_that_was_merged_in_does_not_count_again(count):
     with pytest.raises(Refused):
         with_days(lambda days: send_beside_a_gone_file(days, link(count), link(count)))
+
+
+def test_only_a_real_part_of_a_file_lets_a_watcher_end_a_withdrawal():
+    async def scenario(days):
+        await days.send(wire.pcap(link(300)))
+        [day] = days.index.days.values()
+        days.index.put(day.withdrawn("a", "1-0"))
+        late = link(300, start_us=NOON_US + HOUR_US, seed=1)
+        await days.send(wire.pcap([*link(300, start_us=NOON_US + 240 * HOUR_US, seed=2), late[0]]))
+        assert not days.index.day(day.day).resumed
+        await days.send(wire.pcap(late[100:]))
+        assert days.index.day(day.day).resumed == ("a",)
+
+    with_days(scenario)

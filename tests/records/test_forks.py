@@ -30,7 +30,7 @@ async def join(world, common, ends):
     await world.take_over()
 
 
-async def take_in(world, read):
+async def take_in(world, read, *, separate=False):
     """Give up what is stuck once a refusal has named it. Return whether anything was kept unexplained."""
     state, storage = SimpleNamespace(down=(), lineage=Lineage(), listed_taps=()), SimpleNamespace(part=read)
     term = SimpleNamespace(
@@ -44,7 +44,8 @@ async def take_in(world, read):
             try:
                 orphans.refuse_if_stuck()
             except HypersumError:
-                orphans.give_up(1)
+                orphans.take_as_separate() if separate else orphans.give_up(1)
+                separate = False
         await taking
     return term.unexplained.add.called
 

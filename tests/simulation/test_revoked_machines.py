@@ -1,15 +1,18 @@
 """A machine that has been shut out stays so while the catalog is lost, and after any restore."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from hypersum.control.calls.admin import Admin
+from hypersum.control.restore.restored_tokens import machines_shut_out
 from hypersum.control.state import events
+from hypersum.control.state.tables import FORMER_KEYS, MEMBERS, under
+from hypersum.plan import records
 from hypersum.protocol import api
-from hypersum.protocol.messages import Join
 from hypersum.protocol.view import Grant
 from hypersum.protocol.witness import Witness
 from hypersum.store.blob_names import JOURNAL
@@ -141,15 +144,25 @@ def test_a_restore_extends_a_revocation_only_to_the_keys_that_it_could_not_know(
         if not is_in_halt:
             await revoke(cluster)
         term = cluster.host(await cluster.coordinator()).node.election.coordinator.term
-        member = replace(cluster.members[-1], id="s", address="stolen:1", disk="", enrolled_s=9)
-        term.handle(events.Joined(Join(member, False)))
+        term.commits.stage({f"{FORMER_KEYS}stolen/9": 9})
         await create(cluster, "later")
         await lose_it(cluster)
         if is_in_halt:
             await asyncio.wait_for(cluster.ask(api.RevokeMachine("stolen")), 30)
-        await cluster.ask(api.Restore({}, without=1))
+        await asyncio.wait_for(cluster.ask(api.Restore({})), 120)
         await asyncio.sleep(3)
         assert cluster.host(await cluster.coordinator()).node.follower.revoked_s == {"stolen": until_s}
 
     with patch.object(Admin, "revoke_machine", record):
         simulate(scenario(), 0)
+
+
+def test_those_include_the_present_keys_of_that_hosts_nodes():
+    members = (
+        api.Member(host, f"{host}:1", "a", 1, False, enrolled_s=s) for host, s in (("stolen", 9), ("b", 11))
+    )
+    lost = SimpleNamespace(
+        is_present=False, entries={MEMBERS + one.id: records.encode(one) for one in members}
+    )
+    entries = machines_shut_out([Grant(api.Token.revoking("stolen", 7), bytes(32))], [lost])
+    assert [grant.token.created_s for grant in under(entries, "", Grant)] == [7, 9]

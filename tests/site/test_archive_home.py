@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from hypersum.archive.objects import ArchiveFailure, FolderObjects
+from hypersum.errors import Refused
 from hypersum.protocol import api
 from tests.client.commands import Traffic, cells_of, run
 from tests.site.archives import Site
@@ -112,3 +113,24 @@ def test_a_day_of_stray_times_stays_and_so_refuses_no_later_file(site, tmp_path)
     outcomes = site.outcomes("all", tmp_path / "archive")
     assert send_with_a_stray(SECOND).new_packets == 300
     assert outcomes[FIRST].expired and "stray" in outcomes["1970-01-01"].stays
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="P303: a real day that has expired takes no packet")
+def test_a_wrong_time_that_falls_in_a_real_expired_day_does_not_keep_its_file_out(site, tmp_path):
+    site.send(old := "2026-01-01", 1)
+    site.expire(old, tmp_path / "archive")
+    traffic = Traffic(FIRST)
+    traffic.packets[150] = Traffic(old).packets[150]
+    assert site.client.upload("east", "file", traffic.pcap()).new_packets == 300
+
+
+def test_an_expired_day_acknowledges_no_stray_until_it_is_back(site, tmp_path):
+    site.send(old := "2026-01-01", 1)
+    site.expire(old, place := tmp_path / "archive")
+    traffic = Traffic(FIRST)
+    traffic.packets[150] = Traffic(old).packets[150]
+    with pytest.raises(Refused, match="expired into an archive"):
+        site.client.upload("east", "file", traffic.pcap())
+    site.take_back(old, place)
+    assert site.client.upload("east", "file", traffic.pcap()).new_packets == 300
+    assert site.client.publish(old).packets == 301

@@ -5,7 +5,6 @@ from concurrent.futures import Executor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from time import monotonic
 
 import msgspec
 from msgspec.structs import replace
@@ -13,14 +12,11 @@ from msgspec.structs import replace
 from hypersum.archive.expiring import Expiry, entry_of_expired
 from hypersum.archive.reading import BLOBS, Archive, Entry, checked_blob, goes_on_from, refs_of
 from hypersum.archive.runs import Outcome, for_each_day, parse_range, with_archived_caveats
-from hypersum.archive.taking_back import take_day_back
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.store.folder import CATALOG_FILE
-
-BYTES_WAIT_S = 120.0
 
 
 def all_sound(outcomes: Iterable[Outcome]) -> list[Outcome]:
@@ -66,8 +62,6 @@ def copy_days(
             if entry := entry_of_expired(archive, day):
                 entry = _amend(archive, entry, day, outcome)
                 outcome.checked_bytes = archive.read_back(entry, pool.map) if checks else 0
-                if day.has_strays and expiry.may_recall:
-                    entry = _count_strays(cluster, archive, day, outcome, pool)
             elif day.day in expiry.lost or own or first == last:
                 raise NotFound(_lack_text(archive, day, is_lost=day.day in expiry.lost))
             outcome.elsewhere = not entry
@@ -80,29 +74,7 @@ def copy_days(
     expired = {day for day, one in held.items() if one.off_site and day in entries}.union(expiry.lost)
     outcomes = for_each_day(sorted(asked | due | expired), work)
     told = asked | due
-    return (one for one in outcomes if one.day in told or one.copied_bytes or one.came_back or one.error)
-
-
-def _count_strays(
-    cluster: Cluster, archive: Archive, day: api.HeldDay, outcome: Outcome, pool: Executor
-) -> Entry:
-    """Bring an expired day back, and return the entry of a version that has its waiting strays."""
-    take_day_back(cluster, archive, pool, day, Outcome(day.day))
-    outcome.expired, outcome.came_back = False, True
-    cluster.publish(day.day)
-    _wait_for_bytes(cluster, day.day)
-    [day] = (one for one in cluster.call(api.ListVersions()) if one.day == day.day)
-    if not day.version:
-        raise HypersumError("it has changed since it was taken back: run this again")
-    outcome.version = day.version.snapshot.version
-    return _copy(cluster, archive, day, archive.all_entries()[day.day], outcome, pool, check=False)
-
-
-def _wait_for_bytes(cluster: Cluster, day: str) -> None:
-    """Without them, the archive's newest version would have no bytes or services until the next run."""
-    found, give_up_s = cluster.manifest(day), monotonic() + BYTES_WAIT_S
-    while found.measured and not (found.is_measured or found.measured.lacks) and monotonic() < give_up_s:
-        found = cluster.next_measured(found)
+    return (one for one in outcomes if one.day in told or one.copied_bytes or one.error)
 
 
 def _lack_text(archive: Archive, day: api.HeldDay, *, is_lost: bool) -> str:

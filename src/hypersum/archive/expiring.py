@@ -51,11 +51,6 @@ class Expiry:
             return False
         return True
 
-    @property
-    def may_recall(self) -> bool:
-        """Whether this is a run that lets days go, and so also brings back those that the cluster needs."""
-        return bool(self._home) and self._is_admin
-
     def _require_present(self, home: api.Home) -> None:
         if home.id not in self._archive.ids():
             raise ArchiveFailure(

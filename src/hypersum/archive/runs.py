@@ -27,7 +27,6 @@ class Outcome(Struct):
     stays: str = ""  # Why the cluster keeps it, though it is older than `keep_days`.
     error: str = ""
     elsewhere: bool = False  # It has expired into another archive, and this one has nothing of it.
-    came_back: bool = False  # It had expired, and is back to count the stray times that it was sent since.
     took_caveats: bool = False  # The cluster had the day, but had forgotten a withdrawal or a doubt.
 
 

@@ -54,12 +54,12 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
         if day.version and day.is_lost:
             _mend(cluster, archive, pool, day, outcome)
         else:
-            take_day_back(cluster, archive, pool, day, outcome)
+            _take_back(cluster, archive, pool, day, outcome)
 
     return for_each_day(asked, work)
 
 
-def take_day_back(
+def _take_back(
     cluster: Cluster, archive: Archive, pool: Executor, day: api.HeldDay, outcome: Outcome
 ) -> None:
     entry, is_as_it_left = _chosen(archive, day)

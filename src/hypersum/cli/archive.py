@@ -44,7 +44,6 @@ def archive(
             outcome.copied_bytes
         )
         done += ["took back caveats that the cluster had forgotten"] * outcome.took_caveats
-        done += ["taken back, to count stray times that it was sent"] * outcome.came_back
         done += [f"checked {size_text(outcome.checked_bytes)}"] * bool(outcome.checked_bytes)
         done += ["expired from the cluster"] * bool(outcome.expired and done)
         done += [f"stays in the cluster, since {outcome.stays}"] * bool(outcome.stays)

@@ -278,6 +278,10 @@ def restore(
     trust_unsigned: Annotated[
         bool, typer.Option("--trust-unsigned", help="Believe a journal or a loss that has no proof.")
     ] = False,
+    separate: Annotated[
+        bool,
+        typer.Option("--separate", help="Count the captures that the last try named as possible repeats."),
+    ] = False,
     as_json: Json = False,
 ) -> None:
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
@@ -291,7 +295,9 @@ def restore(
         while not (status := cluster.call(api.GetStatus())).halted and time.monotonic() < deadline:
             time.sleep(POLL_S)
         if status.halted or (trust_unsigned and status.upkeep.doubted):
-            call = api.Restore(records, without, prefer.value if prefer else None, no_backup, trust_unsigned)
+            call = api.Restore(
+                records, without, prefer.value if prefer else None, no_backup, trust_unsigned, separate
+            )
             try:
                 days = cluster.call(call, busy_s=RESTORE_PATIENCE_S)
             except Denied as denial:

@@ -31,7 +31,6 @@ from hypersum.control.state.incomplete_days import DOUBT, Doubts
 from hypersum.control.state.machine import LINEAGE, MIGRATING
 from hypersum.control.state.term import Term
 from hypersum.control.upkeep.janitor import Janitor
-from hypersum.control.upkeep.waiting_strays import WaitingStrays
 from hypersum.control.uploads.stripe_placement import Slots
 from hypersum.errors import Busy, HypersumError, NotFound, Refused, Stale
 from hypersum.node.follower import first_digest
@@ -142,8 +141,7 @@ class Coordinator:
         self._decisions, self._holders = decisions, JournalHolders(term, journal.notes)
         self._days = days = Days(term, index, self.rounds, self.measurer, doubts, self.janitor.room)
         losses = Losses(term.state, index, self.rounds, self.measurer, self.janitor.redundancy)
-        self._strays = WaitingStrays(term, index, self.rounds, pieces)
-        archiving = Archiving(term, index, self.rounds, self.janitor.redundancy, doubts, self._strays, home)
+        archiving = Archiving(term, index, self.rounds, self.janitor.redundancy, doubts, home)
         self._migration = new_migration(term, self.heartbeats, index, journal, pieces)
         self._opening = Opening(term, self.heartbeats, doubts)
         orphans = Orphans(term, index, pieces)
@@ -232,7 +230,6 @@ class Coordinator:
             group.create_task(self.rounds.compactor.run())
             group.create_task(self.measurer.run())
             group.create_task(self.janitor.run())
-            group.create_task(self._strays.run())
             await self._restoring.end_term()
 
     async def _load_filling_day(self) -> None:
@@ -405,7 +402,6 @@ class Coordinator:
         if not call.all_days:
             troubled = self.janitor.redundancy.troubled_days()
             days = [day for day in days if day.day in troubled or self._days.needs_attention(day)]
-        keepers = sorted({*(day.day for day in days), *self.index.waiting})
         return api.ClusterStatus(
             coordinator=self.term.follower.me.id,
             term=self.term.commits.head.term,
@@ -413,7 +409,7 @@ class Coordinator:
             reports={m.id: state.reports[m.id] for m in roster.members if m.id in state.reports},
             copies=state.layout.copies,
             days=tuple(map(self._days.status, days)),
-            usage=tuple(map(self.janitor.redundancy.usage, map(self.index.day, keepers))),
+            usage=tuple(map(self.janitor.redundancy.usage, days)),
             halted=self._restoring.obstacle or self._halt(),
             upkeep=self.janitor.upkeep(),
             closes=self._days.closes(),

@@ -16,7 +16,7 @@ from hypersum.errors import ChainEnded, Refused
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.day import Day
 from hypersum.plan.inquiry import Inquiry
-from hypersum.plan.ledger import ROTATION_S, Ledger
+from hypersum.plan.ledger import Ledger
 from hypersum.plan.offers import Around, Offer, Verdict, as_kept, left_elsewhere
 from hypersum.plan.overlaps import holes_of, inherited, one_for_each
 from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
@@ -217,13 +217,6 @@ def _other_days(offer: Offer, days: Iterable[str], name: str) -> tuple[str, ...]
     return tuple(other for other in offer.all_days or days if other != name)
 
 
-def _may_wait(offer: Offer, new: Receipt) -> bool:
-    """Whether it has only strays that need no reading of the day's captures, which will never be back."""
-    hours = new.segment.census.hours
-    is_brief = all(hour.last_s - hours[0].first_s < ROTATION_S for hour in hours)
-    return new.is_stray and (is_brief or offer.separate or offer.restored)
-
-
 def judge(
     offer: Offer,
     days: Mapping[str, tuple[Day, Ledger, Segment]],
@@ -235,9 +228,9 @@ def judge(
 
     `around` has the days of its parent too, and the `neighbours` of its own.
     """
-    for name, (day, _, own) in days.items():
+    for day, _, _ in days.values():
         # Without its receipts, nothing could tell whether this has been counted.
-        if day.off_site and not _may_wait(offer, Receipt(own, 0, 0, (), (), _other_days(offer, days, name))):
+        if day.off_site:
             raise Refused(day.off_site_text)
     around = {**(around or {}), **{name: (day, ledger) for name, (day, ledger, _) in days.items()}}
     segment, shared = offer.segment, {fact.other: fact.shared for fact in offer.segment.comparisons}

@@ -57,17 +57,8 @@ async def read_lists(day: Day, read_part: PartReader, needless: int = 0) -> list
 
 
 class DayIndex:
-    def __init__(
-        self,
-        commits: Commits,
-        days: dict[str, Day],
-        read_part: PartReader,
-        waiting: dict[str, dict[str, Receipt]] | None = None,
-    ) -> None:
+    def __init__(self, commits: Commits, days: dict[str, Day], read_part: PartReader) -> None:
         self.commits, self._read_part = commits, read_part
-        self.waiting = (
-            waiting or {}
-        )  # See `layout.waiting`. They are the ledger of a day that is off the site.
         self.days: dict[str, Day] = {}
         # Years of days are kept, so whatever is done often looks only at one of these two parts of them.
         self.open_days: dict[str, Day] = {}  # Those that may be owed a round.
@@ -85,10 +76,8 @@ class DayIndex:
 
     @classmethod
     async def load(cls, commits: Commits, read_part: PartReader) -> "DayIndex":
-        entries, shelves, waiting = [
-            await commits.catalog.read(prefix) for prefix in (layout.DAYS, layout.SHELVES, layout.WAITING)
-        ]
-        index = cls(commits, layout.days(entries | shelves), read_part, layout.waiting(waiting))
+        entries = await commits.catalog.read(layout.DAYS)
+        index = cls(commits, layout.days(entries | await commits.catalog.read(layout.SHELVES)), read_part)
         for name, bare in layout.days(entries).items():
             own = {snapshot.version for snapshot in bare.snapshots}
             index._shelved[name] = tuple(one for one in index.days[name].snapshots if one.version not in own)
@@ -102,7 +91,6 @@ class DayIndex:
         self.days[day.day] = day
         is_open = day.published < day.receipts or day.awaited or day.has_old_rule(TRUSTING_RULE)
         has_surplus = day.expired < day.receipts or len(day.snapshots) > 1 or day.owes_measures
-        has_surplus |= day.day in self.waiting and not day.off_site
         is_unsettled = is_open or has_surplus or any(s.weak or isinf(s.committed_s) for s in day.snapshots)
         for some, belongs in (self.open_days, is_open), (self.unsettled_days, is_unsettled):
             if belongs:
@@ -166,9 +154,7 @@ class DayIndex:
             return self.edits[name], self.day(name).archived, self.day(name).shares
 
         ledger, before, day = Ledger(), stamp(), self.day(name)
-        if day.off_site:
-            ledger = Ledger(self.waiting.get(name, {}).values())
-        elif day.receipts:
+        if day.receipts:
             await self.commits.flush()
             entries = await self.commits.catalog.read(layout.receipts_prefix(name))
             entries |= await self.commits.catalog.read(layout.resent_prefix(name))
@@ -185,16 +171,11 @@ class DayIndex:
 
     async def kept(self, name: str) -> list[Receipt]:
         """Return the receipts whose captures must stay on the nodes."""
-        waiting = list(self.waiting.get(name, {}).values())
         if self.day(name).expired == self.day(name).receipts:
-            return waiting
+            return []
         ledger = await self.ledger(name)
         superseded = (receipt for _, run in self._superseded.get(name, ()) for receipt in run)
-        return [
-            *(ledger.receipts[at] for at in ledger.real_from(self.day(name).expired)),
-            *superseded,
-            *waiting,
-        ]
+        return [*(ledger.receipts[at] for at in ledger.real_from(self.day(name).expired)), *superseded]
 
     @property
     def has_superseded(self) -> bool:
@@ -251,36 +232,18 @@ class DayIndex:
             return decision.verdict
         for name, receipt in decision.receipts.items():
             self._ledgers[name].append(receipt)
-            self.edits[name] += 1
-            if self.day(name).off_site:
-                puts |= self._wait(name, receipt)
-                continue
             day = self.day(name).received(receipt.packets, now_s or offer.segment.received_s)
             # What a restore offers again may have come before a withdrawal.
-            self.remember(day.resumed_by(receipt.tap) if receipt.packets and not offer.restored else day)
+            resumes = receipt.packets and not (offer.restored or receipt.is_stray)
+            self.remember(day.resumed_by(receipt.tap) if resumes else day)
             puts[layout.receipt_key(name, day.receipts)] = receipt
+            self.edits[name] += 1
         for name, (index, copy) in decision.relocations.items():
             self._ledgers[name].relocate(index, copy)
+            puts[layout.resent_key(name, index + 1)] = copy
             self.edits[name] += 1
-            if self.day(name).off_site:
-                puts |= self._wait(name, self._ledgers[name].receipts[index])
-            else:
-                puts[layout.resent_key(name, index + 1)] = copy
         self._stage(list(map(self.day, decision.receipts)), puts)
         return decision.verdict
-
-    def _wait(self, name: str, receipt: Receipt) -> dict[str, object]:
-        self.waiting.setdefault(name, {})[receipt.segment.key] = receipt
-        return {layout.waiting_key(name, receipt.segment.key): receipt}
-
-    def end_wait(self, name: str, key: str = "") -> None:
-        """Forget one of a day's waiting receipts, or all."""
-        if own := self.waiting.pop(name, None):
-            if key and own.pop(key) and own:
-                self.waiting[name] = own
-            self.edits[name] += 1
-            self.remember(self.day(name))
-            self.commits.stage({}, [layout.waiting_key(name, key)])
 
     def archives(self, name: str, snapshot: Snapshot, added: Sequence[Receipt]) -> bool:
         """Whether pointing at a snapshot takes its receipts out of the catalog."""
@@ -334,13 +297,7 @@ class DayIndex:
         before, lost = self.day(name), None
         if self.loaded(name) and (before.lost is not None or not before.last_deletion):
             lost = lost_with(before.lost or {}, self._loaded_receipts(name))
-        self.end_wait(name)
         self._empty(replace(before.after_deletion(self._tombstone(before), now_s), lost=lost))
-
-    def give_up_archived(self, name: str, now_s: float) -> None:
-        """Delete a day that is off the site."""
-        self.end_wait(name)
-        self._empty((day := self.day(name)).after_deletion(day.deleted, now_s))
 
     def expire(self, name: str, entry: str) -> None:
         """Let go of a day that an archive has as this entry."""

@@ -18,7 +18,6 @@ from hypersum.plan.receipt import Receipt, Segment
 DAYS, RECEIPTS = "day/", "receipt/"
 RESENT = "resent/"  # The bytes of a re-send that stand in for a receipt's own, until the day has let them go.
 SHELVES = "versions/"
-WAITING = "waiting/"  # The receipts of stray times in a day that is off the site. They have no numbers yet.
 SHELF_VERSIONS, RECORD_SNAPSHOTS = 32, 3
 SHARES_A_KEY = 700
 
@@ -51,20 +50,6 @@ def resent_prefix(day: str) -> str:
 
 def resent_key(day: str, number: int) -> str:
     return f"{resent_prefix(day)}{number:09}"
-
-
-def waiting_key(day: str, key: str = "") -> str:
-    """Without a segment's key, it is the prefix of all the day's."""
-    return f"{WAITING}{day}/{key}/" if key else f"{WAITING}{day}/"
-
-
-def waiting(entries: Mapping[str, bytes]) -> dict[str, dict[str, Receipt]]:
-    """Return them by day and by key, in the order in which they came."""
-    found: dict[str, dict[str, Receipt]] = {}
-    pairs = ((key.split("/")[1], records.decode(value, Receipt)) for key, value in entries.items())
-    for day, receipt in sorted(pairs, key=lambda pair: (pair[1].epoch, pair[1].segment.end)):
-        found.setdefault(day, {})[receipt.segment.key] = receipt
-    return found
 
 
 def shelves_prefix(day: str) -> str:

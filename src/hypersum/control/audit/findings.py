@@ -284,8 +284,7 @@ class Redundancy:
             expired = *range(self._index.day(day).expired), *unkept
             firsts = ledger.share_out(0, len(receipts), {*gone, *expired}, adds_last=False)
             segments = {index: receipts[index].segment for index in gone}
-            needed = [one.stored for index, one in segments.items() if one.adds_any(firsts[index], one.end)]
-            needed += (receipt.stored for receipt in self._index.waiting.get(day, {}).values())
+            needed = (one.stored for index, one in segments.items() if one.adds_any(firsts[index], one.end))
             loss = Loss(frozenset(stripe for stored in needed if stored for stripe in stored.stripes))
         return {
             kept: copies for kept, copies in lost.items() if not kept.receipt or kept.stripe in loss.captures

@@ -10,7 +10,6 @@ from hypersum.control.calls.days import allowed_silences
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.incomplete_days import Doubts
 from hypersum.control.state.term import Term
-from hypersum.control.upkeep.waiting_strays import WaitingStrays
 from hypersum.errors import Busy, HypersumError
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan import records
@@ -36,11 +35,10 @@ class Archiving:
         rounds: Rounds,
         redundancy: Redundancy,
         doubts: Doubts,
-        strays: WaitingStrays,
         entries: Mapping[str, bytes],
     ) -> None:
         self._term, self._index, self._rounds = term, index, rounds
-        self._redundancy, self._doubts, self._strays = redundancy, doubts, strays
+        self._redundancy, self._doubts = redundancy, doubts
         self._cluster = records.digest(term.follower.cluster_name.encode()).hex()[:12]
         self._home = records.decode(entries[HOME], api.Home) if HOME in entries else None
 
@@ -78,7 +76,7 @@ class Archiving:
         held = api.HeldDay(day.day, day.last_version, day.receipts > 0, day.off_site, marks=marks)
         if not day.publication:
             lacks_marks = bool(day.off_site) and day.erased is None
-            return replace(held, lacks_marks=lacks_marks, has_strays=day.day in self._index.waiting)
+            return replace(held, lacks_marks=lacks_marks)
         snapshot = day.publication
         measured = snapshot.measured if snapshot.is_measured else None  # A later copy adds them.
         state, snapshot = self._term.state, replace(snapshot, committed_s=0.0, weak=False, measured=measured)
@@ -103,7 +101,7 @@ class Archiving:
         )
 
     def _why_kept(self, day: Day) -> str:
-        if day.published < day.receipts or day.awaited or day.day in self._index.waiting:
+        if day.published < day.receipts or day.awaited:
             return "a newer version is on its way"
         if day.expired < day.receipts:
             return "its captures are still kept"
@@ -171,7 +169,6 @@ class Archiving:
         self._index.edits[name] += 1
         self._index.put(day)
         self._rounds.wake.set()
-        self._strays.wake.set()
         term.leases.end(owner)
         self._redundancy.hurry(name)
 

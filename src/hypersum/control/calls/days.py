@@ -80,8 +80,6 @@ class Days:
         self._index.put(day.withdrawn(call.tap, new_owner(self._term.commits.head.commit)))
 
     async def publish(self, call: api.Publish) -> api.Goal:
-        if call.day in self._index.waiting and not self._index.day(call.day).off_site:
-            raise Busy(f"{call.day} is taking in the stray times that it was sent while it had expired")
         if (day := self._index.day(call.day)).published == day.receipts:  # No round would look at it.
             await self._rounds.require_copies(day)
         self._rounds.ask(day := self._index.day(call.day).request(self._term.now_s()))

@@ -92,7 +92,7 @@ class Losses:
     async def delete(self, call: api.Delete) -> api.Deletion:
         if (day := self._index.day(call.day)).off_site and call.give_up:  # Its archive is lost.
             if not call.dry_run:
-                self._index.give_up_archived(day.day, self._now_s())
+                self._index.put(day.after_deletion(day.deleted, self._now_s()))
             return api.Deletion(0, 0, 0)
         day = self._day(call.day)
         if call.give_up and call.captures_only:

@@ -223,9 +223,6 @@ def merge(found: Sequence[History], commit: int) -> dict[str, bytes]:
         more = sorted({*group.nodes, *group.leaving} - {*own.nodes, *own.leaving, ""})
         merged[GROUPS + own.id] = records.encode(replace(own, leaving=(*own.leaving, *more)))
     shared = common_entries(found)
-    for key in (key for key in shared if key.startswith(layout.WAITING)):
-        if any(one.whole and one.told and key not in one.entries for one in found):  # Taken in, or deleted.
-            merged.pop(key, None)
     for name, listed in sorted(_taps_set(found, shared)):  # If they disagree, to wait for it is the safer.
         merged[TAPS + name] = records.encode(replace(records.decode(merged[TAPS + name], Tap), listed=listed))
     for name, silence_s in sorted(_silences_set(found, shared), reverse=True):  # Then the shorter is.

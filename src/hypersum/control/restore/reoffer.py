@@ -20,6 +20,7 @@ from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.sharing import MayRepeat
 from hypersum.store import layout
 from hypersum.store.blob_names import epoch_of
 from hypersum.store.index import DayIndex, read_lists
@@ -65,6 +66,12 @@ class Orphans:
         self._parts = defaultdict[str, dict[str, _Orphan]](dict)  # By upload, and by day.
         # By `_side_of`: the keys of the captures that were acknowledged beside each other.
         self._companions = defaultdict[tuple[str, str], frozenset[str]](frozenset)
+        self._suspects: dict[str, str] = {}  # By key, the origins of the captures that may repeat others.
+        self._named, self._separate = set[str](), set[str]()  # Those told to an operator, and vouched for.
+
+    def take_as_separate(self) -> None:
+        if self._named - self._separate:
+            self._separate, self._stuck = self._separate | self._named, {}
 
     def give_up(self, nodes: int) -> None:
         """Until an operator has been told what is stuck, the number means the nodes that held the journal."""
@@ -73,7 +80,7 @@ class Orphans:
 
     def refuse_if_stuck(self) -> None:
         if obstacle := self.obstacle:
-            self._refused = True
+            self._refused, self._named = True, set(self._suspects)
             raise HypersumError(f"the restore hasn't ended: {obstacle}")
 
     def _absent(self) -> list[str]:
@@ -87,11 +94,12 @@ class Orphans:
             return ""
         days = names_text(sorted(set(map(_day_of, self._stuck))))
         start = f"start node {names_text(absent)}, or " if absent else ""
+        names = names_text(sorted(self._suspects.values()))
         return (
             f"acknowledged captures of {days} can't be taken in ({next(iter(self._stuck.values()))}): {start}"
             f"run this again with --without {needed}, which keeps them on the disks uncounted, "
             "and marks those days as possibly incomplete"
-        )
+        ) + f". With --separate, it counts {names}" * bool(names)
 
     async def take_in(self) -> None:
         # In the order of their keys, an append comes after its parent, and a re-send after what it heals.
@@ -100,7 +108,8 @@ class Orphans:
         left = {key: value for key, value in left.items() if not key.startswith(PUBLISHED)}
         progressed_s = monotonic()
         while failures := await self._offer(left):
-            progressed_s = monotonic() if len(failures) < len(left) else progressed_s
+            if len(failures) < len(left) or not self._separate.isdisjoint(self._suspects):
+                progressed_s = monotonic()
             left = {key: left[key] for key in failures}
             self._stuck = failures if monotonic() > progressed_s + STUCK_S else {}
             if self._stuck and not self.obstacle:
@@ -143,11 +152,15 @@ class Orphans:
             self._companions[side] |= more
         for orphan in orphans:
             self._parts[orphan.segment.upload].setdefault(_day_of(orphan.record), orphan)
+        suspects, separate = dict[str, str](), self._separate
         for orphan in orphans:
             try:
                 await self._admit(orphan)
             except HypersumError as error:
                 failures.setdefault(orphan.record, f"{orphan.segment.origin}: {error}")
+                if isinstance(error, MayRepeat) and orphan.segment.key not in separate:
+                    suspects[orphan.segment.key] = orphan.segment.origin
+        self._suspects = suspects
         return failures
 
     def _bounds(self, key: str) -> tuple[int, int]:
@@ -217,6 +230,11 @@ class Orphans:
                 parts.append(part.segment)
                 companions |= self._companions[_side_of(part.record)]
         whole = rejoined(parts)
+        for name in (
+            whole.days if segment.key in self._separate else ()
+        ):  # An exact overlap still counts once.
+            others = await index.ledger(name)
+            companions |= {others.receipts[at].segment.key for at in others.real_from(0)}
         all_days = tuple(sorted({*whole.days, *orphan.other_days}))
 
         async def offer(one: Offer) -> Verdict:

@@ -106,7 +106,6 @@ class HeldDay(Struct, frozen=True, omit_defaults=True):
     lacks_marks: bool = (
         False  # Those from before its expiry are only in that entry, as release 0.7.0 left it.
     )
-    has_strays: bool = False  # Since it expired, it was sent some. They are counted once it is back.
     is_lost: bool = False  # Some of its matrix is, and it can't be made again.
     equal_manifests: tuple[bytes, ...] = ()  # As in `Day`, if it is lost.
     measured: Measured | None = None  # Then too: its bytes and services, even if they lack a late file.
