@@ -4,6 +4,6 @@
 - **How it showed:** The lost history published east's file, and deleted its capture. The old catalog took a short file from west, which shares no packet with it, and west removed that. Neither tap is listed. `cluster restore` fails and says "give --separate", an option that it lacks. `tap add` is refused during the restore. The cluster stays halted until `--without 1`, and the day then has 20,000 of 20,500 packets, with a caveat.
 - **Promise:** Each acknowledged packet counts once. All the bytes are on sound disks, but no command counts them.
 - **Cause:** `Orphans._admit` in `control/restore/reoffer.py` now applies an upload's refusals, without either of an upload's remedies.
-- **Suggested fix:** Let the restore take the operator's word that the named files are separate, or take `tap add` while it waits.
-- **Fix:** None yet.
-- **Test:** `tests/finds/operator/o524_a_restore_can_only_drop_a_sound_file.py`.
+- **Fix:** `cluster restore --separate` counts the captures that its last failure named as possible repeats. Their exact overlaps still count once. It takes the operator's word, since a part of the expired file under another tap's name looks the same.
+- **Cost:** Such a restore takes two tries.
+- **Test:** `test_files_that_cannot_be_compared_count_on_the_operators_word_and_their_overlap_once` in `tests/client/test_restored_overlaps.py`. The tester's script was rerun with `--separate` in place of `--without 1`.
