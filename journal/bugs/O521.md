@@ -7,4 +7,4 @@
 - **Cause:** `judge` in `plan/admission.py` acknowledges any number of strays, but `WaitingStrays._take_in` applies an upload's refusals afterwards, when nobody can give `--separate`. A mere lack of the other file is enough, with no sign of a copy.
 - **Fix:** That fix is [undone](../waiting-strays.md). An expired day refuses such a file, which stays on its tap.
 - **Cost:** That refusal.
-- **Test:** `test_an_expired_day_acknowledges_no_stray_until_it_is_back` in `tests/site/test_archive_home.py`.
+- **Test:** `test_an_expired_day_acknowledges_no_stray_until_it_is_back` in `tests/site/test_archive_home.py`. The tester's script now stops at that refusal.

@@ -6,4 +6,4 @@
 - **Cause:** `Losses.delete` in `control/calls/delete_and_salvage.py` returns an empty `Deletion` for a day that is off the site, while `DayIndex.give_up_archived` forgets its waiting receipts. They were never in the archive that is given up.
 - **Fix:** That fix is [undone](../waiting-strays.md). An expired day refuses such a file, which stays on its tap.
 - **Cost:** That refusal.
-- **Test:** `test_an_expired_day_acknowledges_no_stray_until_it_is_back` in `tests/site/test_archive_home.py`.
+- **Test:** `test_an_expired_day_acknowledges_no_stray_until_it_is_back` in `tests/site/test_archive_home.py`. The tester's script now stops at that refusal.

@@ -6,4 +6,4 @@
 - **Cause:** `DayIndex.kept` holds the whole file of each waiting receipt. Only a take-back ends the wait, and that needs the room which those files take.
 - **Fix:** That fix is [undone](../waiting-strays.md). An expired day refuses such a file, which stays on its tap.
 - **Cost:** That refusal.
-- **Test:** `test_an_expired_day_acknowledges_no_stray_until_it_is_back` in `tests/site/test_archive_home.py`.
+- **Test:** `test_an_expired_day_acknowledges_no_stray_until_it_is_back` in `tests/site/test_archive_home.py`. The tester's script now stops at that refusal.
