@@ -61,7 +61,7 @@ def test_a_patient_standby_needs_none_of_the_nodes_that_died_with_the_coordinato
             await asyncio.sleep(30)
             assert not await site.ask(api.ListDays())
 
-    run(scenario, tmp_path)
+    run(scenario, tmp_path, give_up_node_s=10**6)
 
 
 def test_a_busy_etcd_is_not_sent_each_commit_several_times():
