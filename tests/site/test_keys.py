@@ -8,6 +8,7 @@ import shutil
 import socket
 import ssl
 import time
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -140,6 +141,15 @@ def test_a_worker_can_pass_on_the_coordinators_words_but_not_make_or_alter_them(
     true = replace(Tokens.of(view.grants), signature=beat.tokens_signature)
     assert signing.believed(messages.Echo(None, 9, tokens=true)).tokens
     assert not signing.believed(messages.Echo(None, 9, tokens=replace(true, admins=(INTRUDER,)))).tokens
+
+
+@pytest.mark.parametrize("enrolled_s", [1, 0], ids=["enrolled", "with the authority's key"])
+def test_no_coordinator_takes_a_revocation_that_a_worker_made_up(site, enrolled_s):
+    (view, _, beat), own = heartbeat(site, CONTROL), site.identity(CONTROL)
+    signing = Signing(SimpleNamespace(pem=own.pem, ca_pem=own.ca_pem, enrolled_s=enrolled_s))
+    true = Tokens.of(view.grants, signing.heartbeat(beat, view).tokens_signature)
+    false = replace(true, admins=(Grant(api.Token.revoking(CONTROL, 2**40), bytes(32)),))
+    assert signing.believed(messages.Echo(None, 0, of_halts=(true, false))).of_halts == (true,)
 
 
 def test_each_machine_signs_for_its_own_disk_alone(site):

@@ -142,13 +142,15 @@ class Signing:
         """Drop the proof and the tokens that a disk claims to have, unless a coordinator signed them."""
         if echo.proof and not self.proves(echo.proof, echo.witness):
             echo = replace(echo, proof=None)
-        if not ((echo.tokens or echo.of_halts) and self._identity and self._identity.enrolled_s):
+        is_enrolled = self._identity and self._identity.enrolled_s
+        if not ((echo.tokens or echo.of_halts) and (is_enrolled or self._of_view)):
             return echo
 
         def is_true(tokens: Tokens) -> bool:
             return self._signatures.is_by_control(_text(tokens), tokens.signature)
 
-        tokens = echo.tokens if echo.tokens and is_true(echo.tokens) else None
+        # Tokens may be from before the first enrolment. No machine can have been revoked by then.
+        tokens = echo.tokens if echo.tokens and (not is_enrolled or is_true(echo.tokens)) else None
         return replace(echo, tokens=tokens, of_halts=tuple(filter(is_true, echo.of_halts)))
 
     @cached_property
