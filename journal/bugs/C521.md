@@ -7,3 +7,4 @@
 - **Fix:** A restore extends each revocation to that host's keys in every lost history that lacks the revocation.
 - **Cost:** None, unless the machine was enrolled again in that other history. It must then be enrolled once more.
 - **Test:** `test_a_restore_extends_a_revocation_only_to_the_keys_that_it_could_not_know` and the next in `tests/simulation/test_revoked_machines.py`.
+- **After a review of the fix:** If a gap in the journal hid an ordinary revocation, the restore extended that too, and so shut out the key that the machine had come back with. One that an objecting node remembers from a serving catalog is now left as it is (`tests/simulation/test_reenrolled_machines.py`).

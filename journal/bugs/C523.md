@@ -7,3 +7,4 @@
 - **Fix:** A node's echoes carry a halt's signed revocations until the catalog has them, and a serving coordinator commits those. A restore also takes the ones that nodes last saw, which the journal may still lack.
 - **Cost:** The newer catalog takes the key until it has heard one node that saw the halt. It can't know sooner.
 - **Test:** `test_so_it_does_if_the_halt_ends_since_the_newer_disks_are_back` in `tests/simulation/test_revoked_machines.py`.
+- **After a review of the fix:** A coordinator that wasn't enrolled checked no signature on what an echo told of, so a worker could have had any machine shut out. It now checks them once any node is enrolled (`test_no_coordinator_takes_a_revocation_that_a_worker_made_up` in `tests/site/test_keys.py`).

@@ -2,7 +2,7 @@
 
 import logging
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -139,10 +139,15 @@ def restored_tokens(
     return _entries(kept.values()) | {key: value for key, value in tombstones.items() if key not in explained}
 
 
-def machines_shut_out(revocations: Iterable[Grant], found: Sequence[History]) -> dict[str, bytes]:
-    """Return their entries. Each also reaches the keys of a lost history that it was made in ignorance of."""
+def machines_shut_out(
+    revocations: Iterable[Grant], found: Sequence[History], served: Container[Grant] = ()
+) -> dict[str, bytes]:
+    """Return their entries. Each also reaches the keys of a lost history that it was made in ignorance of.
+
+    Those that a lost catalog `served` were not, though a gap may hide them in its journal.
+    """
     grants = {grant.token.name: grant for grant in revocations}
-    for token in [grant.token for grant in grants.values()]:
+    for token in [grant.token for grant in grants.values() if grant not in served]:
         host = str(token.tap)
         for lost in (one.entries for one in found if not one.is_present):
             if token_key(token.name) in lost:

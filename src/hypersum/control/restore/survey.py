@@ -265,7 +265,8 @@ def _restored(term: Term, findings: _Findings, admin_token: str) -> Restored:
     of_halts += term.follower.disk.of_halts
     revocations = sorted((grant for one in of_halts for grant in one.revocations), key=lambda one: one.digest)
     revocations += (grant for grant in term.state.grants.values() if grant.token.role == "node")
-    entries |= machines_shut_out(revocations, found)
+    served = {one for echo in term.state.ahead.values() if echo.tokens for one in echo.tokens.revocations}
+    entries |= machines_shut_out(revocations, found, served)
     entries |= interim_tokens(term.state.honoured)
     ends = (Witness(*end) for history in reversed(found) for end in history.past.ends.items())
     reached = findings.reached if findings.is_whole else commit
