@@ -29,7 +29,6 @@ from hypersum.protocol import api
 from tests.capture.forms import bulk
 
 SENDERS_EACH = 20  # In a process.
-PCAP_HEADER_BYTES = 24
 
 
 def put_whole(cluster, client, number, name, data):
@@ -46,12 +45,14 @@ def put_whole(cluster, client, number, name, data):
 
 def send(cluster, first, options, log, go):
     """Write a line for each file: its receipt, or why it failed."""
-    body = capture(options.packets - 1)[PCAP_HEADER_BYTES:]
 
     def keep_sending(number):
-        client = Cluster(cluster.client_file)
+        client, random = Cluster(cluster.client_file), np.random.default_rng(number + 1)
         for turn in range(2**12):
-            data = bulk(np.array([NOON_S]), np.array([number << 12 | turn])) + body
+            # Files that shared packets would be refused, or count as one. Each sender has its own second.
+            data = bulk(
+                np.full(options.packets, NOON_S - number), random.integers(2**32, size=options.packets)
+            )
             try:
                 if number % 3:
                     line = client.upload(f"t{number % 40}", f"{number}-{turn}", data).receipt
