@@ -29,3 +29,23 @@ Files that do overlap cost more: see [overlapping files](overlapping-files.md).
 
 In one run of 024c3ce6 on eight cores, some of which had other work, the backlog took 305 s and the close 13.5 s. The coordinator changed once, and every answer was right.
 A tester's two runs of 0.7.0 took 370 and 570 s, and two of 0.6.0 took 131 and 258 s. Those were made under other loads, so this shows only that the fixes brought no livelock. The run had no kills and no overlapping files.
+
+## Restarted writers, strays and kills on 240 nodes
+
+    taskset -c 0-7 python -m bench.restarts DIR [--listed]
+
+The day has 20 million packets from 40 taps, in 1,440 files that 120 senders offer at once. 215,650 packets are in two files, and about one in 5,000 has a wrong time, so the files fill four days. The coordinator and three other nodes are killed three times, for 20 s each.
+All 4,348,668 hourly cells are compared with a plain count of the streams. The runs are of 7da586d0, on eight cores that had other work too, with the disks in memory.
+
+| Run | Outcome |
+| --- | --- |
+| Nine nodes and 600,000 packets, twice | The first failed in the script, which didn't count ARP. The second was exact, after one kill |
+| 240 nodes, unlisted taps | **Failed.** After 776 s and three kills, 118 senders had given up by their `--timeout`, with 1,067 files acknowledged. The coordinator also changed once with no fault |
+| The same cluster started again, and all files sent again | Stopped after 43 files, since it was too slow and could have hidden a loss |
+| Then only the 373 files that the first run hadn't acknowledged | 133 came in about 170 s. The taps were then listed, and the other 240 came in about 55 s. **Every cell was right** |
+
+So nothing was lost or counted twice, but **with unlisted taps the day did not go through in one attempt.** It was no livelock: in one process, no file of 160 that came together needed over five offers.
+The coordinator had a sixth of a core, and spent a quarter to a third of its samples on offers, [which strays make dearer](bugs/J471.md). Acknowledgements nearly stopped for over three minutes after the first kill, and fell to one a second after the second. Most senders then [named the wrong cause](bugs/J470.md).
+
+- Two nodes logged a traceback for a reset handshake while the cluster was being stopped. That wasn't traced.
+- `make demo` passed on two other cores. A first try, on the cores of the 240 nodes, was still publishing when it was stopped after five minutes.

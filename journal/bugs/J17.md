@@ -37,3 +37,5 @@ Status: open in part. The collapses that one machine shows with 15 nodes on a co
 - **Cost:** Within a minute or two of a stall or a takeover, replacing a dead coordinator can take 20 s and not 2 to 5.
 - **Still open:** Long rounds and leaves that are made again did not occur on one machine, and nothing was run on 2,000 nodes. With 20 nodes on a core, the cluster crawls and still changes its coordinator.
 - **Test:** `tests/simulation/test_wasted_work.py`, `tests/simulation/test_starved_coordinator.py` and `tests/upload/test_accepting.py`.
+- **Expected failure:** `test_forty_nodes_on_one_core_take_a_tenth_of_the_files_that_four_do` in `tests/cluster/test_starved_nodes.py` takes six minutes, so only `--runxfail` runs it. In its one run, on a core that had other work too, four nodes acknowledged 424 files in two minutes, and 40 nodes three. The coordinator didn't change in that run.
+  An earlier try failed because of `bench/overload.py` itself. Its files differed in only one packet, so they were rightly refused or counted as overlaps. Each now has its own packets.

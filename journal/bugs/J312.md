@@ -1,6 +1,6 @@
 # J312: redundancy was not shown to return within 180 s
 
-Status: fixed, but the rerun of its seed has no verdict.
+Status: open in part. Its seed has since passed, but has also missed the limit again on a busy machine.
 
 - **Found by** a review of the project's own records.
 - **How it showed:** In `crowds`, seed 4703, a zone came back with old disks, and the first audit came after 140 s.
@@ -11,5 +11,9 @@ Status: fixed, but the rerun of its seed has no verdict.
 - **Fix, in part:** Once an audit has ordered repairs, the next ones give way to nothing until the copies are back (`Janitor._is_mending`).
 - **Second fix:** The audit that first finds a loss gave way for up to 30 s, and afresh in each term, so short terms repaired nothing. Heartbeats now say whether their term owes an audit, and a successor that inherits the debt gives way to nothing. That adds an audit to the load that ended the last term, but [load now ends far fewer](../overload.md).
 - **Rerun after both:** Seed 4703 with a count of 10, on six cores of a busy machine. Its four recoveries took 59, 58, 159 and 46 s, so the zone's is still near the limit of 180. Its load was still running six minutes after the last, for a reason that wasn't traced, and it was then stopped. **So its days weren't read back, and its history wasn't judged.**
+- **Further reruns:** `python -m tests.faults local --scenario crowds --seed 4703 --count 10 --out DIR` at 7da586d0. The later ones were made to look for that hang, and don't undo the first.
+  - On eight cores, beside a full CI, it **failed.** Two recoveries took 21 and 62 s, and the zone with old disks wasn't seen to be clear in 180 s. The term stayed. The first audit came after about 70 s, and from 97 s on the record, which keeps only the first two unsettled days, shows no missing copy. But two new days had yet to be seen by any audit, and a move of slots and a node's 3 s of silence each made all days unaudited again. Why the audits took so long wasn't traced. The record has no wrong answer, but five days were never read back.
+  - On the same cores it then **passed,** with 16 faults, and recoveries of 24, 17, 66 and 30 s. Every day was read back, and no promise was broken.
+- **The load that went on:** No hang was seen. After the last recovery the load still fills and retires the day that it has begun. In the run that passed, filling a day took up to 280 s and retiring it 70 s, so six minutes on fewer cores needs no hang. The stopped run's record is gone, so that is an inference.
 - **Cost:** Closes and backlogs share the coordinator with audits during a repair. That wasn't timed.
-- **Test:** `tests/placement/test_repair_under_load.py`.
+- **Test:** `tests/placement/test_repair_under_load.py`. The run itself is an expected failure in `tests/cluster/test_starved_nodes.py`, which CI doesn't run.
