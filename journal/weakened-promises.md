@@ -26,6 +26,7 @@ A verdict that names no bug rests on reading the manual and the code, and on no 
 | A23 | A publication checks only the blobs that it takes over | No fault. The others were synced by that very round, and no capture goes until all copies have been read |
 | A24 | A silent node is down only after up to 12 s | No fault. A busy node looks like a paused one, and the wait costs only time. It is now longer still in a backlog ([overload](overload.md)) |
 | A25, A27, A28 | More room and CPU, slower targets, and figures that weren't measured again | No fault of correctness. They are costs, and are told |
+| A29 | `make test` runs only the quick tests | No fault. `.ci/run` runs all the others too |
 | W2 | No caveat shows a lost file that is tiny or beside a quiet one, drops within a file, a short-lived writer or a silent unlisted tap | Impossible from times and counts: a quiet link, a restart or no tap at all gives the same receipts. The drop counters that some formats have give no caveat, and that wasn't tried |
 | W3 | A folder's readers, `days`, `status` and `publish` tell of no gaps | Fixed for gaps between two files. Open for those that reach a midnight, and for `days` ([W3](bugs/W3.md)). `status` and `publish` answer no question about traffic |
 | W4 | Dashboards, empty JSON lists, piped exports and copied exports lack caveats | Fixed for dashboards ([W4](bugs/W4.md)). Impossible in `[]` or a CSV, where a caveat would pass for a row, so standard error has it. Parquet holds its own. A comment in a Matrix Market file wasn't tried |
