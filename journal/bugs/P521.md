@@ -1,0 +1,9 @@
+# P521: A writer's short last file counts twice, if it lies within its successor's
+
+- **Found by** an independent tester of the fixes to counting.
+- **How it showed:** An old writer rotated once more after its successor had started, and was then stopped. Behind a mirror that gives each packet twice, and with stamps 1 µs apart, a cluster published 60,300 of 60,000 packets, with no message. `build` does the same. With no mirror, a last file of six packets counted twice, and one of 40 didn't. The files were made: ten such restarts of real tcpdumps were right, and so were made files in which 15% of the stamps are equal. With 1%, two of eight were wrong. Release 0.7.0 counts the whole overlap twice.
+- **Promise:** A part of a file counts once with the whole, though each writer stamps a packet itself (docs/captures.md).
+- **Cause:** By reading: `collation` in `plan/overlaps.py` leaves an unsampled file that lies well within another to `plan/sharing.py`. There `are_found` wants the same microsecond, or else eight probes whose bytes come just once or at the same index.
+- **Suggested fix:** Collate such a file within a tap, or let a search there match times within `SKEW_US`.
+- **Fix:** None yet.
+- **Test:** `tests/finds/taps/p521_a_writers_short_last_file_counts_twice.py`.

@@ -1,0 +1,9 @@
+# P525: A restart's overlap counts twice behind a mirror that gives each packet three times
+
+- **Found by** an independent tester of the fixes to counting.
+- **How it showed:** A mirror of several ports gives each packet three or four times within 15 µs. A restarted writer stamps them 1 µs apart from the old one. `build` published 10,500 of 9,000 packets, with no message, though the overlap has 500 different frames. Of five such restarts of real tcpdumps, two were right and three left a whole file out of the day. Those that were looked into had about ten equal stamps, of which eight refuse a file. Release 0.7.0 counts twice too.
+- **Promise:** An overlap counts once, and packets that a mirror repeats within it count each time (docs/captures.md). That page does ask for equal times if all the frames repeat, but its list of what counts twice names only frames that repeat as keepalives do.
+- **Cause:** `Side.take` in `plan/matching.py` takes a frame that comes more than `MIRRORED` times for a flood's. With no rare frame, neither `is_telling` nor `are_shared` has any evidence.
+- **Suggested fix:** Call a frame rare if all its copies lie in one short burst, however many they are.
+- **Fix:** None yet.
+- **Test:** `tests/finds/taps/p525_an_overlap_behind_a_threefold_mirror_counts_twice.py`.
