@@ -109,4 +109,6 @@ class Panels:
 
     def console_changes(self):
         """There is only one day, so any change is a cell that one of two reads got wrong."""
-        return self.get("changes", against_day=self._day), {"entries": [], "matched": 0}
+        got = self.get("changes", against_day=self._day)
+        scaled = [one for one in got.pop("caveats", []) if one["kind"] == "scaled"]
+        return (got, scaled), ({"entries": [], "matched": 0}, [])
