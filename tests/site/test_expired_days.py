@@ -364,3 +364,33 @@ def test_a_withdrawal_that_followed_a_take_back_outlasts_going_back_to_before_th
     site.send(day, 3)
     site.archive(day, place)
     assert [manifest(store, day).unsigned_taps for store in (site.store, place)] == [("tap1",)] * 2
+
+
+def test_a_later_lifes_withdrawal_reaches_the_first_also_if_the_site_goes_back(site, day, tmp_path):
+    send_and_sign(site, day)
+    site.expire(day, place := tmp_path / "archive")
+    first, go_back = f"{place}#{Archive(place).entry(day).life}", site.image(tmp_path / "image")
+    site.take_back(day, place)
+    site.call(api.WithdrawSignOff("tap1", day))
+    site.archive(day, place)
+    assert manifest(first, day).unsigned_taps == ("tap1",)
+    go_back()
+    site.call(api.SignOff("tap2", day))
+    site.archive(day, place)
+    assert manifest(place, day).unsigned_taps == ("tap1",)
+    site.take_back(day, first)
+    assert manifest(site.store, day).unsigned_taps == ("tap1",)
+
+
+def test_a_run_that_another_overtakes_during_its_listing_begins_no_life(site, day, tmp_path):
+    def overtaken():
+        del slow.all_entries
+        site.send(day, 2)
+        site.archive(day, tmp_path)
+        return slow.all_entries()
+
+    site.send(day, 1)
+    site.archive(day, tmp_path)
+    (slow := Archive(tmp_path)).all_entries = overtaken
+    all_sound(copy_days(site.client, day, slow))
+    assert not manifest(tmp_path, day).other_lives

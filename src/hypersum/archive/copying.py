@@ -45,6 +45,10 @@ def copy_days(
     if not (asked := {day for day in known if first <= day <= last}):
         raise NotFound(f"no published day matches {days}: see `hypersum days`")
     expiry = Expiry(cluster, archive, held.values(), here=expire_here)
+    # A version must be no older than the listing, or another run's entry would look like a roll-back.
+    for now in cluster.call(api.ListVersions()):
+        if now.day in held and held[now.day].version:
+            held[now.day] = now if now.version else api.HeldDay(now.day)
 
     def work(outcome: Outcome, pool: Executor) -> None:
         day, own = held.get(outcome.day) or api.HeldDay(outcome.day), entries.get(outcome.day, [])
@@ -91,8 +95,10 @@ def _lack_text(archive: Archive, day: api.HeldDay, *, is_lost: bool) -> str:
 
 def _amend(archive: Archive, entry: Entry, day: api.HeldDay, outcome: Outcome) -> Entry:
     """Return an expired day's entry, once it has all that the cluster has been told since."""
-    if (new := (old := archive.version(entry)).joined(day.marks)) == old:
+    told = replace(day, version=(old := archive.version(entry)).joined(day.marks))
+    if told.version == old:
         return entry
+    new = with_archived_caveats(archive, told, archive.all_entries()[day.day])
     outcome.copied_bytes += len(msgspec.json.encode(new))
     return archive.put_entry(new, entry.life, [entry], day.at_ms)
 

@@ -3,16 +3,6 @@
 from hypersum.archive.reading import Archive, Entry
 
 
-def lives_after(archive: Archive, start: Entry, entries: list[Entry]) -> set[str]:
-    """Return the lives that have gone on from an entry's matrix, as before a site went back to old disks."""
-    others = {entry.life: entry for entry in entries if entry.life != start.life}
-    origins = {life: origin for life, entry in others.items() if (origin := archive.origin(entry))}
-    lives = {life for life, one in origins.items() if one.life == start.life and one.version >= start.version}
-    while more := {life for life, one in origins.items() if one.life in lives} - lives:
-        lives |= more
-    return lives
-
-
 def branches_beside(archive: Archive, life: str, entries: list[Entry]) -> set[str]:
     """Return a life's other branches, and all that have gone on from those."""
     return _with_heirs(archive, [one for one in _family(life, entries) if one.life != life], entries)
@@ -29,5 +19,5 @@ def _family(life: str, entries: list[Entry]) -> list[Entry]:
 
 
 def _with_heirs(archive: Archive, starts: list[Entry], entries: list[Entry]) -> set[str]:
-    heirs = (lives_after(archive, one._replace(version=0), entries) for one in starts)
+    heirs = (archive.lives_after(one._replace(version=0), entries) for one in starts)
     return {one.life for one in starts}.union(*heirs)

@@ -253,6 +253,17 @@ class Archive:
             return Entry.parse(self.version(entry).taken_from)
         return None
 
+    def lives_after(self, start: Entry, entries: list[Entry]) -> set[str]:
+        """Return the lives that have gone on from an entry's matrix, as before a site went back."""
+        others = {entry.life: entry for entry in entries if entry.life != start.life}
+        origins = {life: origin for life, entry in others.items() if (origin := self.origin(entry))}
+        lives = {
+            life for life, one in origins.items() if one.life == start.life and one.version >= start.version
+        }
+        while more := {life for life, one in origins.items() if one.life in lives} - lives:
+            lives |= more
+        return lives
+
     def standing(self, entries: Iterable[Entry]) -> list[Entry]:
         """Return the newest of each life of a day that no other has gone on from, the largest first."""
         newest = list({entry.life: entry for entry in sorted(entries)}.values())
@@ -294,8 +305,15 @@ class Archive:
         last = found  # Only the newest version is given later caveats.
         with suppress(Corrupt, NotFound):
             last = found if entry == newest else self.version(newest)
+        withdrawn, entries = last.withdrawn_since(found), self.all_entries()[day]
+        for life in self.lives_after(entry, entries):
+            if life.partition("-")[0] == entry.life.partition("-")[0]:  # The same cluster's.
+                with suppress(Corrupt, NotFound):
+                    withdrawn |= self.version(max(e for e in entries if e.life == life)).withdrawn_since(
+                        found
+                    )
         return replace(
-            manifest.without_sign_offs(last.withdrawn_since(found)),
+            manifest.without_sign_offs(withdrawn),
             version=snapshot.version,  # A day that was taken back may have got another.
             doubtful=last.doubtful or found.has_lasting_doubt,
             expired=manifest.cutoff,

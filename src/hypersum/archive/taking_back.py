@@ -13,7 +13,7 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from hypersum.archive.lives import branches_beside, lives_after, own_lives
+from hypersum.archive.lives import branches_beside, own_lives
 from hypersum.archive.originals import Originals, copy_name
 from hypersum.archive.reading import (
     Archive,
@@ -69,6 +69,10 @@ def _take_back(
         return
     if day.has_captures:
         raise HypersumError(api.NOT_EMPTY)
+    if day.off_site:
+        version = with_archived_caveats(
+            archive, replace(day, version=version), archive.all_entries()[day.day]
+        )
     # No number may name two matrices.
     number = day.last_version if is_as_it_left else max(entry.version, day.last_version + 1)
     with _leased(cluster) as owner:
@@ -129,7 +133,7 @@ def _chosen(archive: Archive, day: api.HeldDay) -> tuple[Entry, bool]:
     entries = archive.all_entries()[day.day]
     own = last_of_its_life(gone, entries)
     if own and (not day.lacks_marks or any(entry.digest == gone.digest for entry in entries)):
-        heirs = lives_after(archive, gone._replace(life=own.life), entries)
+        heirs = archive.lives_after(gone._replace(life=own.life), entries)
         branches = branches_beside(archive, own.life, entries) - heirs
         choices = [own] * (own in archive.entries_of(day.day))
         if choices := choices + [
