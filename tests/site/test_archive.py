@@ -57,6 +57,7 @@ def test_a_bucket_answers_as_the_cluster_does_and_gives_its_days_back(old, new, 
     day, url, at_old = "2026-01-01", "s3://traffic/site 1", ("--store", old.client_file)
     cells = send(old, day, 1, 2)
     s3_settings.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{s3_port}")
+    run("top", day, "--by", "src-bytes", *at_old)  # Or they might come between the two runs.
     assert "copied" in run("archive", day, "--to", url, *at_old).out
     assert "copied" not in run("archive", day, "--to", url, *at_old).out
     for question in ("top", day, "--json"), ("export", day, "--out", "-", "--format", "csv"):
