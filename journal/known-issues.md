@@ -4,35 +4,54 @@ The worst come first. Each link gives the cause, and what was tried.
 
 | Effect | When | Bugs |
 | --- | --- | --- |
-| A double count | Two filters of one capture come under two taps' names. An overlap has one packet, or under eight and a drop, or lasts up to 2 s with a file that has gone | [J302](bugs/J302.md), [T428](bugs/T428.md), [J301](bugs/J301.md) |
+| A double count | Two filters of one capture come under two taps' names. An overlap has one packet, or lasts up to 2 s with a file that has gone. A common burst among empty hours has under eight packets, or lies in one second | [J302](bugs/J302.md), [T428](bugs/T428.md), [J301](bugs/J301.md), [H505](bugs/H505.md) |
+| A double count | A writer's short last file lies within its successor's | [P521](bugs/P521.md) |
+| A double count | A mirror gives each packet of an overlap three times | [P525](bugs/P525.md) |
+| A double count | An overlap has only one packet and its mirrored copy | [P526](bugs/P526.md) |
 | A double count | After a deletion, a file's first packet counts again if a release before 0.7.0 took a converted copy that dates it in another day | [J305](bugs/J305.md) |
-| A double count | A restore joins two histories whose files overlap across midnight, or of which one has expired | [P444](bugs/P444.md), [P443](bugs/P443.md) |
-| A refusal that can cost a day a file | Two writers order a few packets of their overlap differently, as tcpdumps do with traffic on several cores | [P442](bugs/P442.md) |
-| Too few packets | A tap's threads each get all the same packets within 50 µs, and are sent without `--separate` | [overlapping-files](overlapping-files.md) |
+| A double count | A restore joins two histories whose overlapping files a release before 0.8.0 took | [P443](bugs/P443.md) |
+| Too few packets | A tap's threads or interfaces each get all but about 3% of the same packets within 50 µs, their files begin apart or have equal stamps, and they are sent without `--separate`. A rotation parts a mirror's two copies, and the new file is sent with only that packet. Release 0.7.0 refused these | [J501](bugs/J501.md), [overlapping-files](overlapping-files.md) |
+| A miscount | Overlapping writers drop identical frames within 10 ms of each other, or reorder them across the overlap's edge | [P442](bugs/P442.md) |
 | A loss | Under a file server that leaves no sign, `--remove-sent` removes a silent writer's file when a second writer begins | [J303](bugs/J303.md) |
-| A missing caveat | No scan ever saw a lost file, and its neighbours are quiet. A new file with the same filler makes up for a deleted one that 0.7.0 noted | [J304](bugs/J304.md), [T423](bugs/T423.md) |
-| A missing caveat | A site that goes back to old disks erases from its archive a caveat that has no id | [O421](bugs/O421.md) |
-| Captures go early | A tap asks for room that it doesn't use, or for a file that only a reading refuses | [C404](bugs/C404.md), [C304](bugs/C304.md) |
-| A misleading finding | A flood of which one source has half, or whose victim answers with over ten times the packets, is listed as transfers | [J307](bugs/J307.md) |
-| A misleading answer | Two floods of one address within three hours are one finding, which describes the one with more sources. A database's unusual IPv6 alias is grouped as `other` | [R433](bugs/R433.md), [R402](bugs/R402.md) |
-| Too much access | A replaced machine's key is dated ahead of both the cluster's clock and the caller's | [O313](bugs/O313.md) |
+| Lost bytes and services | A day loses a tile of its bytes and a capture, but not its leaves. `archive --from` doesn't mend it, and the archive then has them only under the older `--version` | [O526](bugs/O526.md) |
+| A missing caveat | No scan ever saw a lost file, and its neighbours are quiet | [J304](bugs/J304.md) |
+| A missing caveat | While a watcher runs, a subfolder that owes a file is replaced by one of another name | [T521](bugs/T521.md) |
+| A missing caveat | A gap in a `build` folder's day reaches a midnight. `days` tells of no gaps | [W3](bugs/W3.md) |
+| A missing caveat | A site goes back to between two withdrawals of one tap under 0.7.0, and publishes past the archived version before any run | [O421](bugs/O421.md) |
+| A refusal that can cost a day a file | Two interfaces of one tap get the same broadcasts | [P522](bugs/P522.md) |
+| A refusal that can cost a day a file | Two overlapping writers rotate at the same packet | [P524](bugs/P524.md) |
+| A refusal that can cost a day a file | Time slices of a file with two interfaces overlap | [P523](bugs/P523.md) |
+| A wrong selection | `=host=inside` drops the second address of `10.1.0.1/10.1.0.2` | [R527](bugs/R527.md) |
+| A missing note | An error message above a URL passes for an empty list under `=skip` | [R526](bugs/R526.md) |
+| A missing note | A name with a port, a path or a star above a list passes for its heading | [R528](bugs/R528.md) |
+| A missing finding | A host's scan and a flood that it answers hide each other | [R523](bugs/R523.md) |
+| A missing finding | A slow sweep hides its host's outward burst | [R524](bugs/R524.md) |
+| A missing finding | One busy hour hides a beacon that lasts all day | [R525](bugs/R525.md) |
+| A missing finding | A server's outage through midnight gets no finding the next day, and a tap's is listed twice | [R530](bugs/R530.md) |
+| A misleading finding | An upload to a site that others use too is listed as its flood | [R521](bugs/R521.md) |
+| A misleading finding | A steady flood that begins late in an hour is two findings | [R522](bugs/R522.md) |
+| A misleading finding | A long flood's sources are also listed as beacons | [R529](bugs/R529.md) |
+| A misleading finding | A flood whose victim answers with over ten times the packets is listed as transfers | [J307](bugs/J307.md) |
+| Too much access | Until it is revoked, a stolen worker can read data, miscount, and have published captures go early by filling disks. It can halt the cluster with a key that has never followed a catalog of 0.8.0, or with a second stolen machine | [J309](bugs/J309.md), [machine-keys](machine-keys.md) |
+| Too much access | A key that no catalog of 0.8.0 has seen is dated ahead of both the cluster's clock and the caller's | [O313](bugs/O313.md) |
+| Too much access | A node whose pause a hypervisor hides from every clock may take a revoked token for a minute | [D10](bugs/D10.md) |
 | A refusal | A clock has whole seconds, and packets differ only in their payloads. A filler has the time of its recorder's first file | [J431](bugs/J431.md), [J432](bugs/J432.md) |
-| A wait | Two watchers of 0.7.0 had one tap and one relative path. A day that was taken back gains a file, and loses a list of tiles before it is archived again | [T422](bugs/T422.md), [O422](bugs/O422.md) |
-| A refusal | An exact overlap follows a first packet that is minutes early, or 100 equal fillers. A wrong time falls in a real day that has expired | [J314](bugs/J314.md), [P303](bugs/P303.md) |
-| Overload | Each new coordinator gives way to a backlog before its first audit, so a cluster that keeps changing its coordinator doesn't repair | [J312](bugs/J312.md) |
-| Too much access | Until it is revoked, a stolen worker can read data, miscount and halt the cluster. By filling disks, or by forging reports of disks or clocks as a relay, it can have published captures go early, though only once their matrix is safe | [machine-keys](machine-keys.md) |
-| Too much access | A node whose pause a hypervisor hides from every clock may take a revoked token for a minute. One machine can't show this | [D10](bugs/D10.md) |
+| A refusal | An exact overlap follows 100 equal fillers. A wrong time falls in a real day that has expired, or wrong times span over 2 s of a capture that is no longer kept | [J314](bugs/J314.md), [P303](bugs/P303.md) |
 | A refusal | Two unlisted taps see little but the same broadcasts, or a file must be compared with one that is no longer kept. List the taps, or give `--separate` | [shared-packets](shared-packets.md) |
+| Overload | With 20 or more nodes on a core, a cluster crawls and may change its coordinator. No run of 2,000 nodes has reached its close since release 0.6.0, and none has been tried with this one | [J17](bugs/J17.md) |
+| Overload | Files with stray times are dearer to judge beside unlisted taps, so a backlog on starved nodes can outlast `send --timeout`. Several files with packets in hundreds of days stall the coordinator for a second | [J471](bugs/J471.md), [overlapping-files](overlapping-files.md) |
+| Overload | On a busy machine, a zone that returns with old disks may not be seen to be whole within 180 s | [J312](bugs/J312.md) |
+| A wait | A merge of hundreds of counted rotations takes minutes to send | [H504](bugs/H504.md) |
 | A wait | A cluster of three with a node off can't migrate from 0.4.0 | [O24](bugs/O24.md) |
 | A wait | A restore drops a sign-off that followed a withdrawal, if 0.5.0 had served from both the lost catalog and the old one. An open file of under 100 packets is sent up to five minutes late | [O48](bugs/O48.md), [T72](bugs/T72.md) |
 | A wait | What `rsync --append` adds to a file that `--remove-sent` has just removed needs another run of rsync. A deleted day needs `send --done` if it had more of a file than the watcher had sent, even once all of it is back | [T81](bugs/T81.md), [T142](bugs/T142.md) |
 | A wait | A full cluster has lost a node, and the copies that one node must gain of one day's matrices don't fit in its reserve, which grows with them up to 15% of the disk. It refuses uploads until it gets more room | [C162](bugs/C162.md) |
-| A wait | A shard is missing, and disks have no room for five more (at most 160 MiB), as with quotas of a few GB or less. It isn't made again, and whatever must read it stops and names the full node. Raise `disk_bytes` | [C204](bugs/C204.md) |
-| A wait | Disks are full, and the oldest day's bytes need more room than the disks' reserve. Its captures then stay, and uploads are refused until there is more room | [lack-of-room](lack-of-room.md) |
-| A needless halt | In a cluster that can serve without workers, such as one of three nodes, a lagging control node and one with an old disk can restart without the third, so that a restore is needed. After a power cut, a restore can ask for `--without` though every disk is sound. So it can if a history is lost within 5 s of its first new node | [J4](bugs/J4.md), [J26](bugs/J26.md), [O130](bugs/O130.md) |
-| A wait | The power fails just after a new control node begins to serve, before its progress is recorded. Its disk then passes for an old one, so a bare majority that includes it waits for another control node. Nothing is lost | [J313](bugs/J313.md) |
-| A needless halt | After a power cut, a control node of a lost history can keep a sound majority waiting. Stop it until the others serve | [O202](bugs/O202.md) |
+| A wait | Disks were full before the oldest day was published, and its bytes need more than the reserve. Uploads are refused until there is more room | [J316](bugs/J316.md) |
+| A wait | A file that must be compared with counted ones comes by `PUT` to a node that can't hold it. No room is made for it, as it is for `send` | [J450](bugs/J450.md) |
+| A needless halt | In a cluster that can serve without workers, such as one of three nodes, a lagging control node and one with an old disk can restart without the third, so that a restore is needed. After a power cut, a restore can ask for `--without` though every disk is sound | [J4](bugs/J4.md), [J26](bugs/J26.md) |
+| A wrong message | An upload whose `--timeout` runs out may say that no node answered | [J470](bugs/J470.md) |
+| A false alarm | For a minute after a file has been refused as a copy, `health` still calls for room for it. A sound node was once reported on a busy machine | [O529](bugs/O529.md), [K3](bugs/K3.md) |
 | A crash | A simulation once crashed in a library. That could not be repeated, so it has no test | [J25](bugs/J25.md) |
-| Overload | When 2,000 nodes that shared cores were offered a day's files at once, sound nodes were called down, and the rounds fell minutes behind. No such run has reached its close since release 0.6.0 | [J17](bugs/J17.md), [J19](bugs/J19.md), [J32](bugs/J32.md) |
+| Slowness | The coordinator is nearly saturated at 2,000 simulated nodes | [J19](bugs/J19.md) |
 | Slowness | A close straight after a day's backlog takes 22 s. Small late files cause far larger writes. With 300 live taps and one-core control nodes, `--so-far` was over a minute old, and the close took 42 s | [large-site](large-site.md), [thousand-machines](thousand-machines.md), [J28](bugs/J28.md), [J31](bugs/J31.md) |
 | Slowness | `hunt` took 29 s on a full day without earlier days. A node that turns slow just as a close begins can make it take 25 s | [hunt-speed](hunt-speed.md), [slow-nodes](slow-nodes.md) |
