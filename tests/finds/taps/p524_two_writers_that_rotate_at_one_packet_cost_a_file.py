@@ -1,7 +1,6 @@
 """An old writer and its successor both rotate at one packet, as `tcpdump -G` does after a pause.
 
-The old one is stopped 30 packets later, and stamps each 2 µs later.
-In the control, it rotates a packet later.
+The old one is stopped 30 packets later, and stamps each 2 µs later. In the control, it rotates at the next.
 """
 
 from common import CONTROL, DAY, numbered, run, site, write
