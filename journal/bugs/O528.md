@@ -4,6 +4,6 @@
 - **How it showed:** A day expires and is taken back. East's sign-off is withdrawn, and that reaches the archive. The site goes back to disks on which the day has expired. Another tap signs it off, and `archive --to` exits 0. The archive's readers are now told of another life with as many packets, but not of east. `archive DAY --from ARCHIVE#LIFE`, with the first life, gives the cluster's readers no word of east either. Only a second `--from` does.
 - **Promise:** docs/archive.md says that the archive keeps the withdrawals that the cluster has forgotten, and that `--from` gives them back.
 - **Cause:** `with_archived_caveats` is used only for a day that the cluster holds. `_amend` in `archive/copying.py` and `take_day_back` in `archive/taking_back.py` read one entry alone.
-- **Suggested fix:** Add the caveats of `own_lives` in both places.
-- **Fix:** None yet.
-- **Test:** `tests/finds/operator/o528_an_expired_day_forgets_a_later_lifes_withdrawal.py`.
+- **Fix:** An expired day gets the caveats of its later lives both when its entry is amended and when it is taken back.
+- **Cost:** Those lives' entries are read.
+- **Test:** `test_a_later_lifes_withdrawal_reaches_the_first_also_if_the_site_goes_back` in `tests/site/test_expired_days.py`.
