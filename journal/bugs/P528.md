@@ -1,7 +1,7 @@
 # P528: Broadcasts that fall between two quiet interfaces' rotations silently count once
 
 - **Found by** an independent tester of the fixes to counting.
-- **How it showed:** Two tcpdumps with `-G 4` captured two ports of a bridge into one tap's folder, and neither was restarted. Each had about two packets a second of its own, and a fifth of its packets were broadcasts that both got. Four of 30 such taps lost one or two packets within 20 s, and nothing was refused. The script's day has 398 of 400. It is new: release 0.7.0 counted all 30 exactly, and the script's files too.
+- **How it showed:** Two tcpdumps with `-G 4` captured two ports of a bridge into one tap's folder, and neither was restarted. Each had about two packets a second of its own, and a fifth of its packets were broadcasts that both got. Nine of 60 such taps lost one or two packets within 20 s, and nothing was refused. The script's day has 398 of 400. It is new: release 0.7.0 counted all 60 exactly, and the script's files too.
 - **Promise:** Each packet record counts once, and a tap's several writers need no option (docs/captures.md, docs/taps.md). [P442](P442.md) names this cost only for interfaces that differ in under about 3% of their frames.
 - **Cause:** If one interface's file ends with the broadcasts that begin a file of the other, they reach a real beginning and a real end. `Matching.is_telling` in `plan/matching.py` then needs only two frames, or one that the beginning file stamped first.
 - **Suggested fix:** Don't let frames to broadcast and multicast addresses prove an overlap. See also [P522](P522.md).
