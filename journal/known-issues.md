@@ -4,6 +4,8 @@ The worst come first. Each link gives the cause, and what was tried.
 
 | Effect | When | Bugs |
 | --- | --- | --- |
+| Too few packets | One dumpcap's rotations part packets that two of its interfaces both saw | [P527](bugs/P527.md) |
+| Too few packets | Broadcasts fall between the rotations of two quiet interfaces of one tap | [P528](bugs/P528.md) |
 | A double count | Two filters of one capture come under two taps' names. An overlap has one packet, or lasts up to 2 s with a file that has gone. A common burst among empty hours has under eight packets, or lies in one second | [J302](bugs/J302.md), [T428](bugs/T428.md), [J301](bugs/J301.md), [H505](bugs/H505.md) |
 | A double count | A writer's short last file lies within its successor's | [P521](bugs/P521.md) |
 | A double count | A mirror gives each packet of an overlap three times | [P525](bugs/P525.md) |
@@ -30,6 +32,7 @@ The worst come first. Each link gives the cause, and what was tried.
 | A missing finding | A server's outage through midnight gets no finding the next day, and a tap's is listed twice | [R530](bugs/R530.md) |
 | A misleading finding | An upload to a site that others use too is listed as its flood | [R521](bugs/R521.md) |
 | A misleading finding | A steady flood that begins late in an hour is two findings | [R522](bugs/R522.md) |
+| A misleading finding | Three small sweeps of a host are listed as four | [R531](bugs/R531.md) |
 | A misleading finding | A long flood's sources are also listed as beacons | [R529](bugs/R529.md) |
 | A misleading finding | A flood whose victim answers with over ten times the packets is listed as transfers | [J307](bugs/J307.md) |
 | Too much access | Until it is revoked, a stolen worker can read data, miscount, and have published captures go early by filling disks. It can halt the cluster with a key that has never followed a catalog of 0.8.0, or with a second stolen machine | [J309](bugs/J309.md), [machine-keys](machine-keys.md) |
