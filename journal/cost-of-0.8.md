@@ -43,9 +43,11 @@ All 4,348,668 hourly cells are compared with a plain count of the streams. The r
 | 240 nodes, unlisted taps | **Failed.** After 776 s and three kills, 118 senders had given up by their `--timeout`, with 1,067 files acknowledged. The coordinator also changed once with no fault |
 | The same cluster started again, and all files sent again | Stopped after 43 files, since it was too slow and could have hidden a loss |
 | Then only the 373 files that the first run hadn't acknowledged | 133 came in about 170 s. The taps were then listed, and the other 240 came in about 55 s. **Every cell was right** |
+| A new cluster, with `--listed` | **Stopped for lack of time** after about 470 s and two kills, with 636 files acknowledged. No sender had given up, and no cell was judged |
 
-So nothing was lost or counted twice, but **with unlisted taps the day did not go through in one attempt.** It was no livelock: in one process, no file of 160 that came together needed over five offers.
+So nothing was lost or counted twice, but **the day never went through in one attempt.** No livelock was seen: files kept coming, and in one process no file of 160 that came together needed over five offers.
 The coordinator had a sixth of a core, and spent a quarter to a third of its samples on offers, [which strays make dearer](bugs/J471.md). Acknowledgements nearly stopped for over three minutes after the first kill, and fell to one a second after the second. Most senders then [named the wrong cause](bugs/J470.md).
+With listed taps it was no quicker after a kill, so comparisons are not the whole cause. In one profile then, the coordinator had a ninth of a core, and over a third of its samples were in writing signs of life to waiting calls.
 
 - Two nodes logged a traceback for a reset handshake while the cluster was being stopped. That wasn't traced.
 - `make demo` passed on two other cores. A first try, on the cores of the 240 nodes, was still publishing when it was stopped after five minutes.

@@ -1,6 +1,6 @@
 # J312: redundancy was not shown to return within 180 s
 
-Status: open in part. Its seed has since passed, but has also missed the limit again on a busy machine.
+Status: open in part. Its seed has since passed, but has also failed twice on a busy machine.
 
 - **Found by** a review of the project's own records.
 - **How it showed:** In `crowds`, seed 4703, a zone came back with old disks, and the first audit came after 140 s.
@@ -14,6 +14,7 @@ Status: open in part. Its seed has since passed, but has also missed the limit a
 - **Further reruns:** `python -m tests.faults local --scenario crowds --seed 4703 --count 10 --out DIR` at 7da586d0. The later ones were made to look for that hang, and don't undo the first.
   - On eight cores, beside a full CI, it **failed.** Two recoveries took 21 and 62 s, and the zone with old disks wasn't seen to be clear in 180 s. The term stayed. The first audit came after about 70 s, and from 97 s on the record, which keeps only the first two unsettled days, shows no missing copy. But two new days had yet to be seen by any audit, and a move of slots and a node's 3 s of silence each made all days unaudited again. Why the audits took so long wasn't traced. The record has no wrong answer, but five days were never read back.
   - On the same cores it then **passed,** with 16 faults, and recoveries of 24, 17, 66 and 30 s. Every day was read back, and no promise was broken.
-- **The load that went on:** No hang was seen. After the last recovery the load still fills and retires the day that it has begun. In the run that passed, filling a day took up to 280 s and retiring it 70 s, so six minutes on fewer cores needs no hang. The stopped run's record is gone, so that is an inference.
+  - On six of them it **failed.** Its recoveries took 64, 60, 179 and 55 s. One Python reading of a filling day, with its bytes and services, took **492 s** and was then right. Meanwhile the harness gave that day up, since no reading had shown it the followed files' packets. The other days were read back with no wrong answer. The run was stopped in its last check, of deletion.
+- **The load that went on:** Nothing was seen to hang for good. After the last recovery the load still fills and retires the day that it has begun, which took up to 280 and 70 s in the run that passed. That, or one such reading, would explain six minutes, but neither is shown for the stopped run. Where the reading spent its eight minutes wasn't traced.
 - **Cost:** Closes and backlogs share the coordinator with audits during a repair. That wasn't timed.
 - **Test:** `tests/placement/test_repair_under_load.py`. The run itself is an expected failure in `tests/cluster/test_starved_nodes.py`, which CI doesn't run.
