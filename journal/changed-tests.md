@@ -403,9 +403,50 @@ The fault runs' judges and the simulation's are as they were in 0.7.0.
 
 ### Changed by the review itself
 
-No second reader has checked these.
+[The next review](#the-later-changes-for-080) checked these, and `is_refused` above.
 
 | Change | Why |
 | --- | --- |
 | `test_new_nodes_take_a_drain…` shrinks its old disks before the new nodes join | It measured them first and shrank them afterwards. A join writes a checkpoint, so one disk began at 108% of its size, and at 100% in 0.7.0. The checkpoint must now find room on full disks. The seed, limits and assertions stand, and nine seeds pass |
 | The benchmarks' made-up files have the same times in their hours as in their samples | The hours put every packet in one second. Comparisons now go by both, and asked for a reading that no stand-in answers |
+
+## The later changes for 0.8.0
+
+A reader who wrote none of them checked every change to an existing test or benchmark from 94fcd04a to 7f66c0bb, and four earlier ones. Those that only add cases, take off an expected failure, or follow a name are left out.
+The limits, workloads and seeds in `faults/` are unchanged. A verdict comes from reading, unless it says that a test passes or fails. Each such test was run with the hash seed 0.
+
+### Weaker
+
+| Change | Verdict |
+| --- | --- |
+| [T423](bugs/T423.md)'s expected failure no longer asks for a sign-off once the deleted file is back | Weaker. Notes of 0.7.0 can't tell that file from another with its filler, so the old test asked too much. The day must be held and `--done` named. A file without a filler must still sign off |
+| `test_a_few_strays_get_no_file_refused`, which is newer than 94fcd04a, became an expected failure | Weaker. Its rule let merged files count twice ([J460](bugs/J460.md)). Only strays within 2 s must pass now, and [P303](bugs/P303.md) is open |
+| P303's tests of strays that wait in an expired day are gone | Weaker. They went with a fix that was undone. The new test demands a refusal, and the exact count once the day is back |
+| [J309](bugs/J309.md)'s expected failure now has nodes with keys | Narrower. The old test asked nodes that have every right to distrust each other. Without keys, a false claim still halts a cluster. The new one tries four false proofs |
+| [O130](bugs/O130.md)'s expected failure stops the journal's timer, where it made every checkpoint hang | An easier fault, but the old test was wrong, since the fix must wait for a checkpoint. It also makes one call to have the joins written. Without that, the stopped timer leaves them unwritten and the upload waits. The assertions stand |
+| `faults/panels.py` ignores the caveats of the console's comparison, except `scaled` | Slightly weaker. That answer now has caveats, so the old check was wrong. The figures must be exact as before, but a false or missing caveat there passes |
+| `is_refused` asks up to 15 times, not 10 | The right reason may come 5 simulated seconds later than in 0.7.0, but only while an audit is owed. Each try must still be refused. The file's 18 tests pass with 10 too, but that goes by the schedule |
+| The new random writers of `client/test_real_writers.py` drop no frames of a flood, and space them out | It was narrowed because it failed. One such drop is an expected failure ([P442](bugs/P442.md)) |
+
+### As strict, or stricter
+
+| Change | Why |
+| --- | --- |
+| `Fork.true_history` publishes shared files on three of the five old nodes | It changed after failures, but the old set-up was wrong: it left to luck whether the node in both histories had a copy. Two tests that were tried with it never end, and log that no copy can be reached. Both pass when the schedule shifts. Seeds and assertions stand |
+| `test_health_names_a_node_that_is_switched_off…` waits for the first audit | The old test fails only because `health` then gives another true reason for uncounted copies. The whole answer is still compared |
+| `site/test_day_life.py` has three more steps | Its two seeds now run other orders. The old orders still pass |
+| An overlap with a dropped packet counts, in two tests | They demanded a refusal, and now demand the exact frames |
+| [J316](bugs/J316.md)'s test has a second case, and may fill the disks again | The old case stays an expected failure. The new one must store its bytes after the first filling, and then expire |
+| `wait_for_room` gets its request from a node's trial | A sender's own word was [C404](bugs/C404.md). The assertions stand |
+| The scripts of C204, C404 and P442 to P444 gave way to tests | They demand the same outcomes. Those of C204, P443 and P444 no longer use real nodes, and C204's has no `verify --deep` |
+| `test_all_readers_agree…` leaves out the time of publication | The old test failed if two stores published in different minutes. All else is compared |
+| `test_a_bucket_answers…` waits for the day's bytes | They could come between the two runs, and the second would rightly copy them. The assertions stand |
+| The rig for etcd waits for a killed member's threads, and asks again while there is no leader | Both were faults of the rig. Two waits that avoided J313 are gone, which is stricter |
+| A quiet tap has one finding for each stretch | The hours are the same, and a repeated finding now fails. The test cuts the stretches with the product's own `episodes`, so it doesn't check that rule |
+| `analysis/test_one_version.py` has each day in one file | Its two files had a true gap, which `test_caveats.py` now tests. The assertions stand |
+| O421's doubt has an id | So has a real one. The test demands more, and the case that remains is an expected failure |
+| `make` takes the hash seed from a checksum of the source | Stricter over many changes. But any edit of the source draws a new order, so a passing run speaks only for that exact source |
+| The local benchmark starts each machine in its own session, and `bench/overload.py` gives each file its own packets | Their checks stand. The senders' share of the cores and their work differ, so times can't be compared with earlier ones |
+| `simulation/rounds.py` can search its captures (ee6f05c6) | It calls the product's search on the real bytes, and excuses nothing |
+| `test_new_nodes_take_a_drain…` shrinks its disks first (bd9e3b2b) | The old test was wrong to begin with a disk over its size. The disks are still 91% full, and the old order passes today too |
+| The made-up files' hours have their samples' times (0101072d) | So have real files' |
