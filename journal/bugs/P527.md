@@ -5,5 +5,6 @@
 - **Promise:** Each packet record counts once, and no acknowledged packet is lost (docs/captures.md). The same records all count if they are in one file.
 - **Cause:** dumpcap writes its interfaces' packets in turns. So a file can end with one interface's packets of some time, and the next begin with the other's. `_hashes` in `capture/prints.py` leaves out the interface, so `plan/matching.py` pairs those as a restart's overlap.
 - **Suggested fix:** Never pair packets of two interfaces if both files describe the same interfaces. Also ask, as for one tick, that frames repeat no more around an overlap than within it.
-- **Fix:** None yet.
-- **Test:** `tests/finds/taps/p527_one_dumpcaps_rotations_lose_packets_of_a_second_interface.py`.
+- **Fix:** A print's hash has the number of its pcapng interface, so two interfaces' packets never pair. If both files describe several interfaces, `are_shared` tells them apart too.
+- **Cost:** A brief overlap counts twice if dumpcap is restarted with its interfaces in another order. An overlap of such a file with a pcap file is refused, and no longer joined. The three quarters of `plan/sharing.py` know no interfaces, so rotations that 0.7.0 refused may still be refused. The fix wasn't tried with a real dumpcap, or by an independent tester.
+- **Test:** `test_one_writers_rotation_between_two_interfaces_turns_loses_nothing` in `tests/client/test_two_interfaces.py`.

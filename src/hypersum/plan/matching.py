@@ -22,12 +22,13 @@ from hypersum.plan.sharing import ENOUGH_MARKS, MIRRORED, SHARE
 from hypersum.plan.spans import DAY_US, Span
 
 MAX_RANGES = 1000  # Each drop or stray parts a range, and a receipt keeps them all.
-MAX_UNPAIRED = 2**22  # Prints of 32 bytes.
+MAX_UNPAIRED = 2**22  # Prints of 40 bytes.
 # A gap is a stretch of packets that only one of the two has. Each of the first few needs so many pairs,
 # and each further one so many. More are a sign of two filters, or of threads with some packets in common.
 FEW_GAPS, PAIRS_FOR_FEW, PAIRS_FOR_MORE = 8, 4, 32
 PAIRS_FOR_LEAD = 100  # Before a restart's overlap, the old file has a packet for so many pairs.
 SAME_STAMPS = 100  # Writers that each read the clock don't agree on so many values of its last three digits.
+FEED = 100  # So many broadcasts in a row are one link's feed, and no lull on two links of one network.
 SWAP = 4  # Places by which a flood's packet may lie beyond the edge of an overlap.
 TRIES = 16  # Places at which an overlap may begin. More come only of frames that repeat within a microsecond.
 _Keys = npt.NDArray[np.uint64]
@@ -257,7 +258,14 @@ class Matching:
         """Whether they have just one pair, which could be one of a new writer's first two packets."""
         skews_us = abs(self._first_pairs[0]["time_us"] - self._first_pairs[1]["time_us"])
         is_close = self._pairs == len(self._rare) == 1 and bool(skews_us[0] <= USUAL_SKEW_US)
-        return is_close and self._begins_a_file()
+        return is_close and self._begins_a_file() and not self._may_be_two_links()
+
+    def _may_be_two_links(self) -> bool:
+        """Whether the pairs could be the broadcasts that a switch gave two ports between their rotations."""
+        ours, theirs = self._first_pairs
+        are_slices = self.is_long() and np.array_equal(ours["time_us"], theirs["time_us"])
+        is_feed = (are_slices or self._pairs >= FEED) and not any(map(len, self._gaps()))
+        return bool(ours["is_broadcast"].all()) and not is_feed
 
     def _begins_a_file(self) -> bool:
         """An earlier append of the other may have ended with that file's first packet."""
@@ -269,6 +277,8 @@ class Matching:
 
     def is_telling(self) -> bool:
         """Whether the pairs are more than a mirror's duplicates, a flood, keepalives or a broadcast give."""
+        if self._may_be_two_links():
+            return False
         ours, theirs = self._first_pairs
         new, old = sorted(self._sides, key=lambda side: side.end)
         may_go_on = old.first or old.end < SHARED_START or not old.unpaired()[-1]
@@ -308,6 +318,15 @@ def _in_both(ours: tuple[_Keys, Prints], theirs: tuple[_Keys, Prints]) -> tuple[
     return ours[1][here], theirs[1][there]
 
 
+def _without_flooded(ours: Prints, theirs: Prints, possible: int) -> tuple[Prints, Prints]:
+    """Leave out the pairs that are broadcasts, if they were stamped apart and each link has much else."""
+    are_flooded = ours["is_broadcast"]
+    equal = np.count_nonzero(are_flooded & (ours["time_us"] == theirs["time_us"]))
+    if len(ours) >= SHARE * possible or equal >= SHARE * np.count_nonzero(are_flooded):
+        return ours, theirs
+    return ours[~are_flooded], theirs[~are_flooded]
+
+
 def _by_chance(ours: Prints, theirs: Prints) -> int:
     """Count those that would be common if one clock were a second fast or slow. A coarse one gives many."""
     own, its = (one["frame"] + one["time_us"].astype(np.uint64) for one in (ours, theirs))
@@ -323,9 +342,11 @@ def are_shared(ours: Prints, theirs: Prints, *, begin_alike: bool) -> bool:
         )
     sides = ours, theirs = ours[ours["content"] != 0], theirs[theirs["content"] != 0]
     have_openings = all((own["content"] >> 16).any() for own in sides)
-    keys = (own["rank"].astype(np.uint64) << 32 | _after_header(own) * have_openings for own in sides)
+    keys = [own["rank"].astype(np.uint64) << 32 | _after_header(own) * have_openings for own in sides]
+    if all(own["interface"].all() for own in sides):  # Two interfaces of one writer may both see a packet.
+        keys = [key ^ own["interface"] for key, own in zip(keys, sides, strict=True)]
     own_rare, its_rare = map(_rare, sides, keys)
-    own, its = _in_both(own_rare, its_rare)
+    own, its = _without_flooded(*_in_both(own_rare, its_rare), min(len(own_rare[0]), len(its_rare[0])))
     same = own[abs(own["time_us"] - its["time_us"]) <= USUAL_SKEW_US]
     are_many = len(np.unique(same["frame"])) >= ENOUGH_MARKS and 2 * len(same) >= len(own)
     if are_many and len(same) >= ENOUGH_MARKS + 2 * _by_chance(own_rare[1], its_rare[1]):

@@ -24,7 +24,7 @@ from hypersum.work.pieces import Pieces
 from hypersum.work.searching import ask
 from hypersum.work.site import all_of
 
-BATCH = 2**20  # Prints of 32 bytes, from one reading.
+BATCH = 2**20  # Prints of 40 bytes, from one reading.
 FIRST_BATCH = 2**17  # Most readings show no run, and need no more.
 
 

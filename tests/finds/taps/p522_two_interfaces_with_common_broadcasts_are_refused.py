@@ -1,6 +1,7 @@
 """Two interfaces of one tap are on one network, so a fifth of their packets are the same broadcasts.
 
 The second gets each 3 µs after the first. In the control, each has broadcasts of its own.
+They have unicast addresses, as when a switch floods frames for a host that it has yet to learn.
 """
 
 import struct

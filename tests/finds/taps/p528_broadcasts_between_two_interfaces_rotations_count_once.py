@@ -1,6 +1,7 @@
 """Two quiet interfaces of one tap get the same two broadcasts, 3 µs apart, and share no other packet.
 
 One rotates just before them, and the other just after. In the control, both rotate before them.
+They have unicast addresses, as when a switch floods frames for a host that it has yet to learn.
 """
 
 from common import CONTROL, built, numbered, run, write
