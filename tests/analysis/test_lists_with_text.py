@@ -203,3 +203,27 @@ def test_a_hunt_says_that_it_watches_nothing(tmp_path):
     store = publish(tmp_path, {("2026-03-01", 1): {("10.0.0.1", "10.0.0.2"): 1}})
     feed = save(tmp_path, "# none today\n")
     assert "--watch: the list has no address" in run(store, f"hunt 2026-03-01 --watch @{feed}").stderr
+
+
+@pytest.mark.parametrize("cell", ["pair 10.1.0.1/10.1.0.2", "10.1.0.1/10.1.0.2"])
+def test_an_address_after_a_slash_is_no_mask(tmp_path, cell):
+    table = f"site,routers\nsouth,10.8.0.1/24\nwest,at 10.9.0.1/255.255.255.0\neast,{cell}\n"
+    hosts = Addresses.parse(["10.8.0.1", "10.9.0.1", "10.1.0.1", "10.1.0.2"])
+    assert read(tmp_path, table, ":routers=host=inside") == hosts
+    with pytest.raises(AmbiguousList, match="has one inside"):
+        read(tmp_path, f"site,routers\nsouth,10.8.0.1/24\neast,{cell}\n", ":routers=host")
+
+
+def test_a_sentence_above_a_url_is_no_heading_of_an_empty_list(tmp_path):
+    with pytest.raises(HypersumError, match="holds no address"):
+        read(tmp_path, "Rate limit exceeded\nhttps://feed.example/help\n", ":1=skip")
+    assert read(tmp_path, "url\nhttps://bad.example/a\n", ":1=skip") == Addresses()
+    assert read(tmp_path, "Bad URL\nhttps://bad.example/a\n", ":Bad URL=skip") == Addresses()
+    assert read(tmp_path, "Bad URL,seen\nhttps://bad.example/a,today\n", ":1=skip") == Addresses()
+
+
+@pytest.mark.parametrize(
+    "line", ["a.example:443", "a.example/x.exe", "*.a.example", "a.xn--p1ai", "a.example b.example"]
+)
+def test_a_name_in_any_form_that_passes_for_a_heading_is_told(line):
+    assert "for a heading" in "".join(passed_over(f"{line}\n10.0.0.1\n"))

@@ -37,7 +37,7 @@ _OCTET = r"(?:25[0-5]|2[0-4][0-9]|[01]?[0-9]?[0-9])"
 # With its length or its range's end. Dotted numbers in a longer name, such as a reverse one, are no address.
 _V4_INSIDE = re.compile(
     rf"(?<![^\W_])(?<!\w\.)({_OCTET}(?:\.(?:{_OCTET}|\*)){{3}})"
-    r"(?:/[0-9.]*[0-9]|(?:-[0-9.]*[0-9])?(?![^\W_]|\.\w))"
+    rf"(?:/{_NO_ADDRESS}[0-9.]*[0-9]|(?:-[0-9.]*[0-9])?(?![^\W_]|\.\w))"
 )
 _V6_INSIDE = re.compile(
     r"(?<![^\W_])((?:[0-9a-f]{1,4}|(?=::))(?::[0-9a-f]{0,4}){2,7}(?:(?:\.[0-9]+){3})?)(?<![0-9a-f]:)"

@@ -37,6 +37,7 @@ _ANY_REMARK = re.compile(r"#|(?<!:)//|\s;|;$")
 _LOOSE_REMARK = re.compile(r"(?<!\S)(?:#(?![0-9]+:?\s)|//)|(?:#|//)\s|\s;").match
 _MARKUP = re.compile(r"\s*<[!?a-zA-Z]").match
 _URL = re.compile(r"\s*\w+://\S+\s*").fullmatch
+_HAS_LABELS = re.compile(r"\w\.[^\W\d_]{2}").search
 _NUMERIC = re.compile(r"[0-9]\S*").fullmatch
 _ONE_WORD = re.compile(r"[0-9a-fA-F.:]+(?:/[0-9]+)?").fullmatch
 
@@ -71,7 +72,7 @@ def grid_of_text(text: str) -> Grid:
 
     if not separator:
         mistyped = [row for row in above if _NUMERIC(" ".join(row[1]))]
-        names = [row for row in above if row not in mistyped and is_indicator(armed(" ".join(row[1])))]
+        names = [row for row in above if row not in mistyped and all(map(_may_be_name, row[1]))]
         return Grid(
             rows, SPACES, [" ".join(cells) for _, cells in above][-1:], mistyped, doubtful_titles=names
         )
@@ -79,6 +80,10 @@ def grid_of_text(text: str) -> Grid:
         _uncommented(line, separator) for line in islice(_lines(text), start - 1) if _REMARK.match(line)
     ]
     return Grid(rows, SEPARATORS[separator], *_headings(above, remarks, first))
+
+
+def _may_be_name(word: str) -> bool:
+    return bool(is_indicator(word := armed(word)) or _HAS_LABELS(word))
 
 
 def _headings(
