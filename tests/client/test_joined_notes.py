@@ -283,3 +283,10 @@ def test_a_file_that_is_back_holds_no_other_watcher_of_its_tap(site, monkeypatch
     watch_from("west")
     site.wait(3 * IDLE_S)
     assert site.signed == [("both", MONDAY)], site.notes[-1]
+
+
+def test_a_subfolder_that_is_replaced_under_a_running_watcher_keeps_its_hold(site):
+    site.watch(".")
+    site.lose_a_file()
+    site.move("north", to_another_disk=True)
+    site.require_held_until_it_is_back("north")

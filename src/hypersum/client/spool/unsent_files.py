@@ -265,9 +265,17 @@ class Owed:
             folders = {one.path.parent: one.key[0] for one in sights}
             return {Folder.at(path).identity: tap for path, tap in folders.items()}
 
+        folder_at = cache(Folder.at)
+
+        def tap_now(key: CaptureKey, debt: Debt) -> str:
+            """Its folder may have been renamed. If that is nowhere to be found, any may have replaced it."""
+            if tap := taps_by_folder().get(debt.folder_identity):
+                return tap
+            return key[0] if key[0] in taps or folder_at(_path_of(debt).parent).identity else ANY_TAP
+
         def what_is_left(key: CaptureKey, inode: int, debt: Debt) -> Debt | None:
             if debt.folder_identity and (debt.gone_on or (key, inode) not in heads):
-                tap = taps_by_folder().get(debt.folder_identity, key[0])  # It may just have been renamed.
+                tap = tap_now(key, debt)
                 debt = debt if debt.holds(key, tap) else replace(debt, taps=(*debt.taps, tap))
             if debt.is_corrected:
                 return _while_it_stays(inode, debt, sights)
