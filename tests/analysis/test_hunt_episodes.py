@@ -174,3 +174,50 @@ def test_a_slow_upload_adds_up_at_any_rate(packets):
 def test_a_download_beside_two_smaller_ones_is_no_flood():
     talks = {9: [cells(PEER, HOST, 60_000), cells(many(2), HOST, 20_000), cells(many(30, 130), HOST, 80)]}
     assert {f.kind for f in news(on_the_last_day(talks, FEW_DAYS), site=HOME)} == {"transfer"}
+
+
+@pytest.mark.parametrize("days", [DAYS[-1:], FEW_DAYS], ids=len)
+@pytest.mark.parametrize(
+    ("sender", "receiver", "packets", "others", "each"),
+    [(HOST, PEER, 15_000, ip("10.3.0.1") + 256 * np.arange(30), 100), (PEER, HOST, 30_000, many(5), 3000)],
+)
+def test_a_transfer_is_named_beside_a_smaller_crowd(days, sender, receiver, packets, others, each):
+    talks = {9: [cells(sender, receiver, packets), cells(others, receiver, each)]}
+    found = news(on_the_last_day(talks, days), site=HOME)
+    assert [(f.address, f.peer, f.hours) for f in found if f.kind == "transfer"] == [(sender, receiver, [9])]
+
+
+@pytest.mark.parametrize("days", [DAYS[-1:], FEW_DAYS], ids=len)
+@pytest.mark.parametrize("minutes", [(10, 60), (1, 60, 60, 5), (60, 10)], ids=str)
+def test_a_steady_flood_is_one_at_whatever_minute_it_begins(days, minutes):
+    talks = {hour: [cells(many(300), HOST, count)] for hour, count in enumerate(minutes, 3)}
+    found = news(on_the_last_day(talks, days), site=HOME)
+    assert [(f.kind, f.hours, f.value) for f in found] == [("flood", [*talks], 300)]
+
+
+@pytest.mark.parametrize("packets", [300, 4000, 20_000])
+def test_a_busy_hour_hides_no_beacon(packets):
+    talks = {hour: [cells(HOST, PEER, packets if hour == 12 else 20)] for hour in range(24)}
+    found = news(on_the_last_day(talks, FEW_DAYS), site=HOME)
+    assert [(f.value, len(f.hours)) for f in found if f.kind == "beacon"] == [(20, 24)]
+    assert [f.hours for f in found if f.kind != "beacon"] == [[12]] * (packets == 20_000)
+
+
+@pytest.mark.parametrize(("caller", "is_answered"), [("10.3.0.1", True), (HOST, False)])
+def test_a_long_floods_sources_are_no_beacons(caller, is_answered):
+    flood = [cells(many(300), HOST, 10), *[cells(HOST, many(300), 10)] * is_answered]
+    talks = {hour: flood + [cells(caller, PEER, 20)] * (hour < 18) for hour in range(10, 24)}
+    found = news(on_the_last_day(talks, FEW_DAYS), site=HOME)
+    assert sorted((f.kind, f.address, f.peer) for f in found) == [
+        ("beacon", caller, PEER),
+        ("flood", HOST, None),
+    ]
+
+
+@pytest.mark.parametrize("is_outward", [True, False])
+def test_a_slow_sweep_explains_no_packets_to_the_internet(is_outward):
+    talks = {hour: [cells(HOST, ip(f"10.9.{hour}.1") + np.arange(2), 1)] for hour in range(24)}
+    talks[17].append(cells(HOST, many(20) if is_outward else ip("10.9.0.1") + 256 * np.arange(16), 500))
+    found = news(on_the_last_day(talks, FEW_DAYS), site=HOME)
+    assert [(f.kind, f.hours) for f in found if f.kind != "scan"] == [("change", [17])] * is_outward
+    assert [f.address for f in found if f.kind == "scan"] == [HOST]

@@ -33,6 +33,7 @@ MOST_VARIATION = 1.1  # up to that of a call in every other hour.
 LEAST_VARIATION = 0.1  # A more even link ranks no higher.
 EXACT_HOURS = 8  # With fewer hours of traffic, evenness alone proves nothing.
 SLIPS = 2  # Hours in which a beacon may be absent or off its count.
+BURST_TIMES = 3  # So many times all but the SLIPS busiest hours is more than a beacon's calls.
 MOST_PACKETS = 3600  # An hour. More than one a second is a stream.
 KNOWN_CALLERS = 10  # On one earlier day.
 HABIT_DAYS = 3
@@ -69,8 +70,9 @@ def _of_day(keys: Words, day: int, eve: Sequence[Cells], layers: Layers, frame: 
     keys, totals, runs, is_new = keys[kept], totals[kept], runs[kept], is_new[kept]
     packets, score = _counts(keys, layers.days[day][:WHOLE_DAY]), np.zeros(len(keys))
 
+    packets[is_new] = _without_bursts(packets[is_new])
     both = np.hstack([np.zeros_like(packets[is_new]), packets[is_new]])
-    both[runs[is_new] > 0, : len(HOURS)] = _counts(keys[is_new & (runs > 0)], eve)
+    both[runs[is_new] > 0, : len(HOURS)] = _without_bursts(_counts(keys[is_new & (runs > 0)], eve))
     ends = len(HOURS) + HOURS[-1] - (packets[is_new, ::-1] > 0).argmax(axis=1)
     last_hours = np.take_along_axis(both, ends[:, None] + np.arange(-HOURS[-1], 1), axis=1)
     score[is_new] = np.maximum(_evenness(packets[is_new]), _evenness(last_hours))
@@ -148,6 +150,14 @@ def _called_its_subnet(link: Words, days: Sequence[Cells]) -> bool:
 
 def _counts(keys: Words, layers: Sequence[Cells]) -> Floats:
     return range_sums(np.hstack([keys, keys]), layers)[:, 0].T.astype(float, order="C")
+
+
+def _without_bursts(packets: Floats) -> Floats:
+    """Level the few hours amid a row's others that are far above them, as when an implant gets a task."""
+    level = np.sort(packets, axis=1)[:, [-1 - SLIPS]]
+    is_active = np.pad(packets > 0, [(0, 0), (1, 1)])
+    is_burst = (packets > BURST_TIMES * level) & (level > 0) & is_active[:, :-2] & is_active[:, 2:]
+    return np.where(is_burst, level, packets)
 
 
 def _evenness(packets: Floats) -> Floats:

@@ -97,7 +97,7 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
     is_resident: bool = False  # The address was there on most of the other days.
     is_stranger: bool = False  # It was there on none.
     is_steady: bool = False  # It is busy around the clock.
-    has_inside_peers: bool = False  # Its `peer` is inside, or most of its new peers are.
+    has_inside_peers: bool = False  # Its `peer` is inside, or most of its new peers or sent packets.
     run: int = 0  # The days just before, through which it has gone on.
     is_recurring: bool = False  # It stands out in its day, but the address's history has the like.
     peer: bytes | None = None
@@ -143,6 +143,11 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
         return self.rule == "packets" and self.peer is not None
 
     @property
+    def is_lopsided(self) -> bool:
+        """Whether a flood came beside a larger transfer, which is in its `value` but not in its `packets`."""
+        return self.rule == "packets" and not self.manner and self.packets < self.value
+
+    @property
     def is_sweep(self) -> bool:
         """Whether an inside host tried many others."""
         is_scan = self.rule in PEER_RULES and not self.by_destination and not self.is_prefix
@@ -185,19 +190,20 @@ def strongest(events: Iterable[Event], frame: Frame) -> list[Event]:
     return kept
 
 
-def with_busiest_peer(event: Event, row: Cells, frame: Frame) -> Event:
+def with_busiest_peer(event: Event, row: Cells, frame: Frame) -> list[Event]:
     """Name a transfer's other end. `row` has at least its FEW_LINKS busiest links.
 
-    It is a flood instead if the other sources would be one without those, and have a real share.
+    There is a flood too if the other sources would be one without those, and have a real share.
     """
     others = event.value - int(np.sort(row.counts)[-FEW_LINKS:].sum())
     least = max(MIN_PACKETS, CROWD_SHARE * event.value, ERRATIC_TIMES * event.usual)
-    if event.by_destination and event.peak != WHOLE_DAY and others >= least:
-        return replace(event, manner="")
     top = int(row.counts.argmax())
     peer = column_of(row.keys[top : top + 1])
     is_inside = bool(frame.inside.holds(peer)[0])
-    return replace(event, peer=packed(peer), packets=int(row.counts[top]), has_inside_peers=is_inside)
+    transfer = replace(event, peer=packed(peer), packets=int(row.counts[top]), has_inside_peers=is_inside)
+    if event.by_destination and event.peak != WHOLE_DAY and others >= least:
+        return [transfer, replace(event, manner="", packets=event.value - transfer.packets)]
+    return [transfer]
 
 
 def episodes(hours: Iterable[int]) -> list[tuple[int, ...]]:

@@ -107,7 +107,7 @@ class History:
 
         return list(chain(*each(of_section, list(Section)[1:])))
 
-    def with_peer(self, event: Event) -> Event:
+    def with_peer(self, event: Event) -> list[Event]:
         """Name the other end of a transfer whose row no single scan held."""
         section = section_of(event.address, event.by_destination)
         view = between(self.during(event.span, event.day), section, Addresses.of([event.range]))

@@ -76,6 +76,7 @@ def _sides(events: Sequence[Event]) -> Iterable[list[Event]]:
     sides = defaultdict[bool, list[Event]](list)
     for event in events:
         scans = [e for e in events if e.rule in PEER_RULES and not set(e.hours).isdisjoint(event.hours)]
+        scans = [scan for scan in scans if event.has_inside_peers or not scan.is_sweep]
         lead = max(scans, key=lambda scan: (not scan.is_recurring, scan.score), default=event)
         sides[(event if event.rule in PEER_RULES else lead).is_sweep].append(event)
     return sides.values()
@@ -134,7 +135,7 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
         *floods,
         *_without_strays([event for event in scans if event not in settling]),
         *transfers,
-        *kinds["beacon"],
+        *_beacons(kinds["beacon"], floods),
         *senders,
         *_unexplained(history, others, senders),
         *_silences(history, kinds["silence"]),
@@ -143,6 +144,20 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
 
 def _both_ends(links: Sequence[Event]) -> list[Event]:
     return [*links, *(replace(link, address=link.peer) for link in links)]
+
+
+def _beacons(events: Sequence[Event], floods: Sequence[Event]) -> list[Event]:
+    """Drop each crowd of even links between outsiders and a host, in the hours of its flood."""
+    flooded, crowds = defaultdict[bytes | None, set[int]](set), defaultdict[Hashable, list[Event]](list)
+    for flood in floods:  # It may be too faint to stand out in its first hour and its last.
+        flooded[flood.address].update(hour + step for hour in flood.hours for step in (-1, 0, 1))
+    for event in events:
+        if not event.is_inside and flooded[event.peer].issuperset(event.hours):
+            crowds["to", event.peer].append(event)
+        if not event.has_inside_peers and flooded[event.address].issuperset(event.hours):
+            crowds["from", event.address].append(event)
+    dropped = {event for crowd in crowds.values() if len(crowd) > KNOWN_CALLERS for event in crowd}
+    return [event for event in events if event not in dropped]
 
 
 def _without_strays(scans: Sequence[Event]) -> list[Event]:
@@ -324,6 +339,8 @@ def _transfers(events: Sequence[Event], floods: Sequence[Event], beacons: Sequen
 def _is_of_flood(transfer: Event, flood: Event) -> bool:
     """Whether a transfer, one of whose ends was flooded, may be the flood's packets or the replies."""
     if 2 * len(set(transfer.hours) & set(flood.hours)) < len(transfer.hours):
+        return False
+    if flood.is_lopsided and 2 * transfer.packets > flood.excess:
         return False
     packets = flood.packets * (len(flood.hours) if transfer.peak == WHOLE_DAY else 1)
     if transfer.address == flood.address and transfer.manner != "two-way" and flood.rule in PEER_RULES:

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Words, packed
@@ -50,6 +51,7 @@ CARPET_BESIDE_HOSTS = 128
 SHARED_TIMES = 4  # No host has a quarter of a carpet, or 4 times its share of what a prefix does.
 BURST_HOURS = 6  # A daily rise that lasts longer is a working day, and not worth listing.
 THIN_PEERS, THIN_PACKETS = 1000, 1.6  # At 2 packets each, busy servers with short exchanges stand out.
+AS_WIDE = 0.9  # With this share of an hour's peers, the next may have the same crowd.
 ROAMING_SHARE = 0.98  # Of a scanner's peers, which it meets only once.
 
 _MEASURES = {"packets": (Measure.PACKETS, Measure.TOP_PACKETS), "peers": (Measure.PEERS, Measure.TOP_PEERS)}
@@ -84,13 +86,23 @@ def is_rise(value: float, high: float, low: float, least: float) -> bool:
     return bool(rise(values, highs, lows, least).marks[0])
 
 
-def _by_weight(hours: tuple[int, ...], peers: Counts, packets: Counts) -> Iterator[tuple[int, ...]]:
-    """Set apart the hours with far more packets than the widest, which can't speak for them."""
+def _by_weight(
+    hours: tuple[int, ...], peers: Counts, packets: Counts
+) -> Iterator[tuple[tuple[int, ...], int]]:
+    """Set apart the hours with far more packets than the widest, which can't speak for them.
+
+    Each part comes with its peak. An hour beside a far heavier one of its width is only that one's edge.
+    """
+
+    def most(hour: int) -> float:
+        return float(max(2 * packets[hour], PROBE_PACKETS * peers[hour], MIN_PACKETS))
+
     while hours:
         widest = max(hours, key=lambda hour: peers[hour])
-        most = max(2 * packets[widest], PROBE_PACKETS * peers[widest], MIN_PACKETS)
-        yield tuple(hour for hour in hours if packets[hour] <= most)
-        hours = tuple(hour for hour in hours if packets[hour] > most)
+        beside = [h for h in hours if abs(h - widest) == 1 and peers[h] >= AS_WIDE * peers[widest]]
+        peak = max((h for h in beside if packets[h] > most(widest)), key=lambda h: packets[h], default=widest)
+        yield tuple(hour for hour in hours if packets[hour] <= most(peak)), peak
+        hours = tuple(hour for hour in hours if packets[hour] > most(peak))
 
 
 def least_new(rule: Rule, by_destination: bool) -> int:
@@ -279,7 +291,12 @@ class _Rows:
             more["is_part"] = value != int(self._table.counts[measure, day, peak, at])
             if self._lengths != HOST and not manner:
                 more["busiest"] = int(own[top]), int(before[top])
-            yield self._event(rule, day, at, hours, peak, value, usual, score, manner, **more)
+            event = self._event(rule, day, at, hours, peak, value, usual, score, manner, **more)
+            if rule == "packets" and event.is_inside and not (event.by_destination or event.is_prefix):
+                event = replace(
+                    event, has_inside_peers=bool(2 * grown[Measure.INSIDE_PACKETS] >= event.excess)
+                )
+            yield event
 
     def _stretches(self, rule: Rule, day: int, at: int, found: Rise, is_steady: bool) -> Iterator[_Stretch]:
         """Yield each episode of a row. The hours of a host's transfers are apart from its others."""
@@ -297,14 +314,15 @@ class _Rows:
             parts = [
                 hours for hours in parts if not is_link[hours[0]] or sizes[list(hours)].max() >= MIN_TRANSFER
             ]
+        peaks = {hours: hours[sizes[list(hours)].argmax()] for hours in parts}
         if rule == "peers" and is_host:
             spread = np.maximum(counts[Measure.PACKETS] - counts[Measure.TOP_PACKETS], 0)[:, :WHOLE_DAY]
             packets = spread[day] - (spread[others] if others else spread[0, ~marks[:WHOLE_DAY]]).max(
                 initial=0
             )
-            parts = [part for hours in parts for part in _by_weight(hours, sizes, packets)]
-        for hours in parts:
-            peak, score = hours[sizes[list(hours)].argmax()], scores[list(hours)].max()
+            peaks = dict(part for hours in parts for part in _by_weight(hours, sizes, packets))
+        for hours, peak in peaks.items():
+            score = scores[list(hours)].max()
             if score == scores[:WHOLE_DAY].max():
                 score = scores.max()  # The whole day's goes to its strongest episode.
             yield _Stretch(hours, peak, own[:, peak], lowest[:, peak], score)

@@ -9,6 +9,7 @@ from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
 from functools import cache
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -176,7 +177,7 @@ def _last_ids(found: Iterable[Ranked]) -> dict[str, str]:
 
 def _with_peers(history: History, events: Sequence[Event]) -> list[Event]:
     divided = each(history.with_peer, [event for event in events if event.lacks_peer])
-    return [*divided, *(event for event in events if not event.lacks_peer)]
+    return [*chain(*divided), *(event for event in events if not event.lacks_peer)]
 
 
 def _without_echoes(writer: Writer, events: Sequence[Event]) -> list[Event]:

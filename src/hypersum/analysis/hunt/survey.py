@@ -71,13 +71,14 @@ class Survey(Reduction[bytes], frozen=True):
                     able = np.flatnonzero(rules.may_stand_out(days, frame, section, lengths))
                     for which in _batches(able, step):
                         table = cells.with_hours(days[which], bits)
-                        yield from map(named, rules.events_of(table, frame, section, lengths))
+                        for event in rules.events_of(table, frame, section, lengths):
+                            yield from named(event)
             if section.by_destination:
                 yield from beacons(cells, frame)
 
-        def named(event: Event) -> Event:
+        def named(event: Event) -> list[Event]:
             if not event.lacks_peer:
-                return event
+                return [event]
             first = section.prefix + event.address
             last = first + b"\xff" * (len(event.address) + 1)
             row = add([cells.days[event.day][hour].between(first, last) for hour in event.span])
