@@ -221,3 +221,11 @@ def test_a_slow_sweep_explains_no_packets_to_the_internet(is_outward):
     found = news(on_the_last_day(talks, FEW_DAYS), site=HOME)
     assert [(f.kind, f.hours) for f in found if f.kind != "scan"] == [("change", [17])] * is_outward
     assert [f.address for f in found if f.kind == "scan"] == [HOST]
+
+
+@pytest.mark.parametrize("counts", [(20, 20, 20), (20, 20, 20, 4), (15, 15, 15, 15)], ids=str)
+def test_small_sweeps_are_not_listed_again_as_their_sum(counts):
+    sweeps = dict(zip((2, 8, 14, 20), counts, strict=False))
+    talks = {hour: [cells(HOST, ip(f"10.9.{hour}.1") + np.arange(n), 1)] for hour, n in sweeps.items()}
+    found = news(on_the_last_day(talks, FEW_DAYS), site=HOME)
+    assert sorted((f.hours, f.value) for f in found) == [([hour], n) for hour, n in sweeps.items() if n > 4]

@@ -64,10 +64,19 @@ def _by_time(events: Sequence[Event]) -> list[list[Event]]:
         is_more = is_light and event.rule == "packets" and event.excess > REPLY_TIMES * lead.value
         return event.is_during(lead) and not is_more
 
+    def summed_by(event: Event) -> list[list[Event]]:
+        """Return the sweeps that a rule with a higher least size has only added up."""
+        sweeps = [own for own in incidents if own[0].rule == "new-neighbours" and own[0].is_during(event)]
+        hours = tuple(hour for own in sweeps for hour in own[0].hours)
+        return sweeps if event.rule == "new-peers" and event.is_during(replace(event, hours=hours)) else []
+
     incidents = list[list[Event]]()
     for event in sorted(events, key=lambda event: (_telling(event), -event.score)):
-        own = next((own for own in incidents if accounts_for(own[0], event)), None)
-        incidents.append([event]) if own is None else own.append(event)
+        takers = [own for own in incidents if accounts_for(own[0], event)][:1] or summed_by(event)
+        for own in takers:
+            own.append(event)
+        if not takers:
+            incidents.append([event])
     return incidents
 
 
