@@ -62,3 +62,5 @@ It costs up to two more questions for each section and length of prefix, which r
 | --- | --- | --- |
 | 2 offices | 0.24, 0.24, 0.24 | 72, 72, 72 of 72 |
 | Campus of 200 | 1.48, 1.48, 1.52 | 87, 87, 86 of 99. Each misses one |
+
+With R521, R522, R524, R525 and R529 fixed, the campus gave the same again: 1.52 findings on a quiet day, and 86 of 99 incidents. The offices were not measured again.
