@@ -114,7 +114,8 @@ def collation(
     own_us, other_us = spans = own_span(new, HOUR_US), own_span(earlier, HOUR_US)
     common_us = common_span(new, earlier, spans) if own.days == other.days else meet(own_us, other_us)
     gap = meet(*spans)
-    reach_us = SKEW_US if known else USUAL_SKEW_US * (not (own.start and other.start))  # One has just begun.
+    has_just_begun = not own.start or bool(own.parent and not other.start)
+    reach_us = SKEW_US if known else USUAL_SKEW_US * has_just_begun
     if common_us[0] > common_us[1] and 0 < gap[0] - gap[1] <= reach_us:
         common_us = gap[::-1]
     first_us, last_us = common_us
