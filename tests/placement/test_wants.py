@@ -27,7 +27,8 @@ def test_a_file_that_only_its_small_node_cannot_hold_costs_no_capture(tmp_path):
             machine.capacity = 4_200_000
         await site.fill([-2, -1], sizes=[8000])
         await asyncio.sleep(15)
-        await hold_leaves(site, small, max(0, 700_000 - small.used_bytes()))
+        # Its other blobs may be moved to emptier disks, so these alone must leave too little for the file.
+        await hold_leaves(site, small, max(500_000, 700_000 - small.used_bytes()))
         await asyncio.sleep(3)
         with patch("hypersum.node.spooling.SPOOL_MEMORY_BYTES", 1000):
             for _ in range(3):
