@@ -1,25 +1,26 @@
 # What the fixes of 0.8.0 cost in time
 
 Each bug's file names the cost of its own fix. This is their sum on ordinary work, with no overlapping files and no faults.
-`bench/release.py DIR build cluster` ran three times each for e8b2c505 and c21059bd, in turn, on 32 cores of an AMD EPYC that ran nothing else. All answers agreed.
+`bench/release.py DIR build cluster` ran three times each for e8b2c505 and d54e8d0e, in turn, on 32 cores of an AMD EPYC that ran nothing else. All answers agreed.
 The figures are seconds: the median, and the worst of the three.
 
 | Step | 0.7.0 | With the fixes |
 | --- | --- | --- |
-| `build` of 40 million packets in zstd, on one core | 18.37, 21.76 | 18.04, 18.49 |
-| The same, uncompressed | 14.81, 17.79 | 14.56, 15.06 |
-| `build` of one large file in zstd | 7.65, 8.69 | 7.31, 7.67 |
-| The same, uncompressed | 4.57, 6.76 | 4.69, 4.74 |
-| `send` of the day to six nodes | 3.63, 3.70 | 3.63, 3.82 |
-| `publish` | 0.38, 0.41 | 0.24, 0.26 |
-| `send` of a late file | 0.49, 0.66 | 0.53, 0.76 |
-| Its `publish` | 1.09, 1.18 | 1.13, 1.21 |
-| `rebuild` | 1.85, 1.94 | 1.76, 2.06 |
-| `hunt` | 0.98, 1.27 | 0.97, 1.07 |
-| `export` | 1.47, 1.76 | 1.37, 1.63 |
-| `send` of 200 tiny files | 19.13, 21.21 | 18.87, 21.91 |
+| `build` of 40 million packets in zstd, on one core | 19.96, 28.58 | 17.49, 21.05 |
+| The same, uncompressed | 17.91, 22.66 | 14.28, 15.27 |
+| `build` of one large file in zstd | 8.53, 10.70 | 7.86, 8.29 |
+| The same, uncompressed | 5.18, 7.65 | 4.42, 4.72 |
+| `send` of the day to six nodes | 3.47, 4.22 | 3.89, 3.90 |
+| `publish` | 0.35, 0.72 | 0.28, 0.35 |
+| `send` of a late file | 0.70, 0.74 | 0.88, 0.89 |
+| Its `publish` | 0.95, 0.98 | 1.08, 1.16 |
+| `rebuild` | 1.88, 2.14 | 1.85, 1.91 |
+| `hunt` | 1.52, 2.22 | 1.48, 2.11 |
+| `export` | 1.50, 2.50 | 1.37, 1.42 |
+| `send` of 200 tiny files | 16.58, 17.07 | 18.82, 26.07 |
 
-No median is over a tenth worse, which is within the spread of the runs. Most of 0.7.0's worst figures are from the first run, which also generated the captures.
+Sending is slower: by 12% for the day, 26% for a late file and 14% for tiny files, in the median. The last two were slower in every run. Most of 0.7.0's worst figures are from the first run, which also generated the captures, and its `build` varied too much to show a gain.
+The same comparison with the earlier c21059bd had shown no median over a tenth worse.
 Files that do overlap cost more: see [overlapping files](overlapping-files.md).
 
 ## A backlog on 240 starved nodes

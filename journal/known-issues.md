@@ -16,24 +16,17 @@ The worst come first. Each link gives the cause, and what was tried.
 | A miscount | Overlapping writers drop identical frames within 10 ms of each other, or reorder them across the overlap's edge | [P442](bugs/P442.md) |
 | A loss | Under a file server that leaves no sign, `--remove-sent` removes a silent writer's file when a second writer begins | [J303](bugs/J303.md) |
 | Lost bytes and services | A day loses a tile of its bytes and a capture, but not its leaves. `archive --from` doesn't mend it, and the archive then has them only under the older `--version` | [O526](bugs/O526.md) |
-| A missing caveat | No scan ever saw a lost file, and its neighbours are quiet | [J304](bugs/J304.md) |
-| A missing caveat | While a watcher runs, a subfolder that owes a file is replaced by one of another name | [T521](bugs/T521.md) |
+| A missing caveat | No scan ever saw a lost file, and its neighbours are quiet. A spool's files are moved elsewhere while their folder stays, so its holds don't follow | [J304](bugs/J304.md), [debts](debts.md) |
 | A missing caveat | A gap in a `build` folder's day reaches a midnight. `days` tells of no gaps | [W3](bugs/W3.md) |
 | A missing caveat | A site goes back to between two withdrawals of one tap under 0.7.0, and publishes past the archived version before any run | [O421](bugs/O421.md) |
 | A refusal that can cost a day a file | Two interfaces of one tap get the same broadcasts | [P522](bugs/P522.md) |
 | A refusal that can cost a day a file | Two overlapping writers rotate at the same packet | [P524](bugs/P524.md) |
 | A refusal that can cost a day a file | Time slices of a file with two interfaces overlap | [P523](bugs/P523.md) |
-| A wrong selection | `=host=inside` drops the second address of `10.1.0.1/10.1.0.2` | [R527](bugs/R527.md) |
-| A missing note | An error message above a URL passes for an empty list under `=skip` | [R526](bugs/R526.md) |
-| A missing note | A name with a port, a path or a star above a list passes for its heading | [R528](bugs/R528.md) |
+| A missing note | A one-word error above a URL passes for an empty list under `=skip` | [R526](bugs/R526.md) |
 | A missing finding | A host's scan and a flood that it answers hide each other | [R523](bugs/R523.md) |
-| A missing finding | A slow sweep hides its host's outward burst | [R524](bugs/R524.md) |
-| A missing finding | One busy hour hides a beacon that lasts all day | [R525](bugs/R525.md) |
+| A missing finding | Three busy hours hide a beacon that lasts all day | [R525](bugs/R525.md) |
 | A missing finding | A server's outage through midnight gets no finding the next day, and a tap's is listed twice | [R530](bugs/R530.md) |
-| A misleading finding | An upload to a site that others use too is listed as its flood | [R521](bugs/R521.md) |
-| A misleading finding | A steady flood that begins late in an hour is two findings | [R522](bugs/R522.md) |
-| A misleading finding | Three small sweeps of a host are listed as four | [R531](bugs/R531.md) |
-| A misleading finding | A long flood's sources are also listed as beacons | [R529](bugs/R529.md) |
+| A misleading finding | A long flood's inside sources, and those of a flood of a subnet, are also listed as beacons | [R529](bugs/R529.md) |
 | A misleading finding | A flood whose victim answers with over ten times the packets is listed as transfers | [J307](bugs/J307.md) |
 | Too much access | Until it is revoked, a stolen worker can read data, miscount, and have published captures go early by filling disks. It can halt the cluster with a key that has never followed a catalog of 0.8.0, or with a second stolen machine | [J309](bugs/J309.md), [machine-keys](machine-keys.md) |
 | Too much access | A key that no catalog of 0.8.0 has seen is dated ahead of both the cluster's clock and the caller's | [O313](bugs/O313.md) |
