@@ -4,11 +4,11 @@ The worst come first. Each link gives the cause, and what was tried.
 
 | Effect | When | Bugs |
 | --- | --- | --- |
-| Too few packets | One dumpcap's rotations part packets that two of its interfaces both saw | [P527](bugs/P527.md) |
-| Too few packets | Broadcasts fall between the rotations of two quiet interfaces of one tap | [P528](bugs/P528.md) |
+| Too few packets | Two quiet interfaces of one tap both get a few unicast frames between their rotations. Release 0.7.0 counted both | [P528](bugs/P528.md) |
 | A double count | Two filters of one capture come under two taps' names. An overlap has one packet, or lasts up to 2 s with a file that has gone. A common burst among empty hours has under eight packets, or lies in one second | [J302](bugs/J302.md), [T428](bugs/T428.md), [J301](bugs/J301.md), [H505](bugs/H505.md) |
-| A double count | A writer's short last file lies within its successor's | [P521](bugs/P521.md) |
-| A double count | A mirror gives each packet of an overlap three times | [P525](bugs/P525.md) |
+| A double count | A writer's short last file lies within its successor's, and its earlier file comes after both | [P521](bugs/P521.md) |
+| A double count | A mirror gives each packet of an overlap five times, or three times over more than 50 µs | [P525](bugs/P525.md) |
+| A double count | A brief overlap has only a few broadcasts, or dumpcap restarts with its interfaces in another order | [P528](bugs/P528.md), [P527](bugs/P527.md) |
 | A double count | An overlap has only one packet and its mirrored copy | [P526](bugs/P526.md) |
 | A double count | After a deletion, a file's first packet counts again if a release before 0.7.0 took a converted copy that dates it in another day | [J305](bugs/J305.md) |
 | A double count | A restore joins two histories whose overlapping files a release before 0.8.0 took | [P443](bugs/P443.md) |
@@ -19,8 +19,8 @@ The worst come first. Each link gives the cause, and what was tried.
 | A missing caveat | No scan ever saw a lost file, and its neighbours are quiet. A spool's files are moved elsewhere while their folder stays, so its holds don't follow | [J304](bugs/J304.md), [debts](debts.md) |
 | A missing caveat | A gap in a `build` folder's day reaches a midnight. `days` tells of no gaps | [W3](bugs/W3.md) |
 | A missing caveat | A site goes back to between two withdrawals of one tap under 0.7.0, and publishes past the archived version before any run | [O421](bugs/O421.md) |
-| A refusal that can cost a day a file | Two interfaces of one tap get the same broadcasts | [P522](bugs/P522.md) |
-| A refusal that can cost a day a file | Two overlapping writers rotate at the same packet | [P524](bugs/P524.md) |
+| A refusal that can cost a day a file | Two interfaces of one tap get eight of the same unicast frames. A restart's overlap has only broadcasts, and under 100 | [P522](bugs/P522.md) |
+| A refusal that can cost a day a file | Two writers' files begin at the same packet, and come before the files that they follow | [P524](bugs/P524.md) |
 | A refusal that can cost a day a file | Time slices of a file with two interfaces overlap | [P523](bugs/P523.md) |
 | A missing note | A one-word error above a URL passes for an empty list under `=skip` | [R526](bugs/R526.md) |
 | A missing finding | A host's scan and a flood that it answers hide each other | [R523](bugs/R523.md) |
