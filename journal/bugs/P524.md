@@ -5,5 +5,6 @@
 - **Promise:** A restarted writer's overlap counts once, and costs no file ([J314](J314.md)). docs/captures.md excepts files that begin with the same packet, and [J501](J501.md) has a like cost, but the code assumes that no restart gives such files.
 - **Cause:** `Matching.is_telling` in `plan/matching.py` accepts no difference of stamps if `_begin_together`, even if one file goes on long after the other, and the two files before them are known to overlap.
 - **Suggested fix:** Take such files for a restart if one ends long before the other, or if their predecessors have a run in common.
-- **Fix:** None yet.
-- **Test:** `tests/finds/taps/p524_two_writers_that_rotate_at_one_packet_cost_a_file.py`.
+- **Fix:** Files that begin together may be stamped apart if the day has two overlapping files of their tap that ended together, within the hour before. That one file is longer isn't taken for a sign, since followed threads that each get every packet look so too. The fix wasn't tried with real writers, or by an independent tester.
+- **Still open:** The same files, if they come before those two. They then pass for such threads.
+- **Test:** `test_two_writers_may_rotate_at_one_packet` in `tests/client/test_rotating_writers.py`, which also has expected failures for what is open.

@@ -12,7 +12,7 @@ from hypersum.errors import Refused
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.offers import Around, Offer, as_kept, left_elsewhere
-from hypersum.plan.overlaps import Collation, collation, known_between
+from hypersum.plan.overlaps import Collation, collation, is_rotation, known_between
 from hypersum.plan.receipt import Common, Receipt, Segment
 from hypersum.plan.scattered import Lookup, Tracing, are_one_file
 from hypersum.plan.screening import are_plainly_distinct
@@ -90,8 +90,10 @@ class Inquiry:
             ):
                 continue
             known = known_between(own, other, self._commons, self._overlapping)
-            job = collation(new, earlier, known, is_suspect=key in self._suspects)
+            is_restart = bool(self._commons or key in ledger.commons) and not (own.parent or other.parent)
+            job = collation(new, earlier, known, is_suspect=key in self._suspects, is_restart=is_restart)
             if job and not ((done := self._collated.get(other.upload)) and done.answers(job)):
+                job = replace(job, is_rotation=is_rotation(job, ledger))
                 yield replace(job, other=as_kept(day, ledger, index), **_neighbour(own, other, day, ledger))
 
     def readings(self, name: str, new: Receipt) -> tuple[Receipt, list[Search], list[Lookup]]:

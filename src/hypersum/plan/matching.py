@@ -29,6 +29,7 @@ FEW_GAPS, PAIRS_FOR_FEW, PAIRS_FOR_MORE = 8, 4, 32
 PAIRS_FOR_LEAD = 100  # Before a restart's overlap, the old file has a packet for so many pairs.
 SAME_STAMPS = 100  # Writers that each read the clock don't agree on so many values of its last three digits.
 FEED = 100  # So many broadcasts in a row are one link's feed, and no lull on two links of one network.
+BURST = 4  # A mirror of several ports may give a packet so many times, within `USUAL_SKEW_US`.
 SWAP = 4  # Places by which a flood's packet may lie beyond the edge of an overlap.
 TRIES = 16  # Places at which an overlap may begin. More come only of frames that repeat within a microsecond.
 _Keys = npt.NDArray[np.uint64]
@@ -47,9 +48,8 @@ class Side:
 
     def take(self, prints: Prints) -> None:
         is_timely = (self._common_us[0] <= prints["time_us"]) & (prints["time_us"] <= self._common_us[1])
-        frames = np.concatenate([self.timely["frame"], prints["frame"][is_timely]])
-        frames, counts = np.unique(frames, return_counts=True)
-        self.repeated = frames[(counts > MIRRORED) | np.isin(frames, self.repeated)]
+        frames, are_mirrored = _mirrored(np.concatenate([self.timely, prints[is_timely]]))
+        self.repeated = frames[~are_mirrored | np.isin(frames, self.repeated)]
         is_free = ~_are_in(self._taken, prints["number"])
         self.timely = np.concatenate([self.timely, prints[is_timely & is_free]])
         self.strays = np.concatenate([self.strays, prints[~is_timely & is_free]])
@@ -85,6 +85,16 @@ class Side:
         outside = self.strays["number"][(times_us < self._own_us[0]) | (self._own_us[1] < times_us)]
         edges = np.array([self.first, *np.ravel(self.common), self.end])
         return np.asarray(np.diff(edges - np.searchsorted(outside, edges))[::2])
+
+
+def _mirrored(prints: Prints) -> tuple[_Keys, npt.NDArray[np.bool_]]:
+    """Return the different frames, and whether a mirror explains how often each comes."""
+    order = np.argsort(prints["frame"])
+    frames, firsts, counts = np.unique(prints["frame"][order], return_index=True, return_counts=True)
+    times_us = prints["time_us"][order]
+    lengths_us = np.maximum.reduceat(times_us, firsts) - np.minimum.reduceat(times_us, firsts)
+    is_burst = (counts <= BURST) & (lengths_us > 0) & (lengths_us <= USUAL_SKEW_US)
+    return frames, (counts <= MIRRORED) | is_burst
 
 
 def _are_in(ranges: Holes, numbers: Places) -> npt.NDArray[np.bool_]:
@@ -275,7 +285,7 @@ class Matching:
         ours, theirs = (own["time_us"] for own in self._first_pairs)
         return len(np.unique(ours[ours == theirs])) >= ENOUGH_MARKS
 
-    def is_telling(self) -> bool:
+    def is_telling(self, *, is_rotation: bool) -> bool:
         """Whether the pairs are more than a mirror's duplicates, a flood, keepalives or a broadcast give."""
         if self._may_be_two_links():
             return False
@@ -294,7 +304,7 @@ class Matching:
             # Files that begin with nearly the same packet are a conversion, or threads behind a mirror.
             lead = max(side.first + side.unpaired()[0] for side in self._sides)
             is_restart = lead >= self._pairs // PAIRS_FOR_LEAD and not self._begin_together()
-            return is_close and _frames(self._rare) >= needed and is_restart
+            return is_close and _frames(self._rare) >= needed and (is_restart or is_rotation)
         if length_us:
             return _frames(ours) >= needed
         # They have one tick of a coarse clock. If the two have a mirror's copies, packets nearby repeat more.

@@ -40,6 +40,7 @@ class Collation(Struct, frozen=True):
     known: tuple[Common, ...]  # What other parts of the two files have in common.
     sequel: Segment | None = None  # The append that continues the other.
     prequel: Segment | None = None  # What the upload continues.
+    is_rotation: bool = False  # They begin together, after two overlapping files that ended together.
 
 
 class Collated(Struct, frozen=True):
@@ -105,9 +106,12 @@ def _are_marked_apart(*segments: Segment) -> bool:
 
 
 def collation(
-    new: Receipt, earlier: Receipt, known: tuple[Common, ...], *, is_suspect: bool
+    new: Receipt, earlier: Receipt, known: tuple[Common, ...], *, is_suspect: bool, is_restart: bool
 ) -> Collation | None:
-    """Return the reading that two of a tap's files need, unless their samples rule out a common run."""
+    """Return the reading that two of a tap's files need, unless their samples rule out a common run.
+
+    It `is_restart` if one of them overlaps a third, whose writer may have left a last short file within it.
+    """
     own, other = new.segment, earlier.segment
     if not (known or is_suspect) and _are_marked_apart(own, other):
         return None
@@ -136,7 +140,7 @@ def collation(
     ]
     is_suspect = is_suspect or ours.have_one_of(theirs)
     # One that lies well within the other is wholly common or not at all, which `sharing.py` finds sooner.
-    is_within = any(
+    is_within = not is_restart and any(
         _lies_in(span, marks.amid_us) or (one.parent and _lies_in(span, outer, ROTATION_S * US))
         for one, span, marks, outer in ((own, own_us, theirs, other_us), (other, other_us, ours, own_us))
     )
@@ -148,6 +152,24 @@ def collation(
     ):
         return Collation(other, common_us, own_us, other_us, min(signs, default=None), known)
     return None
+
+
+def is_rotation(job: Collation, ledger: Ledger) -> bool:
+    """Whether two writers that are known to overlap have rotated at one packet, as `tcpdump -G` may."""
+
+    def ends_before(key: str, ranges: Holes) -> bool:
+        if (index := ledger.index_of(key)) is None:
+            return False
+        one = ledger.receipts[index]
+        is_its_end = one.tap == job.other.tap and ranges[-1][1] == one.segment.end
+        return is_its_end and 0 <= job.own_us[0] - own_span(one, HOUR_US)[1] <= HOUR_US
+
+    begin_together = not job.other.parent and abs(job.own_us[0] - job.other_us[0]) <= SKEW_US
+    return begin_together and any(
+        ends_before(key, one.ours) and ends_before(one.other, one.theirs)
+        for key, commons in ledger.commons.items()
+        for one in commons
+    )
 
 
 def _narrowed(span: Span, other: Span) -> Span:

@@ -152,7 +152,7 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
         holds = await _follow(matching := Matching(own, other, starts), own, other)
         is_known = bool(job.known and own.common)
         if is_known or (holds and matching.is_whole()):
-            is_proven = is_known or await asyncio.to_thread(matching.is_telling)
+            is_proven = is_known or await asyncio.to_thread(matching.is_telling, is_rotation=job.is_rotation)
             common = Common(job.other.key, job.other.sure_file, own.common, other.common)
             if not is_proven and matching.is_one_packet():
                 is_proven = await _goes_on_beside(pieces, segment, job, common)

@@ -1,0 +1,66 @@
+"""A restart's overlap counts once though its writers rotate within it, or a mirror multiplies it."""
+
+import pytest
+
+from tests.capture import wire
+from tests.client.test_overlaps import count_as, either_order, later, need_separate
+from tests.client.test_real_writers import numbered
+from tests.client.test_shared_packets import NOON_US, merged
+
+
+def mirrored(packets, copies):
+    return merged(*(later(packets, 5 * copy) for copy in range(copies)))
+
+
+@either_order
+@pytest.mark.parametrize("common", [6, 30, 300])
+def test_two_writers_may_rotate_at_one_packet(common, order):
+    new = numbered(1000, 300_000)
+    old = later(new, 2)
+    count_as([old[:500], new[480:500], *[old[500 : 500 + common], new[500:]][::order]], new)
+
+
+@pytest.mark.xfail(strict=True, reason="P524: they pass for threads that each get every packet")
+def test_such_files_may_come_before_those_that_they_follow():
+    new = numbered(1000, 300_000)
+    count_as([later(new[500:530], 2), new[500:], later(new[:500], 2), new[480:500]], new)
+
+
+def test_two_writers_may_give_that_packet_one_stamp():
+    new = numbered(1000, 300_000)
+    count_as([later(new[:500], 2), new[480:500], [new[500], *later(new[501:530], 2)], new[500:]], new)
+
+
+def test_files_that_begin_at_one_packet_are_refused_without_an_overlap_before():
+    packets = numbered(500, 300_000)
+    need_separate(later(packets[:30], 2), packets)
+
+
+UNKNOWN = pytest.mark.xfail(strict=True, reason="P521: no restart is known yet, so the two aren't collated")
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2), (0, 2, 1), pytest.param((1, 2, 0), marks=UNKNOWN)])
+@pytest.mark.parametrize("copies, size", [(1, 6), (2, 40)])
+def test_a_short_last_file_within_its_successors_counts_once(copies, size, order):
+    pairs = ((f"10.1.{n // 256}.{n % 256}", "10.2.0.1") for n in range(20_000 // copies))
+    old = mirrored([wire.packet(NOON_US + 2000 * n, pair=pair) for n, pair in enumerate(pairs)], copies)
+    files = old[:5000], old[5000 : 5000 + size], later(old[2000:], -1)
+    count_as([files[at] for at in order], old)
+
+
+MANY = pytest.mark.xfail(strict=True, reason="P525: so many copies pass for a flood")
+
+
+@either_order
+@pytest.mark.parametrize("copies", [3, 4, pytest.param(5, marks=MANY)])
+def test_an_overlap_behind_a_mirror_of_several_ports_counts_once(copies, order):
+    packets = mirrored(numbered(600, 1000), copies)
+    count_as([packets[:901], later(packets[500:], -1)][::order], packets)
+
+
+@pytest.mark.parametrize("copies", [3, 4])
+@pytest.mark.parametrize("step_us", [1, 2, 3, 7, 1000])
+def test_a_rotation_behind_such_a_mirror_loses_nothing(step_us, copies):
+    packets = mirrored(numbered(200, step_us), copies)
+    for turn in range(300, 308):
+        count_as([packets[:turn], packets[turn:]], packets)
