@@ -3,7 +3,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 SYNC := $(BIN)/uv sync --quiet --frozen --inexact --compile-bytecode --python $(BIN)/python
 # Many tests start a cluster, so a worker has two cores to itself where there are that many.
-JOBS ?= $(shell cores=$$(nproc); echo $$((cores <= 4 ? 2 : cores >= 24 ? 12 : cores / 2)))
+JOBS ?= $(shell cores=$$(nproc); echo $$((cores <= 4 ? 2 : cores >= 32 ? 16 : cores / 2)))
 # A simulation follows from its seed only if sets of strings have the same order in every run.
 # So one source always gets one order, and each change of it tries another.
 PYTHONHASHSEED ?= $(firstword $(shell find src -name '*.py' | LC_ALL=C sort | xargs cat | cksum))

@@ -451,4 +451,4 @@ The limits, workloads and seeds in `faults/` are unchanged. A verdict comes from
 | `test_new_nodes_take_a_drain…` shrinks its disks first (bd9e3b2b) | The old test was wrong to begin with a disk over its size. The disks are still 91% full, and the old order passes today too |
 | The made-up files' hours have their samples' times (0101072d) | So have real files' |
 
-`test_a_file_that_only_its_small_node_cannot_hold_costs_no_capture` failed once a schedule had shifted. The small node's captures were moved to emptier disks, after which it rightly took the file. Its padding alone now leaves it too little room, and the assertions stand.
+`test_a_file_that_only_its_small_node_cannot_hold_costs_no_capture` failed once a schedule had shifted. The small node's captures were moved to emptier disks, after which it rightly took the file. Its padding alone now leaves it too little room, and the assertions stand. A second reader found the old test wrong and the new one as strict.
