@@ -8,7 +8,7 @@ The worst come first. Each link gives the cause, and what was tried.
 | A double count | Two filters of one capture come under two taps' names. An overlap has one packet, or lasts up to 2 s with a file that has gone. A common burst among empty hours has under eight packets, or lies in one second | [J302](bugs/J302.md), [T428](bugs/T428.md), [J301](bugs/J301.md), [H505](bugs/H505.md) |
 | A double count | A writer's short last file lies within its successor's, and its earlier file comes after both | [P521](bugs/P521.md) |
 | A double count | A mirror gives each packet of an overlap five times, or three times over more than 50 µs | [P525](bugs/P525.md) |
-| A double count | A brief overlap has only a few broadcasts, or dumpcap restarts with its interfaces in another order | [P528](bugs/P528.md), [P527](bugs/P527.md) |
+| A double count | A brief overlap has only a few broadcasts, or dumpcap restarts with its interfaces in another order. Threads are dealt a multicast feed anew at a restart | [P528](bugs/P528.md), [P527](bugs/P527.md), [P522](bugs/P522.md) |
 | A double count | An overlap has only one packet and its mirrored copy | [P526](bugs/P526.md) |
 | A double count | After a deletion, a file's first packet counts again if a release before 0.7.0 took a converted copy that dates it in another day | [J305](bugs/J305.md) |
 | A double count | A restore joins two histories whose overlapping files a release before 0.8.0 took | [P443](bugs/P443.md) |
