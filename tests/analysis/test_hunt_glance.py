@@ -89,8 +89,6 @@ def test_a_slow_whole_hunt_holds_up_no_alert_and_repeats_none(tmp_path, monkeypa
     follower = follow.Follower(open_source(store), Selection((DAY,)), search, tmp_path / "state", **options)
     with closing(follower):
         may_end.set()
-        monkeypatch.setattr(follow, "SLOW_S", 600)
-        monkeypatch.setattr(follow, "PATIENCE_S", 60)
         follower.turn()
         may_end.clear()
         monkeypatch.setattr(follow, "PATIENCE_S", 0)
