@@ -1,7 +1,13 @@
 """A hunt takes its options at their word."""
 
+import errno
+import os
 from contextlib import closing
 from hashlib import sha256
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
 
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.follow import Follower
@@ -40,3 +46,19 @@ def test_each_set_of_options_has_its_own_state_and_begins_with_that_of_0_7(tmp_p
     identity = [str(store.resolve()), DAY, None, [], 7, None, [WATCHED]]
     old = tmp_path / f"hypersum/hunt-{sha256(repr(identity).encode()).hexdigest()[:16]}.sqlite"
     assert reports(f"--state {old}") and not reports("--home 10.1.0.0/24")
+
+
+@pytest.mark.parametrize(("option", "line"), [("watch", "{}"), ("known", "scan,{}")])
+def test_a_file_is_read_again_after_a_read_error_though_it_has_not_changed(
+    tmp_path, monkeypatch, option, line
+):
+    (path := tmp_path / "list").write_text(line.format("10.5.0.1"))
+    given, notes = {option: path if option == "known" else [f"@{path}"]}, []
+    files = SiteFiles(**given, on_note=notes.append)
+    before = files.current()
+    path.write_text(line.format("10.5.0.2"))
+    os.utime(path, (0, 0))
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "open", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+        assert files.current() is files.current() is before and len(notes) == 1
+    assert getattr(files.current(), option) == getattr(SiteFiles(**given).site, option)

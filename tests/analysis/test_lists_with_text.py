@@ -66,7 +66,7 @@ def test_skip_passes_it_over_and_says_where(tmp_path, caplog, text, form, column
 
 
 @pytest.mark.parametrize(
-    "feed", ["bad.example\nworse.example\n", "ioc\nbad[.]example\n", "http://192.0.2.7/a\n", "ab" * 16]
+    "feed", ["bad.example\nworse.example\n", "# ioc\nbad[.]example\n", "http://192.0.2.7/a\n", "ab" * 16]
 )
 def test_a_feed_may_have_only_what_is_skipped(tmp_path, feed):
     assert read(tmp_path, feed, ":1=skip") == Addresses()
@@ -214,12 +214,14 @@ def test_an_address_after_a_slash_is_no_mask(tmp_path, cell):
         read(tmp_path, f"site,routers\nsouth,10.8.0.1/24\neast,{cell}\n", ":routers=host")
 
 
-def test_a_sentence_above_a_url_is_no_heading_of_an_empty_list(tmp_path):
-    with pytest.raises(HypersumError, match="holds no address"):
-        read(tmp_path, "Rate limit exceeded\nhttps://feed.example/help\n", ":1=skip")
-    assert read(tmp_path, "url\nhttps://bad.example/a\n", ":1=skip") == Addresses()
-    assert read(tmp_path, "Bad URL\nhttps://bad.example/a\n", ":Bad URL=skip") == Addresses()
-    assert read(tmp_path, "Bad URL,seen\nhttps://bad.example/a,today\n", ":1=skip") == Addresses()
+@pytest.mark.parametrize("choice", [":1=skip", ":1=plain", ":all=skip"])
+@pytest.mark.parametrize("more", ["", ",seen"])
+@pytest.mark.parametrize("first", ["Rate limit exceeded", "Forbidden", "url"])
+def test_text_with_no_address_has_only_the_heading_that_the_choice_names(tmp_path, first, more, choice):
+    text = f"{first}{more}\nhttps://feed.example/help{more}\n"
+    with pytest.raises(HypersumError, match=r"holds no address.*by its heading"):
+        read(tmp_path, text, choice)
+    assert read(tmp_path, text, f":{first}=skip") == Addresses()
 
 
 @pytest.mark.parametrize(

@@ -290,3 +290,43 @@ def test_a_subfolder_that_is_replaced_under_a_running_watcher_keeps_its_hold(sit
     site.lose_a_file()
     site.move("north", to_another_disk=True)
     site.require_held_until_it_is_back("north")
+
+
+@pytest.mark.parametrize("is_new", [True, False])
+@pytest.mark.parametrize(("home", "tap"), [("new/east", None), ("new", "east")])
+def test_a_hold_stays_with_its_tap_when_the_files_leave_their_folder(site, home, tap, is_new):
+    (site.folder / home).mkdir(parents=True)
+    if not is_new:
+        site.watch(home, tap=tap)
+    site.watch("east")
+    site.lose_a_file()
+    (site.folder / "east/a.pcap").rename(site.folder / home / "a.pcap")
+    site.home = home
+    site.watch(home, tap=tap)
+    site.require_held_until_it_is_back()
+    site.watch(home, tap=tap)
+    assert site.signs_off()
+
+
+def leave_unsent(site):
+    site.watch("east", tap="both")
+    site.up = False
+    site.add("east/b.pcap", LOST)
+    site.wait()
+    site.watcher.close()
+    site.up, site.home = True, "west"
+
+
+def test_an_unsent_file_in_an_abandoned_folder_holds_its_taps_next_watcher(site):
+    leave_unsent(site)
+    site.watch("west", tap="both")
+    assert not site.signs_off("both") and "b.pcap is unsent in a folder that is not" in site.notes[-1]
+    (site.folder / "east/b.pcap").rename(site.folder / "west/b.pcap")
+    assert site.signs_off("both")
+
+
+def test_a_reboot_makes_no_watcher_wait_for_the_files_of_another_of_its_tap(site):
+    site.watch("west", tap="both")
+    leave_unsent(site)
+    site.watch("west", tap="both")
+    assert site.signs_off("both")

@@ -84,12 +84,14 @@ def test_the_notes_of_earlier_releases_are_taken_over(tmp_path, is_replaced):
     require_held_until_the_file_is_back(tap, sends_again=is_replaced)
 
 
-def test_other_folders_take_no_holds(tmp_path):
+@pytest.mark.parametrize("name", ["east", "west"])
+def test_other_folders_take_only_the_holds_of_their_own_tap(tmp_path, name):
     tap_that_knows_monday(tmp_path)
     (tmp_path / "other").mkdir()
-    other = Tap(tmp_path / "other/east")
+    other = Tap(tmp_path / "other" / name)
     other.add("a.pcap", pcap(MONDAY))
-    assert signs_monday_off(other)
+    signs_monday_off(other)
+    assert ((name, MONDAY) in other.signed) == (name == "west")
 
 
 def test_a_container_that_gets_another_host_name_keeps_its_notes(tmp_path, monkeypatch):

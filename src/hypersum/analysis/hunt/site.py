@@ -46,7 +46,7 @@ class Known:
                     if not is_heading and not cells[0].startswith("#"):
                         found[cells[0].lower()].append(_dismissal(*cells))
         except OSError as error:
-            raise HypersumError(f"{path}: {error.strerror}") from None
+            raise HypersumError(f"{path}: {error.strerror}") from error
         except (UnicodeError, csv.Error):
             raise HypersumError(f"{path} is not CSV in UTF-8: save it as that") from None
         except HypersumError as error:

@@ -55,18 +55,24 @@ class _Watched(Generic[T]):
         self._path, self._read = path and path.expanduser(), read
         self._stamp, _ = self._look()
         self.value = read()
+        self._noted: Hashable = None  # The last failure.
 
     def refresh(self, on_note: Note) -> bool:
         """Say whether the value has changed."""
         stamp, is_settled = self._look()
         if stamp == self._stamp or not is_settled:
             return False
-        self._stamp, before = stamp, self.value
+        before = self.value
         try:
             value = self._read()
         except (OSError, HypersumError) as error:
-            on_note(f"{error}; going on with what {self._path} had before")
+            if (failure := (stamp, str(error))) != self._noted:
+                on_note(f"{error}; going on with what {self._path} had before")
+            self._noted = failure
+            # Only a fault of its contents lasts until it changes.
+            self._stamp = object() if isinstance(error.__cause__ or error, OSError) else stamp
             return False
+        self._stamp, self._noted = stamp, None
         if self._look()[0] == stamp:
             self.value = value
         return self.value != before

@@ -380,15 +380,11 @@ def _is_a_list(rows: Iterable[Row], choice: Choice) -> bool:
 
 
 def _empty_table(grid: Grid, choice: str | None) -> Grid:
-    """Return text with no address as a table, or refuse it."""
-    first, *others = (cells for _, cells in grid.text_rows)
-    is_sentence = " " in "".join(first) and all(len(cells) == 1 for cells in others)  # It may be an error.
+    """Return text with no address as a table, or refuse it. Only the choice can make a line its headings."""
     for at, (_, headings) in enumerate(grid.text_rows if choice else ()):
         table = Grid(grid.rows, "separators", headings)
         with suppress(Undecided):
-            if _is_a_list(
-                grid.text_rows[0 if is_sentence else min(at, 1) :], Choice.parse(choice or "", table)
-            ):
+            if _is_a_list(grid.text_rows, Choice.parse(choice or "", table)):
                 return replace(
                     table, early_rows=[r for r in grid.text_rows[at + 1 :] if UNADDRESSED not in r[1]]
                 )

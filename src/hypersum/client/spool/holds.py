@@ -1,7 +1,8 @@
 """At each start, a watcher takes what holds sign-offs in its folders from all the other notes of them.
 
 A debt goes with its folder, however that is named or reached, and holds every tap that it may be of. If
-nothing shows where the folder is now, it holds each watcher that may have it.
+nothing shows where the folder is now, it holds each watcher that may have it. If its folder has been
+abandoned, it holds its tap's next watcher.
 
 A watcher never writes to other notes. It notes which debts it has taken, and the notes that they came from
 give them up at their own next start, so that one which has been paid can't return. That is so only within one
@@ -13,7 +14,7 @@ import os
 import secrets
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -75,11 +76,14 @@ class _Placing:
     def found(self, debt: _Debt) -> list[Folder]:
         return self._find(folder) if (folder := self._folder_of(debt)) else []
 
-    def may_be_here(self, debt: _Debt, *, is_shared: bool, may_have_moved: bool) -> bool:
+    def may_be_here(self, debt: _Debt, *, is_shared: bool, is_idle: bool, is_first: bool) -> bool:
         """Judge one whose folder isn't found. A move to another disk leaves neither path nor identity."""
-        if debt.fields.get("is_corrected") or self._is_in_place(debt):
+        if debt.fields.get("is_corrected"):
             return False
-        may_have_moved &= bool(self._folder_of(debt))
+        if self._is_in_place(debt):  # Its watcher may only be slower to start, if both have run before.
+            is_missing = debt.fields.get("gone_on") or not os.path.lexists(debt.path)
+            return bool(is_idle and (is_first or is_missing) and debt.taps & self._folders.taps)
+        may_have_moved = is_first and is_idle and bool(self._folder_of(debt))
         return is_shared or bool(debt.taps & self._folders.names) or may_have_moved
 
     def as_own(self, debt: _Debt, *, is_local: bool = True) -> _Debt:
@@ -120,13 +124,13 @@ def join_holds(file: NotesFile, entries: Entries, today: str) -> list[Any]:
         is_local, is_shared = _is_local(file, other), file.shares_a_folder(other.owner)
         is_shared = is_shared or any(file.folders.find(Folder.at(one)) for one in other.sent_from)
         is_near = is_shared or (is_local and file.owner.has_cluster_of(other.owner))
-        may_have_moved = is_first and other.is_idle
+        may_be_here = partial(
+            placing.may_be_here, is_shared=is_shared, is_idle=other.is_idle, is_first=is_first
+        )
         found = [
             debt
             for debt in _debts_in(other.entries)
-            if placing.found(debt)
-            or debt.content in given_up
-            or (is_near and placing.may_be_here(debt, is_shared=is_shared, may_have_moved=may_have_moved))
+            if placing.found(debt) or debt.content in given_up or (is_near and may_be_here(debt))
         ]
         for debt in found:
             if (mark := debt.mark(name)) not in taken and mark not in entries:

@@ -302,7 +302,16 @@ class Owed:
         for key, debts in self._debts.items():
             for debt in debts.values():
                 if debt.holds(key, tap) and debt.since <= day <= debt.gone_on:
-                    yield f"{_path_of(debt)} was removed or overwritten before all of it was sent"
+                    yield _why_unsent(key, debt)
+
+
+def _why_unsent(key: CaptureKey, debt: Debt) -> str:
+    path = _path_of(debt)
+    with suppress(OSError):
+        first = first_packets(path) if path.is_file() and path.stat().st_size >= debt.copy.size else None
+        if first and 0 < first.first_us == key[1] and may_be_one(first.head, debt.copy.head):
+            return f"{path} is unsent in a folder that is not watched"
+    return f"{path} was removed or overwritten before all of it was sent"
 
 
 def _own(debts: dict[int, Debt], sight: Sight) -> Debt | None:
