@@ -256,3 +256,17 @@ def test_filling_with_no_day_in_its_link_stays_with_a_deleted_day(browser, admin
     send(admin, TUESDAY, 5)
     admin.publish(TUESDAY)
     wait_for(browser, ".figures", "Packets included5")
+
+
+@pytest.mark.parametrize("fragment", ["", f"&day={MONDAY}"])
+def test_filling_tells_of_a_deletion_during_an_outage(browser, admin, running, signed, fragment):
+    sign_in(browser, running, f"view=filling{fragment}")
+    wait_for(browser, ".figures", "Packets included7")
+    block(browser, "*api/days")
+    wait_for(browser, ".outage", "Not live")
+    admin.call(api.Delete(MONDAY))
+    send(admin, MONDAY, 4)
+    admin.publish(MONDAY)
+    block(browser)
+    wait_for(browser, "#version.unfinished", "deleted, now version")
+    assert f"{MONDAY} has been deleted" in "".join(texts(browser, ".caveat"))

@@ -78,7 +78,7 @@ async function follow(link, signal) {
     } catch (error) {
       if (signal.aborted) return;
       if (error.denied) return deny(error);
-      missed = true;
+      missed = !page?.reloadsItself;
       frame.warn(`${page ? `Not live: this page is as of ${clock(heard)}.` : "Waiting for the store."} ${error.message}`);
     }
     await new Promise((resolve) => setTimeout(resolve, LOOK_MS));

@@ -3,6 +3,7 @@
 //   state            the link with its day and version settled, and `link`, what the address bar should say
 //   pins             the snapshots that its panels read, by the field of the link that names their version
 //   isBehind(days)   whether it should be opened again
+//   reloadsItself    whether it gets over an outage without that
 
 import { bytesView } from "./bytes.js";
 import { compareView } from "./compare.js";
@@ -40,7 +41,7 @@ export async function openPage(link, days, signal) {
       return !link.day && (pin.check(now).deleted ? newest > state.day : newest !== state.day);
     };
     const pin = { ...pinLife(state.day, days), isWrong: isBehind };
-    return { ...page, pins: { version: pin }, element: await fillingView(state, page.badge, pin, signal), isBehind };
+    return { ...page, pins: { version: pin }, element: await fillingView(state, page.badge, pin, signal), isBehind, reloadsItself: true };
   } catch (error) {
     const version = [state.version, state.against_version].some((each) => each && each !== "so-far");
     const element = error.field ? filterForm(state, error) : h("div", {}, failure(error),
