@@ -225,3 +225,14 @@ def test_up_restarts_the_nodes_if_their_settings_were_edited_and_only_then(folde
     edited = first.config.settings.changed(["keep_captures_s=1e9"])
     (folder / "cluster.toml").write_bytes(to_toml(replace(first.config, settings=edited)))
     assert local.up(folder).status.reports["0"].settings.keep_captures_s == 1e9
+
+
+def test_a_process_has_not_ended_while_one_of_its_threads_is_left():
+    """A killed node's thread that waits for a slow disk still holds the folder's lock and the port."""
+    script = "import ctypes, sys, threading; threading.Thread(target=sys.stdin.read).start()"
+    script += "; ctypes.CDLL(None).pthread_exit(None)"
+    with subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE) as process:
+        wait_for(lambda: "zombie" in Path(f"/proc/{process.pid}/status").read_text(), "its main thread's end")
+        assert not has_ended(process.pid)
+        process.kill()
+        wait_for(lambda: has_ended(process.pid), "its end")

@@ -87,9 +87,11 @@ def has_ended(pid: int) -> bool:
     with contextlib.suppress(ChildProcessError):
         os.waitpid(pid, os.WNOHANG)
     try:
-        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[0] == b"Z"
+        status = Path(f"/proc/{pid}/status").read_bytes()
     except (FileNotFoundError, ProcessLookupError):
         return True
+    # The state is only the main thread's. Another that waits for a disk still holds the locks and ports.
+    return b"\nState:\tZ" in status and b"\nThreads:\t1\n" in status
 
 
 def stop(pids: Sequence[int]) -> None:
