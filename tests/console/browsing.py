@@ -122,6 +122,6 @@ def wait_for(browser, selector, text=""):
     script = """const found = [...document.querySelectorAll(arguments[0])];
         const ready = found.some((element) => element.textContent.includes(arguments[1]));
         return ready && !document.querySelector(".loading") && found"""
-    return WebDriverWait(browser, 60, 0.05).until(
+    return WebDriverWait(browser, ANSWER_S, 0.05).until(
         lambda _: browser.execute_script(script, selector, text), f"no {selector} with {text!r}"
     )
