@@ -27,7 +27,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo, Measured
 from hypersum.plan.receipt import Ack
 from hypersum.plan.schedule import InputLost
-from hypersum.plan.sharing import MayRepeat
+from hypersum.plan.sharing import Doubtful, MayRepeat
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.store import durable, layout
@@ -333,7 +333,8 @@ class _Builder:
                     ack = await count(path, insists=later is not None)
                 except Refused as error:
                     # The file that it must be compared with may have moved, and be among the others.
-                    is_uncompared = isinstance(error.__cause__, NotFound)
+                    # So may one that tells a restart from two interfaces.
+                    is_uncompared = isinstance(error.__cause__, NotFound) or isinstance(error, Doubtful)
                     if later is not None and is_uncompared and _is_file(path):
                         later.append(path)
                         continue
@@ -347,7 +348,7 @@ class _Builder:
         # More turns than workers, so that a core counts while other files' commits wait for the disk.
         waiting, later = iter(largest_first), list[Path]()
         await all_of(take_turns(waiting, later) for _ in range(2 * self.jobs + 16))
-        await take_turns(iter(later), None)
+        await take_turns(iter(sorted(later)), None)  # So each follows its own writer's earlier files.
         return days
 
     async def _require_receipts(self, day: str) -> None:

@@ -60,7 +60,7 @@ class Days(World):
         census = count_piece(stream, carry, last=True, on_leaf=id, skip=skip, holes=holes, sample_stride=1000)
         return Piece(0, 0, census, (), skip=skip, holes=holes)
 
-    async def send(self, data, parent=None, rule=COUNTING_RULE, tap="a", separate=False):
+    async def send(self, data, parent=None, rule=COUNTING_RULE, tap="a", separate=False, name=""):
         """Under the trusting rule, it is taken as release 0.5.0 took it. Returns the next append's parent."""
         self.files[upload := f"{len(self.files) + 1}-0"] = data
         self.has_old |= rule == TRUSTING_RULE
@@ -68,7 +68,7 @@ class Days(World):
         piece = replace(piece, census=replace(piece.census, rule=rule))
         if rule == TRUSTING_RULE:
             piece = replace(piece, census=replace(piece.census, sample=None))
-        segment = Segment(upload, tap, upload, 1.0, pack([piece]), Stored(()), parent=parent)
+        segment = Segment(upload, tap, name or upload, 1.0, pack([piece]), Stored(()), parent=parent)
         offer = partial(self.index.offer, listed_taps=self.listed_taps)
         self.total += (await admit(segment, Pieces(self), offer, separate=separate)).new_packets
         *_, last = read_packets(io.BytesIO(data), carry, last=True, skip=0, end=segment.end)

@@ -36,10 +36,7 @@ def test_files_that_begin_at_one_packet_are_refused_without_an_overlap_before():
     need_separate(later(packets[:30], 2), packets)
 
 
-UNKNOWN = pytest.mark.xfail(strict=True, reason="P521: no restart is known yet, so the two aren't collated")
-
-
-@pytest.mark.parametrize("order", [(0, 1, 2), (0, 2, 1), pytest.param((1, 2, 0), marks=UNKNOWN)])
+@pytest.mark.parametrize("order", [(0, 1, 2), (0, 2, 1), (1, 2, 0), (2, 1, 0)])
 @pytest.mark.parametrize("copies, size", [(1, 6), (2, 40)])
 def test_a_short_last_file_within_its_successors_counts_once(copies, size, order):
     pairs = ((f"10.1.{n // 256}.{n % 256}", "10.2.0.1") for n in range(20_000 // copies))
@@ -48,17 +45,14 @@ def test_a_short_last_file_within_its_successors_counts_once(copies, size, order
     count_as([files[at] for at in order], old)
 
 
-MANY = pytest.mark.xfail(strict=True, reason="P525: so many copies pass for a flood")
-
-
 @either_order
-@pytest.mark.parametrize("copies", [3, 4, pytest.param(5, marks=MANY)])
+@pytest.mark.parametrize("copies", [3, 4, 5, 12])
 def test_an_overlap_behind_a_mirror_of_several_ports_counts_once(copies, order):
     packets = mirrored(numbered(600, 1000), copies)
     count_as([packets[:901], later(packets[500:], -1)][::order], packets)
 
 
-@pytest.mark.parametrize("copies", [3, 4])
+@pytest.mark.parametrize("copies", [3, 4, 12])
 @pytest.mark.parametrize("step_us", [1, 2, 3, 7, 1000])
 def test_a_rotation_behind_such_a_mirror_loses_nothing(step_us, copies):
     packets = mirrored(numbered(200, step_us), copies)

@@ -518,10 +518,7 @@ def require_both_to_count(first, second):
     with_days(scenario)
 
 
-BY_CHANCE = pytest.mark.xfail(strict=True, raises=Refused, reason="J431: chance is measured by whole frames")
-
-
-@pytest.mark.parametrize("tick_us", [1, pytest.param(10**6, marks=BY_CHANCE)])
+@pytest.mark.parametrize("tick_us", [1, 10**6])
 def test_two_threads_count_though_some_packets_differ_only_in_their_payloads(tick_us):
     def thread(seed):
         rng, times_us = random.Random(seed), range(NOON_US + 1000 * seed, NOON_US + 20 * 10**6, 10**6)

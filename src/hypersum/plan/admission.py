@@ -18,7 +18,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.inquiry import Inquiry
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.offers import Around, Offer, Verdict, as_kept, left_elsewhere
-from hypersum.plan.overlaps import holes_of, inherited, one_for_each
+from hypersum.plan.overlaps import holes_of, inherited
 from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
 
 __all__ = ["Around", "Decision", "Offer", "Verdict", "judge", "require_modest", "require_parent"]
@@ -198,8 +198,8 @@ def _settle(
         set[tuple[int, int, Holes]](),
     )
     asking = {**_counted_parts(segment, receipts, around), **receipts}
-    if jobs := [job for name, new in asking.items() for job in inquiry.collations(name, new)]:
-        return Verdict(collations=one_for_each(jobs))
+    if jobs := inquiry.collations(asking):
+        return Verdict(collations=jobs)
     with_new_holes = []
     for name, new in receipts.items():
         if (holes := holes_of(new, commons, around[name][1])) != new.segment.holes:

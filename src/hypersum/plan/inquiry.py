@@ -4,7 +4,7 @@
 `scattered.py` judge it against the rest.
 """
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -12,11 +12,12 @@ from hypersum.errors import Refused
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.offers import Around, Offer, as_kept, left_elsewhere
-from hypersum.plan.overlaps import Collation, collation, is_rotation, known_between
+from hypersum.plan.overlaps import Collation, collation, known_between, one_for_each
 from hypersum.plan.receipt import Common, Receipt, Segment
 from hypersum.plan.scattered import Lookup, Tracing, are_one_file
 from hypersum.plan.screening import are_plainly_distinct
 from hypersum.plan.sharing import Search, refusal, searches
+from hypersum.plan.writers import writers_of
 
 
 def _other_observers(tap: str, listed_taps: Collection[str]) -> set[str]:
@@ -70,12 +71,21 @@ class Inquiry:
         key = offer.segment.key
         pairs = [(one, {one.sought, one.holder}) for one in offer.sightings]
         self._suspects = {
-            at for one, keys in pairs if (one.found or one.is_copy) and key in keys for at in keys
+            at
+            for one, keys in pairs
+            if (one.is_near or one.found or one.is_copy) and key in keys
+            for at in keys
         }
         self._copies = {at for one, keys in pairs if one.is_copy for at in keys}
         self._sightings = [one for one, keys in pairs if key not in keys or self._settled.isdisjoint(keys)]
 
-    def collations(self, name: str, new: Receipt) -> Iterator[Collation]:
+    def collations(self, receipts: Mapping[str, Receipt]) -> tuple[Collation, ...]:
+        """Return the readings that its receipts in some days still need."""
+        jobs = one_for_each(job for name, new in receipts.items() for job in self._collations(name, new))
+        done = self._collated
+        return tuple(job for job in jobs if not ((one := done.get(job.other.upload)) and one.answers(job)))
+
+    def _collations(self, name: str, new: Receipt) -> Iterator[Collation]:
         (day, ledger), own = self._around[name], new.segment
         beside = [(day, ledger, ledger.at_same_time(new, (), own.tap))]
         beside += left_elsewhere(own, name, self._around) if day.neighbours and not new.is_stray else ()
@@ -90,10 +100,10 @@ class Inquiry:
             ):
                 continue
             known = known_between(own, other, self._commons, self._overlapping)
-            is_restart = bool(self._commons or key in ledger.commons) and not (own.parent or other.parent)
-            job = collation(new, earlier, known, is_suspect=key in self._suspects, is_restart=is_restart)
-            if job and not ((done := self._collated.get(other.upload)) and done.answers(job)):
-                job = replace(job, is_rotation=is_rotation(job, ledger))
+            job = collation(new, earlier, known, is_suspect=key in self._suspects)
+            if job and not ((done := self._collated.get(other.upload)) and done.is_apart):
+                if not (known or new.is_stray):
+                    job = replace(job, writers=writers_of(new, earlier, ledger))
                 yield replace(job, other=as_kept(day, ledger, index), **_neighbour(own, other, day, ledger))
 
     def readings(self, name: str, new: Receipt) -> tuple[Receipt, list[Search], list[Lookup]]:

@@ -16,10 +16,11 @@ from hypersum.capture.census import SHARED_START
 from hypersum.capture.holes import Holes
 from hypersum.capture.prints import PRINT, Prints
 from hypersum.capture.sample import US
-from hypersum.plan.overlaps import SKEW_US, USUAL_SKEW_US
+from hypersum.plan.overlaps import USUAL_SKEW_US, Collation
 from hypersum.plan.pairing import Places, paired
 from hypersum.plan.sharing import ENOUGH_MARKS, MIRRORED, SHARE
 from hypersum.plan.spans import DAY_US, Span
+from hypersum.plan.writers import SKEW_US, Writers
 
 MAX_RANGES = 1000  # Each drop or stray parts a range, and a receipt keeps them all.
 MAX_UNPAIRED = 2**22  # Prints of 40 bytes.
@@ -28,8 +29,8 @@ MAX_UNPAIRED = 2**22  # Prints of 40 bytes.
 FEW_GAPS, PAIRS_FOR_FEW, PAIRS_FOR_MORE = 8, 4, 32
 PAIRS_FOR_LEAD = 100  # Before a restart's overlap, the old file has a packet for so many pairs.
 SAME_STAMPS = 100  # Writers that each read the clock don't agree on so many values of its last three digits.
-FEED = 100  # So many broadcasts in a row are one link's feed, and no lull on two links of one network.
-BURST = 4  # A mirror of several ports may give a packet so many times, within `USUAL_SKEW_US`.
+FEED = 100  # So many common packets in a row are one link's, and no lull on two links of one network.
+BURST, BURST_US = 16, 1000  # A mirror of several ports may give a packet so many times, within so long.
 SWAP = 4  # Places by which a flood's packet may lie beyond the edge of an overlap.
 TRIES = 16  # Places at which an overlap may begin. More come only of frames that repeat within a microsecond.
 _Keys = npt.NDArray[np.uint64]
@@ -47,7 +48,7 @@ class Side:
         self.common: Holes = ()
 
     def take(self, prints: Prints) -> None:
-        is_timely = (self._common_us[0] <= prints["time_us"]) & (prints["time_us"] <= self._common_us[1])
+        is_timely = _are_within(self._common_us, prints)
         frames, are_mirrored = _mirrored(np.concatenate([self.timely, prints[is_timely]]))
         self.repeated = frames[~are_mirrored | np.isin(frames, self.repeated)]
         is_free = ~_are_in(self._taken, prints["number"])
@@ -81,10 +82,15 @@ class Side:
 
     def unpaired(self) -> Places:
         """Count its packets before, between and after its common ranges, without those of a stray time."""
-        times_us = self.strays["time_us"]
-        outside = self.strays["number"][(times_us < self._own_us[0]) | (self._own_us[1] < times_us)]
+        outside = self.strays["number"][~_are_within(self._own_us, self.strays)]
         edges = np.array([self.first, *np.ravel(self.common), self.end])
         return np.asarray(np.diff(edges - np.searchsorted(outside, edges))[::2])
+
+    def gaps(self, common_us: Span) -> Places:
+        """The same, but between the ranges only those of the common time. A file may be out of order."""
+        counts, within = self.unpaired(), self.timely["number"][_are_within(common_us, self.timely)]
+        counts[1:-1] = np.diff(np.searchsorted(within, np.ravel(self.common)))[1::2]
+        return counts
 
 
 def _mirrored(prints: Prints) -> tuple[_Keys, npt.NDArray[np.bool_]]:
@@ -93,12 +99,16 @@ def _mirrored(prints: Prints) -> tuple[_Keys, npt.NDArray[np.bool_]]:
     frames, firsts, counts = np.unique(prints["frame"][order], return_index=True, return_counts=True)
     times_us = prints["time_us"][order]
     lengths_us = np.maximum.reduceat(times_us, firsts) - np.minimum.reduceat(times_us, firsts)
-    is_burst = (counts <= BURST) & (lengths_us > 0) & (lengths_us <= USUAL_SKEW_US)
+    is_burst = (counts <= BURST) & (lengths_us > 0) & (lengths_us <= BURST_US)
     return frames, (counts <= MIRRORED) | is_burst
 
 
 def _are_in(ranges: Holes, numbers: Places) -> npt.NDArray[np.bool_]:
     return np.asarray(np.searchsorted(np.array(ranges, np.int64).ravel(), numbers, side="right") % 2 == 1)
+
+
+def _are_within(span: Span, prints: Prints) -> npt.NDArray[np.bool_]:
+    return np.asarray((span[0] <= prints["time_us"]) & (prints["time_us"] <= span[1]))
 
 
 def _are_equal(ours: Prints, theirs: Prints, skew_us: int = SKEW_US) -> npt.NDArray[np.bool_]:
@@ -142,8 +152,10 @@ def _median(numbers: Places) -> int:
 class Matching:
     """Pairs the packets of two sides from some indexes on, as they are read."""
 
-    def __init__(self, own: Side, other: Side, starts: tuple[int, int]) -> None:
+    def __init__(self, own: Side, other: Side, starts: tuple[int, int], job: Collation) -> None:
         self._sides, self._starts = (own, other), starts
+        self._common_us, self._writers, self._is_mirrored = job.common_us, job.writers, job.is_mirrored
+        self._has_beginning = not (own if job.own_us > job.other_us else other).first  # Of the later file.
         self._first_pairs = np.empty(0, PRINT), np.empty(0, PRINT)  # Those of the first reading that had any.
         self._rare = np.empty(0, PRINT)  # Those of them whose frames don't repeat.
         self._is_in_order, self._flood_skews_us = True, (USUAL_SKEW_US, SKEW_US)
@@ -210,6 +222,10 @@ class Matching:
             for side, first, end in zip(self._sides, firsts, ends, strict=True)
         )
         here, there = paired(ours, theirs, skew_us)
+        if self._has_beginning and not only_rare and skew_us > USUAL_SKEW_US:
+            # A flood's frames from before the later one began aren't those from after the earlier one ended.
+            is_seen = _are_within(self._common_us, ours[here]) | _are_within(self._common_us, theirs[there])
+            here, there = here[is_seen], there[is_seen]
         for side, numbers in zip(self._sides, (ours["number"][here], theirs["number"][there]), strict=True):
             side.note(numbers)
         return ours[here], theirs[there]
@@ -245,7 +261,7 @@ class Matching:
 
     def _gaps(self) -> list[Places]:
         """Return the lengths of each side's gaps, from the later beginning to the earlier end."""
-        ours, theirs = (side.unpaired() for side in self._sides)
+        ours, theirs = (side.gaps(self._common_us) for side in self._sides)
         for edge in 0, -1:
             (ours if ours[edge] > theirs[edge] else theirs)[edge] = 0
         return [ours[ours > 0], theirs[theirs > 0]]
@@ -259,8 +275,8 @@ class Matching:
         """Whether nearly all have pairs, from the beginning of one of the two to the end of one."""
         gaps, pairs = self._gaps(), self._pairs
         count = sum(map(len, gaps))
-        if self._begin_together():  # No restart does, but a sorted copy may, or an unrelated file.
-            return self._is_in_order and not count
+        if self._begin_together() and self._writers != Writers.RESTARTED:
+            return self._is_in_order and not count  # A sorted copy may begin so, or an unrelated file.
         are_few = count <= min(pairs / PAIRS_FOR_FEW, FEW_GAPS + pairs / PAIRS_FOR_MORE)
         return are_few and all(pairs >= SHARE * (pairs + own.sum()) for own in gaps)
 
@@ -271,11 +287,17 @@ class Matching:
         return is_close and self._begins_a_file() and not self._may_be_two_links()
 
     def _may_be_two_links(self) -> bool:
-        """Whether the pairs could be the broadcasts that a switch gave two ports between their rotations."""
+        """Whether the pairs could be frames that a switch gave two ports between their rotations."""
         ours, theirs = self._first_pairs
-        are_slices = self.is_long() and np.array_equal(ours["time_us"], theirs["time_us"])
-        is_feed = (are_slices or self._pairs >= FEED) and not any(map(len, self._gaps()))
-        return bool(ours["is_broadcast"].all()) and not is_feed
+        gaps = sum(map(len, self._gaps()))
+        are_slices = np.array_equal(ours["time_us"], theirs["time_us"])
+        if self._writers == Writers.RESTARTED or (are_slices and self.is_long() and not gaps):
+            return False
+        if self._writers >= Writers.LASTING:
+            return self._writers == Writers.NAMED_APART or not are_slices
+        if ours["is_broadcast"].all():
+            return self._pairs < FEED or bool(gaps)
+        return self._writers == Writers.BESIDE and _frames(ours) < min(FEED, ENOUGH_MARKS * (1 + gaps))
 
     def _begins_a_file(self) -> bool:
         """An earlier append of the other may have ended with that file's first packet."""
@@ -285,28 +307,39 @@ class Matching:
         ours, theirs = (own["time_us"] for own in self._first_pairs)
         return len(np.unique(ours[ours == theirs])) >= ENOUGH_MARKS
 
-    def is_telling(self, *, is_rotation: bool) -> bool:
-        """Whether the pairs are more than a mirror's duplicates, a flood, keepalives or a broadcast give."""
-        if self._may_be_two_links():
-            return False
-        ours, theirs = self._first_pairs
+    def _is_one_enough(self) -> bool:
+        """Whether their one pair can't be a mirror's two copies, which a rotation has parted."""
         new, old = sorted(self._sides, key=lambda side: side.end)
         may_go_on = old.first or old.end < SHARED_START or not old.unpaired()[-1]
-        if new.end == 1 and may_go_on and self.is_one_packet() and not self._begin_together():
-            return True  # It is all that a new writer has yet. A refusal would cost the old one's rest.
+        # It may be all that a new writer has yet. A refusal would cost the old one's rest.
+        has_just_begun = new.end == 1 and may_go_on and not self._begin_together()
+        if (has_just_begun or self._writers == Writers.RESTARTED) and not self._is_mirrored:
+            return True
         _, first = min((side.unpaired()[0], side.first) for side in self._sides)
-        needed = 2 if self._begins_a_file() or not first else ENOUGH_MARKS  # An append may begin anywhere.
+        is_equal = self._first_pairs[0]["time_us"][0] == self._first_pairs[1]["time_us"][0]
+        return not first and (self._steps_back() or bool(has_just_begun and (old.unpaired()[-1] or is_equal)))
+
+    def is_telling(self) -> bool:
+        """Whether the pairs are more than a mirror's duplicates, a flood, keepalives or two links give."""
+        ours, theirs = self._first_pairs
+        if self._may_be_two_links():
+            return False
+        if len(ours) == 1:
+            return self.is_one_packet() and self._is_one_enough()
         skews_us, length_us = abs(ours["time_us"] - theirs["time_us"]), int(np.ptp(ours["time_us"]))
+        if _median(skews_us) > min(USUAL_SKEW_US, length_us / 2):
+            return False  # One file's follow the other's, as at a rotation.
+        if length_us and self._writers == Writers.RESTARTED:
+            return True
+        _, first = min((side.unpaired()[0], side.first) for side in self._sides)
+        needed = 1 if self._begins_a_file() or not first else ENOUGH_MARKS  # An append may begin anywhere.
         if skews_us.any():
-            if len(ours) == 1:
-                return not first and self.is_one_packet() and self._steps_back()
-            is_close = _median(skews_us) <= min(USUAL_SKEW_US, length_us / 2)
             # Files that begin with nearly the same packet are a conversion, or threads behind a mirror.
             lead = max(side.first + side.unpaired()[0] for side in self._sides)
             is_restart = lead >= self._pairs // PAIRS_FOR_LEAD and not self._begin_together()
-            return is_close and _frames(self._rare) >= needed and (is_restart or is_rotation)
+            return is_restart and _frames(self._rare) >= needed
         if length_us:
-            return _frames(ours) >= needed
+            return _frames(self._rare) >= needed or _frames(ours) >= max(2, needed)
         # They have one tick of a coarse clock. If the two have a mirror's copies, packets nearby repeat more.
         share = SHARE * _frames(self._rare) / max(1, len(self._rare))
         around = (side.rare(side.timely) for side in self._sides)
@@ -328,9 +361,9 @@ def _in_both(ours: tuple[_Keys, Prints], theirs: tuple[_Keys, Prints]) -> tuple[
     return ours[1][here], theirs[1][there]
 
 
-def _without_flooded(ours: Prints, theirs: Prints, possible: int) -> tuple[Prints, Prints]:
-    """Leave out the pairs that are broadcasts, if they were stamped apart and each link has much else."""
-    are_flooded = ours["is_broadcast"]
+def _without_flooded(ours: Prints, theirs: Prints, possible: int, writers: Writers) -> tuple[Prints, Prints]:
+    """Leave out the pairs that two links may both get, if they were stamped apart and each has much else."""
+    are_flooded = ours["is_broadcast"] | (writers not in (Writers.UNKNOWN, Writers.RESTARTED))
     equal = np.count_nonzero(are_flooded & (ours["time_us"] == theirs["time_us"]))
     if len(ours) >= SHARE * possible or equal >= SHARE * np.count_nonzero(are_flooded):
         return ours, theirs
@@ -343,7 +376,7 @@ def _by_chance(ours: Prints, theirs: Prints) -> int:
     return len(np.intersect1d(own + np.uint64(US), its)) + len(np.intersect1d(own, its + np.uint64(US)))
 
 
-def are_shared(ours: Prints, theirs: Prints, *, begin_alike: bool) -> bool:
+def are_shared(ours: Prints, theirs: Prints, *, writers: Writers, begin_alike: bool) -> bool:
     """Whether they have more packets in common than chance gives, in any order and at any snap length."""
     if begin_alike:  # Unrelated files may, and then each counts whole.
         ours, theirs = (
@@ -356,7 +389,10 @@ def are_shared(ours: Prints, theirs: Prints, *, begin_alike: bool) -> bool:
     if all(own["interface"].all() for own in sides):  # Two interfaces of one writer may both see a packet.
         keys = [key ^ own["interface"] for key, own in zip(keys, sides, strict=True)]
     own_rare, its_rare = map(_rare, sides, keys)
-    own, its = _without_flooded(*_in_both(own_rare, its_rare), min(len(own_rare[0]), len(its_rare[0])))
+    own, its = _in_both(own_rare, its_rare)
+    may_be_cut = (own["content"] == its["content"]) | (own["size"] != its["size"])
+    possible = min(len(own_rare[0]), len(its_rare[0]))
+    own, its = _without_flooded(own[may_be_cut], its[may_be_cut], possible, writers)
     same = own[abs(own["time_us"] - its["time_us"]) <= USUAL_SKEW_US]
     are_many = len(np.unique(same["frame"])) >= ENOUGH_MARKS and 2 * len(same) >= len(own)
     if are_many and len(same) >= ENOUGH_MARKS + 2 * _by_chance(own_rare[1], its_rare[1]):

@@ -10,7 +10,7 @@ day have their packets. See journal/overlapping-files.md.
 
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
-from itertools import groupby
+from itertools import groupby, pairwise
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -24,8 +24,9 @@ from hypersum.capture.sample import SAMPLE_MARKS, US, Mark, read_marks
 from hypersum.plan.ledger import ROTATION_S, Ledger
 from hypersum.plan.receipt import Common, Receipt, Segment
 from hypersum.plan.spans import HOUR_US, NO_TIME, Span, common_span, meet, own_span
+from hypersum.plan.writers import SKEW_US, Writers
 
-SKEW_US, USUAL_SKEW_US = 10_000, 50  # Linux reads the clock anew for each writer: at worst, and mostly.
+USUAL_SKEW_US = 50  # Between two writers' stamps of one packet.
 EDGE_MARKS = 4  # A file may seem to reach further than so many of its marks, by one packet with a wrong time.
 
 
@@ -40,7 +41,8 @@ class Collation(Struct, frozen=True):
     known: tuple[Common, ...]  # What other parts of the two files have in common.
     sequel: Segment | None = None  # The append that continues the other.
     prequel: Segment | None = None  # What the upload continues.
-    is_rotation: bool = False  # They begin together, after two overlapping files that ended together.
+    writers: Writers = Writers.UNKNOWN
+    is_mirrored: bool = False  # A sample has some packet twice.
 
 
 class Collated(Struct, frozen=True):
@@ -49,9 +51,16 @@ class Collated(Struct, frozen=True):
     common: Common | None = None
     is_shared: bool = False  # They have packets in common that can't be left out.
     is_apart: bool = False  # All their common time was read, and no header is in both.
+    writers: Writers = Writers.UNKNOWN  # What was known of them.
 
     def answers(self, collation: Collation) -> bool:
-        return self.is_apart or self.was_known or not collation.known
+        return self.is_apart or self.was_known or (not collation.known and self.writers == collation.writers)
+
+
+def may_be_one(mark: Mark, other: Mark) -> bool:
+    """Whether they may be one packet, as two writers have stamped it."""
+    is_near = mark.rank == other.rank and abs(mark.time_us - other.time_us) <= SKEW_US
+    return is_near and other.is_same_as(mark._replace(time_us=other.time_us))
 
 
 class _Marks(NamedTuple):
@@ -59,6 +68,7 @@ class _Marks(NamedTuple):
     by_rank: dict[int, list[Mark]]
     limit: tuple[int, int]  # It has every packet below this order.
     amid_us: Span  # The time in which its capture surely was being written.
+    has_duplicates: bool
 
     def lack_one_of(self, other: "_Marks") -> bool:
         first_us, last_us = self.amid_us
@@ -66,9 +76,7 @@ class _Marks(NamedTuple):
         return any(not self.has(other.by_order[order]) for order in own)
 
     def has(self, mark: Mark) -> bool:
-        """Whether it has that packet, as another writer may have stamped it."""
-        near = (one for one in self.by_rank.get(mark.rank, ()) if abs(one.time_us - mark.time_us) <= SKEW_US)
-        return any(one.is_same_as(mark._replace(time_us=one.time_us)) for one in near)
+        return any(may_be_one(mark, one) for one in self.by_rank.get(mark.rank, ()))
 
     def have_one_of(self, other: "_Marks") -> bool:
         return any(
@@ -86,7 +94,8 @@ def _marks(data: bytes, own_us: Span) -> _Marks:
     amid = sorted({time_us for _, time_us in by_order})[EDGE_MARKS - 1 : 1 - EDGE_MARKS]
     limit = marks[-1].order if len(marks) == SAMPLE_MARKS else (2**32, 0)
     by_rank = {rank: list(own) for rank, own in groupby(by_order.values(), attrgetter("rank"))}
-    return _Marks(by_order, by_rank, limit, (amid[0], amid[-1]) if amid else NO_TIME)
+    has_duplicates = any(one.content == its.content and may_be_one(one, its) for one, its in pairwise(marks))
+    return _Marks(by_order, by_rank, limit, (amid[0], amid[-1]) if amid else NO_TIME, has_duplicates)
 
 
 def _lies_in(inner: Span, outer: Span, margin_us: int = 0) -> bool:
@@ -106,12 +115,9 @@ def _are_marked_apart(*segments: Segment) -> bool:
 
 
 def collation(
-    new: Receipt, earlier: Receipt, known: tuple[Common, ...], *, is_suspect: bool, is_restart: bool
+    new: Receipt, earlier: Receipt, known: tuple[Common, ...], *, is_suspect: bool
 ) -> Collation | None:
-    """Return the reading that two of a tap's files need, unless their samples rule out a common run.
-
-    It `is_restart` if one of them overlaps a third, whose writer may have left a last short file within it.
-    """
+    """Return the reading that two of a tap's files need, unless their samples rule out a common run."""
     own, other = new.segment, earlier.segment
     if not (known or is_suspect) and _are_marked_apart(own, other):
         return None
@@ -140,7 +146,7 @@ def collation(
     ]
     is_suspect = is_suspect or ours.have_one_of(theirs)
     # One that lies well within the other is wholly common or not at all, which `sharing.py` finds sooner.
-    is_within = not is_restart and any(
+    is_within = any(
         _lies_in(span, marks.amid_us) or (one.parent and _lies_in(span, outer, ROTATION_S * US))
         for one, span, marks, outer in ((own, own_us, theirs, other_us), (other, other_us, ours, own_us))
     )
@@ -150,26 +156,9 @@ def collation(
         or is_suspect
         or not (is_within or ours.lack_one_of(theirs) or theirs.lack_one_of(ours))
     ):
-        return Collation(other, common_us, own_us, other_us, min(signs, default=None), known)
+        job = Collation(other, common_us, own_us, other_us, min(signs, default=None), known)
+        return replace(job, is_mirrored=ours.has_duplicates or theirs.has_duplicates)
     return None
-
-
-def is_rotation(job: Collation, ledger: Ledger) -> bool:
-    """Whether two writers that are known to overlap have rotated at one packet, as `tcpdump -G` may."""
-
-    def ends_before(key: str, ranges: Holes) -> bool:
-        if (index := ledger.index_of(key)) is None:
-            return False
-        one = ledger.receipts[index]
-        is_its_end = one.tap == job.other.tap and ranges[-1][1] == one.segment.end
-        return is_its_end and 0 <= job.own_us[0] - own_span(one, HOUR_US)[1] <= HOUR_US
-
-    begin_together = not job.other.parent and abs(job.own_us[0] - job.other_us[0]) <= SKEW_US
-    return begin_together and any(
-        ends_before(key, one.ours) and ends_before(one.other, one.theirs)
-        for key, commons in ledger.commons.items()
-        for one in commons
-    )
 
 
 def _narrowed(span: Span, other: Span) -> Span:
@@ -184,8 +173,9 @@ def one_for_each(jobs: Iterable[Collation]) -> tuple[Collation, ...]:
         before = joined.get(job.other.key, job)
         times_us = *before.common_us, *job.common_us
         own_us, other_us = _narrowed(job.own_us, before.own_us), _narrowed(job.other_us, before.other_us)
+        common_us, writers = (min(times_us), max(times_us)), max(job.writers, before.writers)
         joined[job.other.key] = replace(
-            job, common_us=(min(times_us), max(times_us)), own_us=own_us, other_us=other_us
+            job, common_us=common_us, own_us=own_us, other_us=other_us, writers=writers
         )
     return tuple(joined.values())
 

@@ -41,6 +41,7 @@ class Sighting(Struct, frozen=True):
     asked: tuple[int, ...]
     found: tuple[int, ...]
     is_copy: bool = False  # So many were found that the two share packets.
+    is_near: bool = False  # One is there, if another writer may have stamped it.
 
 
 def _marks(receipt: Receipt) -> bytes:

@@ -47,6 +47,10 @@ class MayRepeat(Refused):
     """It has packets that have been counted, or may have."""
 
 
+class Doubtful(MayRepeat):
+    """Its tap's other files may yet show what it is. Only a caller that can wait for them is told so."""
+
+
 def refusal(other: Segment) -> Refused:
     return MayRepeat(
         f"it shares packets with {other.origin} (receipt {other.id}), which has been counted: leave it out "

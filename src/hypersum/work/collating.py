@@ -6,6 +6,7 @@
 import asyncio
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,12 +15,13 @@ from hypersum.capture.holes import Holes, joined
 from hypersum.capture.prints import PRINT
 from hypersum.capture.sample import US, Query
 from hypersum.errors import NotFound
-from hypersum.plan.matching import Matching, Side, alignment, are_shared, share_a_stray
-from hypersum.plan.overlaps import SKEW_US, Collated, Collation, known_between, paired_elsewhere
+from hypersum.plan.matching import FEED, Matching, Side, alignment, are_shared, share_a_stray
+from hypersum.plan.overlaps import Collated, Collation, known_between, paired_elsewhere
 from hypersum.plan.receipt import Common, Segment
-from hypersum.plan.sharing import MayRepeat, refusal
+from hypersum.plan.sharing import Doubtful, MayRepeat, refusal
 from hypersum.plan.spans import DAY_US, HOUR_US, Span, meet, of_seconds, times_us
 from hypersum.plan.strays import consecutive
+from hypersum.plan.writers import SKEW_US, Writers
 from hypersum.work.pieces import Pieces
 from hypersum.work.searching import ask
 from hypersum.work.site import all_of
@@ -34,6 +36,7 @@ async def collate(
     """If the other is gone, raises Refused only if there is a sign of common packets, or if it `insists`.
 
     For one that is `restored`, it only reports that sign, since its own history may have read the two.
+    If it `insists`, it also raises Doubtful for an answer that the tap's other files could change.
     """
     found = list[Collated]()
     for asked in jobs:
@@ -46,8 +49,19 @@ async def collate(
                 raise
             if job.sign_us is not None and not restored:
                 raise refusal(job.other) from error.__cause__
-            found.append(Collated(job.other.upload, bool(job.known), is_shared=job.sign_us is not None))
+            found.append(replace(_nothing(job), is_shared=job.sign_us is not None))
+        if insists and _is_doubtful(found[-1]):
+            raise Doubtful(f"it has packets in common with {job.other.origin}")
     return found
+
+
+def _nothing(job: Collation) -> Collated:
+    return Collated(job.other.upload, bool(job.known), writers=job.writers)
+
+
+def _is_doubtful(found: Collated) -> bool:
+    is_short = bool(found.common and sum(end - first for first, end in found.common.ours) < FEED)
+    return found.writers < Writers.BESIDE and not found.was_known and (is_short or found.is_shared)
 
 
 class _Reader(Side):
@@ -136,8 +150,8 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
         await other.reach(own)
         return own, other
 
-    nothing, begin_alike = Collated(job.other.upload, bool(job.known)), segment.head == job.other.head
-    taken = paired_elsewhere(segment, job)
+    nothing, taken = _nothing(job), paired_elsewhere(segment, job)
+    share = partial(are_shared, writers=job.writers, begin_alike=segment.head == job.other.head)
     # With a margin for each writer's own timestamps, and for the next tick of a coarse clock.
     first_us, last_us = job.common_us
     margin_us = SKEW_US if first_us % US or last_us % US else US
@@ -149,10 +163,10 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
     )
     is_all = not (own.unread or other.unread)
     if starts := await asyncio.to_thread(_starts, own, other, job.known):
-        holds = await _follow(matching := Matching(own, other, starts), own, other)
+        holds = await _follow(matching := Matching(own, other, starts, job), own, other)
         is_known = bool(job.known and own.common)
         if is_known or (holds and matching.is_whole()):
-            is_proven = is_known or await asyncio.to_thread(matching.is_telling, is_rotation=job.is_rotation)
+            is_proven = is_known or await asyncio.to_thread(matching.is_telling)
             common = Common(job.other.key, job.other.sure_file, own.common, other.common)
             if not is_proven and matching.is_one_packet():
                 is_proven = await _goes_on_beside(pieces, segment, job, common)
@@ -164,17 +178,12 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
         return replace(nothing, is_shared=True)
     if first_us == last_us:  # A rotation may part a mirror's two copies of some packets.
         return nothing
-    if await asyncio.to_thread(are_shared, ours, theirs, begin_alike=begin_alike):
+    if await asyncio.to_thread(share, ours, theirs):
         return replace(nothing, is_shared=True)
     if is_all:
         return replace(nothing, is_apart=not np.isin(ours["rank"], theirs["rank"]).any())
     if job.sign_us is not None and (readers := await begin((job.sign_us // US * US, job.common_us[1]))):
-        return replace(
-            nothing,
-            is_shared=await asyncio.to_thread(
-                are_shared, readers[0].timely, readers[1].timely, begin_alike=begin_alike
-            ),
-        )
+        return replace(nothing, is_shared=await asyncio.to_thread(share, *(one.timely for one in readers)))
     return nothing
 
 
@@ -198,7 +207,8 @@ def _starts(own: Side, other: Side, known: Sequence[Common]) -> tuple[int, int] 
     if not known:
         return alignment(own, other)
     first, its = known[0].ours[0][0], known[0].theirs[0][0]
-    return (first, its) if first < own.end and its < other.end else alignment(own, other) or (0, 0)
+    is_sure = not (first and its) or (first < own.end and its < other.end)
+    return (first, its) if is_sure else alignment(own, other) or (0, 0)
 
 
 async def _follow(matching: Matching, own: _Reader, other: _Reader) -> bool:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hypersum.capture.holes import is_in
 from hypersum.capture.sample import SAMPLE_MARKS, US, Mark, Query, packed_marks, read_marks
 from hypersum.errors import NotFound, Refused
+from hypersum.plan.overlaps import may_be_one
 from hypersum.plan.receipt import Segment
 from hypersum.plan.scattered import Lookup, Sighting
 from hypersum.plan.sharing import ENOUGH_MARKS, Search, are_found, uncomparable
@@ -36,7 +37,9 @@ async def sight(
             first = search.other_first if search.is_of_upload else search.own_first
             found = [mark for mark in await _find(pieces, outer, probes, segment) if mark.number >= first]
             is_copy = are_found(search, probes, probes, found)
-            sightings.append(replace(_sighting(inner.key, outer, probes, found), is_copy=is_copy))
+            is_near = any(may_be_one(probe, mark) for probe in probes if probe.content for mark in found)
+            seen = _sighting(inner.key, outer, probes, found)
+            sightings.append(replace(seen, is_copy=is_copy, is_near=is_near))
     for one in lookups:
         added = [mark for mark in scouting.seen[one.holder.key] if mark.number >= one.first]
         added = [mark for mark in added if not is_in(one.holder.holes, mark.number)]

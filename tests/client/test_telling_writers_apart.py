@@ -1,0 +1,131 @@
+"""A tap's other files and its names tell two interfaces, which both go on, from a restart."""
+
+from itertools import permutations
+
+import pytest
+
+from hypersum.errors import Refused
+from hypersum.periods import day_of
+from tests.capture import wire
+from tests.client.commands import cells_of, run, write
+from tests.client.copies import with_days
+from tests.client.test_overlaps import HOUR_US, US, count_as, either_order, later, require
+from tests.client.test_real_writers import numbered
+from tests.client.test_rotating_writers import mirrored
+from tests.client.test_shared_packets import NOON_US, merged
+
+
+def count_named(files, packets=None):
+    async def scenario(days):
+        for name, own in files:
+            await days.send(wire.pcap(own), name=name)
+        await require(days, packets or [one for _, own in files for one in own])
+
+    with_days(scenario)
+
+
+def quiet_links(one, other):
+    """Both get two unicast frames. One rotates just before those, and the other just after."""
+    packets = numbered(400, 150_000)
+    ours, theirs, common = packets[::2], packets[1::2], packets[200:202]
+    return [
+        (f"{one}1.pcap", ours[:100]),
+        (f"{one}3.pcap", common + ours[101:]),
+        (f"{other}2.pcap", theirs[:100] + later(common, 3)),
+        (f"{other}4.pcap", theirs[101:]),
+    ]
+
+
+ALONE = pytest.mark.xfail(strict=True, reason="P528: until a third file has come, a restart has these bytes")
+
+
+@pytest.mark.parametrize("order", list(permutations(range(4))))
+@pytest.mark.parametrize("names", [("eth0-", "eth1-"), ("red-", "blue-"), ("", "")])
+def test_unicast_frames_between_two_rotations_count_for_each(names, order, request):
+    if {*order[:2]} == {1, 2} and "eth0-" not in names:
+        request.applymarker(ALONE)
+    count_named([quiet_links(*names)[at] for at in order])
+
+
+def test_build_waits_for_the_files_that_tell(tmp_path):
+    """It begins with the largest, which are the two that look like a restart."""
+    for name, own in (files := quiet_links("red-", "blue-")):
+        write(tmp_path / "east" / name, wire.pcap(own))
+    run("build", tmp_path / "east", "--out", tmp_path / "store", "--jobs", "1")
+    packets = [one for _, own in files for one in own]
+    assert cells_of(tmp_path / "store", day_of(NOON_US // HOUR_US)) == wire.cells(packets)
+
+
+def busy_links():
+    packets = numbered(3000, 4000)
+    return merged(packets[1::3], packets[::15]), merged(packets[2::3], later(packets[::15], 3))
+
+
+@either_order
+def test_links_with_common_unicast_frames_count_whole(order):
+    count_named([("", own) for own in busy_links()][::order])
+
+
+@pytest.mark.parametrize("names", [("ens1f0-", "ens1f1-"), ("lan-20270104-120", "wan-20270104-120")])
+def test_their_names_let_them_begin_apart(names):
+    one, other = busy_links()
+    count_named([(f"{names[0]}0.pcap", one[:700]), (f"{names[1]}4.pcap.gz", other[500:])])
+
+
+def test_a_third_file_does_so_too():
+    one, other = busy_links()
+    files = [("1.pcap", one[:700]), ("3.pcap", one[700:]), ("2.pcap", other[500:])]
+    count_named(files)
+    with pytest.raises(Refused, match="--separate"):
+        count_named(files[::2])
+
+
+@pytest.mark.parametrize("names", [("eth0-", "eth1-"), ("log.0.", "log.1."), ("", "")])
+def test_a_short_restart_of_two_interfaces_counts_once(names):
+    packets = numbered(800, 150_000)
+    old = [(f"{name}{at}.pcap", packets[at:406:2]) for at, name in enumerate(names)]
+    new = [(f"{name}{2 + at}.pcap", later(packets[400 + at :: 2], 1)) for at, name in enumerate(names)]
+    for files in permutations(old + new):
+        count_named(files, packets)
+
+
+@either_order
+def test_named_threads_that_each_get_every_packet_are_no_restart(order):
+    packets = numbered(1500)
+    with pytest.raises(Refused, match="--separate"):
+        count_named([("thread0.pcap", packets[:1000]), ("thread1.pcap", later(packets[500:], 1, 2))][::order])
+
+
+def test_a_restart_does_not_last_from_file_to_file_but_slices_may():
+    def files(skew_us):
+        return [("", later(packets[150 * at : 150 * at + 300], at % 2 * skew_us)) for at in range(8)]
+
+    packets = numbered(1350, US)
+    count_named(files(0), packets)
+    with pytest.raises(Refused, match="--separate"):
+        count_named(files(2))
+
+
+@either_order
+@pytest.mark.parametrize("skew_us", [-2, 0, 2])
+def test_an_overlap_of_one_mirrored_packet_counts_once(skew_us, order):
+    packets = mirrored(numbered(200, 300_000), 2)
+    count_as([packets[:202], later(packets[200:], skew_us)][::order], packets)
+
+
+def test_a_file_may_be_sent_with_only_the_second_of_a_mirrors_copies():
+    packets = mirrored(numbered(200, 300_000), 2)
+    count_as([packets[:201], packets[201:202], packets[201:]], packets)
+
+
+@either_order
+def test_time_slices_of_a_file_whose_interfaces_take_turns_count_once(order):
+    packets = sorted(numbered(1000, 1000), key=lambda one: (one.time_us // 250_000, one.time_us % 2000))
+    first = [one for one in packets if one.time_us < NOON_US + 450_000]
+    count_as([first, [one for one in packets if one.time_us >= NOON_US + 350_000]][::order], packets)
+
+
+@either_order
+def test_a_floods_frames_before_an_overlap_are_not_those_after_it(order):
+    packets = numbered(400, 500, lambda n: 0 if n in (198, 210) else n)
+    count_as([packets[:208], later(packets[200:], 1)][::order], packets)
