@@ -27,11 +27,12 @@ Both files are read for the common time, and each packet gives a 64-bit hash. Wi
 | Guard | Against |
 | --- | --- |
 | Two different times, or eight frames that don't repeat nearby ([P421](bugs/P421.md)) | A rotation between a mirror's two copies, or within one tick of a flood that goes round its frames |
-| Two different frames | Threads that are dealt one flood frame at the same times |
+| Two different frames, or one that is no flood's | Threads that are dealt one flood frame at the same times |
 | It reaches a real beginning and a real end, but for strays | A quiet interface whose only packets in that time are broadcasts |
 | Eight different frames, if it begins only an append | The same, in a followed file |
 | If times differ: by at most 50 µs and half the run's length in the median, with frames that don't repeat, and not from near both files' beginnings ([J501](bugs/J501.md)) | A rotation in a fast flood, keepalives on each thread, and threads behind a mirror |
 | One frame that is no broadcast, or a long run without gaps ([P528](bugs/P528.md)) | Broadcasts between two quiet interfaces' rotations |
+| [What other files and the names show](telling-writers-apart.md) | Unicast frames that both get |
 | The same interface number ([P527](bugs/P527.md)) | A dumpcap that rotates between two interfaces' turns |
 | No stray of one has another time in the other | `editcap`'s copy of a file with untimed packets |
 

@@ -5,6 +5,6 @@
 - **Promise:** A part of a file counts once with the whole, though each writer stamps a packet itself (docs/captures.md).
 - **Cause:** By reading: `collation` in `plan/overlaps.py` leaves an unsampled file that lies well within another to `plan/sharing.py`. There `are_found` wants the same microsecond, or else eight probes whose bytes come just once or at the same index.
 - **Suggested fix:** Collate such a file within a tap, or let a search there match times within `SKEW_US`.
-- **Fix:** Of two whole files, one that lies within the other is collated if either is known to overlap a third. The fix wasn't tried with real writers, or by an independent tester.
-- **Still open:** The same files, if the old writer's earlier one comes last. Collating every such file would cost each idle thread a reading, and wasn't tried.
-- **Test:** `test_a_short_last_file_within_its_successors_counts_once` in `tests/client/test_rotating_writers.py`, which also has expected failures for what is open.
+- **Fix:** The search that such a file gets anyway now reports a packet that is there within 10 ms, and the two files are then collated. An earlier fix collated them only if one was known to overlap a third, which depended on their order.
+- **Cost:** A further reading for a quiet interface whose probes include a broadcast.
+- **Test:** `test_a_short_last_file_within_its_successors_counts_once` in `tests/client/test_rotating_writers.py`.

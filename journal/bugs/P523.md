@@ -5,5 +5,5 @@
 - **Promise:** A capture's time slices count their common packets once, and there is no limit to another order (docs/captures.md).
 - **Cause:** By reading: dumpcap writes each interface's packets in turns, so packets from outside the common time lie between the common ones. `Side.unpaired` in `plan/matching.py` counts those as drops, since it excuses only times outside the file's own. So `is_whole` fails, and the files pass for shared.
 - **Suggested fix:** Don't count a packet as dropped if its time is outside the other file's.
-- **Fix:** None yet.
-- **Test:** `tests/finds/taps/p523_time_slices_of_two_interfaces_are_refused.py`.
+- **Fix:** Between two pairs, only a packet of the common time is a drop.
+- **Test:** `test_time_slices_of_a_file_whose_interfaces_take_turns_count_once` in `tests/client/test_telling_writers_apart.py`.

@@ -5,6 +5,5 @@
 - **Promise:** An overlap counts once, and packets that a mirror repeats within it count each time (docs/captures.md). That page does ask for equal times if all the frames repeat, but its list of what counts twice names only frames that repeat as keepalives do.
 - **Cause:** `Side.take` in `plan/matching.py` takes a frame that comes more than `MIRRORED` times for a flood's. With no rare frame, neither `is_telling` nor `are_shared` has any evidence.
 - **Suggested fix:** Call a frame rare if all its copies lie in one short burst, however many they are.
-- **Fix:** A frame that comes up to four times within 50 µs, and not all at one time, is no flood's. The fix wasn't tried with real writers, or by an independent tester.
-- **Still open:** Five copies or more, or copies that are further apart.
-- **Test:** `test_an_overlap_behind_a_mirror_of_several_ports_counts_once` in `tests/client/test_rotating_writers.py`, which also has expected failures for what is open.
+- **Fix:** A frame that comes up to 16 times within 1 ms, and not all at one time, is no flood's. Beyond that it counts as one.
+- **Test:** `test_an_overlap_behind_a_mirror_of_several_ports_counts_once` in `tests/client/test_rotating_writers.py`. The test after it shows that a rotation among the copies loses none.

@@ -5,5 +5,5 @@
 - **Promise:** One packet will do for an overlap if the file that begins with it stamped it first (docs/captures.md).
 - **Cause:** `Matching.is_telling` in `plan/matching.py` tries `_steps_back` only for exactly one pair. Two pairs need two different frames.
 - **Suggested fix:** Apply that rule to up to `MIRRORED` pairs of one frame.
-- **Fix:** None yet.
-- **Test:** `tests/finds/taps/p526_an_overlap_of_one_mirrored_packet_counts_twice.py`.
+- **Fix:** One frame that is no flood's will do. A rotation between its copies is ruled out as for any other run: the stamps differ by at most half the run's length.
+- **Test:** `test_an_overlap_of_one_mirrored_packet_counts_once` in `tests/client/test_telling_writers_apart.py`.

@@ -5,7 +5,7 @@
 - **Promise:** Each packet record counts once, and a tap's several writers need no option (docs/captures.md, docs/taps.md). [P442](P442.md) names this cost only for interfaces that differ in under about 3% of their frames.
 - **Cause:** If one interface's file ends with the broadcasts that begin a file of the other, they reach a real beginning and a real end. `Matching.is_telling` in `plan/matching.py` then needs only two frames, or one that the beginning file stamped first.
 - **Suggested fix:** Don't let frames to broadcast and multicast addresses prove an overlap. See also [P522](P522.md).
-- **Fix:** For broadcasts and multicasts, which a print now tells by the Ethernet address, the cooked header or the IP address. Pairs that are all of that kind are an overlap only without gaps, and if they are 100, or eight with equal stamps. The script's common frames have unicast addresses, so it still fails. A copy with multicast addresses failed before the fix, and passes.
-- **Still open:** Unicast frames that a switch floods, and a subnet's broadcasts in a capture without link headers. Those two files are byte for byte a restart with two common packets, which must count once.
-- **Cost:** A restart's overlap of under eight broadcasts counts twice, and one of under 100, or with a drop, is refused. The fix wasn't tried with real writers, or by an independent tester.
-- **Tests:** `test_broadcasts_between_two_rotations_count_for_each` in `tests/client/test_two_interfaces.py`, and for what is open `tests/finds/taps/p528_broadcasts_between_two_interfaces_rotations_count_once.py`.
+- **Fix:** A short run counts for each file if it has only broadcasts, if a third file shows that one writer goes on beside the other, or if the names give two interfaces. `build` waits for such a third file. See [telling writers apart](../telling-writers-apart.md).
+- **Still open:** On a cluster, unicast frames in two files that name no interface and come before both their neighbours. Those are byte for byte a restart with two common packets, which must count once.
+- **Cost:** A restart's overlap of under eight broadcasts counts twice, and one of under 100, or with a drop, is refused, unless it goes on in a neighbouring file.
+- **Tests:** `test_unicast_frames_between_two_rotations_count_for_each` in `tests/client/test_telling_writers_apart.py`, which has expected failures for what is open, and `test_broadcasts_between_two_rotations_count_for_each` in `tests/client/test_two_interfaces.py`.

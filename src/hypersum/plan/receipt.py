@@ -62,7 +62,7 @@ class OldDigest(Struct, frozen=True, gc=False):
 
 
 class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
-    """A file, or one live append. Its name is a label, on which no count depends."""
+    """A file, or one live append. Its name is no part of its identity, but see `writers.py`."""
 
     upload: str  # The owner of its blobs.
     tap: str
