@@ -1,0 +1,8 @@
+# H606: One stray time makes a watcher sign off a day that lacks its whole tap, and no reader is told
+
+- **Found by** an independent tester of the core, in a record of clients' requests. Release 0.7.0 has it too. [O522](O522.md) notes that such a sign-off is still given, but not what it hides.
+- **How it showed:** Two taps were listed, and east had sent nothing of a day. Its watcher then sent a file of three days later, with one packet dated in that day, and signed that day off. The day was published with half its packets and no caveat, neither `unsigned` nor a gap. It was the same if the day had already been published without east. Without the wrong time, readers were told "no sign-off from east". It takes no fault.
+- **Promise:** An incomplete matrix is never published as complete (the brief). "Whoever signs off, readers are told of each stretch that the tap's files don't cover" (docs/taps.md).
+- **Cause:** The watcher signs off every day of an acknowledgement, its `stray_days` too. `Coverage.adding` in `plan/coverage.py` passes over a receipt with only strays, and a tap with no other receipt gets no gap.
+- **Suggested fix:** Let a watcher sign off only days in which it has sent more than strays, and have the cluster refuse such a sign-off with `ended` too.
+- **Test:** `tests/finds/core/h606_one_stray_time_signs_off_a_day.py`.
