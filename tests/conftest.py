@@ -12,6 +12,7 @@ from hypersum.capture import nfs
 from hypersum.deploy import local
 from hypersum.periods import DAY_S, parse_day
 from hypersum.protocol.config import Settings
+from tests.stalls import stall_meter, waking_clock
 
 # A shell starts a background job with Ctrl-C ignored, which the commands under test would inherit.
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -48,6 +49,22 @@ def today():
     if (left_s := -time.time() % DAY_S) < 180:
         time.sleep(left_s + 1)
     return parse_day("today")
+
+
+@pytest.fixture
+def waking_patience(monkeypatch):
+    """For a test that gives a client a few seconds: a stall of the machine uses up none of them."""
+    with waking_clock() as clock:
+        for module in "net.hedged_call", "requester", "cluster":
+            monkeypatch.setattr(f"hypersum.client.{module}.monotonic", clock)
+        yield
+
+
+@pytest.fixture
+def stalled_s(tmp_path_factory):
+    """For a test of what only a fault may cause, such as a new coordinator or a repeat. A stall is one."""
+    with stall_meter(tmp_path_factory.mktemp("meter")) as meter:
+        yield meter
 
 
 def _clusters(folder):

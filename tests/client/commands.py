@@ -18,12 +18,12 @@ COMMAND = [sys.executable, "-m", "hypersum"]
 
 
 def run(*words, code=0, stdin=b"", **options):
-    """Return a finished command, with `out` and `err` as text."""
+    """Return a finished command, with `out` and `err` as text. A `code` of None allows any."""
     done = subprocess.run(
         [*COMMAND, *map(str, words)], input=stdin, capture_output=True, timeout=120, **options
     )
     done.out, done.err = done.stdout.decode(), done.stderr.decode()
-    assert done.returncode == code, done.err
+    assert code in (done.returncode, None), done.err
     assert "Traceback" not in done.err
     return done
 
@@ -38,6 +38,17 @@ def wait_for(condition, what):
         assert time.monotonic() < give_up_s, f"never happened: {what}"
         time.sleep(0.05)
     return value
+
+
+def health(*words, code=0, shows=lambda _: True):
+    """Return `hypersum health` once it has this verdict. After a stall it reports more for a while."""
+
+    def verdict():
+        done = run("health", *words, code=None)
+        print(done.out)
+        return done.returncode == code and shows(done) and done
+
+    return wait_for(verdict, f"health's verdict {code}")
 
 
 def cells_of(store, day):

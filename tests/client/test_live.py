@@ -29,9 +29,9 @@ from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import api
 from tests.capture import forms
-from tests.client.commands import cells_of, json_lines, run, write
+from tests.client.commands import cells_of, health, json_lines, run, write
 from tests.client.spools import pretend_nfs
-from tests.ops.test_access import ask
+from tests.cluster.plain import coordinators_metrics
 
 
 class Killed(Exception):
@@ -516,13 +516,13 @@ def test_health_shows_each_taps_lag_and_warns_of_a_live_one_that_has_stopped(sta
     tap.follow(Capture((now_s := int(time.time())) - 1260), [200, 600])
     tap.close()
     tap.watcher.close()
-    [report] = json_lines(run("health", "--json", "--store", tap.store, code=1))
+    [report] = json_lines(health("--json", "--store", tap.store, code=1))
     assert 1201 <= report["lag_s"]["east"] <= time.time() - now_s + 1202
     assert round(report["lag_s"]["west"] - report["lag_s"]["east"], -2) == 1700
     assert [r["message"].split(" (")[0] for r in report["reasons"] if r["kind"] == "lagging-tap"] == [
         "no recent packet from east"
     ]
-    page = ask(cluster, cluster.nodes[0], "GET /v1/metrics", tap.link.config.token)[1]
+    page = coordinators_metrics(cluster)
     lags_s = dict(re.findall(r'^hypersum_tap_lag_seconds{tap="(\w+)"} (.+)$', page, re.MULTILINE))
     assert 1201 <= float(lags_s["east"]) <= time.time() - now_s + 1202 and lags_s.keys() == {"east", "west"}
 

@@ -17,7 +17,7 @@ from hypersum.errors import NotFound
 from hypersum.protocol import api
 from hypersum.protocol.copies import DayUsage
 from hypersum.store.folder import Folder
-from tests.client.commands import COMMAND, Traffic, json_lines, run, wait_for, write
+from tests.client.commands import COMMAND, Traffic, health, json_lines, run, wait_for, write
 
 
 @pytest.fixture
@@ -112,11 +112,15 @@ def test_usage_gives_no_size_before_a_day_is_audited(day):
 def test_health_follows_a_cluster_down(start_cluster, monkeypatch):
     cluster = start_cluster(4)
     monkeypatch.setenv("HYPERSUM_STORE", str(cluster.client_file))
-    assert (done := run("health")).out == "ok\n" and "counted by name and size" in done.err
+    assert (done := health()).out == "ok\n" and "counted by name and size" in done.err
     os.kill(cluster.nodes[3].pid, signal.SIGKILL)
     wait_for(lambda: Cluster(cluster.client_file).call(api.GetStatus()).roster.down, "the loss")
-    assert [r["kind"] for r in json_lines(run("health", "--json", code=1))[0]["reasons"]] == ["lost-node"]
-    assert "3 of 4 nodes up" in run("status").out
+    health(
+        "--json",
+        code=1,
+        shows=lambda done: [r["kind"] for r in json_lines(done)[0]["reasons"]] == ["lost-node"],
+    )
+    wait_for(lambda: "3 of 4 nodes up" in run("status").out, "only that one is down")
     for node in cluster.nodes[:3]:
         os.kill(node.pid, signal.SIGKILL)
     assert "critical" in run("health", code=2).out

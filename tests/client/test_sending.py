@@ -1,5 +1,6 @@
 """`send`, `publish` and `curl` against real nodes."""
 
+import json
 import os
 import pty
 import shutil
@@ -18,6 +19,7 @@ from hypersum.errors import NotFound, Unavailable
 from hypersum.periods import parse_day
 from hypersum.protocol import api
 from tests.client.commands import COMMAND, Traffic, cells_of, json_lines, run, wait_for, write
+from tests.cluster.plain import settled
 
 
 @pytest.fixture
@@ -112,7 +114,12 @@ def test_curl_uploads_a_file_and_a_pipe(cluster, client, day, tmp_path):
             cluster.directory / "ca.pem",
         ]
         words += ["--oauth2-bearer", client.config.token, "-T", source, url]
-        return subprocess.run(words, capture_output=True, timeout=60, **options)
+
+        def once():
+            done = subprocess.run(words, capture_output=True, timeout=60, **options)
+            return json.loads(done.stdout).get("status"), done
+
+        return settled(once)[1]
 
     first, second = Traffic(day, 30_000), Traffic(day, seed=1)
     assert curl(write(tmp_path / "a.pcap", first.pcap()), "").returncode == 0

@@ -1,12 +1,10 @@
 """A file that repeats another's packets is refused, and a file that only covers the same time is not."""
 
 import random
-import ssl
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import suppress
 from functools import cache
-from http.client import HTTPSConnection
 from itertools import pairwise
 
 import pytest
@@ -21,6 +19,7 @@ from tests.capture.counting import outcome
 from tests.client.commands import cells_of, run, write
 from tests.client.copies import Pieces, with_days
 from tests.client.test_identity import way  # noqa: F401
+from tests.cluster.plain import reply_to
 
 # ruff: noqa: F811
 
@@ -467,13 +466,7 @@ def test_of_copies_that_arrive_together_one_counts(cluster, day, taps):
 
 def test_a_plain_put_can_be_called_separate(cluster, day):
     def put(query):
-        trusted = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
-        with closing(HTTPSConnection(cluster.nodes[0].address, context=trusted, timeout=60)) as connection:
-            headers = {"Authorization": f"Bearer {client.config.token}"}
-            connection.request(
-                "PUT", f"/v1/captures/east/part.pcap{query}", wire.pcap(packets[10::2]), headers
-            )
-            return connection.getresponse().status
+        return reply_to(cluster, "PUT", f"/v1/captures/east/part.pcap{query}", wire.pcap(packets[10::2]))[0]
 
     client, packets = Cluster(cluster.client_file), link(100, start_us=start_s(day) * 10**6)
     client.upload("east", "whole.pcap", wire.pcap(packets))

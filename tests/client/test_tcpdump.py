@@ -50,6 +50,10 @@ def test_every_packet_counts_once_through_a_crash_and_an_outage(start_cluster, t
                 port.sendto(b"x", port.getsockname())
                 time.sleep(0.005)
 
+        def has_all():
+            tcpdump.send_signal(signal.SIGUSR1)
+            return f"{PACKETS} packets captured".encode() in tcpdump.stderr.readline()
+
         cluster = start_cluster(1)
         client = Cluster(cluster.client_file)
         (talker := threading.Thread(target=talk)).start()
@@ -61,7 +65,7 @@ def test_every_packet_counts_once_through_a_crash_and_an_outage(start_cluster, t
         time.sleep(3)
         local.up(cluster.directory)
         talker.join()
-        time.sleep(1)  # For tcpdump to take the last packet from the kernel.
+        wait_for(has_all, "tcpdump takes the last packet from the kernel")
         tcpdump.send_signal(signal.SIGINT)
         assert f"{PACKETS} packets captured".encode() in tcpdump.communicate()[1]
         wait_for(
@@ -113,10 +117,12 @@ def test_apparmor_lets_the_guides_tcpdump_line_run_its_compressor_and_write_both
     assert not allows(f"{capture}.other", "w")
 
 
+# By default the kernel keeps only a few dozen packets for it, since each gets room for the longest.
+TCPDUMP = "tcpdump -i lo -Z {user} --immediate-mode -U -B 8192"
 WRITERS = {
-    "tcpdump": "tcpdump -i lo -Z {user} --immediate-mode -U -s 64 -w {folder}/open.pcap",
-    "tcpdump-ring": "tcpdump -i lo -Z {user} --immediate-mode -U -C 1 -W 2 -w {folder}/ring.pcap",
-    "tcpdump-gzip": "tcpdump -i lo -Z {user} --immediate-mode -U -G 9 -z gzip -w {folder}/%H%M%S.pcap",
+    "tcpdump": TCPDUMP + " -s 64 -w {folder}/open.pcap",
+    "tcpdump-ring": TCPDUMP + " -s 1500 -C 1 -W 2 -w {folder}/ring.pcap",
+    "tcpdump-gzip": TCPDUMP + " -s 1500 -G 9 -z gzip -w {folder}/%H%M%S.pcap",
     "dumpcap": "dumpcap -i lo -s 64 -b packets:700 -w {folder}/x.pcapng -f",
     "dumpcap-ring": "dumpcap -i lo -s 64 -b packets:700 -b files:2 -w {folder}/x.pcapng -f",
 }

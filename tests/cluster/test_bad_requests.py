@@ -2,10 +2,7 @@
 
 import json
 import shutil
-import ssl
 import subprocess
-from contextlib import closing
-from http.client import HTTPSConnection
 
 import msgspec
 import pytest
@@ -14,6 +11,7 @@ from hypersum.control import coordinator
 from hypersum.protocol import api
 from tests.capture import forms
 from tests.client.commands import Traffic, write
+from tests.cluster.plain import reply_to, settled
 from tests.ops.days import connect
 
 DAY = "2027-01-04"
@@ -30,12 +28,10 @@ def client(cluster):
 @pytest.fixture
 def ask(cluster, client):
     def ask(path, body=None):
-        context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
-        with closing(HTTPSConnection(cluster.nodes[1].address, context=context, timeout=60)) as connection:
-            headers = {"Authorization": f"Bearer {client.config.token}"}
-            connection.request("GET" if body is None else "POST", path, body and json.dumps(body), headers)
-            reply = connection.getresponse()
-            return reply.status, reply.read().decode(errors="replace")
+        status, reply = reply_to(
+            cluster, "GET" if body is None else "POST", path, body and json.dumps(body), 1
+        )
+        return status, reply.decode(errors="replace")
 
     return ask
 
@@ -110,14 +106,18 @@ def test_the_largest_integer_is_an_ordinary_one(ask):
 @pytest.mark.skipif(not shutil.which("curl"), reason="curl is not installed")
 @pytest.mark.parametrize("form", ["plain", *forms.COMPRESSORS])
 def test_a_capture_that_curl_has_stripped_is_refused(cluster, client, tmp_path, form):
-    def put(*options):
+    def curl(options):
         words = ["curl", "-sS", "--noproxy", "*", "--cacert", cluster.directory / "ca.pem", "-X", "PUT"]
         words += [
             "--oauth2-bearer",
             client.config.token,
             f"https://{cluster.nodes[0].address}/v1/captures/west/a",
         ]
-        return json.loads(subprocess.run([*words, *options], capture_output=True, timeout=60).stdout)
+        reply = json.loads(subprocess.run([*words, *options], capture_output=True, timeout=60).stdout)
+        return reply.get("status"), reply
+
+    def put(*options):
+        return settled(lambda: curl(options))[1]
 
     for size in (3, 500):
         data = forms.COMPRESSORS.get(form, bytes)(Traffic("2027-01-02", size, seed=size).pcap())

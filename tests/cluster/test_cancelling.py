@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock, MagicMock
 import pytest
 
 from hypersum.control.nodes.heartbeat import Heartbeats
+from tests.simulation.loop import simulate
 
 
 @pytest.mark.parametrize("turns", range(1, 5))
@@ -23,4 +24,4 @@ def test_heartbeats_stop_even_if_one_has_just_been_asked_for(turns):
         asking.cancel()
         assert running.cancelled()
 
-    asyncio.run(scenario())
+    simulate(scenario(), 0)

@@ -36,7 +36,7 @@ from hypersum.protocol import api, cutting
 from hypersum.protocol.uploads import AwaitReady
 from hypersum.store.blobs import Blobs
 from tests.client.commands import Traffic, wait_for
-from tests.cluster.plain import request, wait_until_ready
+from tests.cluster.plain import reply_to, request, wait_until_ready
 from tests.ops.days import Day, connect, end
 
 CORES = 3
@@ -67,7 +67,7 @@ def children_of(node):
 
 
 def report_of(client):
-    return client.call(api.GetStatus()).reports["0"]
+    return wait_for(lambda: client.call(api.GetStatus()).reports, "a report in this term")["0"]
 
 
 def send_through_each_child(cluster, day, times=2):
@@ -114,8 +114,7 @@ def ask_two_children(cluster, route, call, stack):
     """One may stand still."""
 
     def ask():
-        with request(cluster, "POST", route, json.dumps(call)) as link:
-            return link.getresponse().status
+        return reply_to(cluster, "POST", route, json.dumps(call))[0]
 
     pool = stack.enter_context(ThreadPoolExecutor(2))
     assert 200 in (done.result() for done in as_completed([pool.submit(ask), pool.submit(ask)]))
@@ -132,7 +131,7 @@ def test_a_child_that_is_late_neither_denies_a_new_token_nor_takes_a_revoked_one
                 stack.enter_context(closing(link)).connect()
             call = {"name": f"t{number}", "secret": (secret := f"t{number}" * 16), "grants": "tap"}
             if change == "revoke":
-                ask_two_children(cluster, "/v1/create-token", call, stack)
+                assert reply_to(cluster, "POST", "/v1/create-token", json.dumps(call))[0] == 200
                 call = {"name": call["name"]}
             os.kill(child, signal.SIGSTOP)
             ask_two_children(cluster, f"/v1/{change}-token", call, stack)

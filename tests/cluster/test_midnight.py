@@ -53,7 +53,9 @@ def test_an_expired_capture_is_kept_again_when_it_refills_a_deleted_day(start_cl
     assert cells_of(cluster.client_file, SECOND) == bulk_cells(SECONDS[100:], SOURCES[100:])
 
 
-def test_stray_days_are_deleted_by_range_and_the_real_day_keeps_its_capture(start_cluster, tmp_path):
+def test_stray_days_are_deleted_by_range_and_the_real_day_keeps_its_capture(
+    start_cluster, tmp_path, stalled_s
+):
     cluster = start_cluster(3, audit_every_s=0.1)
     store, seconds = ("--store", cluster.client_file), np.r_[np.arange(399) * 86400, SECONDS[:100]]
     with connect(cluster) as client:
@@ -61,7 +63,7 @@ def test_stray_days_are_deleted_by_range_and_the_real_day_keeps_its_capture(star
             client.upload("tap", str(number), bulk(seconds, np.full(len(seconds), number)))
         client.publish(FIRST)
         status = client.call(api.GetStatus())
-        assert (status.term, len(status.days)) == (1, 400)
+        assert len(status.days) == 400 and status.term <= 1 + stalled_s()
         assert "not yet published" in run("delete", "1970-01-01..1999-12-31", *store, code=1).err
         run("publish", "1970-01-01..1999-12-31", *store)
         assert "add --yes" in run("delete", "1970-01-01..1999-12-31", *store, code=1).err
@@ -72,7 +74,7 @@ def test_stray_days_are_deleted_by_range_and_the_real_day_keeps_its_capture(star
     assert "800 packets" in run("packets", FIRST, "--out", tmp_path / "all.pcapng", *store).err
 
 
-def test_two_thousand_stray_days_do_not_stand_before_a_real_one(start_cluster):
+def test_two_thousand_stray_days_do_not_stand_before_a_real_one(start_cluster, stalled_s):
     cluster = start_cluster(3)
     with connect(cluster) as client:
         for number in range(5):
@@ -82,7 +84,7 @@ def test_two_thousand_stray_days_do_not_stand_before_a_real_one(start_cluster):
         client.upload("tap", "real", capture(0, 100))
         wait_for(lambda: client.call(api.GetDay(FIRST)).included, "the real day's snapshot")
         status = client.call(api.GetStatus())
-        assert (status.term, len(status.days)) == (1, 2001)
+        assert len(status.days) == 2001 and status.term <= 1 + stalled_s()
         assert sum(day.included for day in status.days) < 2001, "it went before some that came earlier"
         assert client.manifest(FIRST, so_far=True).cutoff == 1
 

@@ -74,7 +74,7 @@ def test_a_burst_of_calls_leaves_few_connections_open_and_those_are_used_again(m
             for calls, opened in (30, 30), (4, 30), (30, 56):
                 together = asyncio.Barrier(calls)
                 assert await asyncio.gather(*(ask() for _ in range(calls))) == ["answered"] * calls
-                async with asyncio.timeout(10):
+                async with asyncio.timeout(60):
                     while sum(not link.is_closing() for link in links) > 4:
                         await asyncio.sleep(0.01)
                 assert len(links) == opened

@@ -15,7 +15,7 @@ from hypersum.errors import DiskFull, Refused
 from hypersum.periods import start_s
 from hypersum.protocol import api
 from tests.client.commands import COMMAND, wait_for
-from tests.cluster.plain import request
+from tests.cluster.plain import reply_to, request
 from tests.faults.captures import FILE_HEADER, record
 from tests.ops.days import connect, wait_for_all_copies
 
@@ -36,8 +36,9 @@ def test_stalled_downloads_keep_within_the_quota_and_give_way(start_cluster):
     data = FILE_HEADER + b"".join(record(second, n, pair, rng.randbytes(1400)) for n in range(30_000))
     with connect(cluster) as client:
         client.upload("tap", "large", data)
-    with request(cluster, "POST", "/v1/list-receipts", json.dumps({"day": DAY})) as link:
-        stored = json.load(link.getresponse())[0]["stored"]
+    stored = json.loads(reply_to(cluster, "POST", "/v1/list-receipts", json.dumps({"day": DAY}))[1])[0][
+        "stored"
+    ]
     folders = [Path(node.dir) for node in cluster.nodes]
     asked = next(n for n, folder in enumerate(folders) if not any(folder.glob("blobs/*/*.stripe-0-0-*")))
 

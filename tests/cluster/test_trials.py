@@ -9,7 +9,7 @@ import pytest
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from hypersum.protocol.uploads import PutTrial, Tried, unwrap
-from tests.cluster.plain import request
+from tests.cluster.plain import reply_to
 from tests.ops.days import connect
 from tests.placement.site import capture
 
@@ -18,8 +18,9 @@ DATA, NO_PARENT = capture("2026-03-01", 0), msgspec.msgpack.encode((None,))
 
 def trial(cluster, size):
     path = PutTrial("tap", "file", len(NO_PARENT), size, 1).path("/v1")
-    with request(cluster, "PUT", path, NO_PARENT + DATA) as link:
-        return msgspec.msgpack.decode(unwrap(link.getresponse().read()), type=Tried).sealed
+    return msgspec.msgpack.decode(
+        unwrap(reply_to(cluster, "PUT", path, NO_PARENT + DATA)[1]), type=Tried
+    ).sealed
 
 
 def test_a_request_for_room_needs_a_nodes_word_for_the_whole_file(start_cluster):
@@ -31,5 +32,4 @@ def test_a_request_for_room_needs_a_nodes_word_for_the_whole_file(start_cluster)
         trial(cluster, 10**9)
     claimed = {"tap": "tap", "name": "file", "size": 10**9, "leaf_bytes": 0, "held_by": None, "census": ""}
     for fields in claimed, {"trial": base64.b64encode(sealed[:-1]).decode()}:
-        with request(cluster, "POST", "/v1/ask-for-room", json.dumps(fields)) as link:
-            assert link.getresponse().status == 400
+        assert reply_to(cluster, "POST", "/v1/ask-for-room", json.dumps(fields))[0] == 400

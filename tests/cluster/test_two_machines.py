@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import spawn
 from hypersum.protocol import api
-from tests.client.commands import run, wait_for
+from tests.client.commands import health, run, wait_for
 from tests.ops.days import Day, connect, end
 from tests.simulation.loop import DAY
 
@@ -34,9 +34,9 @@ def test_captures_from_before_and_after_the_machines_are_named_outlast_two(start
     cluster, day = start_cluster(12, audit_every_s=2), Day(DAY, files=80)
     with connect(cluster) as client:
         day.send(client, 40)
-    assert says(cluster, "survives the loss of 0 of 1 machine")
-    health = run("--store", cluster.client_file, "health")
-    assert (health.out, "survives the loss of 0 of 1 machine" in health.err) == ("ok\n", True)
+    wait_for(lambda: says(cluster, "survives the loss of 0 of 1 machine"), "the count")
+    said = health("--store", cluster.client_file)
+    assert (said.out, "survives the loss of 0 of 1 machine" in said.err) == ("ok\n", True)
 
     local.down(cluster.directory)
     machines = [[] for _ in range(6)]

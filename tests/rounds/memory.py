@@ -28,6 +28,7 @@ from hypersum.work.band import lead
 from hypersum.work.batching import Batching
 from hypersum.work.indexes import Indexes
 from tests.matrix.oracle import summed
+from tests.simulation.loop import Loop
 
 SHAPE = Shape(tile_cells=4000, fan_in=3)
 
@@ -118,7 +119,9 @@ class Day:
         async def drive_all():
             return await asyncio.gather(*map(run, bands))
 
-        results = asyncio.run(drive_all())
+        # On virtual time, since a lead repeats the tasks that a slow machine holds up.
+        with asyncio.Runner(loop_factory=Loop) as runner:
+            results = runner.run(drive_all())
         if self.indexes:
             with patch("hypersum.work.indexes.monotonic", lambda: time.monotonic() + self.pause_s):
                 asyncio.run(self.indexes.catch_up(Site(self.blobs, "a"), 60))

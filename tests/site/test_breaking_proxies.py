@@ -70,6 +70,7 @@ def test_a_reader_turns_from_a_proxy_that_falls_silent_after_each_handshake(star
         assert not isinstance(reply, Unreachable)
 
 
+@pytest.mark.usefixtures("waking_patience")
 def test_a_request_whose_answers_all_break_off_ends():
     tries = iter(range(20))
 

@@ -15,6 +15,7 @@ from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 from hypersum.protocol import api
 from tests.client.commands import Traffic, run, wait_for, write
+from tests.cluster.plain import coordinators_metrics
 from tests.ops.days import connect, end
 from tests.ops.test_access import ask
 
@@ -25,7 +26,7 @@ def test_a_day_that_falls_due_without_a_tap_is_reported_and_its_first_close_is_k
     client, began_s = connect(cluster), time.time()
 
     def metric(name):
-        page = client.metrics(cluster.nodes[0].address).decode()
+        page = coordinators_metrics(cluster)
         return float(re.search(f"^hypersum_{name} (.*)", page, re.MULTILINE)[1])
 
     client.call(api.SetTap("east", True, ("west",)))

@@ -13,7 +13,7 @@ import msgspec
 from hypersum.client.net.download import Download
 from hypersum.client.net.hedged_call import Race, Sign
 from hypersum.client.reader import Reader
-from hypersum.client.requester import CALL_SILENCE_S, PATIENCE_S, SLOW_SILENCE_S, decode_reply, stored_capture
+from hypersum.client.requester import PATIENCE_S, SLOW_SILENCE_S, decode_reply, stored_capture
 from hypersum.errors import Busy, HypersumError, NotFound, Stale, Unavailable
 from hypersum.periods import parse_day
 from hypersum.plan.receipt import VOID, Ack, Parent, Receipt
@@ -62,7 +62,7 @@ class Cluster(Reader):
         return decode_reply(reply, Ref)
 
     def metrics(self, address: str) -> bytes:
-        return b"".join(self._transport.stream(address, "/v1/metrics", None, CALL_SILENCE_S, lambda: None))
+        return b"".join(self._transport.stream(address, "/v1/metrics", None, self._patience_s, lambda: None))
 
     def receipts(self, day: str) -> list[Receipt]:
         return self._more_receipts(day, [])
