@@ -17,10 +17,10 @@ from tests.capture.counting import pairs
 COMMAND = [sys.executable, "-m", "hypersum"]
 
 
-def run(*words, code=0, stdin=b"", **options):
+def run(*words, code=0, stdin=b"", timeout=120, **options):
     """Return a finished command, with `out` and `err` as text. A `code` of None allows any."""
     done = subprocess.run(
-        [*COMMAND, *map(str, words)], input=stdin, capture_output=True, timeout=120, **options
+        [*COMMAND, *map(str, words)], input=stdin, capture_output=True, timeout=timeout, **options
     )
     done.out, done.err = done.stdout.decode(), done.stderr.decode()
     assert code in (done.returncode, None), done.err

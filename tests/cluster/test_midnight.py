@@ -65,7 +65,7 @@ def test_stray_days_are_deleted_by_range_and_the_real_day_keeps_its_capture(
         status = client.call(api.GetStatus())
         assert len(status.days) == 400 and status.term <= 1 + stalled_s()
         assert "not yet published" in run("delete", "1970-01-01..1999-12-31", *store, code=1).err
-        run("publish", "1970-01-01..1999-12-31", *store)
+        run("publish", "1970-01-01..1999-12-31", *store, timeout=500)  # 399 rounds, one after another.
         assert "add --yes" in run("delete", "1970-01-01..1999-12-31", *store, code=1).err
         assert "399 days" in run("delete", "1970-01-01..1999-12-31", "--yes", *store).out
         assert [day.day for day in client.call(api.GetStatus()).days] == [FIRST]
