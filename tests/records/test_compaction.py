@@ -5,6 +5,7 @@ from contextlib import asynccontextmanager
 
 import pytest
 
+from hypersum.archive.measures import begin_with
 from hypersum.plan import records
 from hypersum.plan.compaction import RUN_APPENDS, runs
 from hypersum.plan.receipt import VOID
@@ -71,6 +72,18 @@ def test_the_new_bytes_of_a_runs_last_append_do_not_stand_in_for_the_whole_run()
             assert [receipt.packets for receipt in before] == [0, 0, 300]
 
     asyncio.run(history())
+
+
+def test_archived_bytes_fit_the_same_appends_once_those_are_compacted_and_no_others():
+    async def receipts_of(*ends):
+        async with chain_of(*ends) as world:
+            return list((await world.index.ledger(DAYS[0])).receipts), list(await compact(world))
+
+    appends, compacted = asyncio.run(receipts_of(100, 200, 300))
+    others, other_run = asyncio.run(receipts_of(100, 200, 250))
+    assert all(begin_with(later, appends[:end]) for later in (appends, compacted) for end in (1, 2, 3))
+    assert not any(begin_with(one, other) for one in (appends, compacted) for other in (others, other_run))
+    assert not begin_with(appends[:2], appends)
 
 
 def test_a_quiet_taps_file_ends_as_one_receipt_however_many_appends_it_had():

@@ -226,6 +226,58 @@ def test_a_day_that_has_lost_tiles_together_with_a_kept_capture_is_mended(site, 
     assert cells_of(site.store, day) == cells + late.cells() and is_sound(site.store, day)
 
 
+def lose_bytes_with_a_capture(site, day):
+    """The leaves are left, so the cluster makes the packets' matrix again."""
+    blobs = {*blobs_of_bytes(site, day), f"{site.client.receipts(day)[0].segment.upload}.piece-*"}
+    site.restart(lambda folder: [path.unlink() for blob in blobs for path in folder.rglob(blob)])
+    wait_for(lambda: not site.client.manifest(day).is_measured, "the new version")
+
+
+@pytest.mark.parametrize(("day", "is_late"), [("2026-04-19", False), ("2026-04-20", True)])
+def test_bytes_that_were_lost_with_a_capture_are_mended(site, tmp_path, day, is_late):
+    cells = site.send(day, 1)
+    site.archive(day, tmp_path)
+    total = bytes_in(site.store, day)
+    lose_bytes_with_a_capture(site, day)
+    if is_late:
+        site.client.upload("tap2", "late", (late := Traffic(day, seed=2)).pcap())
+        site.client.publish(day)
+        cells += late.cells()
+        total += sum(hour.bytes for hour in site.client.receipts(day)[1].hours)
+    wait_for(lambda: site.take_back(day, tmp_path).copied_bytes, "the mending")
+    assert not site.take_back(day, tmp_path).copied_bytes
+    site.drop_captures(day)
+    site.archive(day, tmp_path)
+    assert bytes_in(tmp_path, day) == bytes_in(site.store, day) == total
+    assert cells_of(site.store, day) == cells
+
+
+def test_an_archive_keeps_the_bytes_of_a_day_that_was_made_again_without_them(site, tmp_path):
+    site.send(day := "2026-04-21", 1)
+    site.archive(day, tmp_path)
+    total = bytes_in(site.store, day)
+    lose_bytes_with_a_capture(site, day)
+    site.drop_captures(day)
+    site.archive(day, tmp_path)
+    (tmp_path / "days" / min(tile_blobs(site, day))).unlink()
+    site.archive(day, tmp_path, check=True)
+    assert total and bytes_in(tmp_path, day) == total
+    site.take_back(day, tmp_path)
+    assert bytes_in(site.store, day) == total
+
+
+def test_a_check_names_damage_to_bytes_that_only_the_archive_has(site, tmp_path):
+    cells = site.send(day := "2026-04-22", 1)
+    site.archive(day, tmp_path)
+    site.drop_captures(day)
+    lose(site, day, blobs := blobs_of_bytes(site, day))
+    site.drop_captures(day)
+    (tile := tmp_path / "days" / min(blobs)).unlink()
+    assert tile.name in site.outcomes(day, tmp_path, check=True)[day].error
+    site.expire(day, tmp_path)
+    assert cells_of(tmp_path, day) == cells and is_sound(tmp_path, day)
+
+
 def test_verify_reads_each_blob_of_tiles_once(site, tmp_path):
     site.send(day := "2026-04-18", 1)
     site.archive(day, tmp_path)

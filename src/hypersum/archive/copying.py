@@ -10,7 +10,8 @@ import msgspec
 from msgspec.structs import replace
 
 from hypersum.archive.expiring import Expiry, entry_of_expired
-from hypersum.archive.reading import BLOBS, Archive, Entry, checked_blob, goes_on_from, refs_of
+from hypersum.archive.measures import fitting_measures
+from hypersum.archive.reading import BLOBS, Archive, Entry, checked_blob, goes_on_from, receipts_of, refs_of
 from hypersum.archive.runs import Outcome, for_each_day, parse_range, with_archived_caveats
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Corrupt, HypersumError, NotFound
@@ -77,8 +78,7 @@ def copy_days(
     due = {day for day, one in held.items() if one.may_expire and day in entries}
     expired = {day for day, one in held.items() if one.off_site and day in entries}.union(expiry.lost)
     outcomes = for_each_day(sorted(asked | due | expired), work)
-    told = asked | due
-    return (one for one in outcomes if one.day in told or one.copied_bytes or one.error)
+    return (one for one in outcomes if one.day in asked or one.day in due or one.copied_bytes or one.error)
 
 
 def _lack_text(archive: Archive, day: api.HeldDay, *, is_lost: bool) -> str:
@@ -125,6 +125,8 @@ def _as_taken(archive: Archive, day: api.HeldDay, entries: list[Entry]) -> tuple
     if not (day.version and origin and (found := [one for one in entries if one.digest == origin.digest])):
         return None
     own, old = day.version.snapshot, archive.version(found[-1]).snapshot
+    if own.measured and not old.measured:  # Another entry has given it those since.
+        return None
     last = [entry for entry in entries if entry.life == day.version.life][-1:]
     if any(e.version > own.version or archive.version(e).snapshot.manifest != old.manifest for e in last):
         return None
@@ -133,13 +135,13 @@ def _as_taken(archive: Archive, day: api.HeldDay, entries: list[Entry]) -> tuple
     )
 
 
-def _with_archived_bytes(archive: Archive, version: api.Version, last: Entry) -> api.Version | None:
+def _with_archived_bytes(
+    cluster: Cluster, archive: Archive, version: api.Version, entries: list[Entry]
+) -> api.Version:
     """Return a version with the bytes and services that the cluster has lost, if an entry has them."""
-    if (own := version.snapshot).measured:
-        return None
-    old = archive.version(last).snapshot
-    has_them = old.measured and old.manifest == own.manifest
-    return replace(version, snapshot=replace(own, measured=old.measured)) if has_them else None
+    own = version.snapshot
+    found = fitting_measures(archive, entries, receipts_of(own, cluster.part), least_cutoff=own.cutoff)
+    return replace(version, snapshot=replace(own, measured=own.measured or next(found, None)))
 
 
 def _copy(
@@ -169,12 +171,9 @@ def _copy(
             return last[0] if is_there else put_entry(version, version.life)
     new = _entry_for(cluster, archive, day.version, entries)
     last = [entry for entry in entries if entry.life == new.life][-1:]
+    whole = _with_archived_bytes(cluster, archive, day.version, last)
     with suppress(Corrupt, NotFound):
-        if last and (whole := _with_archived_bytes(archive, day.version, last[0])):
-            outcome.checked_bytes = archive.read_back(last[0], pool.map) if check else 0
-            is_there = last[0].digest == Entry.of(whole).digest
-            return last[0] if is_there else put_entry(whole, new.life)
-        if last and last[0].digest == new.digest:
+        if last and last[0].digest == Entry.of(whole).digest:
             outcome.checked_bytes = archive.read_back(last[0], pool.map) if check else 0
             return last[0]
     present = {f"{day.day}/{name}" for name in archive.objects.names(f"{BLOBS}/{day.day}")}
@@ -197,4 +196,13 @@ def _copy(
     for copied, checked in pool.map(copy, [ref for blob, ref in refs.items() if blob not in trusted]):
         outcome.copied_bytes += copied
         outcome.checked_bytes += checked
-    return put_entry(day.version, new.life)
+    if check and whole != day.version:
+        try:
+            rest = {ref.blob for ref in refs_of(whole.snapshot, archive.part, pool.map)} - refs.keys()
+            outcome.checked_bytes += sum(pool.map(lambda blob: len(archive.blob(blob)), rest))
+        except (Corrupt, NotFound) as error:
+            put_entry(day.version, new.life)
+            raise Corrupt(
+                f"it now lacks bytes and services, since their only copy is damaged: {error}"
+            ) from error
+    return put_entry(whole, new.life)

@@ -8,10 +8,9 @@ from collections.abc import Iterable
 from functools import cached_property
 
 from hypersum.archive.objects import ArchiveFailure
-from hypersum.archive.reading import UNSURE, Archive, Entry, last_of_its_life
+from hypersum.archive.reading import UNSURE, Archive, Entry, last_of_its_life, receipts_of
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Denied
-from hypersum.plan import records
 from hypersum.plan.day import Snapshot
 from hypersum.protocol import api
 
@@ -69,13 +68,11 @@ class Expiry:
         if self.lost:
             return f"this archive has lost {self.lost[0]}, which had expired into it"
         if self._is_stray(snapshot):
-            return "it has mostly stray times, and would be back with the next file that has one"
+            return "it has mostly stray times, and once expired would refuse the next file that has one"
         return ""
 
     def _is_stray(self, snapshot: Snapshot) -> bool:
-        read = self._cluster.part
-        lists = records.decode_manifest(read(snapshot.manifest), snapshot.manifest.ref).lists
-        receipts = (one for run in lists for one in records.each_listed(read(run.part)) if one.hours)
+        receipts = (one for one in receipts_of(snapshot, self._cluster.part) if one.hours)
         return sum(1 if one.is_stray else -1 for one in receipts) > 0
 
     def let_go(self, version: api.Version, entry: Entry) -> str:

@@ -1,6 +1,6 @@
 """How the lives of one day are related. A *branch*, such as `LIFE.1`, begins when a site has gone back."""
 
-from hypersum.archive.reading import Archive, Entry
+from hypersum.archive.reading import Archive, Entry, cluster_of
 
 
 def branches_beside(archive: Archive, life: str, entries: list[Entry]) -> set[str]:
@@ -11,7 +11,7 @@ def branches_beside(archive: Archive, life: str, entries: list[Entry]) -> set[st
 def own_lives(archive: Archive, life: str, entries: list[Entry]) -> set[str]:
     """Return a cluster's present life with its branches, and its later ones, from which it has gone back."""
     found = _with_heirs(archive, _family(life, entries), entries)
-    return {one for one in found if one.partition("-")[0] == life.partition("-")[0]}
+    return {one for one in found if cluster_of(one) == cluster_of(life)}
 
 
 def _family(life: str, entries: list[Entry]) -> list[Entry]:

@@ -78,6 +78,10 @@ class Entry(NamedTuple):
         return cls(m[1], m[2], int(m[3]), int(m[4]), int(m[5]), m[6]) if m else None
 
 
+def cluster_of(life: str) -> str:
+    return life.partition("-")[0]
+
+
 def split_address(address: str | Path) -> tuple[str, str]:
     """Return the folder or URL, and the life or cluster that an ending such as `#3fa91c07d2e4-0` chooses."""
     found = re.fullmatch(r"(.*)#([0-9a-f]{12}(?:-[0-9.]+)?)", str(address))
@@ -135,6 +139,11 @@ def refs_of(
         yield from (part.ref for part in (*manifest.parts(), root))
 
 
+def receipts_of(snapshot: Snapshot, read: Callable[[Part], bytes]) -> Iterator[Receipt]:
+    for run in records.decode_manifest(read(snapshot.manifest), snapshot.manifest.ref).lists:
+        yield from records.each_listed(read(run.part))
+
+
 def goes_on_from(
     new: Snapshot, read_new: Callable[[Part], bytes], old: Snapshot, read_old: Callable[[Part], bytes]
 ) -> bool:
@@ -144,8 +153,7 @@ def goes_on_from(
     """
 
     def lengths(snapshot: Snapshot, read: Callable[[Part], bytes]) -> dict[bytes, int]:
-        lists = records.decode_manifest(read(snapshot.manifest), snapshot.manifest.ref).lists
-        segments = (r.segment for run in lists for r in records.each_listed(read(run.part)))
+        segments = (receipt.segment for receipt in receipts_of(snapshot, read))
         return dict(sorted((file_key(segment), segment.end) for segment in segments))
 
     if new.manifest == old.manifest:
@@ -237,7 +245,7 @@ class Archive:
     def entries_of(self, day: str) -> list[Entry]:
         """Return those that the address chooses."""
         own = self.all_entries().get(day, ())
-        return [entry for entry in own if self._life in ("", entry.life, entry.life.partition("-")[0])]
+        return [entry for entry in own if self._life in ("", entry.life, cluster_of(entry.life))]
 
     def entries(self) -> dict[str, list[Entry]]:
         return {day: own for day in self.all_entries() if (own := self.entries_of(day))}
@@ -307,7 +315,7 @@ class Archive:
             last = found if entry == newest else self.version(newest)
         withdrawn, entries = last.withdrawn_since(found), self.all_entries()[day]
         for life in self.lives_after(entry, entries):
-            if life.partition("-")[0] == entry.life.partition("-")[0]:  # The same cluster's.
+            if cluster_of(life) == cluster_of(entry.life):
                 with suppress(Corrupt, NotFound):
                     withdrawn |= self.version(max(e for e in entries if e.life == life)).withdrawn_since(
                         found

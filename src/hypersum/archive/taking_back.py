@@ -6,14 +6,15 @@ from the tiles up. One commit then makes the day appear, and what a failed try h
 
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from concurrent.futures import Executor
 from contextlib import contextmanager, suppress
-from itertools import count
+from itertools import chain, count
 
 from msgspec.structs import replace
 
 from hypersum.archive.lives import branches_beside, own_lives
+from hypersum.archive.measures import fitting_measures
 from hypersum.archive.originals import Originals, copy_name
 from hypersum.archive.reading import (
     Archive,
@@ -21,6 +22,7 @@ from hypersum.archive.reading import (
     goes_on_from,
     last_of_its_life,
     mapped,
+    receipts_of,
     with_checksum,
     without_captures,
 )
@@ -30,7 +32,7 @@ from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.plan import pages, records
 from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Measured, Page, Part
-from hypersum.plan.receipt import VOID
+from hypersum.plan.receipt import VOID, Receipt
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.uploads import RESUMABLE_LEASE_S
@@ -51,7 +53,7 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
         if known and known != day.version:
             cluster.call(api.TakeCaveats(day.day, known), busy_s=120)
             outcome.took_caveats = True
-        if day.version and day.is_lost:
+        if day.version and (day.is_lost or _gains_bytes(cluster, archive, day)):
             _mend(cluster, archive, pool, day, outcome)
         else:
             _take_back(cluster, archive, pool, day, outcome)
@@ -108,19 +110,43 @@ def _equal_of(archive: Archive, day: api.HeldDay) -> tuple[Snapshot, bool]:
     return own, True
 
 
+def _archived_bytes(archive: Archive, day: api.HeldDay, receipts: Iterable[Receipt]) -> Iterator[Measured]:
+    """Yield those from which the cluster's passes can go on, with the captures that it has."""
+    return fitting_measures(archive, archive.entries_of(day.day)[::-1], receipts, least_cutoff=day.last_gone)
+
+
+def _gains_bytes(cluster: Cluster, archive: Archive, day: api.HeldDay) -> bool:
+    """Whether the archive has bytes and services that the cluster lacks, and can't count again."""
+    assert day.version
+    is_stuck = (day.measured or Measured()).cutoff < day.last_gone
+    return is_stuck and any(_archived_bytes(archive, day, receipts_of(day.version.snapshot, cluster.part)))
+
+
+def _mended_bytes(writer: "_Writer", day: api.HeldDay, archived: Iterable[Measured]) -> Measured | None:
+    """Store the first that are whole: the day's own, unless those need a capture that is gone, or others."""
+    own, failures = [day.measured] if day.measured else [], list[Exception]()
+    is_enough = day.measured and day.measured.cutoff >= day.last_gone
+    for measured in chain(own, archived) if is_enough else chain(archived, own * day.is_lost):
+        try:
+            return writer.measures(measured)
+        except NotFound as error:
+            failures.append(error)
+    if failures and (day.lost_only_bytes or not day.is_lost):  # Otherwise its packets come first.
+        raise failures[0]
+    return None
+
+
 def _mend(cluster: Cluster, archive: Archive, pool: Executor, day: api.HeldDay, outcome: Outcome) -> None:
     """Put back a matrix that has lost some blobs. The day keeps its record, and so its later captures."""
     assert day.version
     own, (snapshot, is_own) = day.version.snapshot, _equal_of(archive, day)
     with _leased(cluster) as owner:
-        writer = _Writer(
-            cluster, Originals(cluster, archive, day.version), pool, day.day, owner, is_own=is_own
-        )
-        snapshot = replace(snapshot, version=day.last_version + 1, withdrawn=own.withdrawn)
+        source = Originals(cluster, archive, day.version)
+        writer = _Writer(cluster, source, pool, day.day, owner, is_own=is_own)
+        snapshot = replace(snapshot, version=day.last_version + 1, withdrawn=own.withdrawn, measured=None)
         snapshot = writer.snapshot(snapshot, day.version.signed_off)
-        if day.measured and not snapshot.measured:
-            with suppress(*[NotFound] * (not day.lost_only_bytes)):  # Its packets come first.
-                snapshot = replace(snapshot, measured=writer.measures(day.measured))
+        archived = _archived_bytes(archive, day, receipts_of(snapshot, cluster.part))
+        snapshot = replace(snapshot, measured=_mended_bytes(writer, day, archived))
         call = api.TakeBack(day.day, replace(day.version, snapshot=snapshot), day.last_version, "")
         cluster.call(replace(call, mends=own.manifest.digest), busy_s=120)
     outcome.version, outcome.copied_bytes = snapshot.version, sum(writer.sizes)

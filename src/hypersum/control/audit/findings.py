@@ -290,6 +290,15 @@ class Redundancy:
             kept: copies for kept, copies in lost.items() if not kept.receipt or kept.stripe in loss.captures
         }
 
+    def last_gone(self, day: Day) -> int:
+        """Return the number of the last published receipt whose capture may be lost, or is no longer kept."""
+        if not (loss := Loss(_stripes(self.lost(day.day)))).captures:
+            return max(day.expired, day.unkept)
+        if not (ledger := self._index.loaded(day.day)):
+            return day.published
+        lost = (number for number, one in enumerate(ledger.receipts[: day.published], 1) if loss.has(one))
+        return max(day.expired, day.unkept, *lost)
+
     def has_lost_only_bytes(self, day: Day) -> bool:
         blobs = {kept.stripe.blob for kept in self._totals.lost.get(day.day, ()) if kept.kind == "matrix"}
         own = day.newest and self.packet_blobs.get(day.newest.manifest)

@@ -74,12 +74,10 @@ class Archiving:
     def _held(self, day: Day) -> api.HeldDay:
         marks = self._marks(day)
         held = api.HeldDay(day.day, day.last_version, day.receipts > 0, day.off_site, marks=marks)
-        if not day.publication:
-            lacks_marks = bool(day.off_site) and day.erased is None
-            return replace(held, lacks_marks=lacks_marks)
-        snapshot = day.publication
-        measured = snapshot.measured if snapshot.is_measured else None  # A later copy adds them.
-        state, snapshot = self._term.state, replace(snapshot, committed_s=0.0, weak=False, measured=measured)
+        if not (own := day.publication):
+            return replace(held, lacks_marks=bool(day.off_site) and day.erased is None)
+        measured = own.measured if own.is_measured else None  # A later copy adds them.
+        state, snapshot = self._term.state, replace(own, committed_s=0.0, weak=False, measured=measured)
         version = api.Version(day.day, f"{self._cluster}-{day.deleted}", snapshot, False, {}, day.taken_from)
         signed_off = day.signed_off if day.published == day.receipts else ()  # Else some are for later files.
         # One that was taken back is kept as long as a new one.
@@ -94,8 +92,9 @@ class Archiving:
             same_as=day.taken_from if snapshot.version == day.taken_version else "",
             is_lost=is_lost,
             equal_manifests=day.equal_manifests if is_lost else (),
-            measured=day.publication.measured if is_lost else None,
+            measured=own.measured,
             lost_only_bytes=is_lost and self._redundancy.has_lost_only_bytes(day),
+            last_gone=self._redundancy.last_gone(day),
             may_expire=may_expire,
             stays=stays,
         )

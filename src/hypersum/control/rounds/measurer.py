@@ -75,7 +75,10 @@ class Measurer:
         """Return why the day's passes keep failing, if they do."""
         if not (owed := self._owed.get(name)) or owed.tries < QUICK_TRIES:
             return ""
-        remedy = f". `hypersum delete {name} --captures` does without them, and keeps the packets' matrix"
+        remedy = (
+            f". If an archive has them, run `hypersum archive {name} --from ARCHIVE`. "
+            f"If not, `hypersum delete {name} --captures` does without them, and keeps the packets' matrix"
+        )
         return owed.reason + remedy * bool(self.is_hopeless(name) and self._index.day(name).publication)
 
     def obstacle(self, name: str) -> str:

@@ -108,8 +108,11 @@ class HeldDay(Struct, frozen=True, omit_defaults=True):
     )
     is_lost: bool = False  # Some of its matrix is, and it can't be made again.
     equal_manifests: tuple[bytes, ...] = ()  # As in `Day`, if it is lost.
-    measured: Measured | None = None  # Then too: its bytes and services, even if they lack a late file.
+    measured: Measured | None = None  # Its bytes and services, even if they lack some files.
     lost_only_bytes: bool = False
+    last_gone: int = (
+        0  # The last published receipt whose capture is lost or expired, so that no pass reads it.
+    )
     at_ms: int = 0  # When all this was so, by the cluster's clock.
 
 
