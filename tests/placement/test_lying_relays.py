@@ -131,7 +131,7 @@ def test_a_relay_cannot_bring_an_old_order_to_delete_back_into_force(tmp_path):
     async def scenario(site):
         machine, *_ = await stocked(site, "aaa", [-1], [20])
         node, blob = machine.host.node, min(kept_captures(site))
-        term_id = node.follower.disk.witness.term_id
+        term_id = node.follower.memory.disk.witness.term_id
 
         def ask(call):
             return site.on(machine, node.peers.call(machine.address, call))

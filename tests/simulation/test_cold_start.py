@@ -15,7 +15,7 @@ from hypersum.errors import Unavailable
 from hypersum.etcd import members as etcd_members
 from hypersum.etcd.gate import Advert
 from hypersum.etcd.member import GATE_POLL_S
-from hypersum.node import follower
+from hypersum.node import disk_memory
 from hypersum.node.follower import Follower
 from hypersum.node.joining import Crowd
 from hypersum.node.label import Disk
@@ -51,7 +51,7 @@ class Site:
         patches = asyncio.get_running_loop().patches
         patches.enter_context(patch.object(Follower, "save", lambda _: asyncio.sleep(0)))
         label = Disk(CONFIG.name, "disk", in_service=count if remembered else 0)
-        patches.enter_context(patch.object(follower, "read_label", lambda *_: label))
+        patches.enter_context(patch.object(disk_memory, "read_label", lambda *_: label))
         process = Process("workers")
         for number, me in enumerate(map(worker, range(count))):
             if number % 50 == 0:  # A watch for each worker's timeouts would be most of the test's time.

@@ -48,7 +48,7 @@ async def status_after_restart(cluster, change=lambda: None):
 
 def claim(cluster, member, proof=None):
     follower = cluster.host(member).node.follower
-    follower.disk = replace(follower.disk, witness=MADE_UP, proof=proof)
+    follower.memory.disk = replace(follower.memory.disk, witness=MADE_UP, proof=proof)
 
 
 @pytest.mark.parametrize("proof", ["none", "its own", "another commit's", "an altered one"])
@@ -58,8 +58,8 @@ def test_a_worker_that_claims_a_commit_which_nobody_made_halts_nothing(proof):
         follower = cluster.host(liar := cluster.members[3]).node.follower
         proofs = {
             "its own": follower.signing.proof(MADE_UP),
-            "another commit's": follower.disk.proof,
-            "an altered one": replace(follower.disk.proof, witness=MADE_UP),
+            "another commit's": follower.memory.disk.proof,
+            "an altered one": replace(follower.memory.disk.proof, witness=MADE_UP),
         }
         claim(cluster, liar, proofs.get(proof))
         await asyncio.sleep(10)
@@ -110,7 +110,7 @@ def test_a_worker_cannot_have_other_nodes_make_its_claim():
         blob = journal_blob(new_owner(MADE_UP.commit), "batch", MADE_UP.term_id)
         for host in others:
             host.node.blobs.put(blob, signing.journal_blob(b"", MADE_UP))
-            await cluster.on(host, host.node.follower.remember(MADE_UP, signing.proof(MADE_UP)))
+            await cluster.on(host, host.node.follower.memory.remember(MADE_UP, signing.proof(MADE_UP)))
         status = await status_after_restart(cluster)
         assert not status.halted and not status.roster.down
 
@@ -124,7 +124,7 @@ def test_one_workers_proof_of_a_lost_commit_halts_the_cluster(sign):
         all_go_back, before = image_of(cluster, *cluster.members), set(cluster.judge.copies.data)
         if sign != "a heartbeat":
             for member in cluster.members:
-                cluster.host(member).node.follower._note = lambda *_: None
+                cluster.host(member).node.follower.memory.note = lambda *_: None
         labels = {disk: disk.label for disk in list(cluster.disks.values())[3:]}
         for file in FILES[:4]:
             await cluster.send(file)

@@ -93,7 +93,7 @@ def test_a_machine_is_shut_out_during_a_halt_and_stays_so_after_the_restore(caus
             await lose_it(cluster)
         else:
             follower = cluster.host(cluster.members[-1]).node.follower
-            follower.disk = replace(follower.disk, witness=Witness("made-up", 10**6))
+            follower.memory.disk = replace(follower.memory.disk, witness=Witness("made-up", 10**6))
             await asyncio.sleep(3)
         await asyncio.wait_for(cluster.ask(api.RevokeMachine("stolen")), 30)
         assert await is_shut_out(cluster) and (await cluster.ask(api.GetStatus())).halted

@@ -20,13 +20,19 @@ from hypersum.store.etcd import EtcdReply
 log = logging.getLogger(__name__)
 
 PATIENCE_S = 60.0
+COPY = ".copy"
+
+
+def remove_copy(folder: Path) -> None:
+    """A node that is killed leaves it behind, so each start calls this too."""
+    etcd_folder.remove(folder.with_suffix(COPY))
 
 
 async def revision_in(folder: Path, program: str, members: Members, identity: Identity, lock: int) -> int:
     """Return the last revision that its log has as committed, or 0 if it has none or can't be read."""
     from hypersum.protocol.tls_issue import Authority
 
-    copy = folder.with_suffix(".copy")
+    copy = folder.with_suffix(COPY)
     nobody = copy / "nobody.pem"  # An authority that has signed for no member.
     flags = etcd_process.flags(members.config, members.me, copy, identity)
     address = etcd_process.peer_url(members.config.etcd_members[members.me]).removeprefix("https://")
@@ -37,7 +43,6 @@ async def revision_in(folder: Path, program: str, members: Members, identity: Id
         "peer-trusted-ca-file": nobody,
     }
     try:
-        await asyncio.to_thread(etcd_folder.remove, copy)
         await asyncio.to_thread(shutil.copytree, folder, copy)
         await asyncio.to_thread(nobody.write_bytes, Authority.create("nobody").to_pem()[0])
         command = await asyncio.to_thread(etcd_process.command, program, flags)
@@ -53,5 +58,5 @@ async def revision_in(folder: Path, program: str, members: Members, identity: Id
     except OSError as error:
         log.warning("%s can't be looked into: %s", folder, error)
     finally:
-        await asyncio.to_thread(etcd_folder.remove, copy)
+        await asyncio.to_thread(remove_copy, folder)
     return 0

@@ -156,6 +156,7 @@ class EtcdMember:
 
     async def _run_once(self, lock: int) -> str:
         await asyncio.to_thread(etcd_folder.put_back, self._folder)
+        await asyncio.to_thread(inspection.remove_copy, self._folder)
         progress = await asyncio.to_thread(etcd_folder.read_progress, self._folder)
         if self._named > 1:
             way = await self._pass_gate(progress, lock)

@@ -5,7 +5,6 @@ import logging
 import random
 import time
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from functools import partial
 from heapq import nsmallest
 from pathlib import Path
@@ -15,20 +14,20 @@ from typing import TypeVar, cast
 from msgspec.structs import replace
 
 from hypersum.errors import Busy, Denied, HypersumError, Stale, Unavailable
+from hypersum.node.disk_memory import DiskMemory
 from hypersum.node.joining import ASKS_A_SECOND, ask_in_turn, pause_s
-from hypersum.node.label import copy_refusal, incarnation_of, read_label, write_label
+from hypersum.node.label import incarnation_of
 from hypersum.node.reach import Links, Voice, Way
-from hypersum.node.signing import Signing, proof_in, view_digest
+from hypersum.node.signing import Signing, view_digest
 from hypersum.node.team_heartbeats import TeamHeartbeats
 from hypersum.node.transport import Peers, first_answer
 from hypersum.protocol import api
 from hypersum.protocol.config import DIGEST, ClusterConfig, host_of
 from hypersum.protocol.messages import Echo, GetView, Heartbeat, HeartbeatTeam, Join, Refusal, TeamEchoes
 from hypersum.protocol.placement import Layout
-from hypersum.protocol.tls_names import plain_host
+from hypersum.protocol.tls_names import key_host
 from hypersum.protocol.tokens import token_digest
-from hypersum.protocol.view import Grant, Tokens, View
-from hypersum.protocol.witness import Lineage, Proof, Witness, witness_of
+from hypersum.protocol.view import Grant, View, revocations_in
 from hypersum.work.site import all_of
 
 T = TypeVar("T")
@@ -61,14 +60,10 @@ class Follower:
         peers: Peers,
         report: Callable[[], api.NodeReport],
     ) -> None:
-        self._config, self._report, self._folder = config, report, folder
-        self.disk = self._saved = read_label(folder, config.name)
-        if self.disk.copy_of == me.id:
-            raise copy_refusal(folder, me.id)
-        self.me, self.peers = replace(me, disk=self.disk.label(me.id)), peers
+        self._config, self._report = config, report
+        self.memory = DiskMemory(folder, config.name, me.id, lambda *both: self.signing.proves(*both))
+        self.me, self.peers = replace(me, disk=self.memory.disk.label(me.id)), peers
         peers.disk = self.me.disk
-        self.journal_blobs: Callable[[], Iterable[str]] = list  # Those on its disk.
-        self.start_of: Callable[[str], bytes] = lambda _: b""  # Of one of those, as far as its proof.
         self.is_hung: Callable[[], bool] = lambda: False  # Its disk.
         self.control_count, self.quorum = len(config.control), config.quorum
         self.cluster_name = config.name
@@ -89,14 +84,11 @@ class Follower:
         self._fetched: View | None = None
         self._vouched: View | None = None  # The last that matched a signed heartbeat.
         self._served: tuple[View, int, bytes] | None = None
-        self.heard_s = self._saved_s = -TRUST_VIEW_S
+        self.heard_s = -TRUST_VIEW_S
         self._current_s = running_s()  # Its view is at least as new as this.
-        self._saving, self._save_now = asyncio.Lock(), asyncio.Event()
         self._joined_s: float | None = None
         self._warn_s = 0.0
         self._mislisted = False
-        self._noted: View | None = None  # The last one of a trusted catalog, which the label is taken from.
-        self._checked_term = ""  # The last that its journal blobs were compared with.
         self._team = TeamHeartbeats(peers)
         self._crowds: dict[str, int] = {}  # How many nodes each control node last said were asking.
         self._denied: set[str] = set()  # The control nodes that refuse its secret.
@@ -212,93 +204,24 @@ class Follower:
         last = self.heartbeat.witness if self.heartbeat else witness
         if last.term_id == witness.term_id and last.commit > witness.commit:
             raise Unavailable(f"node {self.me.id} has had a later heartbeat")
-        if witness.term_id not in (self.disk.witness.term_id, self._checked_term):
-            self._recall_journal(view.lineage, witness.term_id)
-            self._checked_term = witness.term_id
         # A deposed coordinator looks the same as a catalog that has gone backwards. It finds out
         # which it is when it tries to commit the halt.
-        disk = self.disk
-        ahead = view.lineage.lacks(
-            disk.witness, Witness(disk.journalled_in, disk.journalled), witness.term_id
-        )
+        ahead, disk = self.memory.is_ahead_of(view.lineage, witness.term_id), self.memory.disk
         if not ahead or (heartbeat.halted and not heartbeat.trusted):
             is_news = view is not self.view
             self._follow(heartbeat, view)
             if is_news and not heartbeat.trusted:
-                await self._note_halt(heartbeat, view)
+                await self.memory.note_halt(heartbeat, view)
+        echo = Echo(self._report(), 0, sent_s=running_s())
         if ahead:
-            return Echo(
-                self._report(),
-                ahead=disk.witness.commit,
-                journalled=disk.journalled,
-                down=disk.down,
-                in_service=disk.in_service,
-                tokens=disk.tokens,
-                term_id=disk.witness.term_id,
-                sent_s=running_s(),
-                stayed=bool(self._noted and self._noted.term_id == disk.witness.term_id),
-                journalled_in=disk.journalled_in,
-                of_halts=disk.of_halts,
-                proof=disk.proof,
-            )
+            return self.memory.testimony(disk, echo)
         if not heartbeat.trusted:  # It tells nobody anything, and mustn't make an old disk a witness.
-            return Echo(
-                self._report(), 0, term_id=self._noted.term_id if self._noted else "", sent_s=running_s()
-            )
-        self._note(heartbeat, view)
-        return Echo(
-            self._report(),
-            0,
-            sent_s=running_s(),
-            of_halts=self.disk.of_halts,
-            keeps_proofs=bool(heartbeat.proof),
-        )
+            return replace(echo, term_id=self.memory.noted_term)
+        self.memory.note(heartbeat, view, self.down)
+        return replace(echo, of_halts=self.memory.disk.of_halts, keeps_proofs=bool(heartbeat.proof))
 
     async def answer(self, heartbeat: Heartbeat) -> Echo:
         return self.signing.sealed(await self.on_heartbeat(heartbeat), self.me.id, heartbeat)
-
-    def _believes(self, witness: Witness, proof: Proof | None) -> bool:
-        """Once its commits come with proofs, one without may be a worker's invention."""
-        proves = self.signing.proves
-        return proves(proof, witness) or not proves(self.disk.proof, self.disk.witness)
-
-    def _recall_journal(self, lineage: Lineage, term_id: str) -> None:
-        """Take the highest commit that the catalog lacks, if a blob of the journal tells of that."""
-        lost = [blob for blob in self.journal_blobs() if not lineage.includes(witness_of(blob), term_id)]
-        known = -1 if lineage.includes(self.disk.witness, term_id) else self.disk.witness.commit
-        for blob in sorted(lost, key=lambda blob: -witness_of(blob).commit):
-            if (witness := witness_of(blob)).commit <= known:
-                return
-            if self._believes(witness, proof := proof_in(self.start_of(blob))):
-                self.disk = replace(self.disk, witness=witness, proof=proof)
-                return
-
-    async def _note_halt(self, heartbeat: Heartbeat, view: View) -> None:
-        if {grant for grant in view.grants if grant.token.role == "node"} - self._remembered_revocations():
-            tokens = Tokens.of(view.grants, heartbeat.tokens_signature)
-            others = (one for one in self.disk.of_halts if not one.revocations <= tokens.revocations)
-            self.disk = replace(self.disk, of_halts=(*others, tokens))
-            await self.save()
-
-    def _remembered_revocations(self) -> set[Grant]:
-        return {grant for one in (self.disk.tokens, *self.disk.of_halts) if one for grant in one.revocations}
-
-    def _note(self, heartbeat: Heartbeat, view: View) -> None:
-        """Have the label remember what a restore will ask."""
-        if view is not self._noted:
-            holders = {m.id for m in view.members if m.state != "out" and not m.drained}
-            in_service, self._noted = len(holders) if self.me.id in holders else 0, view
-            tokens = Tokens.of(view.grants, heartbeat.tokens_signature)
-            of_halts = tuple(one for one in self.disk.of_halts if not one.revocations <= tokens.revocations)
-            self.disk = replace(self.disk, in_service=in_service, tokens=tokens, of_halts=of_halts)
-        witness, seen = heartbeat.witness, self.disk.witness
-        self.disk = replace(self.disk, down=self.down)
-        if witness.term_id != seen.term_id or witness.commit > seen.commit:
-            term_id = view.lineage.term_of(written := heartbeat.journalled, witness.term_id)
-            self.disk = replace(
-                self.disk, witness=witness, proof=heartbeat.proof, journalled=written, journalled_in=term_id
-            )
-            self._save_now.set()  # Or after a crash, a restore would take this disk for an old one.
 
     def _follow(self, heartbeat: Heartbeat, view: View) -> None:
         if view is not self.view:
@@ -333,8 +256,8 @@ class Follower:
 
     def _revocations(self, grants: Iterable[Grant]) -> dict[str, float]:
         """Those that the disk remembers count too, since a lost catalog has none."""
-        known = *grants, *self._remembered_revocations()
-        return dict(sorted((str(g.token.tap), g.token.created_s) for g in known if g.token.role == "node"))
+        known = revocations_in(grants) | self.memory.revocations
+        return dict(sorted((str(grant.token.tap), grant.token.created_s) for grant in known))
 
     def _shut_out(self, view: View) -> None:
         self.revoked_s = self._revocations(view.grants)
@@ -342,7 +265,7 @@ class Follower:
         self.peers.barred = frozenset(
             address
             for address, enrolled_s in {member.address: member.enrolled_s for member in members}.items()
-            if enrolled_s <= self.revoked_s.get(plain_host(host_of(address)), -1)
+            if enrolled_s <= self.revoked_s.get(key_host(address), -1)
         )
 
     async def on_heartbeat_team(self, call: HeartbeatTeam) -> TeamEchoes:
@@ -363,35 +286,12 @@ class Follower:
             self._served = self._fetched, call.known, self._fetched.since(call.known).encode()
         return self._served[2]
 
-    async def remember(self, witness: Witness, proof: Proof | None = None) -> None:
-        """Make a commit that is about to be acknowledged part of this disk's memory."""
-        if witness.commit > self.disk.witness.commit and self._believes(witness, proof):
-            self.disk = replace(self.disk, witness=witness, proof=proof)
-        await self.save()
-
-    async def save(self) -> None:
-        wanted = self.disk.witness.commit
-        async with self._saving:
-            is_behind = self._saved.witness.commit < wanted or self._saved.of_halts != self.disk.of_halts
-            if is_behind or self._saved_s < 0:
-                disk = self.disk
-                # A full disk costs one witness of many, and mustn't cost an acknowledgement.
-                with suppress(OSError):
-                    await asyncio.to_thread(write_label, self._folder, disk)
-                self._saved, self._saved_s = disk, monotonic()
-
     async def run(self) -> None:
-        await self.save()  # The label is on the disk before anyone is told of it.
+        await self.memory.save()  # The label is on the disk before anyone is told of it.
         try:
-            await all_of([self._stay_joined(), self._keep_saving()])
+            await all_of([self._stay_joined(), self.memory.keep_saving()])
         finally:
-            await self.save()
-
-    async def _keep_saving(self) -> None:
-        while True:
-            self._save_now.clear()
-            await self.save()
-            await self._save_now.wait()
+            await self.memory.save()
 
     async def _stay_joined(self) -> None:
         """Join, and join again whenever the heartbeats stop."""
@@ -405,7 +305,7 @@ class Follower:
 
     def cluster_size(self) -> int:
         """Return the most nodes that this one has heard of, or 0."""
-        known = len(self.view.members) if self.view else self.disk.in_service
+        known = len(self.view.members) if self.view else self.memory.disk.in_service
         return max([known, *self._crowds.values()])
 
     def _crowd(self) -> int:
@@ -468,13 +368,10 @@ class Follower:
         return Refusal(str(error))
 
     async def _give_way(self, rival: api.Member, reason: str) -> None:
-        """Stop this node. A copy of a disk stays stopped, or it would take over when its rival reboots."""
-        if incarnation_of(rival.disk) != self.disk.incarnation:
+        """Stop this node."""
+        if incarnation_of(rival.disk) != self.memory.disk.incarnation:
             raise HypersumError(reason)
-        async with self._saving:
-            self.disk = replace(self.disk, copy_of=self.me.id)
-            await asyncio.to_thread(write_label, self._folder, self.disk)
-        raise copy_refusal(self._folder, self.me.id)
+        await self.memory.stop_as_copy()
 
     async def ask(self, call: api.Call[T], patience_s: float) -> T:
         """Return the coordinator's answer, waiting up to `patience_s` for a new one to take over."""

@@ -66,7 +66,7 @@ class Repairer:
     def _require_term(self, term_id: str) -> None:
         # A catalog that has gone backwards takes live blobs for garbage, and this node won't follow it.
         heartbeat = self._follower.heartbeat
-        if term_id != self._follower.disk.witness.term_id or not heartbeat or heartbeat.halted:
+        if term_id != self._follower.memory.disk.witness.term_id or not heartbeat or heartbeat.halted:
             raise Unavailable(f"node {self._follower.me.id} doesn't follow that coordinator")
 
     async def on_list_sections(self, call: ListSections) -> list[str]:

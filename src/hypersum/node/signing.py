@@ -14,11 +14,10 @@ from msgspec.structs import replace
 from hypersum.errors import Denied
 from hypersum.plan import records
 from hypersum.protocol.api import Call, Member, Signed
-from hypersum.protocol.config import host_of
 from hypersum.protocol.messages import Echo, Heartbeat
 from hypersum.protocol.repairs import Vouch
 from hypersum.protocol.tls import Identity, checksum
-from hypersum.protocol.tls_names import plain_host
+from hypersum.protocol.tls_names import key_host
 from hypersum.protocol.view import Tokens, View
 from hypersum.protocol.witness import Proof, Witness
 
@@ -50,8 +49,7 @@ def _echo_text(echo: Echo, node: str, beat: Heartbeat) -> bytes:
 
 def _is_own(signer: "KeyHolder | None", member: Member) -> bool:
     """Whether it is the member's machine, and with no key that an enrolment has since replaced."""
-    host = plain_host(host_of(member.address))
-    return bool(signer and signer.host == host and signer.issued_s >= member.enrolled_s)
+    return bool(signer and signer.host == key_host(member.address) and signer.issued_s >= member.enrolled_s)
 
 
 def _framed(magic: bytes, head: bytes, rest: bytes) -> bytes:

@@ -11,6 +11,8 @@ from contextlib import suppress
 from functools import partial
 from typing import BinaryIO, TypeVar
 
+from hypersum.capture.census import PieceCensus
+from hypersum.capture.holes import Holes
 from hypersum.capture.pieces import count_piece, identities
 from hypersum.capture.sample import Query
 from hypersum.capture.searching import search
@@ -64,22 +66,32 @@ def parts_of(body: Iterator[Bytes], sizes: Sequence[int]) -> Rounds:
             pass
 
 
-def request_for(tap: str, name: str, chunks: Iterator[Bytes], parent: Parent | None = None) -> WantRoom:
-    """Count a file, which has yet to be compared with any. Raises `Refused` if it is damaged."""
-    raw, sizes = _Stream(chunks), list[int]()
-    stream = io.BufferedReader(raw)
+def _census(
+    file: BinaryIO, parent: Parent | None, skip: int = 0, holes: Holes = ()
+) -> tuple[PieceCensus, int]:
+    """Return it with the bytes of the leaves that an upload would store."""
+    sizes = list[int]()
     census = count_piece(
-        stream,
+        file,
         first_carry(parent),
         last=True,
         on_leaf=lambda leaf: sizes.append(len(leaf.data)),
+        skip=skip,
+        holes=holes,
         sample_stride=SAMPLE_STRIDE,
     )
+    return census, sum(sizes)
+
+
+def request_for(tap: str, name: str, chunks: Iterator[Bytes], parent: Parent | None = None) -> WantRoom:
+    """Count a file, which has yet to be compared with any. Raises `Refused` if it is damaged."""
+    stream = io.BufferedReader(raw := _Stream(chunks))
+    census, leaf_bytes = _census(stream, parent)
     while stream.read1():  # What follows the last packet is stored too.
         pass
     packed = pack([Piece(0, raw.size, census, ())])
     segment = Segment(TRIAL, tap, name, 0, packed, path=TRIAL.encode(), parent=parent)
-    return WantRoom(Offer(segment), raw.size, sum(sizes))
+    return WantRoom(Offer(segment), raw.size, leaf_bytes)
 
 
 class _OutOfRounds(Exception):
@@ -153,15 +165,7 @@ class Trial:
             return (await self._stored.count([job], None))[0]
 
         def count(file: BinaryIO) -> Piece:
-            census = count_piece(
-                file,
-                first_carry(job.segment.parent),
-                last=True,
-                on_leaf=lambda _: None,
-                skip=job.skip,
-                holes=job.holes,
-                sample_stride=SAMPLE_STRIDE,
-            )
+            census, _ = _census(file, job.segment.parent, job.skip, job.holes)
             return Piece(0, job.segment.pieces[0].size, census, (), skip=job.skip, holes=job.holes)
 
         return await self.read(job.segment, count)

@@ -17,7 +17,6 @@ from typing import NamedTuple
 
 from hypersum.capture.census import SHARED_START
 from hypersum.plan.receipt import VOID, Common, Receipt, Segment
-from hypersum.plan.strays import may_be_burst
 
 ROTATION_S = 2  # A tap's consecutive files may share this much time.
 MAX_OVERLAPS = 3  # Named in one receipt.
@@ -70,11 +69,9 @@ class Ledger:
         if segment.parent:
             self.chains.add(segment.head)
         self._indexes[key := segment.key] = index
-        strays = receipt.strays
+        strays, lone = receipt.strays, receipt.lone_strays
         for hour in segment.census.hours:
-            times = self._times[hour.epoch_hour, hour.epoch_hour in strays and not may_be_burst(hour)][
-                segment.tap
-            ]
+            times = self._times[hour.epoch_hour, hour.epoch_hour in lone][segment.tap]
             insort(times, (hour.last_s, hour.first_s, index))
         insort(self._families[segment.head], index)
         if segment.old and segment.head:

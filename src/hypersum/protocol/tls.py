@@ -17,8 +17,8 @@ from msgspec.structs import replace
 
 from hypersum.errors import HypersumError
 from hypersum.periods import DAY_S
-from hypersum.protocol.config import ClusterConfig, host_of, save_secret
-from hypersum.protocol.tls_names import CONTROL_NAME, plain_host
+from hypersum.protocol.config import ClusterConfig, save_secret
+from hypersum.protocol.tls_names import CONTROL_NAME, key_host, plain_host
 from hypersum.store import durable
 
 if TYPE_CHECKING:
@@ -163,7 +163,7 @@ class Identity:
 
 
 def control_hosts(config: ClusterConfig) -> set[str]:
-    return {plain_host(host_of(control.address)) for control in config.etcd_members}
+    return {key_host(control.address) for control in config.etcd_members}
 
 
 def read_authority(ca_pem: bytes, key_path: Path) -> "Authority":

@@ -28,6 +28,15 @@ class Grant(Struct, frozen=True):
     digest: bytes  # SHA-256 of its secret.
     term_id: str = ""  # The term that made it, unless that release left no tombstone of a revoked token.
 
+    @property
+    def is_revocation(self) -> bool:
+        """Whether it ends a machine's keys: see `Token.revoking`."""
+        return self.token.role == "node"
+
+
+def revocations_in(grants: Iterable[Grant]) -> set[Grant]:
+    return {grant for grant in grants if grant.is_revocation}
+
 
 class Tokens(Struct, frozen=True):
     """What a disk remembers of the tokens, so that a revocation outlasts the loss of its record."""
@@ -43,7 +52,7 @@ class Tokens(Struct, frozen=True):
 
     @property
     def revocations(self) -> set[Grant]:
-        return {grant for grant in self.admins if grant.token.role == "node"}
+        return revocations_in(self.admins)
 
     def has(self, grant: Grant) -> bool:
         starts = range(0, len(self.marks), MARK_BYTES)

@@ -122,8 +122,8 @@ class Node:
         self.blobs = (blobs or Blobs)(folder)
         self.blobs.prepare()
         self.follower.is_hung = self.is_hung
-        self.follower.journal_blobs = partial(self.blobs.inventory, JOURNAL)
-        self.follower.start_of = self._start_of
+        self.follower.memory.journal_blobs = partial(self.blobs.inventory, JOURNAL)
+        self.follower.memory.start_of = self._start_of
         self.storage = Storage(self.blobs, self.follower, config.settings)
         self.captures = Captures(self.storage)
         self.counting = Counting(self.storage, shape_of(config.settings).sample_stride)

@@ -9,8 +9,7 @@ from hypersum.control import coordinator
 from hypersum.errors import Denied
 from hypersum.node.transport import peer_route
 from hypersum.protocol import api, messages
-from hypersum.protocol.config import host_of
-from hypersum.protocol.tls_names import plain_host
+from hypersum.protocol.tls_names import key_host
 from hypersum.server.node import Node
 
 if TYPE_CHECKING:
@@ -70,7 +69,7 @@ class Rights:
             node.follower.signing.require(call, node.me.id)
         elif isinstance(call, messages.Join):
             member, control = call.member, {control.id for control in node.config.control}
-            claimed = plain_host(host_of(member.address)), member.control or member.id in control
+            claimed = key_host(member.address), member.control or member.id in control
             if (*claimed, member.enrolled_s) != (holder.host, holder.is_control, holder.enrolled_s):
                 raise Denied(f"this key is for a worker on {holder.host}, not for node {member.id}")
         elif node.identity.is_control:

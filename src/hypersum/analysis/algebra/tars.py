@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 from hypersum.analysis.export.notes import SUFFIX
+from hypersum.analysis.export.output import is_anothers
 from hypersum.analysis.export.provenance import REST_SUFFIX, is_own
 from hypersum.errors import HypersumError
 
@@ -23,9 +24,10 @@ class Packed(NamedTuple):
 
 def matrices_of_tar(path: Path) -> Iterator[Packed]:
     def has_own(name: str, suffix: str) -> bool:
-        """As in `output.beside`."""
         side = members.get(name + suffix)
-        return bool(side and not (members[name].issym() and side.issym() and side.linkname.endswith(suffix)))
+        return bool(
+            side and not (members[name].issym() and side.issym() and is_anothers(side.linkname, suffix))
+        )
 
     def first_of(names: list[str], suffix: str) -> IO[bytes] | None:
         found = (_target(members, name + suffix) for name in names if has_own(name, suffix))

@@ -75,14 +75,19 @@ def _if_there_is_an_acl() -> Iterator[None]:
             raise
 
 
+def is_anothers(link: str, suffix: str) -> bool:
+    """Whether a link in a side file's place leads to that of an export which its own link once led to."""
+    return link.endswith(suffix)
+
+
 def beside(export: Path, suffix: str) -> Path:
     """Name a file that goes with an export. Through a link it lies beside the real file.
 
     Earlier releases put it beside the link, and one that lies there is still found.
     """
     own, real = _names(export, suffix)
-    is_anothers = os.path.islink(own) and own.readlink().name.endswith(suffix)  # The link once led there.
-    return real if os.path.lexists(real) or is_anothers or not os.path.lexists(own) else own
+    is_stale = os.path.islink(own) and is_anothers(own.readlink().name, suffix)
+    return real if os.path.lexists(real) or is_stale or not os.path.lexists(own) else own
 
 
 @contextmanager

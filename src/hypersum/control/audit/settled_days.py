@@ -26,9 +26,8 @@ from hypersum.node.transport import as_error
 from hypersum.plan import records
 from hypersum.plan.stored import Stripe
 from hypersum.protocol.api import Call, Member
-from hypersum.protocol.config import host_of
 from hypersum.protocol.placement import Layout
-from hypersum.protocol.tls_names import plain_host
+from hypersum.protocol.tls_names import key_host
 from hypersum.store.pacing import paced
 from hypersum.work.site import all_of
 
@@ -65,7 +64,7 @@ class SettledDays:
         for member in circle[start:] + circle[:start]:
             if member.id in state.down or member.id in state.slow:  # Every repair would wait for it.
                 continue
-            if (host := plain_host(host_of(member.address))) not in hosts:
+            if (host := key_host(member.address)) not in hosts:
                 hosts.add(host)
                 yield member.endpoint
 

@@ -6,13 +6,13 @@ from msgspec.structs import replace
 
 from hypersum.control.state import events
 from hypersum.control.state.clock import AGREE_S
-from hypersum.control.state.tables import FORMER_KEYS, TAPS_SET, key_host, under
+from hypersum.control.state.tables import FORMER_KEYS, TAPS_SET, under
 from hypersum.control.state.term import Term
 from hypersum.errors import Denied, HypersumError
 from hypersum.node.follower import first_digest
 from hypersum.plan.receipt import Segment
 from hypersum.protocol import api
-from hypersum.protocol.tls_names import BACKDATE_S, plain_host
+from hypersum.protocol.tls_names import BACKDATE_S, key_host, plain_host
 from hypersum.protocol.tokens import token_digest
 from hypersum.protocol.view import Grant
 
@@ -57,7 +57,7 @@ class Admin:
         self._make_token(token, token_digest(call.secret))
 
     async def list_tokens(self, _: api.ListTokens) -> list[api.Token]:
-        return [grant.token for _, grant in sorted(self._state.grants.items()) if grant.token.role != "node"]
+        return [grant.token for _, grant in sorted(self._state.grants.items()) if not grant.is_revocation]
 
     async def revoke_machine(self, call: api.RevokeMachine) -> list[str]:
         """A key needs no node: its machine may have been replaced, or never have joined."""

@@ -25,7 +25,7 @@ async def settle_first_token(commits: Commits, digest: bytes) -> None:
         commits.stage({FIRST_TOKEN: digest, **({UPGRADED: lineage.ends[-1]} if lineage.ends else {})})
     is_false = not set(under(halted, HALTED, str)) <= {"", MIGRATING, RESTORING}
     if is_false or under(unproven, UNPROVEN, bool) == [True]:
-        grants = [grant for grant in under(await read(TOKENS), TOKENS, Grant) if grant.token.role != "node"]
+        grants = [grant for grant in under(await read(TOKENS), TOKENS, Grant) if not grant.is_revocation]
         if len(grants) == 1 and grants[0].digest != digest and not (await read(TAPS) or await read(REVOKED)):
             commits.stage({FIRST_TOKEN: digest}, [TOKENS])
             await commits.flush()

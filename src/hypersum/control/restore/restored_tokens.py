@@ -13,7 +13,6 @@ from hypersum.control.state.tables import (
     MEMBERS,
     REVOKED,
     TOKENS,
-    key_host,
     revoked_key,
     spare_name,
     token_key,
@@ -25,6 +24,7 @@ from hypersum.plan import records
 from hypersum.plan.changes import Changes
 from hypersum.protocol.api import Member, Token
 from hypersum.protocol.messages import Echo
+from hypersum.protocol.tls_names import key_host
 from hypersum.protocol.view import Grant, Tokens
 
 log = logging.getLogger(__name__)
@@ -109,7 +109,7 @@ def restored_tokens(
         made = made if all(map(remembered.has, grants)) else []  # A revocation was lost with the journal.
         grants = [*remembered.admins, *filter(remembered.has, known)]
     grants += made
-    grants += (grant for grant in known if grant.token.role == "node")  # Dropping one would let a machine in.
+    grants += (grant for grant in known if grant.is_revocation)  # Dropping one would let a machine in.
     revoked = {key for history in found for key in history.entries if key.startswith(REVOKED)}
     unmarked = (grant for side in found[1:] for grant in _revoked_in(side, first))
     tombstones = {revoked_key(grant.digest): records.encode((grant.token.name, "")) for grant in unmarked}

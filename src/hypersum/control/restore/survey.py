@@ -262,9 +262,9 @@ def _restored(term: Term, findings: _Findings, admin_token: str) -> Restored:
         remembered = remembered_tokens(found[0], findings.last, gap=findings.gap)
     entries |= restored_tokens(found, remembered, admin_token, term.now_s())
     of_halts = [one for echo in term.state.ahead.values() for one in (*echo.of_halts, echo.tokens) if one]
-    of_halts += term.follower.disk.of_halts
+    of_halts += term.follower.memory.disk.of_halts
     revocations = sorted((grant for one in of_halts for grant in one.revocations), key=lambda one: one.digest)
-    revocations += (grant for grant in term.state.grants.values() if grant.token.role == "node")
+    revocations += (grant for grant in term.state.grants.values() if grant.is_revocation)
     served = {one for echo in term.state.ahead.values() if echo.tokens for one in echo.tokens.revocations}
     entries |= machines_shut_out(revocations, found, served)
     entries |= interim_tokens(term.state.honoured)

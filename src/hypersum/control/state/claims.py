@@ -8,8 +8,9 @@ that, and so whatever it can lose afterwards has a proof. journal/signed-commits
 from collections.abc import Collection, Iterator, Mapping
 
 from hypersum.control.state.events import Effect, Stage
-from hypersum.control.state.tables import key_host, under
+from hypersum.control.state.tables import under
 from hypersum.protocol.api import Member
+from hypersum.protocol.tls_names import key_host
 
 PROVING = "state/proving-keys"
 

@@ -21,7 +21,7 @@ from hypersum.control.state.liveness import Liveness
 from hypersum.control.state.silences import Silences
 from hypersum.control.state.slot_plans import grown
 from hypersum.control.state.slowness import Slowness
-from hypersum.control.state.tables import Tables, key_host, under
+from hypersum.control.state.tables import Tables, under
 from hypersum.errors import Unavailable
 from hypersum.plan.bands import Shape
 from hypersum.plan.stored import Ref
@@ -29,6 +29,7 @@ from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Echo
 from hypersum.protocol.placement import Layout
+from hypersum.protocol.tls_names import key_host
 from hypersum.protocol.view import Grant, View
 from hypersum.protocol.watermark import Watermark
 from hypersum.protocol.witness import Lineage, Witness

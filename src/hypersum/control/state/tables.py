@@ -16,9 +16,8 @@ from hypersum.node.label import incarnation_of
 from hypersum.plan import records
 from hypersum.plan.day import CLOCK_ALLOWANCE_S
 from hypersum.protocol import api
-from hypersum.protocol.config import host_of
 from hypersum.protocol.placement import Layout
-from hypersum.protocol.tls_names import plain_host
+from hypersum.protocol.tls_names import key_host
 from hypersum.protocol.view import Grant, Tokens, View
 from hypersum.protocol.witness import Lineage, Witness
 
@@ -48,10 +47,6 @@ def spare_name(name: str, digest: bytes) -> str:
 
 def revoked_key(digest: bytes) -> str:
     return REVOKED + digest.hex()
-
-
-def key_host(address: str) -> str:
-    return plain_host(host_of(address))
 
 
 def _places(member: api.Member) -> tuple[str, ...]:
@@ -85,7 +80,7 @@ class Tables:
         if not self._remembered_admins:
             return tuple(self.grants.values())
         # All that an emptied catalog has is the token of cluster.toml, which can always restore it.
-        is_emptied = sum(grant.token.role != "node" for grant in self.grants.values()) == 1
+        is_emptied = sum(not grant.is_revocation for grant in self.grants.values()) == 1
         kept = (g for g in self.grants.values() if g.token.role != "admin" or is_emptied)
         return *kept, *self._remembered_admins
 

@@ -1,0 +1,135 @@
+"""What a node's disk remembers of the catalog: its last commit with the proof, its tokens, and halts.
+
+By that an old catalog is noticed, and a restore learns what it must bring back.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from hypersum.node.label import Disk, copy_refusal, read_label, write_label
+from hypersum.node.signing import proof_in
+from hypersum.protocol.messages import Echo, Heartbeat
+from hypersum.protocol.view import Grant, Tokens, View, revocations_in
+from hypersum.protocol.witness import Lineage, Proof, Witness, witness_of
+
+
+class DiskMemory:
+    def __init__(
+        self, folder: Path, cluster: str, node: str, proves: Callable[[Proof | None, Witness], bool]
+    ) -> None:
+        self._folder, self._node, self._proves = folder, node, proves
+        self.disk = read_label(folder, cluster)
+        if self.disk.copy_of == node:
+            raise copy_refusal(folder, node)
+        self.journal_blobs: Callable[[], Iterable[str]] = list  # Those on its disk.
+        self.start_of: Callable[[str], bytes] = lambda _: b""  # Of one of those, as far as its proof.
+        self._saved, self._has_saved = self.disk, False
+        self._saving, self._save_now = asyncio.Lock(), asyncio.Event()
+        self._noted: View | None = None  # The last one of a trusted catalog, which the label is taken from.
+        self._checked_term = ""  # The last that its journal blobs were compared with.
+
+    @property
+    def noted_term(self) -> str:
+        return self._noted.term_id if self._noted else ""
+
+    @property
+    def revocations(self) -> set[Grant]:
+        return {grant for one in (self.disk.tokens, *self.disk.of_halts) if one for grant in one.revocations}
+
+    def is_ahead_of(self, lineage: Lineage, term_id: str) -> bool:
+        if term_id not in (self.disk.witness.term_id, self._checked_term):
+            self._recall_journal(lineage, term_id)
+            self._checked_term = term_id
+        disk = self.disk
+        return lineage.lacks(disk.witness, Witness(disk.journalled_in, disk.journalled), term_id)
+
+    def testimony(self, disk: Disk, echo: Echo) -> Echo:
+        """Return an echo with all that the `disk` knew when it was found to be ahead."""
+        return replace(
+            echo,
+            ahead=disk.witness.commit,
+            journalled=disk.journalled,
+            down=disk.down,
+            in_service=disk.in_service,
+            tokens=disk.tokens,
+            term_id=disk.witness.term_id,
+            stayed=bool(self._noted and self._noted.term_id == disk.witness.term_id),
+            journalled_in=disk.journalled_in,
+            of_halts=disk.of_halts,
+            proof=disk.proof,
+        )
+
+    def _believes(self, witness: Witness, proof: Proof | None) -> bool:
+        """Once its commits come with proofs, one without may be a worker's invention."""
+        return self._proves(proof, witness) or not self._proves(self.disk.proof, self.disk.witness)
+
+    def _recall_journal(self, lineage: Lineage, term_id: str) -> None:
+        """Take the highest commit that the catalog lacks, if a blob of the journal tells of that."""
+        lost = [blob for blob in self.journal_blobs() if not lineage.includes(witness_of(blob), term_id)]
+        known = -1 if lineage.includes(self.disk.witness, term_id) else self.disk.witness.commit
+        for blob in sorted(lost, key=lambda blob: -witness_of(blob).commit):
+            if (witness := witness_of(blob)).commit <= known:
+                return
+            if self._believes(witness, proof := proof_in(self.start_of(blob))):
+                self.disk = replace(self.disk, witness=witness, proof=proof)
+                return
+
+    def _halts_beyond(self, tokens: Tokens) -> tuple[Tokens, ...]:
+        return tuple(one for one in self.disk.of_halts if not one.revocations <= tokens.revocations)
+
+    async def note_halt(self, heartbeat: Heartbeat, view: View) -> None:
+        if revocations_in(view.grants) - self.revocations:
+            tokens = Tokens.of(view.grants, heartbeat.tokens_signature)
+            self.disk = replace(self.disk, of_halts=(*self._halts_beyond(tokens), tokens))
+            await self.save()
+
+    def note(self, heartbeat: Heartbeat, view: View, down: frozenset[str]) -> None:
+        """Have the label remember what a restore will ask."""
+        if view is not self._noted:
+            holders = {m.id for m in view.members if m.state != "out" and not m.drained}
+            in_service, self._noted = len(holders) if self._node in holders else 0, view
+            tokens = Tokens.of(view.grants, heartbeat.tokens_signature)
+            of_halts = self._halts_beyond(tokens)
+            self.disk = replace(self.disk, in_service=in_service, tokens=tokens, of_halts=of_halts)
+        witness, seen = heartbeat.witness, self.disk.witness
+        self.disk = replace(self.disk, down=down)
+        if witness.term_id != seen.term_id or witness.commit > seen.commit:
+            term_id = view.lineage.term_of(written := heartbeat.journalled, witness.term_id)
+            self.disk = replace(
+                self.disk, witness=witness, proof=heartbeat.proof, journalled=written, journalled_in=term_id
+            )
+            self._save_now.set()  # Or after a crash, a restore would take this disk for an old one.
+
+    async def remember(self, witness: Witness, proof: Proof | None = None) -> None:
+        """Make a commit that is about to be acknowledged part of this disk's memory."""
+        if witness.commit > self.disk.witness.commit and self._believes(witness, proof):
+            self.disk = replace(self.disk, witness=witness, proof=proof)
+        await self.save()
+
+    async def save(self) -> None:
+        wanted = self.disk.witness.commit
+        async with self._saving:
+            is_behind = self._saved.witness.commit < wanted or self._saved.of_halts != self.disk.of_halts
+            if is_behind or not self._has_saved:
+                disk = self.disk
+                # A full disk costs one witness of many, and mustn't cost an acknowledgement.
+                with suppress(OSError):
+                    await asyncio.to_thread(write_label, self._folder, disk)
+                self._saved, self._has_saved = disk, True
+
+    async def keep_saving(self) -> None:
+        while True:
+            self._save_now.clear()
+            await self.save()
+            await self._save_now.wait()
+
+    async def stop_as_copy(self) -> None:
+        """A copy of a disk stays stopped, or it would take over when its rival reboots."""
+        async with self._saving:
+            self.disk = replace(self.disk, copy_of=self._node)
+            await asyncio.to_thread(write_label, self._folder, self.disk)
+        raise copy_refusal(self._folder, self._node)
