@@ -6,5 +6,5 @@
 - **Cause:** A restore refused nothing for sharing packets, since all had been acknowledged. So it also counted an inexact overlap twice, and a part that had come under another tap's name.
 - **Fix:** A restore asks all that an upload is asked, except about the files beside which the capture was acknowledged (`Offer.companions`). A refusal stops the restore and names the file. `--without` keeps it uncounted and marks its day.
 - **Cost:** A restore may read more, and may stop where it went through before.
-- **Left:** Receipts of earlier releases don't say whether they came with `--separate`, so they are taken as before. The expected failure is `test_an_overlap_of_files_that_an_earlier_release_took_counts_once`.
-- **Test:** The tests named `..._stops_the_restore` in `tests/client/test_restored_overlaps.py`.
+- **Earlier releases:** Their receipts don't say whether they came with `--separate`, so to leave an exact overlap out might lose packets. Any packets that one shares with another history's file therefore stop the restore (`Orphans._require_apart`). `--separate` then counts it whole. After `--without`, sending it again counts the overlap once. Captures of format 1, which had no journal and so no second history, aren't read.
+- **Test:** The tests named `..._stops_the_restore` and `..._an_earlier_release_took_...` in `tests/client/test_restored_overlaps.py`.

@@ -7,6 +7,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
 from hypersum.store.index import DayIndex
 from tests.capture import wire
 from tests.client.copies import Pieces, with_days
@@ -63,20 +64,46 @@ def test_random_slices_in_two_histories_count_as_the_stream(seed):
     with_days(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P443: it may have come with --separate")
-def test_an_overlap_of_files_that_an_earlier_release_took_counts_once():
+def by_old_release(days, packets, release, separate=False):
+    async def offer(one, *args, **options):
+        unsaid = replace(one, segment=replace(one.segment, separate=None))
+        return await DayIndex.offer(days.index, unsaid, *args, **options)
+
+    async def send():
+        with patch.object(days.index, "offer", offer):
+            rule = TRUSTING_RULE if release == "0.5.0" else COUNTING_RULE
+            await days.send(wire.pcap(packets), rule=rule, separate=separate)
+
+    return send
+
+
+@pytest.mark.parametrize("release", ["0.5.0", "0.7.0"])
+@pytest.mark.parametrize("first", [4000, 5990])
+@pytest.mark.parametrize("separate", [False, True])
+def test_an_overlap_of_files_that_an_earlier_release_took_counts_twice_only_on_the_operators_word(
+    release, first, separate
+):
     async def scenario(days):
-        async def offer(one, *args, **options):
-            unsaid = replace(one, segment=replace(one.segment, separate=None))
-            return await DayIndex.offer(days.index, unsaid, *args, **options)
+        main, side = link()[:6000], link()[first:]
+        await fork(
+            days, main=[by_old_release(days, main, release)], side=[by_old_release(days, side, release)]
+        )
+        assert await take_in(days, days.read, separate=separate) != separate
+        await days.send(wire.pcap(side))
+        assert await days.packets() == frames(main + side if separate else link())
 
-        async def send_as_0_7(packets):
-            with patch.object(days.index, "offer", offer):
-                await days.send(wire.pcap(packets))
+    with_days(scenario)
 
-        await fork(days, main=[lambda: send_as_0_7(link()[:6000])], side=[lambda: send_as_0_7(link()[4000:])])
-        await require_restored(days, link())
 
+@pytest.mark.parametrize("release", ["0.5.0", "0.7.0"])
+@pytest.mark.parametrize("start_us", [NOON_US, NOON_US + 12 * HOUR_US - 60 * US])
+def test_what_an_earlier_release_took_together_comes_back_whole_beside_other_files(release, start_us):
+    async def scenario(days):
+        side = [by_old_release(days, part, release, separate=True) for part in (own[:800], own[400:])]
+        await fork(days, main=[by_old_release(days, other, release)], side=side)
+        await require_restored(days, [*other, *own[:800], *own[400:]])
+
+    own, other = (link(1200, start_us=start_us, span_s=120, seed=seed) for seed in (0, 1))
     with_days(scenario)
 
 

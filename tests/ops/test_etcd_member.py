@@ -171,6 +171,17 @@ def test_a_member_with_a_damaged_record_is_replaced(tmp_path, more):
     under_writes(tmp_path, scenario)
 
 
+def test_a_start_removes_the_copy_that_a_killed_inspection_left(tmp_path):
+    async def scenario(rig, writer):
+        rig.kill(0)
+        copy = shutil.copytree(rig.disk(0), rig.disk(0).with_suffix(".copy"))
+        rig.start(0)
+        await writer.check(rig)
+        assert not copy.exists()
+
+    under_writes(tmp_path, scenario, members=1)
+
+
 def test_one_member_dies_with_its_node_and_admits_no_stranger(tmp_path):
     async def scenario(rig, writer):
         without_certificate = ssl.create_default_context(cafile=tmp_path / "ca.pem")

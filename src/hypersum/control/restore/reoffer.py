@@ -19,8 +19,9 @@ from hypersum.errors import HypersumError, NotFound
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge
 from hypersum.plan.day import Day
+from hypersum.plan.overlaps import Collated
 from hypersum.plan.receipt import Receipt, Segment
-from hypersum.plan.sharing import MayRepeat
+from hypersum.plan.sharing import MayRepeat, refusal
 from hypersum.store import layout
 from hypersum.store.blob_names import epoch_of
 from hypersum.store.index import DayIndex, read_lists
@@ -236,6 +237,8 @@ class Orphans:
             others = await index.ledger(name)
             companions |= {others.receipts[at].segment.key for at in others.real_from(0)}
         all_days = tuple(sorted({*whole.days, *orphan.other_days}))
+        if at is None and segment.separate is None and not (is_gone or segment.old):
+            await self._require_apart(segment, companions, all_days)
 
         async def offer(one: Offer) -> Verdict:
             one = replace(one, companions=companions, all_days=all_days)
@@ -246,6 +249,33 @@ class Orphans:
             return await index.offer(one, listed_taps=listed_taps)
 
         await admit(whole, self._pieces, offer, restored=True)
+
+    async def _require_apart(
+        self, segment: Segment, companions: frozenset[str], all_days: tuple[str, ...]
+    ) -> None:
+        """Raise MayRepeat if a capture that an earlier release took shares packets with another history's.
+
+        It may have come with `--separate`, so nothing of it may be left out.
+        """
+        index, apart, read = self._index, list[Collated](), dict[str, Segment]()
+
+        async def foresee(one: Offer) -> Verdict:
+            for common in one.segment.commons:
+                raise refusal(read[common.other])
+            while True:
+                asked = replace(
+                    one, companions=companions, all_days=all_days, collated=(*one.collated, *apart)
+                )
+                verdict = await index.offer(asked, listed_taps=self._state.listed_taps, dry_run=True)
+                others = {job.other.key: job.other for job in verdict.collations}
+                read.update(others)
+                if not (known := others.keys() & companions):
+                    return verdict
+                apart.extend(Collated(others[key].upload, True, is_apart=True) for key in sorted(known))
+
+        ledgers = [await index.ledger(name) for name in segment.days]
+        if any(one.receipts[at].segment.key not in companions for one in ledgers for at in one.real_from(0)):
+            await admit(replace(segment, separate=False), self._pieces, foresee, restored=True)
 
     async def _other_parts(self, orphan: _Orphan) -> list[_Orphan]:
         """Return the same upload as its other days have it, or are to get it."""
