@@ -1,10 +1,12 @@
 # Stray times in a day that has expired
 
-One packet with a wrong time can fall in a day that has expired into an archive. That day has no receipts on the site, so it refuses the packet, and with it the whole of today's file ([P303](bugs/P303.md)). It still does: the one fix that was built did more harm, and was undone.
+One packet with a wrong time can fall in a day that has expired into an archive. That day has no receipts on the site, so it refuses the packet, and used to refuse the whole of today's file with it ([P303](bugs/P303.md)).
 
 | Option | Why not, or at what cost |
 | --- | --- |
-| Refuse the file | Chosen. It stays on its tap and holds the sign-off, until an operator takes the day back |
+| Refuse the file whole | Today's day is published without it, until an operator takes the old day back |
+| Count the file in its other days, and don't acknowledge it | Chosen. It stays on its tap and holds the sign-off, but today's day lacks nothing |
+| Refuse it, and have the next run bring the day back | Not built. Today's day would wait for cron, and one file from a wild clock would fill the disks with years of matrices |
 | Acknowledge the file without those packets | Not built. `--remove-sent` then destroys them |
 | Give the day an ordinary receipt | Not built. Its number would collide with the archived ones, and a file that is sent again would count twice |
 | Keep a receipt without a number, and have the run that lets days expire bring this one back | Built, and undone before any release |
@@ -18,4 +20,4 @@ The wrong guess was that bringing the day back lets them be judged. It brings ba
 
 An acknowledged file in a day without captures also surprised the code around it. Giving the day up dropped it unsaid ([O523](bugs/O523.md)). Such files kept full disks full, and left no room for the take-back that would free them ([O525](bugs/O525.md)). `health` didn't show their loss ([J461](bugs/J461.md)), and the archive lacked their packets for a second run ([J462](bugs/J462.md)).
 
-A later attempt might keep the refusal, and only note that the day is wanted, so that a run brings it back before the file is acknowledged.
+The chosen rule needs no new state. The cluster is left as if the file had been counted and one of its days deleted, so sending it again adds just the strays. Only strays are passed over, since a file's main part must be judged before any of it counts. An append is still refused whole, since it would stand as proof of the packets before it. A watcher sends such a file once it is closed.

@@ -5,4 +5,4 @@
 - **Cause:** The audits kept that file like any other, but the status left out every day that is off the site.
 - **Fix:** Strays [no longer wait](../waiting-strays.md). An expired day refuses their file, which stays on its tap.
 - **Cost:** That refusal.
-- **Test:** `test_an_expired_day_acknowledges_no_stray_until_it_is_back` in `tests/site/test_archive_home.py`.
+- **Test:** `test_an_expired_day_keeps_only_its_strays_out_and_acknowledges_none_until_it_is_back` in `tests/site/test_archive_home.py`.

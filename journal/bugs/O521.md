@@ -5,6 +5,6 @@
   In random runs, 5 and 15 strays were left out too, where an expired file had a few strays in the same seconds. A tap that always starts with the same wrong time makes such files.
 - **Promise:** Each acknowledged packet counts once. docs/archive.md says that the file is kept until a run "has brought the day back to count them".
 - **Cause:** `judge` in `plan/admission.py` acknowledges any number of strays, but `WaitingStrays._take_in` applies an upload's refusals afterwards, when nobody can give `--separate`. A mere lack of the other file is enough, with no sign of a copy.
-- **Fix:** That fix is [undone](../waiting-strays.md). An expired day refuses such a file, which stays on its tap.
+- **Fix:** That fix is [undone](../waiting-strays.md). Such a file is not acknowledged, and stays on its tap.
 - **Cost:** That refusal.
-- **Test:** `test_an_expired_day_acknowledges_no_stray_until_it_is_back` in `tests/site/test_archive_home.py`. The tester's script now stops at that refusal.
+- **Test:** `test_an_expired_day_keeps_only_its_strays_out_and_acknowledges_none_until_it_is_back` in `tests/site/test_archive_home.py`. The tester's script now stops at that refusal.

@@ -4,6 +4,6 @@
 - **How it showed:** A merge lacks room, and its trial refuses it for sharing packets. `send` says so and ends. For about a minute, `health` exits 2, says that the file has yet to be compared, and advises adding nodes or deleting old days. Neither would help.
 - **Promise:** docs/placement.md says that `health` names a file that gets no room, and the reason.
 - **Cause:** The first trial runs out of rounds, and leaves a request with the answer `UNCOMPARED` in `control/upkeep/room_requests.py`. The second trial's refusal never ends that request.
-- **Suggested fix:** End a file's request when its trial refuses it.
-- **Fix:** None yet.
-- **Test:** `tests/finds/operator/o529_a_file_that_failed_its_trial_keeps_health_critical.py`.
+- **Fix:** A trial that refuses a file tells the coordinator, which ends that tap's request for it. The refusal may come from the node's own reading, so the coordinator can't see it by itself.
+- **Cost:** One call for each such refusal.
+- **Test:** `test_health_calls_for_no_room_once_a_second_trial_has_refused_the_file` in `tests/placement/test_room_unused.py`.

@@ -6,4 +6,4 @@
 - **Cause:** The status has the usage only of `Days.present` in `control/calls/days.py`, which leaves out every day that is off the site.
 - **Fix:** It is [J461](J461.md). Strays [no longer wait](../waiting-strays.md).
 - **Cost:** An expired day refuses their file.
-- **Test:** `test_an_expired_day_acknowledges_no_stray_until_it_is_back` in `tests/site/test_archive_home.py`.
+- **Test:** `test_an_expired_day_keeps_only_its_strays_out_and_acknowledges_none_until_it_is_back` in `tests/site/test_archive_home.py`.

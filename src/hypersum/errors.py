@@ -20,6 +20,12 @@ class ChainEnded(Refused):
     status = 409
 
 
+class PartlyCounted(Refused):
+    """A file is counted, but for its stray times in days that have expired. Keep it until those are back."""
+
+    status = 424
+
+
 class Stale(HypersumError):
     """The call was held up, or overtaken by another, and nothing was done. Repeat it with a new stamp."""
 
@@ -76,7 +82,7 @@ class InvariantError(HypersumError):
 
 def from_status(status: int, message: str, code: str = "") -> HypersumError:
     """Rebuild the error that a node reported."""
-    final = Refused, ChainEnded, Stale, Denied, NotFound, Corrupt, InvariantError
+    final = Refused, ChainEnded, PartlyCounted, Stale, Denied, NotFound, Corrupt, InvariantError
     kinds = *final, Unavailable, Busy, DiskFull
     general = {kind.status: kind for kind in kinds}.get(status, HypersumError)
     return (OtherTap if code == OtherTap.code else general)(message)

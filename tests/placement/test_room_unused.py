@@ -128,6 +128,20 @@ def test_a_file_gets_none_until_it_has_been_read_as_often_as_that_takes(tmp_path
     run(scenario, tmp_path)
 
 
+def test_health_calls_for_no_room_once_a_second_trial_has_refused_the_file(tmp_path):
+    async def scenario(site):
+        await with_little_room(site)
+        merge = records(OLDEST, 4000, net=2, every_s=0.01) + records(OLDEST, 4)
+        merge.sort(key=lambda packet: struct.unpack_from("<II", packet))
+        assert await site.ask(await tried(site, merge, rounds=1)) == api.UNCOMPARED
+        assert "unfit-file" in await site.health()
+        with pytest.raises(Refused, match="shares packets"):
+            await tried(site, merge)
+        assert "unfit-file" not in await site.health()
+
+    run(scenario, tmp_path)
+
+
 def test_a_file_gets_none_once_a_part_of_it_has_come_after_its_trial(tmp_path):
     async def scenario(site):
         await with_little_room(site)

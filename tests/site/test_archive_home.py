@@ -1,16 +1,18 @@
 """Which archive a day may expire into, and which days stay."""
 
 import shutil
+from contextlib import closing
 
 import pytest
 
 from hypersum.archive.objects import ArchiveFailure, FolderObjects
 from hypersum.errors import Refused
 from hypersum.protocol import api
-from tests.client.commands import Traffic, cells_of, run
-from tests.site.archives import Site
+from tests.client.commands import Traffic, cells_of, run, wait_for, write
+from tests.client.test_live import Tap
+from tests.site.archives import Site, is_sound
 
-FIRST, SECOND = "2026-03-01", "2026-03-02"
+OLD, FIRST, SECOND = "2026-01-01", "2026-03-01", "2026-03-02"
 
 
 @pytest.fixture
@@ -115,22 +117,46 @@ def test_a_day_of_stray_times_stays_and_so_refuses_no_later_file(site, tmp_path)
     assert outcomes[FIRST].expired and "stray" in outcomes["1970-01-01"].stays
 
 
+def with_a_time_in_an_expired_day(site, place):
+    site.send(OLD, 1)
+    site.expire(OLD, place)
+    traffic = Traffic(FIRST)
+    traffic.packets[150] = Traffic(OLD).packets[150]
+    return traffic
+
+
 @pytest.mark.xfail(strict=True, raises=Refused, reason="P303: a real day that has expired takes no packet")
-def test_a_wrong_time_that_falls_in_a_real_expired_day_does_not_keep_its_file_out(site, tmp_path):
-    site.send(old := "2026-01-01", 1)
-    site.expire(old, tmp_path / "archive")
-    traffic = Traffic(FIRST)
-    traffic.packets[150] = Traffic(old).packets[150]
+def test_a_file_with_a_wrong_time_in_a_real_expired_day_is_acknowledged(site, tmp_path):
+    traffic = with_a_time_in_an_expired_day(site, tmp_path / "archive")
     assert site.client.upload("east", "file", traffic.pcap()).new_packets == 300
 
 
-def test_an_expired_day_acknowledges_no_stray_until_it_is_back(site, tmp_path):
-    site.send(old := "2026-01-01", 1)
-    site.expire(old, place := tmp_path / "archive")
-    traffic = Traffic(FIRST)
-    traffic.packets[150] = Traffic(old).packets[150]
-    with pytest.raises(Refused, match="expired into an archive"):
-        site.client.upload("east", "file", traffic.pcap())
-    site.take_back(old, place)
-    assert site.client.upload("east", "file", traffic.pcap()).new_packets == 300
-    assert site.client.publish(old).packets == 301
+def test_an_expired_day_keeps_only_its_strays_out_and_acknowledges_none_until_it_is_back(site, tmp_path):
+    traffic = with_a_time_in_an_expired_day(site, place := tmp_path / "archive")
+    file = write(tmp_path / "east" / "1.pcap", traffic.pcap())
+    for _ in range(2):
+        assert "all but 1 of" in run("send", file, "--remove-sent", "--store", site.store, code=1).err
+    mostly_old = Traffic(OLD, seed=5)
+    mostly_old.packets[150] = Traffic(FIRST, seed=5).packets[150]
+    with pytest.raises(Refused, match="read it there"):
+        site.client.upload("east", "old", mostly_old.pcap())
+    assert site.client.publish(FIRST).packets == 299 and is_sound(site.store, FIRST)
+    site.drop_captures(FIRST)
+    site.take_back(OLD, place)
+    assert [site.client.upload("east", "file", file.read_bytes()).new_packets for _ in range(2)] == [1, 0]
+    assert [site.client.publish(day).packets for day in (OLD, FIRST)] == [301, 299]
+
+
+@pytest.mark.parametrize("first", [120, 200])
+def test_a_watcher_gets_such_a_file_counted_and_keeps_it(site, tmp_path, first):
+    traffic = with_a_time_in_an_expired_day(site, tmp_path / "archive")
+    with closing(tap := Tap(tmp_path / "east", site.cluster, FIRST)), closing(tap.watcher):
+        tap.open("1.pcap")
+        for count in first, 250, 280, 300:
+            tap.grow(traffic.pcap(count))
+            tap.wait(100)
+        tap.open("2.pcap")
+        wait_for(lambda: tap.wait(100) or tap.lines, "the closed file's outcome")
+        tap.wait(1000)
+    assert "1.pcap" in tap.names() and len(site.client.receipts(FIRST)) <= 2
+    assert site.client.publish(FIRST).packets == 299

@@ -53,6 +53,7 @@ from hypersum.protocol.messages import (
     Refusal,
     Release,
     ReserveFrom,
+    WantNoRoom,
     WantRoom,
 )
 from hypersum.protocol.uploads import Lease
@@ -70,7 +71,8 @@ FILLING_S = 3600  # Since a day's last file.
 CALLS_AT_ONCE = 200  # Of a kind: two commits' worth. Each heartbeat waits for all that was staged before it.
 CALLS_A_TURN = 16  # A commit or a handshake takes several turns of the loop, so those must be short.
 
-ADVISORY = (ReserveFrom, Place, Release, FindStandIns, WantRoom)  # Their answers promise nothing.
+# Their answers promise nothing.
+ADVISORY = (ReserveFrom, Place, Release, FindStandIns, WantRoom, WantNoRoom)
 BATCHED: dict[str, type[api.Call[Any]]] = {
     kind.__name__: kind for kind in (Place, PlaceMore, Release, Admit, api.GetStamp, api.SignOff)
 }
@@ -161,6 +163,7 @@ class Coordinator:
             FindStandIns: self.rounds.runner.find_stand_ins,
             Foresee: self.janitor.room.requests.foresee,
             WantRoom: self.janitor.room.requests.ask,
+            WantNoRoom: self.janitor.room.requests.withdraw,
             api.GetStatus: self._status,
             api.GetStamp: self._decisions.stamp,
             api.Backup: self._restoring.backup,

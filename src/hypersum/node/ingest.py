@@ -18,7 +18,16 @@ from hypersum.client.net.hedged_call import pause_s
 from hypersum.client.net.link import Link
 from hypersum.client.upload.bodies import shard_chunks
 from hypersum.client.upload.machine import MAX_SETBACKS, Ask, Job, Put, Reach, Spreading
-from hypersum.errors import Busy, Corrupt, DiskFull, HypersumError, NotFound, Stale, Unavailable
+from hypersum.errors import (
+    Busy,
+    Corrupt,
+    DiskFull,
+    HypersumError,
+    NotFound,
+    PartlyCounted,
+    Stale,
+    Unavailable,
+)
 from hypersum.node import assembly
 from hypersum.node.captures import Captures
 from hypersum.node.compacting import Joined, joined
@@ -31,12 +40,13 @@ from hypersum.node.shards import Shards
 from hypersum.node.spooling import NodeSpool, ReadBody, blocking_chunks, is_held
 from hypersum.node.storage import Storage
 from hypersum.node.trials import Trial, parts_of
+from hypersum.periods import day_of
 from hypersum.plan import records
 from hypersum.plan.admission import MAX_FRAMING_BYTES, Offer, Verdict, require_modest
 from hypersum.plan.receipt import Ack, Parent, Segment
 from hypersum.plan.stored import CAPTURES, Piece, Stored, pack
 from hypersum.protocol import api, uploads
-from hypersum.protocol.messages import Admit, Boots, Compact, Foresee, Place, PlaceMore, Release
+from hypersum.protocol.messages import Admit, Boots, Compact, Place, PlaceMore, Release
 from hypersum.protocol.placement import COPIES, SPARE_CONTROL_FROM
 from hypersum.protocol.stripes import Bytes
 from hypersum.store.blob_names import epoch_of
@@ -169,6 +179,8 @@ class Ingest:
                 break
             await holders.confirm(admitted.restarted)
         await self.follower.memory.remember(admitted.witness, admitted.proof)
+        if lacking := admitted.verdict.lacking:
+            raise _partly_counted(offer.segment, lacking)
         equals = admitted.verdict.equals
         if staying := {one.upload: True for one in equals if await holders.are_no_safer_than(one)}:
             return await self._offer(replace(offer, whole={**offer.whole, **staying}), ticket, holders)
@@ -195,7 +207,7 @@ class Ingest:
                 if not asks_for_room or self._trials.locked():
                     raise
                 async with self._trials:
-                    trial = Trial(await spool.rounds(read), self._pieces, self._foresee)
+                    trial = Trial(await spool.rounds(read), self._pieces, self._ask)
                     refusal, request = str(error), await trial.run(tap, name, None, separate=separate)
         if is_held(request.size):
             request = replace(request, held_by=self.follower.me.id)
@@ -206,8 +218,8 @@ class Ingest:
             await asyncio.sleep(api.ASK_FOR_ROOM_S)
         raise DiskFull(f"{refusal}; {answer or 'the cluster has room for it now, so send it again'}")
 
-    async def _foresee(self, offer: Offer) -> Verdict:
-        return await self.follower.ask(Foresee(offer), COMMIT_PATIENCE_S)
+    async def _ask(self, call: api.Call[Any]) -> Any:
+        return await self.follower.ask(call, COMMIT_PATIENCE_S)
 
     @asynccontextmanager
     async def _trial_turn(self) -> AsyncIterator[None]:
@@ -228,7 +240,7 @@ class Ingest:
             rounds = parts_of(blocking_chunks(read), [head.parent_size, *[head.size] * head.rounds])
             parent = records.decode(await asyncio.to_thread(b"".join, next(rounds)), tuple[Parent | None])[0]
             require_modest(parent)
-            trial = Trial(rounds, self._pieces, self._foresee)
+            trial = Trial(rounds, self._pieces, self._ask)
             request = await trial.run(head.tap, head.name, parent, separate=head.separate)
         return uploads.Tried(self.seals.seal(request), trial.has_passed)
 
@@ -257,6 +269,16 @@ class Ingest:
             )
             await _Relay(self, spreading, run, None, record).run()
         return made[-1]
+
+
+def _partly_counted(segment: Segment, lacking: tuple[str, ...]) -> PartlyCounted:
+    packets = sum(hour.packets for hour in segment.census.hours if day_of(hour.epoch_hour) in lacking)
+    verb, day = ("have", "DAY") if lacking[1:] else ("has", lacking[0])
+    return PartlyCounted(
+        f"all but {packets:,} of its packets are counted. The rest have stray times in {', '.join(lacking)}, "
+        f"which {verb} expired into an archive. To count those too, run "
+        f"`hypersum archive {day} --from ARCHIVE`, and send the file again"
+    )
 
 
 def _step_of(job: Job) -> object:

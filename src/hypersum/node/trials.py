@@ -9,18 +9,19 @@ import io
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import BinaryIO, TypeVar
+from typing import Any, BinaryIO, TypeVar
 
 from hypersum.capture.census import PieceCensus
 from hypersum.capture.holes import Holes
 from hypersum.capture.pieces import count_piece, identities
 from hypersum.capture.sample import Query
 from hypersum.capture.searching import search
-from hypersum.errors import HypersumError
+from hypersum.errors import HypersumError, Refused
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import Parent, Recount, Segment
 from hypersum.plan.stored import Piece, pack
-from hypersum.protocol.messages import WantRoom
+from hypersum.protocol.api import Call
+from hypersum.protocol.messages import Foresee, WantNoRoom, WantRoom
 from hypersum.protocol.stripes import Bytes
 from hypersum.work.intake import admit
 from hypersum.work.pieces import Pieces, first_carry
@@ -101,8 +102,9 @@ class _OutOfRounds(Exception):
 class Trial:
     """It is also the `Pieces` by which its file is read, beside the `stored` ones."""
 
-    def __init__(self, rounds: Rounds, stored: Pieces, judge: Callable[[Offer], Awaitable[Verdict]]) -> None:
-        self._rounds, self._stored, self._judge, self._turn = rounds, stored, judge, asyncio.Lock()
+    def __init__(self, rounds: Rounds, stored: Pieces, ask: Callable[[Call[Any]], Awaitable[Any]]) -> None:
+        """`ask` calls the coordinator."""
+        self._rounds, self._stored, self._ask, self._turn = rounds, stored, ask, asyncio.Lock()
         self.has_passed = False
 
     async def run(self, tap: str, name: str, parent: Parent | None, *, separate: bool) -> WantRoom:
@@ -112,14 +114,19 @@ class Trial:
 
         async def judge(offer: Offer) -> Verdict:
             nonlocal latest
-            latest, verdict = offer, await self._judge(offer)
+            verdict: Verdict = await self._ask(Foresee(latest := offer))
             compared.update(job.other.key for job in verdict.searches + verdict.collations)
             compared.update(one.key for one in (*verdict.relatives, *(job.holder for job in verdict.lookups)))
             return verdict
 
-        with suppress(_OutOfRounds):
-            await admit(latest.segment, self, judge, separate=separate)
-            self.has_passed = True
+        try:
+            with suppress(_OutOfRounds):
+                await admit(latest.segment, self, judge, separate=separate)
+                self.has_passed = True
+        except Refused:
+            with suppress(HypersumError):  # An earlier trial's request would soon lapse anyway.
+                await self._ask(WantNoRoom(tap, latest.segment.key))
+            raise
         return WantRoom(latest, counted.size, counted.leaf_bytes, compared=frozenset(compared))
 
     async def _read_round(self, reader: Callable[[Iterator[Bytes]], T]) -> T:

@@ -24,9 +24,9 @@ class Offer(Struct, frozen=True):
     distinct: frozenset[str] = frozenset()  # The keys of those that a search has shown to have other packets.
     sightings: tuple[Sighting, ...] = ()
     collated: tuple[Collated, ...] = ()
-    # Only if it is `restored`: the keys of those beside which it was acknowledged, and all its file's days.
+    # Only if it is `restored`: the keys of those beside which it was acknowledged.
     companions: frozenset[str] = frozenset()
-    all_days: tuple[str, ...] = ()
+    all_days: tuple[str, ...] = ()  # Of its file, if only some of them are asked.
 
     @property
     def chain_days(self) -> list[str]:
@@ -46,6 +46,9 @@ class Verdict(Struct, frozen=True):
     searches: tuple[Search, ...] = ()  # Read whether it shares packets with these.
     lookups: tuple[Lookup, ...] = ()
     collations: tuple[Collation, ...] = ()
+    lacking: tuple[
+        str, ...
+    ] = ()  # Expired days that refuse its strays. Its sender then gets no `ack`.
 
 
 def as_kept(day: Day, ledger: Ledger, index: int) -> Segment:

@@ -275,6 +275,13 @@ class WantRoom(Call[str], frozen=True):
     compared: frozenset[str] = frozenset()  # The keys of the captures that it must be read against.
 
 
+class WantNoRoom(Call[None], frozen=True):
+    """A later trial has refused the file."""
+
+    tap: str
+    key: str
+
+
 class Lead(Call[bytes], frozen=True):
     """A `Band` for its `BandResult`, both by `records.pack`."""
 

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from hypersum.capture.census import TRUSTING_RULE
 from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
+from hypersum.periods import day_of
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge, require_parent
 from hypersum.plan.compaction import Compaction, compaction
@@ -188,6 +189,14 @@ class DayIndex:
                 del runs[0]
                 self.edits[name] += 1
 
+    def _expired_strays(self, offer: Offer) -> list[str]:
+        """Return the expired days in which a file has only stray times. Its other days go on without them."""
+        segment = offer.segment
+        away = [name for name in segment.days if self.day(name).off_site]
+        if not away or segment.parent or offer.restored:
+            return []
+        return sorted({*away} - {day_of(hour.epoch_hour) for hour in segment.main_hours})
+
     async def offer(
         self,
         offer: Offer,
@@ -219,6 +228,9 @@ class DayIndex:
             await may_judge.wait()
         check()
         require_parent(offer, self._ledgers)
+        if away := self._expired_strays(offer):
+            offer = replace(offer, all_days=tuple(names))
+            parts = {name: own for name, own in parts.items() if name not in away}
         days = {name: (self.day(name), self._ledgers[name], own) for name, own in parts.items()}
         around = {name: (self.day(name), self._ledgers[name]) for name in wanted()}
         with judging.working():
@@ -243,7 +255,7 @@ class DayIndex:
             puts[layout.resent_key(name, index + 1)] = copy
             self.edits[name] += 1
         self._stage(list(map(self.day, decision.receipts)), puts)
-        return decision.verdict
+        return replace(decision.verdict, lacking=tuple(away)) if decision.verdict.ack else decision.verdict
 
     def archives(self, name: str, snapshot: Snapshot, added: Sequence[Receipt]) -> bool:
         """Whether pointing at a snapshot takes its receipts out of the catalog."""

@@ -32,7 +32,7 @@ from hypersum.client.spool.files import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp
 from hypersum.client.spool.notes import Mark, SentLog
 from hypersum.client.spool.unsent_files import Owed
 from hypersum.client.upload.driver import Unfit
-from hypersum.errors import ChainEnded, Corrupt, Denied, HypersumError, Refused, Unavailable
+from hypersum.errors import ChainEnded, Corrupt, Denied, HypersumError, PartlyCounted, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.receipt import Parent
 
@@ -338,10 +338,12 @@ class Following:
             track.chain.restart()
             track.unanswered, track.due_s, self.is_busy = None, self._clock() + track.stuck_s, True
             return
-        if track.chain.days or not isinstance(error, Refused):  # Otherwise it may just be compressed.
+        is_stored = isinstance(error, PartlyCounted)  # Each new try would store its beginning once more.
+        # Otherwise it may just be compressed.
+        if track.chain.days or is_stored or not isinstance(error, Refused):
             self._sender.on_note(f"{track.path}: it will be sent once it is closed: {error}")
         self._drop(track)
-        self._retry_s[track.path] = self._clock() + RETRY_S
+        self._retry_s[track.path] = inf if is_stored else self._clock() + RETRY_S
         if track.closed and (mark := track.chain.mark):
             self._log.drop_mark(track.tap, mark.parent.start)
 

@@ -19,7 +19,7 @@ from hypersum.plan.admission import Verdict
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Segment
 from hypersum.protocol.api import MAKING_ROOM, UNCOMPARED
-from hypersum.protocol.messages import Foresee, WantRoom
+from hypersum.protocol.messages import Foresee, WantNoRoom, WantRoom
 from hypersum.store.index import DayIndex
 
 WANTED_S = 60.0  # Since its sender last asked.
@@ -117,6 +117,11 @@ class RoomRequests:
 
     def end(self, key: str) -> None:
         self._requests.pop(key, None)
+
+    async def withdraw(self, call: WantNoRoom) -> None:
+        """Another tap's copy of the file may yet be taken."""
+        if (known := self._requests.get(call.key)) and known.file.offer.segment.tap == call.tap:
+            self.end(call.key)
 
     def _is_current(self, request: _Request) -> bool:
         return monotonic() < request.asked_s + WANTED_S
