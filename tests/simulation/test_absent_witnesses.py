@@ -193,7 +193,7 @@ def test_nodes_that_have_run_all_along_are_not_taken_for_old_disks_after_a_short
         for member in cluster.members[:3]:  # As for an upload that they acknowledge.
             await coordinator.term.commits.flush()
             await cluster.on(
-                host := cluster.host(member), host.node.follower.memory.remember(coordinator.term.witness)
+                host := cluster.host(member), host.node.follower.remember(coordinator.term.witness)
             )
         await cluster.lose_the_catalog(old)
         await restored(cluster)

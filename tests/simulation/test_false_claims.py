@@ -110,7 +110,7 @@ def test_a_worker_cannot_have_other_nodes_make_its_claim():
         blob = journal_blob(new_owner(MADE_UP.commit), "batch", MADE_UP.term_id)
         for host in others:
             host.node.blobs.put(blob, signing.journal_blob(b"", MADE_UP))
-            await cluster.on(host, host.node.follower.memory.remember(MADE_UP, signing.proof(MADE_UP)))
+            await cluster.on(host, host.node.follower.remember(MADE_UP, signing.proof(MADE_UP)))
         status = await status_after_restart(cluster)
         assert not status.halted and not status.roster.down
 

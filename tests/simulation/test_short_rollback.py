@@ -21,7 +21,7 @@ async def power_cut():
     coordinator.heartbeats._beat = lambda: asyncio.sleep(60)
     await coordinator.term.commits.flush()
     host = cluster.host(witness := cluster.members[4])
-    await cluster.on(host, host.node.follower.memory.remember(coordinator.term.witness))
+    await cluster.on(host, host.node.follower.remember(coordinator.term.witness))
     await stop(cluster, cluster.members, 5)
     return cluster, witness, catalog_goes_back
 

@@ -28,6 +28,7 @@ from hypersum.protocol.placement import Layout
 from hypersum.protocol.tls_names import key_host
 from hypersum.protocol.tokens import token_digest
 from hypersum.protocol.view import Grant, View, revocations_in
+from hypersum.protocol.witness import Proof, Witness
 from hypersum.work.site import all_of
 
 T = TypeVar("T")
@@ -285,6 +286,10 @@ class Follower:
         if not self._served or self._served[0] is not self._fetched or self._served[1] != call.known:
             self._served = self._fetched, call.known, self._fetched.since(call.known).encode()
         return self._served[2]
+
+    async def remember(self, witness: Witness, proof: Proof | None = None) -> None:
+        """In a node of several processes, this goes to the one that writes the label."""
+        await self.memory.remember(witness, proof)
 
     async def run(self) -> None:
         await self.memory.save()  # The label is on the disk before anyone is told of it.

@@ -178,7 +178,7 @@ class Ingest:
             if not (admitted := await self.funnel.ask(call, COMMIT_PATIENCE_S)).restarted:
                 break
             await holders.confirm(admitted.restarted)
-        await self.follower.memory.remember(admitted.witness, admitted.proof)
+        await self.follower.remember(admitted.witness, admitted.proof)
         if lacking := admitted.verdict.lacking:
             raise _partly_counted(offer.segment, lacking)
         equals = admitted.verdict.equals

@@ -46,9 +46,7 @@ class Verdict(Struct, frozen=True):
     searches: tuple[Search, ...] = ()  # Read whether it shares packets with these.
     lookups: tuple[Lookup, ...] = ()
     collations: tuple[Collation, ...] = ()
-    lacking: tuple[
-        str, ...
-    ] = ()  # Expired days that refuse its strays. Its sender then gets no `ack`.
+    lacking: tuple[str, ...] = ()  # Expired days that refuse its strays. Its sender then gets no `ack`.
 
 
 def as_kept(day: Day, ledger: Ledger, index: int) -> Segment:
