@@ -20,4 +20,4 @@ The wrong guess was that bringing the day back lets them be judged. It brings ba
 
 An acknowledged file in a day without captures also surprised the code around it. Giving the day up dropped it unsaid ([O523](bugs/O523.md)). Such files kept full disks full, and left no room for the take-back that would free them ([O525](bugs/O525.md)). `health` didn't show their loss ([J461](bugs/J461.md)), and the archive lacked their packets for a second run ([J462](bugs/J462.md)).
 
-The chosen rule needs no new state. The cluster is left as if the file had been counted and one of its days deleted, so sending it again adds just the strays. Only strays are passed over, since a file's main part must be judged before any of it counts. An append is still refused whole, since it would stand as proof of the packets before it. A watcher sends such a file once it is closed.
+The chosen rule needs no new state, and also serves for strays that can't be compared with a capture that is gone. The cluster is left as if the file had been counted and one of its days deleted, so sending it again adds just the strays. Only strays are passed over, since a file's main part must be judged before any of it counts. An append is still refused whole, since it would stand as proof of the packets before it. A watcher sends such a file once it is closed.

@@ -21,7 +21,7 @@ class ChainEnded(Refused):
 
 
 class PartlyCounted(Refused):
-    """A file is counted, but for its stray times in days that have expired. Keep it until those are back."""
+    """A file is counted, but for its stray times in days that can't judge them. Its tap must keep it."""
 
     status = 424
 

@@ -49,7 +49,7 @@ class Site:
         for control in CONTROL:
             self.start(control.address)
         patches = asyncio.get_running_loop().patches
-        patches.enter_context(patch.object(Follower, "save", lambda _: asyncio.sleep(0)))
+        patches.enter_context(patch.object(disk_memory.DiskMemory, "save", lambda _: asyncio.sleep(0)))
         label = Disk(CONFIG.name, "disk", in_service=count if remembered else 0)
         patches.enter_context(patch.object(disk_memory, "read_label", lambda *_: label))
         process = Process("workers")

@@ -6,10 +6,14 @@ from contextlib import closing
 import pytest
 
 from hypersum.archive.objects import ArchiveFailure, FolderObjects
-from hypersum.errors import Refused
+from hypersum.errors import PartlyCounted, Refused
+from hypersum.periods import day_of
 from hypersum.protocol import api
+from tests.capture import wire
 from tests.client.commands import Traffic, cells_of, run, wait_for, write
 from tests.client.test_live import Tap
+from tests.client.test_overlaps import HOUR_US
+from tests.client.test_shared_packets import NOON_US, link
 from tests.site.archives import Site, is_sound
 
 OLD, FIRST, SECOND = "2026-01-01", "2026-03-01", "2026-03-02"
@@ -135,7 +139,7 @@ def test_an_expired_day_keeps_only_its_strays_out_and_acknowledges_none_until_it
     traffic = with_a_time_in_an_expired_day(site, place := tmp_path / "archive")
     file = write(tmp_path / "east" / "1.pcap", traffic.pcap())
     for _ in range(2):
-        assert "all but 1 of" in run("send", file, "--remove-sent", "--store", site.store, code=1).err
+        assert f"times in {OLD}" in run("send", file, "--remove-sent", "--store", site.store, code=1).err
     mostly_old = Traffic(OLD, seed=5)
     mostly_old.packets[150] = Traffic(FIRST, seed=5).packets[150]
     with pytest.raises(Refused, match="read it there"):
@@ -145,6 +149,20 @@ def test_an_expired_day_keeps_only_its_strays_out_and_acknowledges_none_until_it
     site.take_back(OLD, place)
     assert [site.client.upload("east", "file", file.read_bytes()).new_packets for _ in range(2)] == [1, 0]
     assert [site.client.publish(day).packets for day in (OLD, FIRST)] == [301, 299]
+
+
+def test_strays_amid_a_capture_that_is_gone_keep_only_themselves_out(site):
+    old, today = link(span_s=3000), link(1000, start_us=NOON_US + 240 * HOUR_US, seed=2)
+    [day] = site.client.upload("east", "old", wire.pcap(old)).days
+    site.publish(day)
+    site.drop_captures(day)
+    file = wire.pcap([*today[:500], *link(span_s=3000, seed=1)[1000:1030:10], *today[500:]])
+    with pytest.raises(PartlyCounted, match="no longer kept"):
+        site.client.upload("east", "file", file)
+    days = day, day_of(today[0].time_us // HOUR_US)
+    assert [site.client.publish(one).packets for one in days] == [len(old), 1000]
+    assert site.client.upload("east", "file", file, separate=True).new_packets == 3
+    assert [site.client.publish(one).packets for one in days] == [len(old) + 3, 1000]
 
 
 @pytest.mark.parametrize("first", [120, 200])

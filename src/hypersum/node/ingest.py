@@ -24,7 +24,6 @@ from hypersum.errors import (
     DiskFull,
     HypersumError,
     NotFound,
-    PartlyCounted,
     Stale,
     Unavailable,
 )
@@ -39,8 +38,8 @@ from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.shards import Shards
 from hypersum.node.spooling import NodeSpool, ReadBody, blocking_chunks, is_held
 from hypersum.node.storage import Storage
+from hypersum.node.stray_days import admit_at_least_in_part
 from hypersum.node.trials import Trial, parts_of
-from hypersum.periods import day_of
 from hypersum.plan import records
 from hypersum.plan.admission import MAX_FRAMING_BYTES, Offer, Verdict, require_modest
 from hypersum.plan.receipt import Ack, Parent, Segment
@@ -136,12 +135,10 @@ class Ingest:
             if record:
                 return uploads.Ending(record(segment, holders.boots))
             try:
-                ack = await admit(
+                ack = await admit_at_least_in_part(
                     segment,
-                    self._pieces,
+                    lambda ask: admit(segment, self._pieces, ask, holders.have_all, separate=call.separate),
                     lambda offer: self._offer(offer, ticket, holders),
-                    holders.have_all,
-                    separate=call.separate,
                 )
             except ShardsLost as error:
                 return uploads.Ending(None, error.nodes)
@@ -179,8 +176,6 @@ class Ingest:
                 break
             await holders.confirm(admitted.restarted)
         await self.follower.remember(admitted.witness, admitted.proof)
-        if lacking := admitted.verdict.lacking:
-            raise _partly_counted(offer.segment, lacking)
         equals = admitted.verdict.equals
         if staying := {one.upload: True for one in equals if await holders.are_no_safer_than(one)}:
             return await self._offer(replace(offer, whole={**offer.whole, **staying}), ticket, holders)
@@ -269,16 +264,6 @@ class Ingest:
             )
             await _Relay(self, spreading, run, None, record).run()
         return made[-1]
-
-
-def _partly_counted(segment: Segment, lacking: tuple[str, ...]) -> PartlyCounted:
-    packets = sum(hour.packets for hour in segment.census.hours if day_of(hour.epoch_hour) in lacking)
-    verb, day = ("have", "DAY") if lacking[1:] else ("has", lacking[0])
-    return PartlyCounted(
-        f"all but {packets:,} of its packets are counted. The rest have stray times in {', '.join(lacking)}, "
-        f"which {verb} expired into an archive. To count those too, run "
-        f"`hypersum archive {day} --from ARCHIVE`, and send the file again"
-    )
 
 
 def _step_of(job: Job) -> object:

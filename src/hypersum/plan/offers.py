@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 from msgspec import Struct
 
 from hypersum.capture.holes import Holes
+from hypersum.periods import day_of
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.overlaps import Collated, Collation
@@ -27,6 +28,7 @@ class Offer(Struct, frozen=True):
     # Only if it is `restored`: the keys of those beside which it was acknowledged.
     companions: frozenset[str] = frozenset()
     all_days: tuple[str, ...] = ()  # Of its file, if only some of them are asked.
+    without_strays: bool = False  # None of its `stray_days` is asked.
 
     @property
     def chain_days(self) -> list[str]:
@@ -46,7 +48,13 @@ class Verdict(Struct, frozen=True):
     searches: tuple[Search, ...] = ()  # Read whether it shares packets with these.
     lookups: tuple[Lookup, ...] = ()
     collations: tuple[Collation, ...] = ()
-    lacking: tuple[str, ...] = ()  # Expired days that refuse its strays. Its sender then gets no `ack`.
+    lacking: tuple[str, ...] = ()  # Its `stray_days` that were passed over. Its sender then gets no `ack`.
+
+
+def stray_days(segment: Segment) -> list[str]:
+    """Return those without which a file may be counted. An append would vouch for the packets before it."""
+    main = {day_of(hour.epoch_hour) for hour in segment.main_hours}
+    return [] if segment.parent else [day for day in segment.days if day not in main]
 
 
 def as_kept(day: Day, ledger: Ledger, index: int) -> Segment:

@@ -16,7 +16,6 @@ from msgspec.structs import replace
 
 from hypersum.capture.census import TRUSTING_RULE
 from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
-from hypersum.periods import day_of
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge, require_parent
 from hypersum.plan.compaction import Compaction, compaction
@@ -24,6 +23,7 @@ from hypersum.plan.day import Day, Share, Snapshot
 from hypersum.plan.deleted_files import lost_with
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part, ReceiptList
+from hypersum.plan.offers import stray_days
 from hypersum.plan.receipt import VOID, Receipt
 from hypersum.store import layout
 from hypersum.store.catalog import MAX_COMMIT_BYTES
@@ -189,13 +189,10 @@ class DayIndex:
                 del runs[0]
                 self.edits[name] += 1
 
-    def _expired_strays(self, offer: Offer) -> list[str]:
-        """Return the expired days in which a file has only stray times. Its other days go on without them."""
-        segment = offer.segment
-        away = [name for name in segment.days if self.day(name).off_site]
-        if not away or segment.parent or offer.restored:
-            return []
-        return sorted({*away} - {day_of(hour.epoch_hour) for hour in segment.main_hours})
+    def _passed_over(self, offer: Offer, names: Sequence[str]) -> set[str]:
+        """Return the days that can't judge a file's stray times. Its other days go on without them."""
+        unable = {name for name in names if offer.without_strays or self.day(name).off_site}
+        return unable.intersection(stray_days(offer.segment)) if unable and not offer.restored else set()
 
     async def offer(
         self,
@@ -228,7 +225,7 @@ class DayIndex:
             await may_judge.wait()
         check()
         require_parent(offer, self._ledgers)
-        if away := self._expired_strays(offer):
+        if away := self._passed_over(offer, names):
             offer = replace(offer, all_days=tuple(names))
             parts = {name: own for name, own in parts.items() if name not in away}
         days = {name: (self.day(name), self._ledgers[name], own) for name, own in parts.items()}
@@ -255,7 +252,9 @@ class DayIndex:
             puts[layout.resent_key(name, index + 1)] = copy
             self.edits[name] += 1
         self._stage(list(map(self.day, decision.receipts)), puts)
-        return replace(decision.verdict, lacking=tuple(away)) if decision.verdict.ack else decision.verdict
+        return (
+            replace(decision.verdict, lacking=(*sorted(away),)) if decision.verdict.ack else decision.verdict
+        )
 
     def archives(self, name: str, snapshot: Snapshot, added: Sequence[Receipt]) -> bool:
         """Whether pointing at a snapshot takes its receipts out of the catalog."""
