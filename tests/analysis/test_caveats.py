@@ -3,7 +3,7 @@
 import json
 import warnings
 from itertools import product
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pyarrow.parquet
 import pytest
@@ -12,7 +12,9 @@ from msgspec.structs import replace
 import hypersum
 from hypersum.analysis import caveats as made
 from hypersum.analysis.export.files import export
+from hypersum.analysis.query.days import caveats_of_days
 from hypersum.analysis.selection import Selection
+from hypersum.analysis.threads import READERS
 from hypersum.analysis.view import View
 from hypersum.build import build
 from hypersum.client.cluster import Cluster
@@ -20,7 +22,7 @@ from hypersum.errors import Unavailable
 from hypersum.generate.folder import write_files
 from hypersum.generate.traffic import Traffic, plan_files
 from hypersum.periods import DAY_S, start_s
-from hypersum.plan.manifest import Gap, Manifest, TapHours
+from hypersum.plan.manifest import DayInfo, Gap, Manifest, TapHours
 from hypersum.protocol import api
 from tests.analysis.stores import pcap
 from tests.client.commands import run
@@ -196,32 +198,44 @@ def test_the_operator_s_word_allows_a_link_its_silences(start_cluster):
         )
 
 
-def test_a_folder_has_no_such_caveat_though_taps_shows_the_gap(tmp_path):
-    (tmp_path / "east").mkdir()
-    (tmp_path / "east/a.pcap").write_bytes(capture(DAY, 0, 12, 1))
-    run("build", tmp_path / "east", "--out", tmp_path / "store", "--jobs", 1)
-    done = run("taps", DAY, "--json", "--store", tmp_path / "store")
-    assert (done.err, json.loads(done.out)[0]["gaps"]) == ("", [[43171, DAY_S]])
-
-
-def test_a_folder_tells_of_a_file_that_it_lacks_between_two_others(tmp_path):
-    (tmp_path / "east").mkdir()
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    (tap := tmp_path_factory.mktemp("folder") / "east").mkdir()
     for hour in 3, 5:
-        (tmp_path / f"east/{hour}.pcap").write_bytes(capture(DAY, hour, hour + 1, 1))
-    run("build", tmp_path / "east", "--out", tmp_path / "store", "--jobs", 1)
-    (caveat,) = json.loads(run("stats", DAY, "--json", "--store", tmp_path / "store").out)["caveats"]
-    assert caveat["gaps"] == {"east": [[4 * HOUR - 29, 5 * HOUR]]}
+        (tap / f"{hour}.pcap").write_bytes(capture(DAY, hour, hour + 1, 1))
+    run("build", tap, "--out", tap.parent / "store", "--jobs", 1)
+    return tap.parent / "store"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="W3: a folder's outer gaps, and `days`, tell nothing"
-)
-@pytest.mark.parametrize("words", [("stats", DAY), ("days",)])
-def test_a_folder_tells_that_it_has_half_a_day(tmp_path, words):
-    (tmp_path / "east").mkdir()
-    (tmp_path / "east/a.pcap").write_bytes(capture(DAY, 0, 12, 1))
-    run("build", tmp_path / "east", "--out", tmp_path / "store", "--jobs", 1)
-    assert "no file" in run(*words, "--store", tmp_path / "store").err
+@pytest.mark.parametrize("words", [("stats", DAY), ("taps", DAY), ("days",)])
+def test_a_folder_tells_of_the_files_that_it_lacks_before_between_and_after_its_own(folder, words):
+    done = run(*words, "--json", "--store", folder)
+    first = json.loads(done.out.strip("[]\n"))
+    gaps = [[0, 3 * HOUR], [4 * HOUR - 29, 5 * HOUR], [6 * HOUR - 29, DAY_S]]
+    assert [caveat["gaps"] for caveat in first["caveats"]] == [{"east": gaps}]
+    assert "east has no file from 00:00:00 to 03:00:00" in done.err and first.get("gaps", gaps) == gaps
+
+
+def test_the_hours_that_a_folder_has_get_no_caveat(folder):
+    assert run("stats", DAY, "--hour", "3,5", "--store", folder).err == ""
+
+
+def test_the_list_of_days_tells_of_each_days_gaps(start_cluster):
+    path = start_cluster(1).client_file
+    with Cluster(path) as client:
+        send(client, DAY, "east", (0, 14), (15, 24))
+        client.publish(DAY)
+        assert run("days", "--store", path).err.strip() == NOTE
+        send(client, DAY, "east", (14, 15))
+        client.publish(DAY)
+        assert run("days", "--store", path).err == ""
+
+
+def test_the_list_of_days_waits_for_an_outage_only_once():
+    source = Mock(**{"manifest.side_effect": Unavailable("no node answers")})
+    published = [DayInfo(f"2026-03-{number:02}", 1, 5) for number in range(1, 31)]
+    assert [caveat.kind for caveat in caveats_of_days(source, published)] == ["unchecked"] * 30
+    assert source.manifest.call_count <= READERS
 
 
 def told(gaps, *, version=1, unsigned=()):
@@ -254,8 +268,9 @@ def test_capture_threads_get_no_warning_of_a_double_count(tmp_path):
     for thread, hour in product(range(1, 5), range(3)):
         (tmp_path / f"east/{thread}-{hour}.pcap").write_bytes(capture(DAY, hour, hour + 1, thread))
     store = "--store", tmp_path / "store"
-    assert run("build", tmp_path / "east", "--out", store[1]).err == run("manifest", DAY, *store).err == ""
-    [line] = run("taps", DAY, *store).err.splitlines()
+    assert run("build", tmp_path / "east", "--out", store[1]).err == ""
+    gap, line = run("taps", DAY, *store).err.splitlines()
+    assert run("manifest", DAY, *store).err == f"{gap}\n" and gap.endswith(" to 24:00:00 UTC")
     assert line.startswith("east: some files cover the same time, as threads' do")
 
 

@@ -27,6 +27,7 @@ from hypersum.periods import WHOLE_DAY, start_s
 from hypersum.store.folder import Folder
 from tests.analysis import oracle
 from tests.analysis.oracle import DAYS, SCANNER, SERVER
+from tests.analysis.silences import silent_links  # noqa: F401
 from tests.analysis.stores import ARP, pcap, publish, write_captures
 
 DAY = DAYS[1]
@@ -51,6 +52,7 @@ def read(store, line):
     return json.loads(result.stdout)
 
 
+@pytest.mark.usefixtures("silent_links")
 def test_days_and_manifest(store):
     totals = {day: sum(oracle.select(TRAFFIC, day).values()) for day in DAYS}
     assert read(store, "days") == [{"day": day, "version": 1, "packets": totals[day]} for day in DAYS]

@@ -21,6 +21,7 @@ from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.errors import Denied, HypersumError, NotFound
+from tests.analysis.silences import silent_links  # noqa: F401
 from tests.analysis.stores import pcap, publish
 from tests.analysis.test_commands import read
 from tests.client.commands import wait_for
@@ -51,6 +52,7 @@ def hook():
         server.shutdown()
 
 
+@pytest.mark.usefixtures("silent_links")
 def test_findings_are_printed_once_and_posted_once_the_webhook_works(tmp_path, hook):
     store = publish(tmp_path, {("2026-06-01", 1): scan("192.0.2.9", 1200)})
     printed, notes, hook.statuses = [], [], [500, 302]
@@ -171,10 +173,13 @@ def test_a_follower_hunts_the_taps_that_are_there_and_names_the_others_once(tmp_
         (first,) = wait_for(found, "the scan")
         publish(tmp_path, {(DAY, 2): scan("192.0.2.2", 1200)})
         wait_for(lambda: len(found()) == 2, "the next scan")
+        end = "to 24:00:00 UTC"
         assert notes() == [
             f"{DAY} has nothing from the tap 'west' so far",
+            f"{DAY} may be incomplete: tap has no file from 00:00:00 to 01:00:00 and from 02:00:00 {end}",
             f"{DAY}: it takes some earlier days to tell what is new from what is a habit",
             "without --home, findings have no direction, and only private addresses count as inside",
+            f"{DAY} may be incomplete: tap has no file from 00:00:00 to 01:00:00 and from 03:00:00 {end}",
         ]
     assert subprocess.run([sys.executable, "-m", *shlex.split(first["command"])], capture_output=True).stdout
 
@@ -199,12 +204,14 @@ def failing_follower(tmp_path, monkeypatch, error, notes):
     return closing(follower)
 
 
+@pytest.mark.usefixtures("silent_links")
 def test_a_follower_says_when_a_snapshot_is_lost(tmp_path, monkeypatch):
     with failing_follower(tmp_path, monkeypatch, NotFound("no such blob"), notes := []) as follower:
         follower.turn()
     assert notes == ["no such blob; trying again"]
 
 
+@pytest.mark.usefixtures("silent_links")
 def test_a_follower_ends_only_when_its_token_stays_refused(tmp_path, monkeypatch):
     with failing_follower(tmp_path, monkeypatch, Denied("unknown token"), notes := []) as follower:
         follower.turn()

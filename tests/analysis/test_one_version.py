@@ -16,6 +16,7 @@ from hypersum.build import build
 from hypersum.errors import HypersumError, NotFound
 from hypersum.periods import start_s
 from hypersum.store.folder import Folder
+from tests.analysis.silences import silent_links  # noqa: F401
 from tests.analysis.stores import pcap, publish, write_captures
 from tests.analysis.test_commands import read, run
 
@@ -105,6 +106,7 @@ def test_a_hunt_looks_each_day_up_once(store, monkeypatch):
         (15 * 60, f"{DAY}T14 --against 24h", 30, "to the 1 selected"),
     ],
 )
+@pytest.mark.usefixtures("silent_links")
 def test_a_filling_day_is_set_against_as_much_time_and_says_so(store, filling, minutes, sides, against, told):
     filling(DAY, minutes)
     done = run(store, f"diff {sides} --so-far --json")
@@ -113,6 +115,7 @@ def test_a_filling_day_is_set_against_as_much_time_and_says_so(store, filling, m
     assert [(one["kind"], told in one["text"]) for one in steady["caveats"]] == [("scaled", True)]
 
 
+@pytest.mark.usefixtures("silent_links")
 def test_two_versions_of_the_same_hours_are_never_scaled(store, monkeypatch):
     def manifest(self, day, stored=Folder.manifest, **how):
         found = stored(self, day, **how)
@@ -148,6 +151,7 @@ def test_so_is_one_that_only_some_days_of_a_side_lack(store, sides):
 
 
 @pytest.mark.parametrize("line", [f"query {DAY} --new-since 1d", f"diff {DAY} --against 1d"])
+@pytest.mark.usefixtures("silent_links")
 def test_an_unfinished_day_that_an_answer_rests_on_is_named(store, filling, line):
     filling(BEFORE, 2000)
     done = run(store, f"{line} --so-far --json")
@@ -155,6 +159,7 @@ def test_an_unfinished_day_that_an_answer_rests_on_is_named(store, filling, line
     assert (caveat["day"], caveat["kind"]) == (BEFORE, "unfinished") and caveat["text"] in done.stderr
 
 
+@pytest.mark.usefixtures("silent_links")
 def test_python_warns_of_all_but_what_so_far_asks_for(store, filling):
     filling(BEFORE, 2000)
     filling(DAY, 900)

@@ -14,6 +14,7 @@ from hypersum.build import build
 from hypersum.cli.main import make_app
 from hypersum.errors import HypersumError, NotFound
 from tests.analysis import oracle
+from tests.analysis.silences import silent_links  # noqa: F401
 from tests.analysis.stores import ARP, publish
 from tests.analysis.test_commands import counted_again, read, run
 
@@ -50,6 +51,7 @@ def test_one_end_is_rolled_up_alone(store):
     assert read(store, f"top {DAY} --hour 3 --rollup 24") == [{"address": "10.0.0.0/24", "value": 1}]
 
 
+@pytest.mark.usefixtures("silent_links")
 def test_seen_takes_a_feed(store, tmp_path):
     (tmp_path / "feed.csv").write_text(f"indicator,tag\n{A}:443,x\n9.9.9.9,y\n10.0.0.0/16,z\n{A},again\n")
     line = f"seen 2d..{DAY} --either @{tmp_path}/feed.csv"
@@ -161,6 +163,7 @@ def test_packets_named_pcap_are_pcap_and_stay_private(store, tmp_path):
     assert counted_again(tmp_path, out) == oracle.select(TRAFFIC, DAY, either=[B])
 
 
+@pytest.mark.usefixtures("silent_links")
 def test_the_rest_of_an_export_is_as_private_and_as_old_as_its_file(store, tmp_path, monkeypatch):
     out, rest = tmp_path / "x.mtx", tmp_path / "x.mtx.rest.csv"
     out.touch(0o600)

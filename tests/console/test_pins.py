@@ -53,6 +53,11 @@ def live(start_module_cluster):
         yield admin, running
 
 
+def but_gaps(lines):
+    """Each day of `TRAFFIC` has only some of its hours."""
+    return [line for line in lines if "has no file from" not in line]
+
+
 def copied(browser, card):
     clipboard(browser, "")
     click(browser, f"{card} button", "Copy")
@@ -125,7 +130,7 @@ def test_scaled_figures_are_named_so_on_the_page_and_in_its_export(browser, runn
     assert copied(browser, ".gone") == [{"src": GONE[0], "dst": GONE[1], "packets_scaled": "60"}]
     open_link(browser, running, f"view=compare&day={BEFORE}&against={FIRST}")
     assert copied(browser, ".gone") == [{"src": GONE[0], "dst": GONE[1], "packets": "30"}]
-    assert not texts(browser, ".caveat")
+    assert not but_gaps(texts(browser, ".caveat"))
 
 
 def test_a_tap_that_the_other_side_lacks_is_compared_and_named(browser, changing, tmp_path):
@@ -133,7 +138,10 @@ def test_a_tap_that_the_other_side_lacks_is_compared_and_named(browser, changing
     for other in {"against_day": "1d"}, {"against_day": DAY, "against_version": 1}:
         found = changing.get("changes", day=DAY, tap="west", **other)[1]
         assert [entry["change"] for entry in found["entries"]] == [100]
-        assert [(one["kind"], one["taps"]) for one in found["caveats"]] == [("no_tap", ["west"])]
+        assert [(one["kind"], one["taps"]) for one in found["caveats"]] == [
+            ("gaps", ["west"]),
+            ("no_tap", ["west"]),
+        ]
         both, whole = (
             changing.get("changes", day=DAY, **other, **tap)[1] for tap in ({"tap": "tap,west"}, {})
         )
@@ -161,7 +169,8 @@ def test_a_dashboard_gets_the_caveats_with_each_answer(running, call, more):
         assert status == 200
         return [one["kind"] for one in (found[0] if call == "series" else found).get("caveats", ())]
 
-    assert (kinds(DAY), kinds(f"{DAY}..2020-02-04")) == ([], ["missing"])
+    gaps = ["gaps"] * (call == "changes")  # Those of the other side.
+    assert (kinds(DAY), kinds(f"{DAY}..2020-02-04")) == (["gaps", *gaps], ["gaps", "missing", *gaps])
 
 
 def test_a_range_has_the_findings_of_its_whole_days_each_with_its_day(browser, running):
@@ -181,7 +190,7 @@ def test_a_name_that_a_spreadsheet_would_change_stays_text(browser, running):
 
 
 def test_many_missing_days_share_a_line(running):
-    (line,) = running.get("pin", day=DAY, new_since="30d", skip_missing=1)[1]["caveats"]
+    (line,) = but_gaps(running.get("pin", day=DAY, new_since="30d", skip_missing=1)[1]["caveats"])
     assert line.startswith("28 days are left out, 2020-01-04..2020-01-31")
 
 
@@ -271,5 +280,5 @@ def test_the_other_side_reads_an_unpublished_day_only_if_asked(live):
 
 
 def test_a_pin_says_what_a_pasted_list_passed_over(running):
-    (note,) = running.get("pin", day=DAY, src=":1=skip\n10.0.0.1\nhttp://10.0.0.2/a")[1]["caveats"]
+    (note,) = but_gaps(running.get("pin", day=DAY, src=":1=skip\n10.0.0.1\nhttp://10.0.0.2/a")[1]["caveats"])
     assert "line 3: passed over the address in 'http://10.0.0.2/a'" in note

@@ -69,7 +69,10 @@ def test_a_failure_is_one_line_and_writes_nothing(store, tmp_path, words, cause)
     (tmp_path / "key").write_bytes(bytes(32))
     done = hypersum("export", DAY, "--store", store, *words, cwd=tmp_path, text=True)
     assert (done.returncode, done.stdout) == (1, "")
-    assert cause in done.stderr and done.stderr.count("\n") == 1
+    error = done.stderr.removeprefix(
+        f"{DAY} may be incomplete: tap has no file from 03:00:00 to 24:00:00 UTC\n"
+    )
+    assert cause in error and error.count("\n") == 1
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"key": bytes(32)}
 
 

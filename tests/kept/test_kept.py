@@ -37,6 +37,7 @@ from hypersum.plan import records
 from hypersum.protocol import api
 from hypersum.protocol.uploads import unwrap
 from tests.analysis import oracle
+from tests.analysis.silences import silent_links  # noqa: F401
 from tests.analysis.test_commands import read, run
 from tests.capture.test_evidence import needs_tshark, tshark
 from tests.client.commands import wait_for
@@ -218,6 +219,7 @@ def expected_windows(chosen, sizes):
 
 @pytest.mark.parametrize("block", [2**21, 700])
 @pytest.mark.parametrize("options", ["", "--hour 22 --exclude 10.0.1.0/24", "--tap west --src 10.0.0.0/8"])
+@pytest.mark.usefixtures("silent_links")
 def test_windows_run_on_through_a_tap_s_files(store, options, block, monkeypatch):
     monkeypatch.setattr(shapes, "BLOCK_PACKETS", block)
     monkeypatch.setattr(shapes, "SAMPLE_WORDS", 50)
@@ -254,6 +256,7 @@ def queried(store, options):
     return {(c["src"], c["dst"]): c["packets"] for c in read(store, f"query {DAY} {options}")}
 
 
+@pytest.mark.usefixtures("silent_links")
 def test_every_reader_takes_a_tap(store, tmp_path, monkeypatch):
     monkeypatch.setattr(tap, "RANGE_CELLS", 100)
     own = [p for p in TODAY if p.tap == "west"]

@@ -82,7 +82,7 @@ def _of_day(source: Source, selection: Selection, manifest: Manifest, *, is_own:
         yield Caveat(day, "so_far", f"{day} so far: {_snapshot_text(manifest)}")
     elif selection.so_far and not manifest.version:
         yield Caveat(day, "unfinished", f"{doubt}it is not published, and this is {_snapshot_text(manifest)}")
-    elif text := published_early(manifest):
+    elif text := _published_early(manifest):
         yield Caveat(day, "early", text)
     if lost := len(manifest.left_out):
         yield Caveat(day, "left_out", f"{day} is incomplete: it leaves out {lost:,} lost files")
@@ -96,8 +96,7 @@ def _of_day(source: Source, selection: Selection, manifest: Manifest, *, is_own:
         text = f"{doubt}no sign-off from {', '.join(unsigned[:NAMES_SHOWN])}{more}"
         yield Caveat(day, "unsigned", text, unsigned)
     try:
-        # A `build` folder often holds a part of a day on purpose.
-        gaps = gaps_of(source, manifest, selection.hours_of(day), only_inner=not manifest.of_cluster)
+        gaps = gaps_of(source, manifest, selection.hours_of(day))
     except HypersumError as error:
         yield Caveat(day, "unchecked", f"{doubt}its receipts can't be read, to look for gaps: {error}")
     else:
@@ -116,7 +115,7 @@ def _snapshot_text(manifest: Manifest) -> str:
     return f"a snapshot of {manifest.files:,} file{'s' * (manifest.files != 1)}, taken {taken:%F %T} UTC"
 
 
-def published_early(manifest: Manifest) -> str | None:
+def _published_early(manifest: Manifest) -> str | None:
     """Say so, if a day was published before its end."""
     if manifest.created_s >= start_s(manifest.day) + DAY_S:
         return None
@@ -129,17 +128,16 @@ def published_early(manifest: Manifest) -> str | None:
 
 def is_unfinished(manifest: Manifest) -> bool:
     """Whether the day's later hours may simply not have arrived."""
-    return not manifest.version or bool(published_early(manifest))
+    return not manifest.version or bool(_published_early(manifest))
 
 
 def gaps_of(
-    source: Source, manifest: Manifest, hours: Sequence[int], *, reached_s: int = 0, only_inner: bool = False
+    source: Source, manifest: Manifest, hours: Sequence[int], *, reached_s: int = 0
 ) -> dict[str, list[Gap]]:
     """Return the gaps of each of the manifest's taps that has some in these hours, cut to them.
 
     Those that are no longer than the operator allows the tap to be silent are left out. While a day fills,
     a gap needs a file after it, or must begin `LAG_S` before the time that other taps have `reached_s`.
-    `only_inner` leaves out those that reach a midnight.
     """
     stored = _gaps_from_receipts(source, manifest) if manifest.gaps is None else manifest.gaps
     # A file from the future has a wrong clock, and ends no gap.
@@ -158,7 +156,6 @@ def gaps_of(
             Gap(max(gap.start_s, lo), min(gap.end_s, hi), gap.lacking, gap.writers)
             for gap in past
             if gap.length_s > manifest.silences.get(tap, 0)
-            if not only_inner or 0 < gap.start_s < gap.end_s < DAY_S
             for lo, hi in zip(starts, ends, strict=True)
             if lo < gap.end_s - gap.edge_s and gap.start_s + gap.edge_s < hi
         ]

@@ -1,7 +1,6 @@
 """Commands that report what a store holds: days, manifest, verify, query, top and stats."""
 
 import sys
-from contextlib import suppress
 from enum import StrEnum
 from itertools import chain, islice
 from typing import TYPE_CHECKING, Annotated, Literal
@@ -19,6 +18,7 @@ from hypersum.cli.common import (
     print_json_list,
     print_table,
     printable,
+    told_caveats,
 )
 from hypersum.cli.selection import (
     CELL_OPTIONS,
@@ -29,13 +29,13 @@ from hypersum.cli.selection import (
     LabelFiles,
     Length,
     WithBytes,
+    announce,
     open_labels,
     print_lack_of_bytes,
     print_rows,
     selects,
 )
 from hypersum.errors import Corrupt, HypersumError
-from hypersum.periods import parse_day
 
 if TYPE_CHECKING:
     from collections.abc import Iterable, Sequence
@@ -66,20 +66,20 @@ def register(app: typer.Typer) -> None:
 
 def days(store: Store, as_json: Json = False) -> None:
     """List the published days."""
-    from hypersum.analysis.caveats import published_early
+    from hypersum.analysis.query.days import caveats_of_days
     from hypersum.analysis.store import open_source
 
     source = open_source(store)
     published = source.days()
-    # A year's manifests would take too long, and every other reader says this of any day.
-    for info in (info for info in published[-2:] if info.day >= parse_day("yesterday")):
-        with suppress(HypersumError):  # The list is still right while a manifest can't be read.
-            if caveat := published_early(source.manifest(info.day)):
-                note(caveat)
-    if as_json:
-        print_json(published)
-    else:
+    if not as_json:  # It needn't wait for a year's manifests.
         print_table(("day", "version", "packets"), ((d.day, d.version, d.packets) for d in published))
+    try:
+        for caveat in caveats_of_days(source, published):
+            announce(caveat)
+        if as_json:
+            print_json(published)
+    finally:
+        told_caveats.clear()
 
 
 @selects(without=("hour", *CELL_OPTIONS))
