@@ -1,0 +1,9 @@
+# O604: `cluster drain` frees the last holders of a capture that a restore kept uncounted
+
+- **Found by** an independent tester of the operator's tools.
+- **How it showed:** `cluster restore --without` keeps an acknowledged capture as data that no day names, on two workers. Its tap has removed the file. A drain of both exits 0, and says of each that it "can be switched off". No other node has a copy. `health` goes on saying that such data is kept.
+- **Promise:** docs/operations.md says that a drain returns when the node's copies are elsewhere. docs/recovery.md says that this data is kept until `discard`. It also says that the data isn't moved, but the drain gives no word of it.
+- **Cause:** `Draining._is_empty` and `_obstacle` in `control/upkeep/draining.py` know only the blobs that days name.
+- **Suggested fix:** Have the audits note which nodes hold such data. Fail their drain until it has been discarded, or else move it.
+- **Fix:** None yet.
+- **Test:** `tests/finds/operator/o604_a_drain_frees_the_last_holders_of_data_that_no_day_names.py`.
