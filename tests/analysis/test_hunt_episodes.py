@@ -203,6 +203,30 @@ def test_a_busy_hour_hides_no_beacon(packets):
     assert [f.hours for f in found if f.kind != "beacon"] == [[12]] * (packets == 20_000)
 
 
+@pytest.mark.parametrize("busy", [(5, 12, 19), (11, 12, 13), range(8, 14)], ids=str)
+def test_many_busy_hours_hide_no_beacon(busy):
+    talks = {hour: [cells(HOST, PEER, 200 + 20 * hour if hour in busy else 20)] for hour in range(24)}
+    found = news(on_the_last_day(talks, FEW_DAYS), site=HOME)
+    assert [(f.kind, f.value, len(f.hours)) for f in found] == [("beacon", 20, 24)]
+
+
+@pytest.mark.parametrize("is_answered", [True, False])
+@pytest.mark.parametrize(
+    ("sources", "victims", "name"),
+    [
+        (ip("10.20.0.1") + 256 * np.arange(300), HOST, HOST),
+        (many(600), ip("10.5.1.1") + np.arange(600) % 50, "10.5.1.0/24"),
+    ],
+    ids=["inside", "carpet"],
+)
+def test_no_floods_links_are_beacons(sources, victims, name, is_answered):
+    flood = [cells(sources, victims, 10), *[cells(victims, sources, 10)] * is_answered]
+    talks = {hour: [*flood, cells("10.3.0.1", PEER, 20)] for hour in range(10, 24)}
+    found = news(on_the_last_day(talks, FEW_DAYS), site=HOME)
+    assert [(f.address, f.peer) for f in found if f.kind == "beacon"] == [("10.3.0.1", PEER)]
+    assert name in {f.address for f in found}
+
+
 @pytest.mark.parametrize(("caller", "is_answered"), [("10.3.0.1", True), (HOST, False)])
 def test_a_long_floods_sources_are_no_beacons(caller, is_answered):
     flood = [cells(many(300), HOST, 10), *[cells(HOST, many(300), 10)] * is_answered]

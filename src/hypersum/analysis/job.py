@@ -14,7 +14,7 @@ from hypersum.protocol.jobs import JobSite, Queue
 
 R = TypeVar("R")
 
-LAYOUT = 4  # Of all jobs and their results. A reader with another is refused, or it would misread them.
+LAYOUT = 5  # Of all jobs and their results. A reader with another is refused, or it would misread them.
 
 
 class Job(Struct, Generic[R], frozen=True, tag=lambda name: f"{name}-{LAYOUT}"):

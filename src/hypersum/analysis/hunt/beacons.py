@@ -20,6 +20,7 @@ from hypersum.analysis.hunt.events import (
     Event,
     Floats,
     Frame,
+    Marks,
     hours_of,
 )
 from hypersum.analysis.hunt.tables import Layers
@@ -153,11 +154,22 @@ def _counts(keys: Words, layers: Sequence[Cells]) -> Floats:
 
 
 def _without_bursts(packets: Floats) -> Floats:
-    """Level the few hours amid a row's others that are far above them, as when an implant gets a task."""
-    level = np.sort(packets, axis=1)[:, [-1 - SLIPS]]
+    """Level the hours amid a row's others that are far above them, as when an implant gets a task.
+
+    There may be SLIPS of them, or any number if MIN_HOURS others are even.
+    """
     is_active = np.pad(packets > 0, [(0, 0), (1, 1)])
-    is_burst = (packets > BURST_TIMES * level) & (level > 0) & is_active[:, :-2] & is_active[:, 2:]
-    return np.where(is_burst, level, packets)
+    is_amid = is_active[:, :-2] & is_active[:, 1:-1] & is_active[:, 2:]
+    floor = np.sort(np.where(is_amid, packets, np.inf), axis=1)[:, [MIN_HOURS - 1]]
+    is_even = _variation(packets, is_amid & (packets <= BURST_TIMES * floor))[:, None] <= VARIATION
+    level = np.minimum(np.where(is_even, floor, np.inf), np.sort(packets, axis=1)[:, [-1 - SLIPS]])
+    return np.where((packets > BURST_TIMES * level) & (level > 0) & is_amid, level, packets)
+
+
+def _variation(packets: Floats, within: Marks) -> Floats:
+    count = np.maximum(within.sum(axis=1), 1)
+    mean = np.maximum((packets * within).sum(axis=1) / count, 1e-9)
+    return np.asarray(np.sqrt(((packets - mean[:, None]) ** 2 * within).sum(axis=1) / count) / mean)
 
 
 def _evenness(packets: Floats) -> Floats:
@@ -165,9 +177,7 @@ def _evenness(packets: Floats) -> Floats:
     is_active, hours = packets > 0, np.array(HOURS)
     first, last = is_active.argmax(axis=1), HOURS[-1] - is_active[:, ::-1].argmax(axis=1)
     within = (hours > first[:, None]) & (hours < last[:, None])  # The two at the ends are only parts.
-    count = np.maximum(within.sum(axis=1), 1)
-    mean = np.maximum((packets * within).sum(axis=1) / count, 1e-9)
-    variation = np.sqrt(((packets - mean[:, None]) ** 2 * within).sum(axis=1) / count) / mean
+    variation = _variation(packets, within)
     allowed = VARIATION * 2 ** ((last - first + 1) / MIN_HOURS - 1)
     is_lasting = (is_active.sum(axis=1) >= MIN_HOURS) & (variation <= MOST_VARIATION)
     return np.asarray(is_lasting * allowed / np.maximum(variation, LEAST_VARIATION))

@@ -81,9 +81,12 @@ def _answers(event: Event, other: Event, events: Sequence[Event], has_home: bool
     mine, theirs = (_widest(events, own.by_destination, event) for own in (event, other))
     if min(mine, theirs) < EVEN * max(mine, theirs):
         return mine < theirs
-    # Everybody answered. A crowd from outside is a flood, and one host that meets many inside is a scan.
-    is_scan = event.has_inside_peers or other.has_inside_peers or (has_home and not event.is_inside)
-    return event.by_destination == is_scan
+    return event.by_destination == (is_scan_if_even(event, has_home) or is_scan_if_even(other, has_home))
+
+
+def is_scan_if_even(event: Event, has_home: bool) -> bool:
+    """Everybody answered. A crowd from outside is a flood, and one host that meets many inside is a scan."""
+    return event.has_inside_peers or (has_home and not event.is_inside)
 
 
 def _widest(events: Sequence[Event], by_destination: bool, during: Event) -> int:

@@ -4,12 +4,12 @@ An event is one rule that fired for one address in one stretch of a day. Several
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Collection, Hashable, Iterable
 from typing import Annotated, Literal
 
 import numpy as np
 from msgspec import Meta, Struct
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Addresses, packed
@@ -58,6 +58,7 @@ class Frame(Struct, frozen=True, dict=True):
     beacon_chance: Annotated[float, Meta(gt=0, le=1)]
     lists_recurring: bool = False
     most_events: Annotated[int, Meta(ge=0, le=MAX_EVENTS)] = MAX_EVENTS
+    has_home: bool = False  # Otherwise `inside` is only a guess.
 
     @cached
     def heard(self) -> Marks:
@@ -76,6 +77,18 @@ class Frame(Struct, frozen=True, dict=True):
         others = [other for other in range(len(self.days)) if not day <= other <= day + run]
         can_show = day + run < len(self.days) and len(others) >= 2 and self.like(day, others)
         return others if can_show or not run else []
+
+
+class Hour(Struct, frozen=True, array_like=True, gc=False):
+    """The figures that an event would have with this hour as its peak."""
+
+    usual: int
+    score: float
+    value: int
+    busiest: int
+    packets: int
+    links: int
+    hosts: int
 
 
 class Event(Struct, frozen=True, array_like=True, gc=False):
@@ -106,6 +119,17 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
     answers: int = 0  # The packets that a flood's victim sent in the peak, if they are more than it got.
     low: int = 0  # The fewest new peers that another day had.
     is_part: bool = False  # `value` is the sum of `hours` alone, and not of the day.
+    by_hour: tuple[Hour, ...] = ()  # For each of several `hours`, if it may be news and has a peak.
+
+    def without(self, hours: Collection[int]) -> "Event":
+        """Return what is left of it in its other hours, which `by_hour` must give."""
+        left = {hour: own for hour, own in zip(self.hours, self.by_hour, strict=True) if hour not in hours}
+        event = replace(self, hours=(*left,), by_hour=(*left.values(),), run=self.run * (0 in left))
+        if self.peak in left:
+            return event
+        own = left[peak := max(left, key=lambda hour: left[hour].value)]
+        busiest = (own.busiest, self.busiest[1]) if any(self.busiest) else (0, 0)
+        return replace(event, peak=peak, **asdict(own) | {"busiest": busiest})
 
     @property
     def span(self) -> tuple[int, ...]:

@@ -86,7 +86,10 @@ def command(*words: str) -> str:
 class Writer:
     history: History
     options: Sequence[str]  # What each command needs in order to read the same cells.
-    has_home: bool
+
+    @property
+    def has_home(self) -> bool:
+        return self.history.frame.has_home
 
     def finding(self, event: Event, *, is_news: bool) -> Finding:
         kind, address, name = kind_of(event), event.text, self.history.name

@@ -114,9 +114,12 @@ class History:
         tops = [cells for piece in view.reduce(section, Take(FEW_LINKS)) for cells in piece.cells()]
         return with_busiest_peer(event, concatenate(tops), self.frame)
 
-    def like_day(self) -> int:
-        """Return the like day that is longest ago, the oldest if none is like, or else the day itself."""
-        others = self.frame.others(0)
+    def like_day(self, run: int = 0) -> int:
+        """Return the like day that is longest ago, the oldest if none is like, or else the day itself.
+
+        The latest `run` earlier days don't count.
+        """
+        others = self.frame.others(0)[run:]
         return (self.frame.like(0, others) or others or [0])[-1]
 
 

@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
-from itertools import compress
+from itertools import compress, product
 
 import numpy as np
 from msgspec.structs import replace
@@ -144,7 +144,7 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
         *floods,
         *_without_strays([event for event in scans if event not in settling]),
         *transfers,
-        *_beacons(kinds["beacon"], floods),
+        *_beacons(kinds["beacon"], [*carpets, *floods]),
         *senders,
         *_unexplained(history, others, senders),
         *_silences(history, kinds["silence"]),
@@ -156,15 +156,14 @@ def _both_ends(links: Sequence[Event]) -> list[Event]:
 
 
 def _beacons(events: Sequence[Event], floods: Sequence[Event]) -> list[Event]:
-    """Drop each crowd of even links between outsiders and a host, in the hours of its flood."""
-    flooded, crowds = defaultdict[bytes | None, set[int]](set), defaultdict[Hashable, list[Event]](list)
+    """Drop each crowd of even links to or from a host or a prefix, in the hours of its flood."""
+    flooded, crowds = defaultdict[Hashable, set[int]](set), defaultdict[Hashable, list[Event]](list)
     for flood in floods:  # It may be too faint to stand out in its first hour and its last.
-        flooded[flood.address].update(hour + step for hour in flood.hours for step in (-1, 0, 1))
-    for event in events:
-        if not event.is_inside and flooded[event.peer].issuperset(event.hours):
-            crowds["to", event.peer].append(event)
-        if not event.has_inside_peers and flooded[event.address].issuperset(event.hours):
-            crowds["from", event.address].append(event)
+        flooded[flood.range].update(hour + step for hour in flood.hours for step in (-1, 0, 1))
+    for event, bits in product(events, {flood.bits for flood in floods}):
+        for way, end in enumerate((event.address, event.peer or b"") if bits <= event.bits else ()):
+            if flooded[victim := prefix_range(end, bits)].issuperset(event.hours):
+                crowds[victim, way, event.is_inside, event.has_inside_peers].append(event)
     dropped = {event for crowd in crowds.values() if len(crowd) > KNOWN_CALLERS for event in crowd}
     return [event for event in events if event not in dropped]
 
@@ -383,6 +382,6 @@ def _silences(history: History, events: Sequence[Event]) -> list[Event]:
         kept.append(cause := left.pop(0))
         left = _outside(left, [cause])
         lesser = [e for e in left if e.by_destination or e.value or e.is_prefix or 2 * e.usual < cause.usual]
-        explained = set(lesser) - set(_unexplained(history, lesser, [cause], history.like_day()))
+        explained = set(lesser) - set(_unexplained(history, lesser, [cause], history.like_day(cause.run)))
         left = [event for event in left if event not in explained]
     return kept + left

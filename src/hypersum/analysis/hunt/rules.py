@@ -5,7 +5,7 @@ on this network. The nodes apply the rules, and so does the reader, to the rows 
 """
 
 from collections.abc import Iterator, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,6 +19,7 @@ from hypersum.analysis.hunt.events import (
     Event,
     Floats,
     Frame,
+    Hour,
     Manner,
     Marks,
     Rule,
@@ -27,82 +28,27 @@ from hypersum.analysis.hunt.events import (
     hours_of,
     near,
 )
+from hypersum.analysis.hunt.rises import DAY_TIMES, MEASURES, Rise, Stretch, rise, stretches_of
 from hypersum.analysis.hunt.tables import PROBE_PACKETS, TOTALS, Measure, New, Table
 from hypersum.analysis.selection import Lengths
 from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY
-
-Counts = NDArray[np.int64]
 
 HOST, SUBNET = Lengths(), Lengths(24, 48)
 WIDER = (Lengths(20, 40), Lengths(16, 32))  # Only for destinations, since a flood may be spread over one.
 
 # The least that counts, on a network of any size.
 MIN_PEERS = 100  # In an hour.
-MIN_TRANSFER = 5000  # On one link, unless the host is steady.
-DAY_TIMES = 4  # A whole day needs so many times an hour's least.
 MIN_NEW_PEERS = 50  # Of a source. A destination needs a day's least of peers.
 MIN_NEW_NEIGHBOURS = 8
 SILENT_HOUR, SILENT_TOTAL = 50, 1000  # The packets that are missing from each hour, and from all.
 
-RANGES = 3  # A rise is twice the highest before it, and tops that by so many times their range.
 CARPET_HOSTS, CARPET_LINKS = 16, 3  # The links are for each host, where a sweep has one.
 CARPET_BESIDE_HOSTS = 128
 SHARED_TIMES = 4  # No host has a quarter of a carpet, or 4 times its share of what a prefix does.
 BURST_HOURS = 6  # A daily rise that lasts longer is a working day, and not worth listing.
 THIN_PEERS, THIN_PACKETS = 1000, 1.6  # At 2 packets each, busy servers with short exchanges stand out.
-AS_WIDE = 0.9  # With this share of an hour's peers, the next may have the same crowd.
 ROAMING_SHARE = 0.98  # Of a scanner's peers, which it meets only once.
-
-_MEASURES = {"packets": (Measure.PACKETS, Measure.TOP_PACKETS), "peers": (Measure.PEERS, Measure.TOP_PEERS)}
-
-
-class Rise(NamedTuple):
-    """Where values rise above their usual. Each array is [period, n]."""
-
-    marks: Marks
-    usual: Floats
-    score: Floats
-    low: Floats
-
-
-class _Stretch(NamedTuple):
-    hours: tuple[int, ...]
-    peak: int
-    counts: Counts  # Each measure in the peak,
-    lowest: Counts  # and the least that it was before.
-    score: float
-
-
-def rise(values: Floats, high: Floats, low: Floats, least: Floats | float) -> Rise:
-    """The one test for more than usual. A steady address needs twice its highest, an erratic one 4 times."""
-    spread, excess = np.maximum(high - low, np.sqrt(high)), values - high
-    marks = (values >= least) & (excess >= high) & (excess >= RANGES * spread)
-    return Rise(marks, high, np.where(marks, excess / np.maximum(spread, least), 0), low)
-
-
-def is_rise(value: float, high: float, low: float, least: float) -> bool:
-    values, highs, lows = np.array([[value], [high], [low]], float)
-    return bool(rise(values, highs, lows, least).marks[0])
-
-
-def _by_weight(
-    hours: tuple[int, ...], peers: Counts, packets: Counts
-) -> Iterator[tuple[tuple[int, ...], int]]:
-    """Set apart the hours with far more packets than the widest, which can't speak for them.
-
-    Each part comes with its peak. An hour beside a far heavier one of its width is only that one's edge.
-    """
-
-    def most(hour: int) -> float:
-        return float(max(2 * packets[hour], PROBE_PACKETS * peers[hour], MIN_PACKETS))
-
-    while hours:
-        widest = max(hours, key=lambda hour: peers[hour])
-        beside = [h for h in hours if abs(h - widest) == 1 and peers[h] >= AS_WIDE * peers[widest]]
-        peak = max((h for h in beside if packets[h] > most(widest)), key=lambda h: packets[h], default=widest)
-        yield tuple(hour for hour in hours if packets[hour] <= most(peak)), peak
-        hours = tuple(hour for hour in hours if packets[hour] > most(peak))
 
 
 def least_new(rule: Rule, by_destination: bool) -> int:
@@ -197,7 +143,7 @@ class _Rows:
         """More packets or peers than in the same hours of like days."""
         if not len(self._table):
             return
-        measure, top = _MEASURES[rule]
+        measure, top = MEASURES[rule]
         values = self._table.counts[measure].astype(float)
         if self._lengths != HOST:  # Its busiest host speaks for itself, and must not hide the others.
             values -= self._table.counts[top]
@@ -263,12 +209,18 @@ class _Rows:
 
     def _risen(self, rule: Rule, day: int, found: Rise, **columns: NDArray[Any]) -> Iterator[Event]:
         is_steady = columns.get("is_steady", np.zeros(len(self._table), bool))
-        measure, top = _MEASURES[rule]
+        measure, top = MEASURES[rule]
         rows = np.flatnonzero(found.marks.any(axis=0)).tolist()
-        stretches = (
-            (row, *own) for row in rows for own in self._stretches(rule, day, row, found, is_steady[row])
-        )
-        for at, hours, peak, own, before, score in stretches:
+
+        def stretches(at: int) -> Iterator[Stretch]:
+            counts, own = (
+                self._table.counts[..., at].astype(np.int64),
+                Rise._make(one[:, at] for one in found),
+            )
+            is_host = self._lengths == HOST
+            return stretches_of(rule, counts, own, self._frame, day, is_host=is_host, is_steady=is_steady[at])
+
+        for at, hours, peak, own, before, score in ((row, *own) for row in rows for own in stretches(row)):
             value, usual, grown = int(own[measure]), int(found.usual[peak, at]), own - before
             is_one_part = 2 * grown[top] > value - usual
             manner: Manner = "one-link" if is_one_part and rule == "packets" else ""
@@ -291,71 +243,15 @@ class _Rows:
             more["is_part"] = value != int(self._table.counts[measure, day, peak, at])
             if self._lengths != HOST and not manner:
                 more["busiest"] = int(own[top]), int(before[top])
+            if not day and peak != WHOLE_DAY and not more.get("is_recurring"):
+                usuals = found.usual[:, at] + usual - int(found.usual[peak, at])
+                more["by_hour"] = self._by_hour(at, hours, MEASURES[rule], usuals, found.score[:, at])
             event = self._event(rule, day, at, hours, peak, value, usual, score, manner, **more)
             if rule == "packets" and event.is_inside and not (event.by_destination or event.is_prefix):
                 event = replace(
                     event, has_inside_peers=bool(2 * grown[Measure.INSIDE_PACKETS] >= event.excess)
                 )
             yield event
-
-    def _stretches(self, rule: Rule, day: int, at: int, found: Rise, is_steady: bool) -> Iterator[_Stretch]:
-        """Yield each episode of a row. The hours of a host's transfers are apart from its others."""
-        counts, others = self._table.counts[..., at].astype(np.int64), self._frame.others(day)
-        (measure, top), own, is_host = _MEASURES[rule], counts[:, day], self._lengths == HOST
-        marks, usual, scores = found.marks[:, at], found.usual[:, at], found.score[:, at]
-        # Its part that is largest now may be all that was there before.
-        lowest = (counts[:, others] if others else own[:, :WHOLE_DAY, None]).min(axis=1)
-        lowest = np.broadcast_to(lowest, own.shape)
-        sizes = own[measure] - own[top] * (not is_host)
-        is_link = 2 * (own - lowest)[top] > own[measure] - usual.astype(np.int64)
-        is_link &= rule == "packets" and is_host
-        parts = [run for sort in (is_link, ~is_link) for run in episodes(hours_of(marks & sort))]
-        if not is_steady:  # Smaller transfers count only if they add up.
-            parts = [
-                hours for hours in parts if not is_link[hours[0]] or sizes[list(hours)].max() >= MIN_TRANSFER
-            ]
-        peaks = {hours: hours[sizes[list(hours)].argmax()] for hours in parts}
-        if rule == "peers" and is_host:
-            spread = np.maximum(counts[Measure.PACKETS] - counts[Measure.TOP_PACKETS], 0)[:, :WHOLE_DAY]
-            packets = spread[day] - (spread[others] if others else spread[0, ~marks[:WHOLE_DAY]]).max(
-                initial=0
-            )
-            peaks = dict(part for hours in parts for part in _by_weight(hours, sizes, packets))
-        for hours, peak in peaks.items():
-            score = scores[list(hours)].max()
-            if score == scores[:WHOLE_DAY].max():
-                score = scores.max()  # The whole day's goes to its strongest episode.
-            yield _Stretch(hours, peak, own[:, peak], lowest[:, peak], score)
-        if not marks[WHOLE_DAY] or (day and parts):
-            return
-
-        # The other hours may add up to more. The busy ones have some of their share of that.
-        high, taken = usual[WHOLE_DAY], near(hour for hours in parts for hour in hours)
-        unit, free = (sizes[WHOLE_DAY] - high) / scores[WHOLE_DAY], [h for h in HOURS if h not in taken]
-        more = own[measure] - np.median(counts[measure, others], axis=0)
-        ordinary = np.clip(sizes - more, 0, sizes)
-        least = max((sizes[free].sum() - high) / len(HOURS) / 2, 1)
-        busy = tuple(hour for hour in free if more[hour] >= least)
-
-        def with_ordinary(hours: tuple[int, ...]) -> float:
-            """Return the day's packets if all its other hours had been ordinary."""
-            return float(np.where(np.isin(HOURS, hours), sizes[:WHOLE_DAY], ordinary[:WHOLE_DAY]).sum())
-
-        def stands_out(hours: tuple[int, ...]) -> bool:
-            low = found.low[WHOLE_DAY, at]
-            return not day and is_rise(with_ordinary(hours), high, low, DAY_TIMES * MIN_PACKETS)
-
-        alone, rest = apart(episodes(busy), free, stands_out)
-        if not (parts or alone):
-            hours = busy or hours_of(sizes > 0)
-            yield _Stretch(hours, WHOLE_DAY, own[:, WHOLE_DAY], lowest[:, WHOLE_DAY], scores[WHOLE_DAY])
-            return
-        for hours in *alone, *filter(stands_out, [rest]):
-            now, before = (np.minimum(c[:, WHOLE_DAY], c[:, list(hours)].sum(axis=1)) for c in (own, lowest))
-            score = (with_ordinary(hours) - high) / unit
-            yield _Stretch(
-                tuple(hour for hour in hours if hour in busy) or hours, WHOLE_DAY, now, before, score
-            )
 
     def new_peers(self, rule: Rule) -> Iterator[Event]:
         """More peers that it has on no other day than other days have. A slow scan adds up over days."""
@@ -424,9 +320,10 @@ class _Rows:
                 peak = marked[own[list(marked)].argmax()] if marked else WHOLE_DAY
                 usual = int(peers[1:, peak, at].max(initial=0))
                 value, hours = int(own[peak]), marked or hours_of(own > 0)
-                yield self._event(
-                    "thin", 0, at, hours, peak, value, usual, value / MIN_PEERS, is_recurring=has_history
-                )
+                more: dict[str, Any] = {"is_recurring": has_history}
+                if not has_history:
+                    more["by_hour"] = self._by_hour(at, marked, MEASURES["peers"], 0.0 * own, own / MIN_PEERS)
+                yield self._event("thin", 0, at, hours, peak, value, usual, value / MIN_PEERS, **more)
 
     def silences(self) -> Iterator[Event]:
         """An eighth of the lowest that the same hours of like days had, or else of the day's median hour."""
@@ -435,8 +332,9 @@ class _Rows:
         counts = self._table.counts
         packets = counts[Measure.PACKETS].astype(float)
         highs, lows = self._around(packets)
-        for day in self._days:
-            if others := self._frame.others(day):
+
+        def against(day: int, others: Sequence[int]) -> tuple[Marks, Floats, Marks]:
+            if others:
                 like = self._frame.like(day, others)
                 low = lows[like if len(like) > 1 else others].min(axis=0)
                 low, least = np.where(np.isfinite(low), low, 0), SILENT_HOUR
@@ -449,19 +347,31 @@ class _Rows:
             is_steady = HOUR_RATIO * lowest > highs[others].max(axis=(0, 1), initial=0)
             if self._lengths == HOST:  # People take days off, so it must be one that is always on.
                 marks &= is_steady | ((lowest > 0) & (packets[day, :WHOLE_DAY] == 0))
+            return marks, low, is_steady
+
+        # What has gone through midnights is judged against the days before it began.
+        lasting = [(0, run, [*self._days[run + 1 :]]) for run in self._days[1:-1][:ONGOING_DAYS]]
+        is_told = np.zeros(len(self._table), bool)
+        for day, run, others in *lasting[::-1], *((day, 0, self._frame.others(day)) for day in self._days):
+            marks, low, is_steady = against(day, others)
+            if run:
+                before = [against(old, others)[0] for old in range(1, run + 1) if marks[0].any()]
+                marks &= self._midnights([marks, *before]) == run
+            if not day:
+                marks &= ~is_told
+                is_told |= marks[0]
             missing = (low - packets[day, :WHOLE_DAY]) * marks
             rows = np.flatnonzero(missing.sum(axis=0) >= SILENT_TOTAL).tolist()
             for at, hours in [(row, own) for row in rows for own in _outages(missing[:, row])]:
                 peak = hours[low[list(hours), at].argmax()]
                 value, usual = int(packets[day, peak, at]), int(low[peak, at])
                 if self._lengths != HOST and others:
-                    before = counts[: Measure.TOP_PEERS, others, peak, at]
-                    if (2 * before[Measure.TOP_PACKETS] > before[Measure.PACKETS]).all():
+                    then = counts[: Measure.TOP_PEERS, others, peak, at]
+                    if (2 * then[Measure.TOP_PACKETS] > then[Measure.PACKETS]).all():
                         continue
                 score = missing[list(hours), at].sum() / SILENT_TOTAL
-                yield self._event(
-                    "silence", day, at, hours, peak, value, usual, score, is_steady=bool(is_steady[at])
-                )
+                more: dict[str, Any] = {"is_steady": bool(is_steady[at]), "run": run * (0 in hours)}
+                yield self._event("silence", day, at, hours, peak, value, usual, score, **more)
 
     def _around(self, values: Floats) -> tuple[Floats, Floats]:
         """Return the highest and the lowest of each hour and its two neighbours, since habits drift."""
@@ -473,13 +383,21 @@ class _Rows:
         return highs, lows
 
     def _midnights(self, marks: Sequence[Marks]) -> NDArray[np.int64]:
-        """Count the midnights that each row's rise has gone through. The marks are the latest days'."""
+        """Count the midnights that each row's event has gone through. The marks are the latest days'."""
         count, is_unbroken = np.zeros(len(self._table), np.int64), np.ones(len(self._table), bool)
         for day in range(1, len(marks)):
             is_unbroken &= marks[day - 1][0] & marks[day][HOURS[-1]] & (self._frame.days[day].age == day)
             count += is_unbroken
             is_unbroken &= marks[day][:WHOLE_DAY].all(axis=0)
         return count
+
+    def _by_hour(
+        self, at: int, hours: Sequence[int], measures: tuple[Measure, Measure], usual: Floats, score: Floats
+    ) -> tuple[Hour, ...]:
+        if len(hours) < 2:
+            return ()
+        counts = self._table.counts[[*measures, Measure.PACKETS, Measure.PEERS, Measure.HOSTS], 0, :, at]
+        return tuple(Hour(int(usual[h]), float(score[h]), *counts[:, h].tolist()) for h in hours)
 
     def _event(
         self,

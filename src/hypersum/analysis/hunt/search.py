@@ -27,12 +27,12 @@ from hypersum.analysis.hunt.events import (
 )
 from hypersum.analysis.hunt.findings import Finding, Writer, first_id_of, kind_of, numbered
 from hypersum.analysis.hunt.glance import URGENT, Lookout
-from hypersum.analysis.hunt.history import History, Note, calendar, is_weekend, weekday
+from hypersum.analysis.hunt.history import History, Note, calendar
 from hypersum.analysis.hunt.incidents import causes, one_each
 from hypersum.analysis.hunt.ordinary import FULL_SHARE, day_growth, ordinary_hours
 from hypersum.analysis.hunt.site import Site
 from hypersum.analysis.hunt.stretches import in_stretches
-from hypersum.analysis.hunt.taps import quiet_taps
+from hypersum.analysis.hunt.taps import tap_outages
 from hypersum.analysis.hunt.transfers import transfers
 from hypersum.analysis.hunt.volumes import with_volumes
 from hypersum.analysis.kept.tap import OfTaps
@@ -258,11 +258,11 @@ class _Search:
         options = ["--so-far"] if view.selection.so_far else []
         if view.selection.version is not None:
             options = ["--version", str(view.selection.version)]
-        for_taps = [past.whole(old) for old in _for_taps(day, comparable)]
-        latest = past.whole(max(past.manifests)) if past.manifests else None
-        quiet = list(quiet_taps(whole, for_taps, latest, options, arrived))
+        quiet = tap_outages(
+            whole, list(map(past.whole, sorted(past.manifests))), comparable, options, arrived
+        )
         quiet = [found for found in quiet if not view.selection.taps or found.address in view.selection.taps]
-        yield from _in_order((RECURRING if found.recurring else NEW, found) for found in quiet)
+        yield from ((RECURRING if found.recurring else NEW, found) for found in quiet)
         if not full_hours:
             return
 
@@ -275,19 +275,19 @@ class _Search:
             beacon_chance=1 / min(max(fewest_cells, 10**5), 10**8),
             lists_recurring=self.lists_recurring,
             most_events=most_events,
+            has_home=self.site.home is not None,
         )
         if earlier:
             self._say_unlike(day, frame)
         history = History([view, *(past.where(days=(old,)) for old in earlier)], frame)
-        writer = Writer(history, [*options, *narrowed], has_home=self.site.home is not None)
-        unheard = {hour for found in quiet for hour in found.hours if not found.recurring}
-        yield from _in_order(self._incidents(writer, unheard))
+        writer = Writer(history, [*options, *narrowed])
+        yield from _in_order(self._incidents(writer, quiet))
         if self.site.watch and not self.is_glance:
             for finding, is_called in contacts(writer, self.site.watch, self.on_note):
                 yield CALLED if is_called else KNOCKING, finding
 
-    def _incidents(self, writer: Writer, unheard: set[int]) -> Iterator[Ranked]:
-        """`unheard` are the hours of a quiet tap, which explains whatever fell silent with it."""
+    def _incidents(self, writer: Writer, quiet: Sequence[Finding]) -> Iterator[Ranked]:
+        """A `quiet` tap explains whatever fell silent with it."""
         history, frame, lookout = writer.history, writer.history.frame, self.lookout
         events = lookout.glance(history) if self.is_glance else history.survey()
         events = _with_peers(history, events)
@@ -297,9 +297,13 @@ class _Search:
         if not self.is_glance:
             lookout.learn(history, bars(events, frame, writer.has_home))
 
+        unheard = {hour for found in quiet for hour in found.hours if not found.recurring}
+        lasting = {hour for found in quiet for hour in found.hours if found.since}
+
         def counts(event: Event) -> bool:
             """The internet's addresses come and go, and so does whatever is behind a quiet tap."""
-            is_unheard = 2 * len(unheard.intersection(event.hours)) >= len(event.hours)
+            hours = unheard | lasting if event.run else unheard
+            is_unheard = 2 * len(hours.intersection(event.hours)) >= len(event.hours)
             return event.rule != "silence" or (not is_unheard and (event.is_inside or not writer.has_home))
 
         today = [event for event in events if event.day == 0 and counts(event)]
@@ -331,7 +335,7 @@ class _Search:
         for run in {event.run for event in told if event.rule != "beacon"} - {0}:
             lasting = [event for event in told if event.run == run]
             ends = [*(e.range for e in lasting), *((e.peer, e.peer) for e in lasting if e.peer)]
-            then = Writer(history := writer.history.as_of(run), (), writer.has_home)
+            then = Writer(history := writer.history.as_of(run), ())
             events = [event for event in history.survey(rows=Addresses.of(ends)) if event.day == 0]
             events = _without_echoes(then, in_stretches(history, _with_peers(history, events)))
             news = causes(history, [e for e, is_new in one_each(events, common) if is_new], (), self.most)
@@ -377,11 +381,3 @@ def _growth(
             estimate = usual_hour * len(full_hours) / (hour * len(full))
             growth[old] = day_growth(estimate, manifest, past[old], full_hours)
     return growth
-
-
-def _for_taps(day: str, comparable: Sequence[str]) -> Sequence[str]:
-    """Return the days that say what a tap should see. A weekend's are weekend days, if there are any."""
-    if not is_weekend(day):
-        return comparable
-    weekends = [old for old in comparable if is_weekend(old)]
-    return [old for old in weekends if weekday(old) == weekday(day)] or weekends or comparable

@@ -6,7 +6,7 @@ nothing of what its address did at another time.
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Iterator, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from itertools import chain
 
 import numpy as np
@@ -16,26 +16,39 @@ from hypersum.analysis.addresses import Addresses, packed, words_of
 from hypersum.analysis.hunt.events import HOUR_RATIO, PAUSE_HOURS, PEER_RULES, Event, apart, episodes, near
 from hypersum.analysis.hunt.history import History, between, look_up, section_of
 from hypersum.analysis.hunt.meetings import INSIDE, PROBED, Meet, Meetings
-from hypersum.analysis.hunt.rules import BURST_HOURS, DAY_TIMES, MIN_PEERS, THIN_PEERS, is_rise, least_new
+from hypersum.analysis.hunt.replies import hours_of_replies
+from hypersum.analysis.hunt.rises import DAY_TIMES, is_rise
+from hypersum.analysis.hunt.rules import BURST_HOURS, MIN_PEERS, THIN_PEERS, least_new
 from hypersum.analysis.rows import Rows, run_starts
 from hypersum.analysis.selection import Lengths
 from hypersum.analysis.threads import each
 from hypersum.periods import HOURS, WHOLE_DAY
 
 
-def in_stretches(history: History, events: Iterable[Event]) -> list[Event]:
+def in_stretches(history: History, events: Sequence[Event]) -> list[Event]:
     """Cut each event about a day's new peers into its incidents, and say on which side each one's lie."""
     kept, groups = list[Event](), defaultdict[Hashable, list[Event]](list)
-    for event in events:
+    replies, answering = hours_of_replies(history, events), defaultdict[Hashable, set[int]](set)
+    for whole in events:
+        hours = replies.get(whole, set())
+        event = whole.without(hours) if 0 < len(hours.intersection(whole.hours)) < len(whole.hours) else whole
+        if whole.rule in PEER_RULES:
+            answering[_side(whole)] |= hours
         is_flood = event.rule == "packets" and event.by_destination and not event.peer
         if event.day or event.is_recurring or not (is_flood or event.rule in PEER_RULES):
             kept.append(event)
         else:
             groups[len(event.address), event.bits, event.by_destination].append(event)
-    return [*kept, *chain(*each(lambda own: list(_placed(history, own)), list(groups.values())))]
+    return [*kept, *chain(*each(lambda own: list(_placed(history, own, answering)), list(groups.values())))]
 
 
-def _placed(history: History, events: Sequence[Event]) -> Iterator[Event]:
+def _side(event: Event) -> Hashable:
+    return event.range, event.by_destination, event.is_sweep
+
+
+def _placed(
+    history: History, events: Sequence[Event], answering: Mapping[Hashable, set[int]]
+) -> Iterator[Event]:
     """The events are of one section, and of one length of prefix."""
     first, meet = events[0], Meet(history.frame.inside)
     section = section_of(first.address, first.by_destination)
@@ -47,12 +60,13 @@ def _placed(history: History, events: Sequence[Event]) -> Iterator[Event]:
     rows = look_up(history.hours, section, words_of(b"".join(summed), len(first.address)), lengths)
     bursts = defaultdict[Hashable, list[int]](list)
     for event in events:
-        bursts[event.address, event.is_sweep] += event.hours * (event.rule == "peers")
+        bursts[_side(event)] += event.hours * (event.rule == "peers")
     for event in events:
         peers = _NewPeers(met, event)
         if event.peak == WHOLE_DAY and event.rule in PEER_RULES:
             row = rows[(at := bisect_left(summed, event.address)) : at + 1]
-            yield from map(peers.with_side, _cut(event, peers, bursts[event.address, event.is_sweep], row))
+            own = [hour for hour in HOURS if hour not in answering.get(_side(event), ())]
+            yield from map(peers.with_side, _cut(event, peers, own, bursts[_side(event)], row))
         else:
             yield peers.with_side(event)
 
@@ -87,12 +101,14 @@ class _NewPeers:
         return replace(event, has_inside_peers=bool(2 * links[self._is_inside].sum() > links.sum()))
 
 
-def _cut(event: Event, peers: _NewPeers, bursts: Sequence[int], row: Rows) -> Iterator[Event]:
+def _cut(
+    event: Event, peers: _NewPeers, own_hours: Sequence[int], bursts: Sequence[int], row: Rows
+) -> Iterator[Event]:
     """Yield the incidents in a day's new peers. `row` has all the traffic of their address, by hour."""
-    if not (counts := {hour: count for hour in HOURS if (count := peers.count([hour]))}):
-        yield event
+    if not (counts := {hour: count for hour in own_hours if (count := peers.count([hour]))}):
+        yield from [event] * (not peers.count(HOURS))
         return
-    total, usual, unit = peers.count(HOURS), event.usual // event.days, event.excess / event.score
+    total, usual, unit = peers.count(own_hours), event.usual // event.days, event.excess / event.score
     least = least_new(event.rule, event.by_destination)
     if event.rule == "thin":
         least = MIN_PEERS if event.is_sweep else DAY_TIMES * THIN_PEERS
@@ -133,8 +149,8 @@ def _cut(event: Event, peers: _NewPeers, bursts: Sequence[int], row: Rows) -> It
     alone, rest = apart(slow, [hour for hour in counts if hour not in around], stands_out)
     alone += filter(stands_out, episodes(hour for hour in busy if hour in around))
     found = [part(hours, peers.count(hours), 0) for hours in alone]
-    is_all = len(rest) == len(counts)
-    value = peers.count(rest) + (event.value - total) * bool(event.run or is_all)
+    is_all = len(rest) == len(counts) and total == peers.count(HOURS)
+    value = peers.count(rest) + (event.value - peers.count(HOURS)) * bool(event.run or is_all)
     if is_all or (value >= least and is_rise(with_ordinary(rest), usual, event.low, least / 5)):
         found.append(part(rest, value, event.run))
     # A prefix's busiest host speaks for itself. Its old peers may be those of any hour.

@@ -1,14 +1,16 @@
 """Finds the hours in which a tap saw far less than it should have, from the manifests alone."""
 
-from collections.abc import Iterator, Sequence
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
 from math import log10
 
 import numpy as np
+from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Words
-from hypersum.analysis.hunt.events import Floats, Marks, episodes
-from hypersum.analysis.hunt.findings import Finding, command, finding_id
-from hypersum.analysis.hunt.history import is_weekend
+from hypersum.analysis.hunt.events import ONGOING_DAYS, Floats, Marks, episodes
+from hypersum.analysis.hunt.findings import Finding, command, finding_id, numbered
+from hypersum.analysis.hunt.history import is_weekend, weekday
 from hypersum.analysis.hunt.ordinary import (
     PROVING_HOURS,
     STRAY_SHARE,
@@ -20,12 +22,60 @@ from hypersum.analysis.hunt.ordinary import (
     without_strays,
 )
 from hypersum.analysis.times import hours_text
-from hypersum.periods import HOURS, WHOLE_DAY
+from hypersum.periods import DAY_S, HOURS, WHOLE_DAY, start_s
 from hypersum.plan.manifest import Manifest
 
 QUIET_RATIO = 4
 DEAD_SHARE = 0.01  # A tap with less of its usual hour says nothing of how busy the network is.
 QUIET_PACKETS = 100  # Expected in an hour. With fewer, a silence may be chance.
+
+
+def tap_outages(
+    manifest: Manifest,
+    past: Sequence[Manifest],
+    comparable: Collection[str],
+    options: Sequence[str] = (),
+    arrived: int = len(HOURS),
+) -> list[Finding]:
+    """Return a day's quiet taps. One that has gone through midnights has the id of its first day.
+
+    `past` are the baseline's days in order, of which the `comparable` ones say what is usual.
+    """
+
+    def of_day(own: Manifest, before: Sequence[Manifest]) -> list[Finding]:
+        usual = _for_taps(own.day, [old.day for old in before if old.day in comparable])
+        earlier, latest = [old for old in before if old.day in usual], before[-1] if before else None
+        found = list(quiet_taps(own, earlier, latest, options, arrived if own is manifest else len(HOURS)))
+        lasting = {}
+        if (
+            latest
+            and age(latest.day) - 1 == age(own.day) <= ONGOING_DAYS
+            and any(0 in f.hours for f in found)
+        ):
+            lasting = {f.address: f for f in of_day(latest, before[:-1]) if HOURS[-1] in f.hours}
+        counts = Counter[str]()
+
+        def named(one: Finding) -> Finding:
+            eve = lasting.get(one.address) if 0 in one.hours else None
+            if eve and age(since := eve.since or eve.day) - age(own.day) <= ONGOING_DAYS:
+                return replace(one, id=eve.id, since=since, why=f"{one.why}; it began on {since}")
+            counts[one.id] += 1
+            return replace(one, id=numbered(one.id, counts[one.id]))
+
+        return list(map(named, found))
+
+    def age(day: str) -> int:
+        return (start_s(manifest.day) - start_s(day)) // DAY_S
+
+    return of_day(manifest, past)
+
+
+def _for_taps(day: str, comparable: Sequence[str]) -> Sequence[str]:
+    """Return the days that say what a tap should see. A weekend's are weekend days, if there are any."""
+    if not is_weekend(day):
+        return comparable
+    weekends = [old for old in comparable if is_weekend(old)]
+    return [old for old in weekends if weekday(old) == weekday(day)] or weekends or comparable
 
 
 def quiet_taps(
