@@ -4,6 +4,6 @@
 - **How it showed:** An outside address sends the same 300 hosts three packets in each of 14 hours. Beside the scan, `hunt` lists 200 of its links as beacons. That is the limit, so an inside host's real beacon is left out, with only the note that the list was cut. An inside scanner gives as many. Release 0.7.0 has it too.
 - **Promise:** docs/hunting.md says that one incident is one finding, and that those who only knock from outside rank last. This is a variant of [R529](R529.md).
 - **Cause:** `_beacons` in `analysis/hunt/incidents.py` sets the beacons against floods, but not against scans.
-- **Suggested fix:** Drop a crowd of over ten beacons from one address that lie within the hours of its scan.
-- **Fix:** None yet.
-- **Test:** `tests/finds/clients/r603_a_repeated_scans_targets_are_beacons.py`.
+- **Fix:** The rule of R529 now holds for scans too, and also for those that are too common to be listed.
+- **Cost:** A scanner's own beacon is dropped with its even probes, if it lies within the scan's hours and on the same side of the site.
+- **Test:** `test_a_repeated_scans_links_are_no_beacons` in `tests/analysis/test_hunt_crowds.py`.

@@ -91,6 +91,13 @@ def test_a_stray_hides_no_lost_file():
     assert gaps_of(files) == [(10, 11)]
 
 
+def test_a_stray_does_not_hide_that_a_day_lacks_all_of_its_tap():
+    later = link(120, 99, NOON_US + 72 * HOUR_US, 3600)
+    later.append(later[9]._replace(time_us=NOON_US))
+    assert gaps_of([later]) == [(0, 24)]
+    assert gaps_of([later, *hours()]) == gaps_of([*hours(), later]) == []
+
+
 @pytest.mark.parametrize("count", [60, 120])
 def test_files_that_begin_with_one_filler_hide_no_lost_file(count):
     assert gaps_of([FILLER, *own] for hour, own in enumerate(hours(count)) if hour != 10) == [(10, 11)]

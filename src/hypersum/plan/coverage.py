@@ -174,8 +174,11 @@ class Coverage:
         before, after = number_of(day) - 1, number_of(day) + 1
         arrived: dict[str, list[tuple[bytes, File]]] = defaultdict(list)
         grown, gone = dict(self.grown), defaultdict[str, list[bytes]](list)
+        unheard = dict[str, tuple[Gap, ...]]()  # The taps that have only strays, unless a file follows.
         for receipt in receipts:
             if not (main := receipt.main_hours):
+                if receipt.hours and receipt.segment.tap not in self.taps:
+                    unheard[receipt.segment.tap] = (Gap(0, DAY_S, 1, 1),)
                 continue
             segment, days = receipt.segment, () if ELSEWHERE in receipt.strays else receipt.other_days
             # Only its first append in a day goes on from another. That may have had only a stray otherwise.
@@ -202,6 +205,6 @@ class Coverage:
             )
             for tap, files in arrived.items()
         }
-        gaps = {**self.gaps, **{tap: own.sweeps[-1].gaps() for tap, own in changed.items()}}
+        gaps = {**self.gaps, **unheard, **{tap: own.sweeps[-1].gaps() for tap, own in changed.items()}}
         gaps = {tap: gaps[tap] for tap in sorted(gaps) if gaps[tap]}
         return Coverage({**self.taps, **changed}, gaps, grown)

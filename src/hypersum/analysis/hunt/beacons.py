@@ -158,12 +158,17 @@ def _without_bursts(packets: Floats) -> Floats:
 
     There may be SLIPS of them, or any number if MIN_HOURS others are even.
     """
-    is_active = np.pad(packets > 0, [(0, 0), (1, 1)])
-    is_amid = is_active[:, :-2] & is_active[:, 1:-1] & is_active[:, 2:]
+    is_amid = _goes_on(packets) & _goes_on(packets[:, ::-1])[:, ::-1]
     floor = np.sort(np.where(is_amid, packets, np.inf), axis=1)[:, [MIN_HOURS - 1]]
     is_even = _variation(packets, is_amid & (packets <= BURST_TIMES * floor))[:, None] <= VARIATION
     level = np.minimum(np.where(is_even, floor, np.inf), np.sort(packets, axis=1)[:, [-1 - SLIPS]])
     return np.where((packets > BURST_TIMES * level) & (level > 0) & is_amid, level, packets)
+
+
+def _goes_on(packets: Floats) -> Marks:
+    """Mark the active hours that no pause parts from an earlier one."""
+    before = np.pad(packets > 0, [(0, 0), (PAUSE_HOURS, 0)])[:, :-1]
+    return np.asarray((packets > 0) & sliding_window_view(before, PAUSE_HOURS, axis=1).any(axis=2))
 
 
 def _variation(packets: Floats, within: Marks) -> Floats:
@@ -185,8 +190,7 @@ def _evenness(packets: Floats) -> Floats:
 
 def _even_stretches(packets: Floats) -> tuple[Floats, Floats]:
     """Judge each stretch of a row alone. Return the rows without far larger hours, and their best scores."""
-    before = np.pad(packets > 0, [(0, 0), (PAUSE_HOURS, 0)])[:, :-1]
-    begins = (packets > 0) & ~sliding_window_view(before, PAUSE_HOURS, axis=1).any(axis=2)
+    begins = (packets > 0) & ~_goes_on(packets)
     numbers, (most, best) = begins.cumsum(axis=1), np.zeros((2, len(packets)))
     for number in range(1, numbers.max(initial=0) + 1):
         score = _evenness(own := packets * (numbers == number))

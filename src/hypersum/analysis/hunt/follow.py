@@ -9,10 +9,11 @@ import math
 import sqlite3
 import time
 import urllib.request
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, wait
 from contextlib import ExitStack, closing
-from functools import cache
+from functools import cache, partial
 from http.client import HTTPException
 from itertools import count
 from pathlib import Path
@@ -90,6 +91,10 @@ def _first_hours(finding: dict[str, Any]) -> set[int]:
     if finding["since"]:
         return set(HOURS[-PAUSE_HOURS:] if 0 in finding["hours"] else ())
     return set(finding["hours"])
+
+
+def _match(reported: set[int], hours: set[int]) -> tuple[int, int]:
+    return len(hours & reported), -len(hours)
 
 
 class Follower:
@@ -250,8 +255,11 @@ class Follower:
         return True
 
     def _report(self, findings: Findings) -> None:
+        alike = defaultdict[str, list[set[int]]](list)
         for found in findings:
-            if name := self._new_id(found):
+            alike[first_id_of(found["id"])].append(_first_hours(found))
+        for found in findings:
+            if name := self._new_id(found, alike[first_id_of(found["id"])]):
                 self._on_finding(finding := found | {"id": name})
                 with self._db:
                     body = msgspec.json.encode(finding) if self._webhook else None
@@ -259,10 +267,11 @@ class Follower:
                     hours = [(first_id_of(name), name, hour) for hour in _first_hours(finding)]
                     self._db.executemany("INSERT INTO hours VALUES (?, ?, ?)", hours)
 
-    def _new_id(self, finding: dict[str, Any]) -> str | None:
+    def _new_id(self, finding: dict[str, Any], rivals: list[set[int]]) -> str | None:
         """Return the id to report it under, unless it has been reported.
 
         Incidents are numbered in order of time, which a late file can change. So their hours tell them apart.
+        A report stands only for the best match among `rivals`, the hours of this hunt's findings of that id.
         """
 
         def is_taken(name: str) -> bool:
@@ -272,8 +281,11 @@ class Follower:
         told = self._db.execute(
             "SELECT id, hour FROM hours WHERE first_id = ?", [first_id_of(own)]
         ).fetchall()
-        if (hours := _first_hours(finding)).intersection(hour for _, hour in told):
-            return None
+        hours = _first_hours(finding)
+        for name in dict(told):
+            then = {hour for other, hour in told if other == name}
+            if hours & then and hours == max(rivals, key=partial(_match, then)):
+                return None
         if not is_taken(own):
             return own
         if not hours or finding["since"] or own not in dict(told):  # An earlier release kept no hours.

@@ -144,7 +144,7 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
         *floods,
         *_without_strays([event for event in scans if event not in settling]),
         *transfers,
-        *_beacons(kinds["beacon"], [*carpets, *floods]),
+        *_beacons(kinds["beacon"], [*carpets, *floods, *scans, *scanners]),
         *senders,
         *_unexplained(history, others, senders),
         *_silences(history, kinds["silence"]),
@@ -155,15 +155,15 @@ def _both_ends(links: Sequence[Event]) -> list[Event]:
     return [*links, *(replace(link, address=link.peer) for link in links)]
 
 
-def _beacons(events: Sequence[Event], floods: Sequence[Event]) -> list[Event]:
-    """Drop each crowd of even links to or from a host or a prefix, in the hours of its flood."""
-    flooded, crowds = defaultdict[Hashable, set[int]](set), defaultdict[Hashable, list[Event]](list)
-    for flood in floods:  # It may be too faint to stand out in its first hour and its last.
-        flooded[flood.range].update(hour + step for hour in flood.hours for step in (-1, 0, 1))
-    for event, bits in product(events, {flood.bits for flood in floods}):
+def _beacons(events: Sequence[Event], causes: Sequence[Event]) -> list[Event]:
+    """Drop each crowd of even links to or from a host or a prefix, in the hours of its flood or its scan."""
+    busy, crowds = defaultdict[Hashable, set[int]](set), defaultdict[Hashable, list[Event]](list)
+    for cause in causes:  # It may be too faint to stand out in its first hour and its last.
+        busy[cause.range].update(hour + step for hour in cause.hours for step in (-1, 0, 1))
+    for event, bits in product(events, {cause.bits for cause in causes}):
         for way, end in enumerate((event.address, event.peer or b"") if bits <= event.bits else ()):
-            if flooded[victim := prefix_range(end, bits)].issuperset(event.hours):
-                crowds[victim, way, event.is_inside, event.has_inside_peers].append(event)
+            if busy[hub := prefix_range(end, bits)].issuperset(event.hours):
+                crowds[hub, way, event.is_inside, event.has_inside_peers].append(event)
     dropped = {event for crowd in crowds.values() if len(crowd) > KNOWN_CALLERS for event in crowd}
     return [event for event in events if event not in dropped]
 
@@ -353,6 +353,8 @@ def _is_of_flood(transfer: Event, flood: Event) -> bool:
     packets = flood.packets * (len(flood.hours) if transfer.peak == WHOLE_DAY else 1)
     if transfer.address == flood.address and transfer.manner != "two-way" and flood.rule in PEER_RULES:
         return transfer.packets * flood.links <= REPLY_TIMES * packets  # A crowd must not cover an upload.
+    if flood.rule in PEER_RULES and not flood.is_prefix:  # Its packets include the transfer's.
+        return 2 * transfer.packets <= (flood.packets if flood.peak == WHOLE_DAY else packets)
     return transfer.packets * max(flood.hosts, 1) <= SHARED_TIMES * packets
 
 

@@ -1,0 +1,57 @@
+"""A light crowd hides no heavier incident of its hours, and its links are no findings."""
+
+from contextlib import closing
+
+import numpy as np
+import pytest
+from msgspec import to_builtins
+from msgspec.structs import replace
+
+from hypersum.analysis.hunt.follow import Follower
+from hypersum.analysis.selection import Selection
+from tests.analysis.test_hunt_episodes import HOST, PEER, many
+from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, named, news
+from tests.analysis.test_hunt_overlaps import on_the_last_day
+
+
+@pytest.mark.parametrize("first", ["crowd", "flood", "crowd flood"])
+def test_a_follower_reports_a_flood_and_the_slow_crowd_around_it_once_each(tmp_path, first):
+    told = []
+    for parts in first, "crowd flood", "crowd flood":
+        talks = {hour: [cells(many(25, 40 + hour), HOST, 1)] * ("crowd" in parts) for hour in range(24)}
+        talks[17] += [cells(many(40, 130), HOST, 2000)] * ("flood" in parts)
+        found = to_builtins(news(store := on_the_last_day(talks, DAYS[-2:]), site=HOME))
+        store.published[DAYS[-1]] = replace(store.published[DAYS[-1]], created_s=2.0**31)
+        options = {"webhook": None, "on_finding": told.append, "on_note": lambda _: None}
+        follower = Follower(
+            store, Selection((DAYS[-1],)), lambda *_, f=found: f, tmp_path / "state", **options
+        )
+        with closing(follower):
+            follower.turn()
+            follower._collect(600)
+    assert sorted(len(one["hours"]) for one in told) == [1, 24] and told[0]["id"] != told[1]["id"]
+
+
+@pytest.mark.parametrize(
+    ("sender", "crowd", "victim"),
+    [(HOST, ip("10.50.0.1") + 256 * np.arange(120), PEER), (PEER, many(150), HOST)],
+)
+def test_single_packets_from_a_crowd_hide_no_transfer(sender, crowd, victim):
+    store = on_the_last_day({9: [cells(sender, victim, 15_000), cells(crowd, victim, 1)]}, DAYS[-2:])
+    assert named(news(store, site=HOME)) == [("flood", victim), ("transfer", sender, victim)]
+
+
+@pytest.mark.parametrize("is_answered", [True, False])
+@pytest.mark.parametrize("scanner", ["203.0.113.1", HOST])
+def test_a_repeated_scans_links_are_no_beacons(scanner, is_answered):
+    targets = ip("10.50.0.1") + 256 * np.arange(300)
+    scan = [cells(scanner, targets, 3), *[cells(targets, scanner, 3)] * is_answered]
+    talks = {hour: scan + [cells(HOST, PEER, 20)] * (hour < 13) for hour in range(5, 19)}
+    found = news(on_the_last_day(talks, DAYS[-2:]), site=HOME)
+    assert named(found) == [("beacon", HOST, PEER), ("scan", scanner)]
+
+
+@pytest.mark.parametrize("hours", [{*range(24)} - {13}, range(0, 24, 2)], ids=len)
+def test_a_busy_hour_beside_a_silent_one_hides_no_beacon(hours):
+    talks = {hour: [cells(HOST, PEER, 420 if hour == 12 else 20)] for hour in hours}
+    assert named(news(on_the_last_day(talks, DAYS[-2:]), site=HOME)) == [("beacon", HOST, PEER)]
