@@ -64,3 +64,9 @@ It costs up to two more questions for each section and length of prefix, which r
 | Campus of 200 | 1.48, 1.48, 1.52 | 87, 87, 86 of 99. Each misses one |
 
 With R521, R522, R524, R525 and R529 fixed, the campus gave the same again: 1.52 findings on a quiet day, and 86 of 99 incidents. The offices were not measured again.
+
+## Replies have their own hours
+
+An event that spans a scan and the replies to a flood was still dropped whole ([R523](bugs/R523.md)). So each hourly event that may be news carries the figures of all its hours, and `replies.py` takes out those in which the address only answered.
+It goes by the counts of both directions in each hour, and not by which of them stood out, since their least sizes differ.
+The same wave had one more cause: an even link was a beacon whatever had made it ([R529](bugs/R529.md), [R603](bugs/R603.md)). Now any flood or scan explains a crowd of them.

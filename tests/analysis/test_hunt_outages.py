@@ -5,7 +5,7 @@ import pytest
 from hypersum.periods import HOURS
 from hypersum.plan.manifest import TapHours
 from tests.analysis.stores import Memory
-from tests.analysis.test_hunt_news import DAYS, HOME, cells, news
+from tests.analysis.test_hunt_news import DAYS, HOME, cells, news, store_of
 
 HOST, WEEKDAYS = "10.2.0.1", DAYS[2:7]
 FIRST, SECOND, THIRD = WEEKDAYS[2:]
@@ -39,3 +39,8 @@ def test_it_keeps_its_id_and_is_listed_once(what, down):
 def test_a_tap_that_was_back_before_midnight_has_another_outage():
     found = news(store_without("east", [*range(10, 15), *range(24, 28)]), f"{FIRST}..{SECOND}", site=HOME)
     assert sorted((f.day, f.since) for f in found) == [(FIRST, None), (SECOND, None)]
+
+
+def test_an_outsider_that_came_by_for_some_days_has_no_lasting_outage():
+    store = store_of(lambda day, _: [cells("198.51.100.7", HOST, 500)] * (day in DAYS[2:5]), DAYS[1:7])
+    assert news(store, THIRD, baseline_days=4) == []

@@ -354,7 +354,8 @@ class _Rows:
         is_told = np.zeros(len(self._table), bool)
         for day, run, others in *lasting[::-1], *((day, 0, self._frame.others(day)) for day in self._days):
             marks, low, is_steady = against(day, others)
-            if run:
+            if run:  # So few days are left that an outsider who only came by would seem to be always on.
+                marks &= self._is_inside
                 before = [against(old, others)[0] for old in range(1, run + 1) if marks[0].any()]
                 marks &= self._midnights([marks, *before]) == run
             if not day:
