@@ -4,6 +4,6 @@
 - **How it showed:** Two jobs run `archive all --to s3://traffic/site1`, each with another `AWS_ENDPOINT_URL`. The second fails with "is not the archive that was there: check that it is mounted", and advises `--expire-here`. By the code, that would move the home, and make the first job fail instead.
 - **Promise:** docs/archive.md says that "any other archive takes copies in the same way".
 - **Cause:** `BucketObjects.place` in `archive/objects.py` leaves the server out, so `Expiry` takes the second archive for a home that has lost its id.
-- **Suggested fix:** Make the endpoint a part of the place.
-- **Fix:** None yet. Another prefix avoids it.
-- **Test:** `tests/finds/operator/o602_a_second_server_with_the_homes_bucket_name_is_refused.py`.
+- **Fix:** A bucket's place includes `AWS_ENDPOINT_URL`.
+- **Cost:** If the home's server gets another name, no day expires until one run has `--expire-here`. Each run says so.
+- **Test:** `test_one_url_on_two_servers_is_two_places` in `tests/site/test_archive_home.py`.

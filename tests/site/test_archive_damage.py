@@ -11,6 +11,7 @@ from hypersum.analysis.query.verify import verify
 from hypersum.archive.objects import FolderObjects
 from hypersum.archive.reading import Archive
 from hypersum.capture.census import Kind
+from hypersum.deploy import local_processes
 from hypersum.errors import HypersumError
 from hypersum.periods import start_s
 from hypersum.plan.pages import tiles_of
@@ -276,6 +277,23 @@ def test_a_check_names_damage_to_bytes_that_only_the_archive_has(site, tmp_path)
     assert tile.name in site.outcomes(day, tmp_path, check=True)[day].error
     site.expire(day, tmp_path)
     assert cells_of(tmp_path, day) == cells and is_sound(tmp_path, day)
+
+
+def test_a_day_whose_last_copy_of_a_tile_is_on_a_silent_node_is_not_said_to_be_there(start_cluster, tmp_path):
+    site, day = Site(lambda _, **settings: start_cluster(3, **settings)), "2026-04-23"
+    site.send(day, 1)
+    site.archive(day, tmp_path)
+    site.drop_captures(day)
+    blob = min(tile_blobs(site, day))
+    local_processes.stop([site.cluster.nodes[2].pid])
+    for path in list(site.cluster.directory.rglob(blob)):
+        path.unlink()
+    try:
+        site.take_back(day, tmp_path)
+    except HypersumError as error:
+        assert "silent" in str(error)
+    else:
+        assert is_sound(site.store, day)
 
 
 def test_verify_reads_each_blob_of_tiles_once(site, tmp_path):

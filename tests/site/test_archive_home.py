@@ -4,8 +4,10 @@ import shutil
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
-from hypersum.archive.objects import ArchiveFailure, FolderObjects
+from hypersum.archive.objects import ArchiveFailure, BucketObjects, FolderObjects
+from hypersum.archive.reading import Archive
 from hypersum.errors import PartlyCounted, Refused
 from hypersum.periods import day_of
 from hypersum.protocol import api
@@ -91,6 +93,34 @@ def test_a_second_archive_takes_copies_and_neither_fails_nor_takes_a_last_copy(s
     assert site.outcomes("all", late)[FIRST].elsewhere
     site.take_back(FIRST, other)
     assert cells_of(site.store, FIRST) == cells
+
+
+def test_a_day_that_comes_back_from_a_second_archives_earlier_entry_hides_nothing_of_the_home(site, tmp_path):
+    site.send(FIRST, 1)
+    site.archive(FIRST, home := tmp_path / "home")
+    second = Archive(shutil.copytree(home, tmp_path / "second"))
+    version = second.version(entry := second.newest(FIRST)[0])
+    shutil.rmtree(tmp_path / "second" / "versions")
+    early = replace(version, snapshot=replace(version.snapshot, measured=None))
+    second.put_entry(early, entry.life, [], entry.written_ms - 1)
+    site.expire(FIRST, home)
+    site.take_back(FIRST, second.address)
+    for _ in range(2):
+        site.archive(FIRST, home)
+        manifest = Archive(home).manifest(FIRST)
+        assert manifest.is_measured and not manifest.other_lives
+        site.take_back(FIRST, home)
+        assert site.client.manifest(FIRST).is_measured
+
+
+def test_one_url_on_two_servers_is_two_places(monkeypatch):
+    def place(port):
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{port}")
+        return BucketObjects("s3://traffic/site1").place
+
+    for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
+        monkeypatch.setenv(name, "unused")
+    assert place("28001") == place("28001/") != place("28002")
 
 
 def test_an_archive_that_has_lost_an_expired_day_says_so_in_each_run_and_takes_no_more(site, tmp_path):

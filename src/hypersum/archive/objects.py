@@ -81,7 +81,7 @@ class BucketObjects:
         from obstore.store import S3Store
 
         scheme, bucket, prefix = _URL.findall(address)[0]
-        self.address = self.place = f"{scheme}://{bucket}/{prefix}".rstrip("/")
+        self.address = f"{scheme}://{bucket}/{prefix}".rstrip("/")
         if scheme != "s3" or not re.fullmatch(r"[\w.-]+", bucket, re.ASCII):
             raise ArchiveFailure(f"{self.address}: an archive is a folder, or s3://BUCKET/PREFIX")
         key, secret = map(os.environ.get, ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"))
@@ -90,6 +90,7 @@ class BucketObjects:
         endpoint = os.environ.get("AWS_ENDPOINT_URL")
         if endpoint is not None and not re.fullmatch(r"https?://[\w.:\[\]-]+(/\S*)?", endpoint):
             raise ArchiveFailure(f"AWS_ENDPOINT_URL is {endpoint!r}, but must be like https://HOST:PORT")
+        self.place = f"{self.address} at {endpoint.rstrip('/')}" if endpoint else self.address
         proxy = {"proxy_url": url} if (url := os.environ.get("AWS_PROXY_URL")) else _NO_PROXY
 
         @cache

@@ -26,7 +26,13 @@ from hypersum.archive.reading import (
     with_checksum,
     without_captures,
 )
-from hypersum.archive.runs import Outcome, for_each_day, parse_range, with_archived_caveats
+from hypersum.archive.runs import (
+    Outcome,
+    for_each_day,
+    parse_range,
+    with_archived_caveats,
+    with_latest_origin,
+)
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.plan import pages, records
@@ -66,7 +72,8 @@ def _take_back(
 ) -> None:
     entry, is_as_it_left = _chosen(archive, day)
     version = archive.version(entry)
-    if day.version and _has_already(cluster, archive, day.version, entry):
+    if day.version and _has_already(cluster, archive, day, entry):
+        cluster.call(api.RequireMatrix(day.day), busy_s=120)
         outcome.version = day.last_version
         return
     if day.has_captures:
@@ -86,7 +93,9 @@ def _take_back(
     outcome.version, outcome.copied_bytes = number, sum(writer.sizes)
 
 
-def _has_already(cluster: Cluster, archive: Archive, own: api.Version, entry: Entry) -> bool:
+def _has_already(cluster: Cluster, archive: Archive, day: api.HeldDay, entry: Entry) -> bool:
+    own = with_latest_origin(archive, day, archive.all_entries()[day.day]).version
+    assert own
     if (origin := Entry.parse(own.taken_from)) and origin.covers(entry):
         return True
     if entry.life not in own_lives(archive, own.life, archive.all_entries()[own.day]):

@@ -82,7 +82,7 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
     *(AskAll, Foresee),
     *(Admit, api.SignOff, api.WithdrawSignOff, api.ListDays, api.GetDay, api.FindManifest, api.ListReceipts),
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
-    *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard, api.RevokeMachine),
+    *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard, api.RevokeMachine, api.RequireMatrix),
     *(api.ListVersions, api.Expire, api.HoldBlobs, api.TakeBack, api.TakeCaveats, api.GetHome, api.SetHome),
 )
 
@@ -189,6 +189,7 @@ class Coordinator:
             api.HoldBlobs: archiving.hold_blobs,
             api.TakeBack: archiving.take_back,
             api.TakeCaveats: archiving.take_caveats,
+            api.RequireMatrix: archiving.require_matrix,
             api.Drain: self._drain,
             api.Delete: losses.delete,
             api.Salvage: losses.salvage,

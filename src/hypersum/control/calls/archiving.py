@@ -10,7 +10,7 @@ from hypersum.control.calls.days import allowed_silences
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.incomplete_days import Doubts
 from hypersum.control.state.term import Term
-from hypersum.errors import Busy, HypersumError
+from hypersum.errors import Busy, Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan import records
 from hypersum.plan.day import Day, Snapshot
@@ -123,6 +123,16 @@ class Archiving:
     async def hold_blobs(self, call: api.HoldBlobs) -> str:
         self._term.leases.renew(owner := call.owner or self._term.leases.begin(_LEASE), _LEASE)
         return owner
+
+    async def require_matrix(self, call: api.RequireMatrix) -> None:
+        try:
+            await self._rounds.runner.require_copies(self._index.day(call.day))
+        except (Unavailable, NotFound, Corrupt) as error:
+            self._redundancy.hurry(call.day)
+            raise HypersumError(
+                f"the cluster can't read it, but doesn't yet know it to be lost ({error}). Start any silent "
+                "node, or `hypersum cluster drain` it if it is gone for good, and run this again"
+            ) from error
 
     async def take_caveats(self, call: api.TakeCaveats) -> None:
         held = self._held(day := self._index.day(call.day))

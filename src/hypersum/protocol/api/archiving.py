@@ -164,6 +164,12 @@ class HoldBlobs(Call[str], frozen=True):
     owner: Annotated[str, Meta(pattern=r"\A([0-9]{1,19}-[0-9a-f]{16})?\Z")] = ""
 
 
+class RequireMatrix(Call[None], frozen=True):
+    """Fail unless the nodes that are up show each blob of a day's matrix. Audits trust silent nodes."""
+
+    day: Day
+
+
 class TakeCaveats(MatrixChange[None], frozen=True):
     """Give a day the withdrawals and the doubt that an archive has of its life, and that it has forgotten."""
 
