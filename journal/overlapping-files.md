@@ -61,7 +61,7 @@ The random test keeps a flood's frames 300 µs apart and drops none of them. At 
 - **Two writers give a packet one timestamp.** Real ones differed by a microsecond in half of the packets ([T429](bugs/T429.md)). The first tests all cut one stream.
 - **Strays have no say at all.** A converted copy then passed for an overlap, and its redated packets counted twice.
 - **Only receipts of the same day matter.** After a deletion, what was left of one slice in another day refused its neighbour. The random slices showed it. They then passed for 1,000 seeds, and the followed writers for 300.
-- **The comparison's own cost doesn't matter.** Eight files with packets in 400 days took 5 s to judge, which cost the coordinator its term each time. With the sets of days cached it is 1.1 s, against 0.35 s before. That still cost a term on a machine with a load of 400. Remembering each receipt's strays and span took the eighth upload from 2.9 to 2.05 s of the coordinator's CPU on that machine, in one run each. The stall still grows with files times days.
+- **The comparison's own cost doesn't matter.** Eight files with packets in 400 days took 5 s to judge, which cost the coordinator its term each time. With the sets of days cached it is 1.1 s, against 0.35 s before. That still cost a term on a machine with a load of 400. Remembering each receipt's strays and span took the eighth upload from 2.9 to 2.05 s of the coordinator's CPU on that machine, in one run each. That cache has since given way to [judging a few days at a time](bugs/J471.md).
 - **Reading a small file costs nothing.** Files of five packets have too few marks to be told apart by their middles, so they were always read, and an upload waited while the other's nodes were away. Two samples that have every packet and no header in common now settle it.
 
 ## Cost

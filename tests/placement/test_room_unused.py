@@ -14,6 +14,7 @@ from hypersum.periods import start_s
 from hypersum.protocol import api
 from hypersum.protocol.messages import WantRoom
 from hypersum.protocol.uploads import PutTrial
+from hypersum.store import index
 from tests.faults.captures import FILE_HEADER, record
 from tests.placement.site import day_after, run
 from tests.placement.test_room import expired, leave_spare, offer
@@ -76,6 +77,22 @@ def test_a_part_of_a_counted_file_gets_room_only_as_a_separate_observation(tmp_p
         )
         assert await expired(site) == [OLDEST] * separate
         assert answer == "" if separate else "--separate" in answer
+
+    run(scenario, tmp_path)
+
+
+def test_a_file_that_keeps_asking_is_judged_again_only_when_its_day_has_changed(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        file = await tried(site, (packets := records(OLDEST, 600))[200:])
+        with patch.object(index, "judge_by_day", wraps=index.judge_by_day) as judged:
+            for _ in range(3):
+                await site.ask(file)
+            assert judged.call_count == 1
+            await site.send(FILE_HEADER + b"".join(packets))
+            judged.reset_mock()
+            await site.ask(file)
+            assert judged.call_count == 1
 
     run(scenario, tmp_path)
 

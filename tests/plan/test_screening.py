@@ -83,14 +83,14 @@ def test_a_queue_of_costly_offers_is_judged_one_in_a_turn():
 
     def judge(*args):
         turns[-1] += 1
-        return admission.judge(*args)
+        return (yield from admission.judge_by_day(*args))
 
     async def history():
         async with chain_of(100) as world:
             stints, rng = pacing.Stints(), random.Random(0)
             offers = [admission.Offer(segment(f"1-{at}", packets(rng, 9, 0, 3))) for at in range(4)]
             with (
-                patch.object(index, "judge", judge),
+                patch.object(index, "judge_by_day", judge),
                 patch.object(pacing, "monotonic", lambda: sum(turns) / 10),
             ):
                 verdicts = asyncio.gather(*(world.index.offer(one, judging=stints) for one in offers))

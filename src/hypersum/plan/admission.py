@@ -1,10 +1,11 @@
 """The answer to an offered segment: what its uploader must still find out, or what each day takes of it.
 
 Each day decides from its own ledger alone, once an append has shown its parent. Judging and recording
-happen with nothing in between, so two files are compared even when they arrive together.
+happen with no change in between, so two files are compared even when they arrive together.
 """
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Generator, Iterable, Mapping, Sequence
+from typing import cast
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -21,7 +22,16 @@ from hypersum.plan.offers import Around, Offer, Verdict, as_kept, left_elsewhere
 from hypersum.plan.overlaps import holes_of, inherited
 from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
 
-__all__ = ["Around", "Decision", "Offer", "Verdict", "judge", "require_modest", "require_parent"]
+__all__ = [
+    "Around",
+    "Decision",
+    "Offer",
+    "Verdict",
+    "judge",
+    "judge_by_day",
+    "require_modest",
+    "require_parent",
+]
 
 _AFRESH = "send the file again from its beginning"
 MAX_DIGEST_BYTES = 32
@@ -184,7 +194,7 @@ def _counted_parts(segment: Segment, receipts: Mapping[str, Receipt], around: Ar
 
 def _settle(
     offer: Offer, receipts: dict[str, Receipt], around: Around, listed_taps: Collection[str]
-) -> Verdict | None:
+) -> Generator[None, None, Verdict | None]:
     """Give new receipts their holes, or say what must be read first. Raises Refused if they repeat others."""
     segment = offer.segment
     # A restore repeats what was done at first, and an earlier release left nothing out.
@@ -198,10 +208,11 @@ def _settle(
         set[tuple[int, int, Holes]](),
     )
     asking = {**_counted_parts(segment, receipts, around), **receipts}
-    if jobs := inquiry.collations(asking):
+    if jobs := (yield from inquiry.collations(asking)):
         return Verdict(collations=jobs)
     with_new_holes = []
     for name, new in receipts.items():
+        yield
         if (holes := holes_of(new, commons, around[name][1])) != new.segment.holes:
             receipts[name] = replace(new, segment=replace(new.segment, holes=holes))
             with_new_holes.append(name)
@@ -222,11 +233,26 @@ def judge(
     days: Mapping[str, tuple[Day, Ledger, Segment]],
     epoch: int,
     listed_taps: Collection[str] = (),
-    around: Around | None = None,
 ) -> Decision:
+    steps = judge_by_day(offer, days, epoch, listed_taps)
+    try:
+        while True:
+            next(steps)
+    except StopIteration as end:
+        return cast(Decision, end.value)
+
+
+def judge_by_day(
+    offer: Offer,
+    days: Mapping[str, tuple[Day, Ledger, Segment]],
+    epoch: int,
+    listed_taps: Collection[str] = (),
+    around: Around | None = None,
+) -> Generator[None, None, Decision]:
     """Decide on an offer, given each day that it has packets in, with the segment's part in that day.
 
     `around` has the days of its parent too, and the `neighbours` of its own.
+    A file may have hundreds of days. It yields before each, so that its caller can do other work meanwhile.
     """
     for day, _, _ in days.values():
         # Without its receipts, nothing could tell whether this has been counted.
@@ -242,6 +268,7 @@ def judge(
     ledgers = {name: ledger for name, (_, ledger, _) in days.items()}
     is_counted = _is_counted(segment, list(ledgers.values()), indexes)
     for (name, (day, ledger, own)), index in zip(days.items(), indexes, strict=True):
+        yield
         if index is not None:
             equal = ledger.receipts[index].segment
             if equal.upload == segment.upload:
@@ -280,7 +307,7 @@ def judge(
         receipts[name] = _counted(new, recounts) if first > own.first or own.old else new
     if unseen or equals or recounts:
         return Decision(Verdict(None, _best_kept(unseen), tuple(equals.values()), tuple(sorted(recounts))))
-    if verdict := _settle(offer, receipts, around, listed_taps):
+    if verdict := (yield from _settle(offer, receipts, around, listed_taps)):
         return Decision(verdict)
     receipts = {name: replace(new, overlaps=ledgers[name].overlaps(new)) for name, new in receipts.items()}
     added += receipts.values()

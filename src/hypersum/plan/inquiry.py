@@ -4,7 +4,7 @@
 `scattered.py` judge it against the rest.
 """
 
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Generator, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -36,6 +36,8 @@ def _doubtful(offer: Offer, new: Receipt, ledger: Ledger, listed_taps: Collectio
     # More is known of these, and of those in `ledger.repeats`, than their samples show.
     known = {fact.other for fact in offer.segment.comparisons}
     known.update(one.sought for one in offer.sightings if one.found)
+    known.update(key for one in offer.sightings if one.is_copy for key in (one.sought, one.holder))
+    shared = {one.upload for one in offer.collated if one.is_shared}
 
     def is_known(one: Receipt) -> bool:
         return bool(known or ledger.repeats) and ((key := one.segment.key) in known or key in ledger.repeats)
@@ -44,7 +46,11 @@ def _doubtful(offer: Offer, new: Receipt, ledger: Ledger, listed_taps: Collectio
         return indexes
     others = [ledger.receipts[index] for index in indexes]
     screened = zip(indexes, others, are_plainly_distinct(new, others), strict=True)
-    return [index for index, other, is_plain in screened if not is_plain or is_known(other)]
+    return [
+        index
+        for index, other, is_plain in screened
+        if not is_plain or is_known(other) or other.segment.upload in shared
+    ]
 
 
 def _neighbour(own: Segment, other: Segment, day: Day, ledger: Ledger) -> dict[str, Segment]:
@@ -79,10 +85,13 @@ class Inquiry:
         self._copies = {at for one, keys in pairs if one.is_copy for at in keys}
         self._sightings = [one for one, keys in pairs if key not in keys or self._settled.isdisjoint(keys)]
 
-    def collations(self, receipts: Mapping[str, Receipt]) -> tuple[Collation, ...]:
-        """Return the readings that its receipts in some days still need."""
-        jobs = one_for_each(job for name, new in receipts.items() for job in self._collations(name, new))
-        done = self._collated
+    def collations(self, receipts: Mapping[str, Receipt]) -> Generator[None, None, tuple[Collation, ...]]:
+        """Return the readings that its receipts in some days still need. It yields before each day."""
+        asked = list[Collation]()
+        for name, new in receipts.items():
+            yield
+            asked += self._collations(name, new)
+        jobs, done = one_for_each(asked), self._collated
         return tuple(job for job in jobs if not ((one := done.get(job.other.upload)) and one.answers(job)))
 
     def _collations(self, name: str, new: Receipt) -> Iterator[Collation]:

@@ -14,7 +14,6 @@ from hypersum.capture.census import ONLY_PACKETS, WINDOW_PACKETS, HourCount, Kin
 from hypersum.capture.holes import Holes, within
 from hypersum.capture.sample import NEVER_US, US
 from hypersum.periods import day_of
-from hypersum.plan.recent import by_identity
 from hypersum.plan.stored import PackedPieces, Piece, Stored, join_hours, pack, unpack
 from hypersum.plan.strays import may_be_burst, stray_hours
 
@@ -269,7 +268,6 @@ class Receipt(Struct, frozen=True, gc=False):
         return sum(hour.packets for hour in self.hours)
 
     @property
-    @by_identity
     def strays(self) -> frozenset[int]:
         """The epoch hours in which its file has only stray times, and `ELSEWHERE` if its other days have."""
         own = self.segment

@@ -7,7 +7,6 @@ would give a capture's last tracer a second time is refused. See journal/shared-
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
-from functools import lru_cache
 
 from msgspec import Struct
 
@@ -16,7 +15,7 @@ from hypersum.capture.holes import is_in
 from hypersum.capture.sample import MARK, US, Mark, packed_marks, read_marks
 from hypersum.plan.receipt import Receipt, Repeats, Segment
 from hypersum.plan.sharing import ENOUGH_MARKS, SEPARATE, MayRepeat, share_ranks
-from hypersum.plan.spans import times_us
+from hypersum.plan.spans import HOUR_US, times_us
 
 TRACERS = 16
 # The lowest tracer is read for in a capture whose sample falls short of its rank by up to this factor.
@@ -49,11 +48,6 @@ def _marks(receipt: Receipt) -> bytes:
     return sample.marks or b"" if sample else b""
 
 
-@lru_cache(64)  # Each day of a file has the same.
-def _unpacked(marks: bytes) -> tuple[Mark, ...]:
-    return tuple(read_marks(marks))
-
-
 def _adds(receipt: Receipt, mark: Mark) -> bool:
     return mark.number >= receipt.first and not is_in(receipt.segment.holes, mark.number)
 
@@ -61,13 +55,17 @@ def _adds(receipt: Receipt, mark: Mark) -> bool:
 def _tracers(receipt: Receipt, most: int = TRACERS) -> list[Mark]:
     """Return the lowest marks of the packets that a receipt adds to its day. Repeated frames come last."""
     hours, by_rank, repeated = {hour.epoch_hour for hour in receipt.main_hours}, dict[int, Mark](), []
-    for mark in _unpacked(_marks(receipt)):
-        is_added = mark.time_us // (3600 * US) in hours and _adds(receipt, mark)
-        if is_added and by_rank.setdefault(mark.rank, mark) is not mark:
+    timely = (fields for fields in MARK.iter_unpack(_marks(receipt)) if fields[-1] // HOUR_US in hours)
+    for mark in map(Mark._make, timely):
+        if _adds(receipt, mark) and by_rank.setdefault(mark.rank, mark) is not mark:
             repeated.append(mark)
         if len(by_rank) == most:
             break
     return [*by_rank.values(), *repeated][:most]
+
+
+def first_tracer(receipt: Receipt) -> Mark | None:
+    return next(iter(_tracers(receipt, 1)), None)
 
 
 def are_one_file(one: Segment, other: Segment) -> bool:

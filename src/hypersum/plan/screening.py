@@ -5,17 +5,29 @@ which `sharing.py` and `scattered.py` would ask nothing. See journal/shared-pack
 """
 
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from hypersum.capture.sample import MARK, NEVER_US, SAMPLE_MARKS, Sample
+from hypersum.capture.sample import MARK, NEVER_US, SAMPLE_MARKS
 from hypersum.plan.receipt import Receipt
+from hypersum.plan.scattered import first_tracer
 from hypersum.plan.sharing import share_ranks
+from hypersum.plan.spans import own_span
 
 FEW = 8  # Fewer receipts than this are judged sooner one by one.
 AT_ONCE = 1024  # Receipts. It bounds the memory.
 _FIELDS = np.dtype([("rank", "<u4"), ("content", "<u4"), ("number", "<u4"), ("time_us", "<i8")])
-_NO_SAMPLE = Sample(NEVER_US, 0, True, b"")
+
+
+class _Outline(NamedTuple):
+    marks: bytes
+    first_us: int  # Its file's time, without strays.
+    last_us: int
+    tracer: int  # The rank of the lowest mark that it adds.
+
+
+_UNKNOWN = _Outline(b"", NEVER_US, 0, 0)
 
 
 def are_plainly_distinct(new: Receipt, others: Sequence[Receipt]) -> Iterator[bool]:
@@ -24,32 +36,34 @@ def are_plainly_distinct(new: Receipt, others: Sequence[Receipt]) -> Iterator[bo
         yield from (False for _ in others)
         return
     for start in range(0, len(others), AT_ONCE):
-        yield from _screen([_sample(one) for one in (new, *others[start : start + AT_ONCE])])
+        yield from _screen([_outline(one) for one in (new, *others[start : start + AT_ONCE])])
 
 
-def _sample(receipt: Receipt) -> Sample:
-    """Return its sample, if the receipt adds all the packets that this was taken from."""
+def _outline(receipt: Receipt) -> _Outline:
     census = receipt.segment.census
-    adds_all = receipt.first == census.first and receipt.packets == census.end - census.first
-    return census.sample if census.sample and adds_all else _NO_SAMPLE
+    if not ((sample := census.sample) and sample.marks) or receipt.first != census.first:
+        return _UNKNOWN
+    if len(hours := receipt.hours) == 1 and hours[0].packets == census.end - census.first:  # As most appends.
+        return _Outline(sample.marks, sample.first_us, sample.last_us, MARK.unpack_from(sample.marks)[0])
+    tracer = first_tracer(receipt)  # One that adds only strays has none.
+    return _Outline(sample.marks, *own_span(receipt), tracer.rank) if tracer else _UNKNOWN
 
 
-def _screen(samples: Sequence[Sample]) -> list[bool]:
-    """Compare the first sample with each of the rest."""
-    data = [one.marks or b"" for one in samples]
+def _screen(samples: Sequence[_Outline]) -> list[bool]:
+    """Compare the first with each of the rest."""
+    data, *numbers = zip(*samples, strict=True)
+    firsts_us, lasts_us, tracers = np.array(numbers)[:, :, None]
     # A sample that marks every packet is filled up with the highest rank, at a time that no packet has.
     filled = b"".join([one.ljust(SAMPLE_MARKS * MARK.size, b"\xff") for one in data])
     marks = np.frombuffer(filled, _FIELDS).reshape(len(samples), SAMPLE_MARKS)
     ranks, times_us = marks["rank"].copy(), marks["time_us"].copy()
-    firsts_us = np.array([one.first_us for one in samples])[:, None]
-    lasts_us = np.array([one.last_us for one in samples])[:, None]
     ours, theirs = slice(1), slice(1, None)
     are_plain = np.ones(len(samples) - 1, bool)
     for inner, outer in (ours, theirs), (theirs, ours):
-        # Each sample must reach the other's lowest mark, and some mark of the time that both cover.
+        # Each sample must reach the other's first tracer, and some mark of the time that both cover.
         reached = ranks[inner] < ranks[outer, -1:]
         within = (firsts_us[outer] <= times_us[inner]) & (times_us[inner] <= lasts_us[outer])
-        are_plain &= reached[:, 0] & (reached & within).any(axis=1)
+        are_plain &= (tracers[inner, 0] < ranks[outer, -1]) & (reached & within).any(axis=1)
     # And they must have no mark in common. Few even have two ranks that end in the same 16 bits.
     endings, is_ours = ranks.astype(np.uint16), np.zeros(2**16, bool)
     is_ours[endings[ours]] = True

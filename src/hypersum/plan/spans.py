@@ -10,7 +10,6 @@ from hypersum.capture.census import HourCount, PieceCensus
 from hypersum.capture.sample import US, read_marks
 from hypersum.periods import DAY_S
 from hypersum.plan.receipt import Receipt
-from hypersum.plan.recent import by_identity
 from hypersum.plan.strays import ELSEWHERE, consecutive, numbers_of, stray_hours
 
 Span = tuple[int, int]
@@ -62,7 +61,6 @@ def _past_midnights(span: Span, days: frozenset[int]) -> Span:
     ] else span[1]
 
 
-@by_identity
 def own_span(receipt: Receipt, margin_us: int = 0) -> Span:
     """Return its file's time. In a day that has only its strays, its marks tell that, with a margin.
 

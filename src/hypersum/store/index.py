@@ -2,12 +2,12 @@
 
 A `build` and a cluster's coordinator both use it. Each change is decided, applied and staged in `commits`
 in one step with no waiting, so no caller has to check anything again. Nobody may be told of a change
-before it is committed.
+before it is committed. Only an offer may be judged in several steps, and then afresh if its days change.
 """
 
 import asyncio
-from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from itertools import accumulate
 from math import isinf
@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from hypersum.capture.census import TRUSTING_RULE
 from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
 from hypersum.plan import records
-from hypersum.plan.admission import Offer, Verdict, judge, require_parent
+from hypersum.plan.admission import Offer, Verdict, judge_by_day, require_parent
 from hypersum.plan.compaction import Compaction, compaction
 from hypersum.plan.day import Day, Share, Snapshot
 from hypersum.plan.deleted_files import lost_with
@@ -28,7 +28,7 @@ from hypersum.plan.receipt import VOID, Receipt
 from hypersum.store import layout
 from hypersum.store.catalog import MAX_COMMIT_BYTES
 from hypersum.store.commits import Commits
-from hypersum.store.pacing import Stints, paced
+from hypersum.store.pacing import STINT_S, Stints, paced
 
 PartReader = Callable[[Part], Awaitable[bytes]]
 
@@ -74,6 +74,8 @@ class DayIndex:
         # Compacted appends, by day and with the time. Readers of the snapshot before may still need them.
         self._superseded: dict[str, list[tuple[float, list[Receipt]]]] = {}
         self._loading: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._deciding = asyncio.Lock()  # On an offer.
+        self._reshared = Counter[str]()  # The rounds of each day that have changed what its receipts add.
 
     @classmethod
     async def load(cls, commits: Commits, read_part: PartReader) -> "DayIndex":
@@ -194,6 +196,15 @@ class DayIndex:
         unable = {name for name in names if offer.without_strays or self.day(name).off_site}
         return unable.intersection(stray_days(offer.segment)) if unable and not offer.restored else set()
 
+    def basis(self, names: Iterable[str]) -> object:
+        """Return what stays equal for as long as these days would decide the same on an offer."""
+
+        def of(day: Day, ledger: Ledger | None) -> object:
+            published = day.published if ledger and ledger.olds else 0  # Only format 1 goes by that.
+            return not ledger, self.edits.get(day.day, 0), self._reshared[day.day], day.expired, published
+
+        return {name: of(self.day(name), self.loaded(name)) for name in names}
+
     async def offer(
         self,
         offer: Offer,
@@ -219,19 +230,26 @@ class DayIndex:
             )  # A tap may name any.
             return dict.fromkeys((*names, *known))
 
-        may_judge = judging.may_work
-        while (missing := [name for name in wanted() if name not in self._ledgers]) or not may_judge.is_set():
-            await asyncio.gather(*map(self.ledger, missing))
-            await may_judge.wait()
-        check()
-        require_parent(offer, self._ledgers)
-        if away := self._passed_over(offer, names):
-            offer = replace(offer, all_days=tuple(names))
-            parts = {name: own for name, own in parts.items() if name not in away}
-        days = {name: (self.day(name), self._ledgers[name], own) for name, own in parts.items()}
-        around = {name: (self.day(name), self._ledgers[name]) for name in wanted()}
-        with judging.working():
-            decision = judge(offer, days, self.commits.head.commit + 1, listed_taps, around)
+        def still_holds() -> bool:
+            check()
+            return basis == self.basis(wanted())
+
+        decision, stint_s = None, STINT_S
+        while not decision:
+            if missing := [name for name in wanted() if name not in self._ledgers]:
+                await asyncio.gather(*map(self.ledger, missing))
+            async with self._deciding:
+                if not all(map(self.is_loaded, wanted())):
+                    continue
+                check()
+                require_parent(offer, self._ledgers)
+                if away := self._passed_over(offer, names):
+                    offer = replace(offer, all_days=tuple(names))
+                around = {name: (self.day(name), self._ledgers[name]) for name in wanted()}
+                days = {name: (*around[name], own) for name, own in parts.items() if name not in away}
+                basis, steps = self.basis(around), judge_by_day(offer, days, 0, listed_taps, around)
+                decision = await judging.run(steps, still_holds, stint_s)
+            stint_s *= 4  # A day that is compacted all the time mustn't put it off for ever.
         puts = dict[str, object]()
         written = [self._split(self.day(name))[0] for name in decision.receipts]
         changed = decision.receipts, decision.relocations, written
@@ -239,7 +257,8 @@ class DayIndex:
             raise Refused(f"it is too large to record in {len(names)} days: split it, as with `editcap -i`")
         if dry_run:
             return decision.verdict
-        for name, receipt in decision.receipts.items():
+        for name, judged in decision.receipts.items():
+            receipt = replace(judged, epoch=max(judged.epoch, self.commits.head.commit + 1))
             self._ledgers[name].append(receipt)
             day = self.day(name).received(receipt.packets, now_s or offer.segment.received_s)
             # What a restore offers again may have come before a withdrawal.
@@ -294,6 +313,7 @@ class DayIndex:
             for key, run in runs.items():  # One commit may be too small for them all.
                 self.commits.stage({key: run})
             day = replace(day, packets=day.packets + more, credits=credits, shares=(*day.shares, *runs))
+        self._reshared[name] += bool(changed)
         for index, receipt in changed.items():
             receipts[index] = receipt
         for one in compactions:

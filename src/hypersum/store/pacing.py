@@ -4,10 +4,10 @@ A thread would do as much, but while it ran the loop would wait for the GIL afte
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Generator, Iterable, Iterator
 from contextlib import contextmanager
 from time import monotonic
-from typing import TypeVar
+from typing import TypeVar, cast
 
 T = TypeVar("T")
 
@@ -26,18 +26,33 @@ async def paced(
 
 
 class Stints:
-    """Holds one kind of work to about half of the loop's time, however many tasks have some to do.
-
-    Each must see that it `may_work`, with no `await` between that and its work.
-    """
+    """Holds one kind of work to about half of the loop's time, however many tasks have some to do."""
 
     def __init__(self) -> None:
-        self.may_work = asyncio.Event()
-        self.may_work.set()
+        self._may_work = asyncio.Event()
+        self._may_work.set()
         self._rested_s = 0.0  # By then, the work so far has been matched by as much time without any.
 
+    async def run(
+        self, steps: Generator[None, None, T], is_wanted: Callable[[], bool], stint_s: float
+    ) -> T | None:
+        """Return what the steps do, with no `await` since it last `is_wanted`, or None if it no longer is."""
+        while True:
+            while not self._may_work.is_set():
+                await self._may_work.wait()
+            if not is_wanted():
+                return None
+            with self._working():
+                until_s = monotonic() + stint_s
+                try:
+                    next(steps)
+                    while monotonic() < until_s:
+                        next(steps)
+                except StopIteration as end:
+                    return cast(T, end.value)
+
     @contextmanager
-    def working(self) -> Iterator[None]:
+    def _working(self) -> Iterator[None]:
         began_s = monotonic()
         try:
             yield
@@ -47,5 +62,5 @@ class Stints:
             rest_s = min(max(0, self._rested_s - began_s) + now_s - began_s, 10 * STINT_S)
             self._rested_s = now_s + rest_s
             if rest_s >= STINT_S:
-                self.may_work.clear()
-                asyncio.get_running_loop().call_later(rest_s, self.may_work.set)
+                self._may_work.clear()
+                asyncio.get_running_loop().call_later(rest_s, self._may_work.set)

@@ -21,6 +21,7 @@ from hypersum.plan.receipt import Segment
 from hypersum.protocol.api import MAKING_ROOM, UNCOMPARED
 from hypersum.protocol.messages import Foresee, WantNoRoom, WantRoom
 from hypersum.store.index import DayIndex
+from hypersum.store.pacing import Stints
 
 WANTED_S = 60.0  # Since its sender last asked.
 MOST_REQUESTS = 256
@@ -34,6 +35,8 @@ class _Request(NamedTuple):
     answer: str
     retry_s: float  # It is told no sooner that it fits.
     spared: frozenset[str]  # The days whose captures it must be read against.
+    objection: str
+    basis: object  # That holds while this stays the same.
 
 
 def _refusal(why: str) -> str:
@@ -50,10 +53,12 @@ class RoomRequests:
     ) -> None:
         self._state, self._index, self._why_no_room, self._obstacle = state, index, why_no_room, obstacle
         self._requests: OrderedDict[str, _Request] = OrderedDict()  # By the file's key, the latest last.
-        self._rested_s = -inf
+        self._rested_s, self._judging = -inf, Stints()
 
     async def foresee(self, call: Foresee) -> Verdict:
-        return await self._index.offer(call.offer, listed_taps=self._state.listed_taps, dry_run=True)
+        return await self._index.offer(
+            call.offer, listed_taps=self._state.listed_taps, judging=self._judging, dry_run=True
+        )
 
     async def ask(self, file: WantRoom) -> str:
         return self._told(await self._judge(file))
@@ -64,13 +69,17 @@ class RoomRequests:
 
     async def _judge(self, file: WantRoom) -> str:
         ledgers = await self._ledgers(segment := file.offer.segment)
+        known = self._requests.get(segment.key)
         if monotonic() < self._rested_s:
-            known = self._requests.get(segment.key)
             if known and known.file == file and known.answer and self._is_current(known):
                 self._requests[segment.key] = known._replace(asked_s=monotonic())
                 return known.answer
             return MAKING_ROOM
-        began_s, objection = time.process_time(), await self._objection(file, ledgers)
+        began_s = time.process_time()
+        basis = file, self._index.basis(ledgers), frozenset(self._state.listed_taps)
+        objection = (
+            known.objection if known and known.basis == basis else await self._objection(file, ledgers)
+        )
         before = self._requests.pop(segment.key, None)
         # It was told that it fits, and is back. Any fault or other file may be why, so that costs nothing.
         retry_s = -inf if not before else before.retry_s if before.answer else inf
@@ -88,7 +97,7 @@ class RoomRequests:
             # It isn't worth comparing if it would get no room anyway.
             why = self._why_no_room(file, spared | self.spared()) if objection in ("", UNCOMPARED) else ""
             answer = _refusal(why) if why else objection or MAKING_ROOM
-        self._requests[segment.key] = _Request(file, monotonic(), answer, retry_s, spared)
+        self._requests[segment.key] = _Request(file, monotonic(), answer, retry_s, spared, objection, basis)
         if len(self._requests) > MOST_REQUESTS:
             self._requests.popitem(last=False)
         self._rested_s = monotonic() + REST_FACTOR * (time.process_time() - began_s)
