@@ -45,3 +45,33 @@ Every finished run's answers were right. Each row is one run, and other work sha
 - With 20 nodes on each core the cluster still crawls. Before the fix of cause 1 it took 30 files in two minutes. After it, and without the second half of 4, it took 208 in three and a half, in four terms, and some nodes heard no heartbeat for a minute. Both runs were stopped.
 - With all the fixes, 40 nodes on one core took three files in five minutes, and voted one coordinator out.
 - About 200 leases ran out in the last run of the table. No sender was told to send a file again for that.
+
+## Restarted writers on 240 nodes
+
+`python -m bench.restarts DIR` [had failed](cost-of-0.8.md#restarted-writers-strays-and-kills-on-240-nodes) on eight cores. To trace that, a copy of the source counted every call and every sign of life in each ten seconds.
+
+1. **Each lease came just after its caller had gone.** Outside a backlog a node cut a request for a lease after 5 s. A backlog needs 150 leases, and each of 120 senders asks for one at a time, so the count stayed near 125. In 30 s the coordinator answered 1,440 requests, and 70 shards were stored. A new coordinator also began by telling of no backlog.
+   A request now keeps its place, and a backlog outlasts its term.
+2. **Slow calls were multiplied.** Each went through a second relay after 0.5 s, in batches of a few calls, and a failed one was repeated ten times a second. One late heartbeat brought a join from every node.
+   A node that has waited 2 s for a lease now takes no detour, and sends one batch of a kind at a time. Repeats wait longer until the next heartbeat comes. After slow heartbeats, joins are spread over up to six times as long.
+3. **Nothing limited the uploads under way.** With 1,000 of them, nodes wrote over 3,000 signs of life a second, a heartbeat took up to 30 s, and about one file a second was acknowledged.
+   No upload now begins while 32 offers are over 3 s old (`control/state/offer_gate.py`). The gaps between signs of life grow with the wait, to 1.5 s between nodes and 4 s for a sender.
+4. **Work was thrown away.** A call's 20 s of patience for a new coordinator ran out while it was still in the old one's queue, so a kill cost each waiting file its readings. That time now begins with the first failure. An offer also failed if the journal's write took over 4 s, and now waits while that write goes on.
+5. **A sender saw no progress after its last shard,** so any backlog of over ten minutes failed all its files together. Each answered offer and each reading now reaches the sender as a step (`node/steps.py`).
+
+| Code | Cores, and the nodes' disks | Outcome |
+| --- | --- | --- |
+| Before | 16, one shared disk | Passed. Sending took 258 s, with over 670 retries |
+| Before | 8, the same | 128 files in about 225 s, and a new term with no fault. Stopped |
+| With 1, 4 and 5 | 8, the same | **Worse:** 46 files in about eight minutes, in three terms or more. Stopped |
+| With 2 and [J471](bugs/J471.md) too | 8, the same | No file in 90 s, since the disk had all but stopped. Stopped |
+| The same | 8, tmpfs | 231 files in 200 s. The first kill cost over 2,800 retries. Stopped |
+| With 3 too | 8, tmpfs | **Passed.** Sending took 583 s, with three kills and one new term with no fault. All 4,348,668 cells were right |
+
+Each row is one run on a machine with other work. Those on eight cores had the counters. **No cause's gain was measured by itself,** and the code from before was not run again on tmpfs, where it had first failed.
+
+- **Wrong guess:** Keeping every request's place seemed enough. But the cut had also been what ended the multiplied calls, and without it they piled up.
+- **Seen late:** The disk probes of 240 nodes, with other work, saturated the one disk. So the second and third rows may owe much to that too.
+- **Cost:** While the gate is shut, a live tap's next append waits too. In the run that passed it was shut for up to about 100 s at a time. A sender that has long waited for a node notices its pause up to 4 s later. A node that is cut off keeps a request for a lease for about 15 s and not 5, though its sender asks another meanwhile.
+- **Not shown:** Nothing ran on 2,000 machines, where the gate's two numbers may slow a backlog.
+- **Tests:** `tests/simulation/test_wasted_work.py`, and `test_lease_turns.py`, `test_leases.py`, `test_exchange.py` and `test_giving_up.py` in `tests/upload/`.

@@ -6,4 +6,5 @@
 - **Cause:** `collate` in `work/collating.py` reads the upload again for each other file, one after another. Each reading decodes its piece from the start. It also hashes every packet there that is over an hour from the common time, since `_Reader` asks for those as possible strays. A new try keeps nothing.
 - **Suggested fix:** Read each piece of the upload once for all the files that it meets, and tell the sender of the progress.
 - **Fix:** Not enough yet. Packets in the hours that run into the common time are no longer hashed, but the script still has no answer after 30 s. Each other file still costs a decoding of the upload's piece, and most cost a search too.
+  Each reading now counts as progress, so `send` no longer gives up on such a merge (`tests/upload/test_giving_up.py`). Reading the upload only once was not tried.
 - **Test:** `tests/finds/core/h504_a_merge_of_many_rotations_takes_minutes.py`.

@@ -39,3 +39,4 @@ Status: open in part. The collapses that one machine shows with 15 nodes on a co
 - **Test:** `tests/simulation/test_wasted_work.py`, `tests/simulation/test_starved_coordinator.py` and `tests/upload/test_accepting.py`.
 - **Expected failure:** `test_forty_nodes_on_one_core_take_a_tenth_of_the_files_that_four_do` in `tests/cluster/test_starved_nodes.py` takes six minutes, so only `--runxfail` runs it. In its one run, on a core that had other work too, four nodes acknowledged 424 files in two minutes, and 40 nodes three. The coordinator didn't change in that run.
   An earlier try failed because of `bench/overload.py` itself. Its files differed in only one packet, so they were rightly refused or counted as overlaps. Each now has its own packets.
+- **On 240 nodes:** A day of restarted writers, with kills, showed [five more causes](../overload.md#restarted-writers-on-240-nodes). It now goes through with 30 nodes on a core. The test of 40 nodes on one core was not run again.

@@ -16,5 +16,8 @@ Status: open in part. Its seed has since passed, but has also failed twice on a 
   - On the same cores it then **passed,** with 16 faults, and recoveries of 24, 17, 66 and 30 s. Every day was read back, and no promise was broken.
   - On six of them it **failed.** Its recoveries took 64, 60, 179 and 55 s. One Python reading of a filling day, with its bytes and services, took **492 s** and was then right. Meanwhile the harness gave that day up, since no reading had shown it the followed files' packets. The other days were read back with no wrong answer. The run was stopped in its last check, of deletion.
 - **The load that went on:** Nothing was seen to hang for good. After the last recovery the load still fills and retires the day that it has begun, which took up to 280 and 70 s in the run that passed. That, or one such reading, would explain six minutes, but neither is shown for the stopped run. Where the reading spent its eight minutes wasn't traced.
+- **The long reading, traced:** One more run, on eight shared cores and after the [fixes for 240 nodes](../overload.md#restarted-writers-on-240-nodes), **failed.** Its recoveries took 40, 41, 111 and 156 s, and it had no wrong answer. But one reading of a filling day's services had no answer in 180 s, and the next took 214 s. The harness gave that day up, and its files were still there at the last check, of deletion.
+  The second reading waited for three passes over its day, after one had died with its driver. Each added about 200 receipts in 38 to 52 s, and other days' passes came between them. A pass gives way to uploads, rounds and closes on every node, and counts at a low priority, **even while a reader waits for it.** How much of its time that explains wasn't measured. The fix left to try is that a wanted pass gives way only to a close.
+  No episode of that run began with 150 open leases, as the scenario hopes for. Whether the new limit on uploads is why wasn't checked.
 - **Cost:** Closes and backlogs share the coordinator with audits during a repair. That wasn't timed.
 - **Test:** `tests/placement/test_repair_under_load.py`. The run itself is an expected failure in `tests/cluster/test_starved_nodes.py`, which CI doesn't run.

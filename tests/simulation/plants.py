@@ -53,7 +53,7 @@ def _sound_fork_refused():
 
 
 def _answer_before_journal():
-    return [patch.object(Journal, "secure", lambda journal: journal._commits.flush())]
+    return [patch.object(Journal, "secure", lambda journal, **_: journal._commits.flush())]
 
 
 def _restore_takes_the_old_catalog():

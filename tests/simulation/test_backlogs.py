@@ -29,8 +29,8 @@ TEAMS = 3
 
 
 class Site:
-    async def start(self):
-        self.cluster = cluster = Cluster([], "abc" * 24, Settings())
+    async def start(self, zones="abc" * 24):
+        self.cluster = cluster = Cluster([], zones, Settings())
         await cluster.start_all()
         await asyncio.sleep(12)
         self.leader = cluster.host(await cluster.coordinator())

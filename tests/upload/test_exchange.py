@@ -1,20 +1,26 @@
 """One request of an upload, against nodes that die, stop or are merely slow. And what it reads from."""
 
+import asyncio
 import random
 import ssl
 import threading
 import time
+from functools import partial
+from unittest.mock import Mock, patch
 
 import msgspec
 import pytest
+from aiohttp import test_utils, web
 
-from hypersum.client.net.link import Link
+from hypersum.client.net.link import SILENCE_S, Link
 from hypersum.client.net.transport import Unreachable
 from hypersum.client.upload import turns
 from hypersum.client.upload.bodies import CHUNK_BYTES, FileSource, Overwritten, shard_chunks
 from hypersum.client.upload.exchange import Exchange
 from hypersum.errors import Denied, DiskFull
-from hypersum.protocol.uploads import PAD
+from hypersum.node import steps
+from hypersum.node.transport import KEEPALIVE_S, respond
+from hypersum.protocol.uploads import ENDING_GAP_S, GAP_SHARE, PAD, EndUpload
 from tests.client.conftest import fakes  # noqa: F401
 from tests.client.fakes import fail
 
@@ -55,6 +61,63 @@ def test_a_node_that_takes_nothing_but_shows_signs_of_life_is_waited_for(put):
         request.wfile.write(answer if request.read() == DATA else b"")
 
     assert put(dawdle, silence_s=2) == b"kept"
+
+
+def test_the_steps_of_a_nodes_work_reach_its_sender(put):
+    async def serve():
+        async def work():
+            for _ in range(3):
+                steps.note()
+            await has_told.wait()
+
+        has_told, app = asyncio.Event(), web.Application()
+        app.router.add_post("/", partial(respond, work=work))
+        async with test_utils.TestClient(test_utils.TestServer(app)) as http, http.post("/") as response:
+            padding = await response.content.readany()
+            has_told.set()
+            return padding + await response.content.read()
+
+    answer, exchanges = asyncio.run(serve()), []
+    assert put(lambda request: (request.read(), request.reply(answer)), on_exchange=exchanges.append) is None
+    assert exchanges[0].steps == 3
+
+
+def test_a_call_that_has_waited_long_gets_fewer_signs_of_life(monkeypatch):
+    async def serve():
+        async def wait(tasks, timeout):
+            gaps_s.append(timeout)
+            if sum(gaps_s) > 60:
+                is_over.set()
+                await asyncio.gather(*tasks)
+
+        is_over = asyncio.Event()
+        with patch("asyncio.wait", wait):
+            request = test_utils.make_mocked_request(
+                "POST", "/", app=web.Application(), payload=Mock(total_bytes=0)
+            )
+            request.app.freeze()
+            await respond(request, is_over.wait, ENDING_GAP_S)
+
+    gaps_s = []
+    monkeypatch.setattr("hypersum.node.transport.monotonic", lambda: sum(gaps_s))
+    asyncio.run(serve())
+    assert (gaps_s[1], gaps_s[-1]) == (KEEPALIVE_S, ENDING_GAP_S) and len(gaps_s) < 30
+
+
+@pytest.mark.parametrize(("path", "more_s"), [(EndUpload.route(), ENDING_GAP_S), ("/v1/shards/00", 0)])
+def test_a_sender_bears_those_gaps_and_does_not_take_them_for_load(monkeypatch, path, more_s):
+    def read_body(_):
+        for _ in range(200):
+            clock.now_s += max(KEEPALIVE_S, min(more_s, GAP_SHARE * clock.now_s))
+            yield PAD
+        yield msgspec.msgpack.encode((200, None))
+
+    clock, transport = Mock(now_s=0), Mock(link=Link(), headers={})
+    for name, value in {"monotonic": lambda: clock.now_s, "read_body": read_body, "check": id}.items():
+        monkeypatch.setattr(f"hypersum.client.upload.exchange.{name}", value)
+    Exchange(transport, "node", SILENCE_S).run("POST", path, 0, [])
+    transport.take().sock.settimeout.assert_called_with(SILENCE_S + more_s)
+    assert transport.link.silence_s(clock.now_s) == SILENCE_S
 
 
 @pytest.mark.parametrize("taken", [0, 1_000_000, len(DATA)])

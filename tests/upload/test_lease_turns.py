@@ -56,7 +56,10 @@ def test_a_file_does_not_give_up_while_those_before_it_get_their_leases(cluster,
 
 
 @pytest.mark.parametrize("is_full", [False, True])
-def test_in_a_backlog_a_sender_is_kept_waiting_for_its_answer(cluster, monkeypatch, is_full):
+@pytest.mark.parametrize("has_queue", [False, True])
+def test_a_sender_is_kept_waiting_for_its_answer(cluster, monkeypatch, is_full, has_queue):
+    """Senders that never get a lease make no backlog, so their nodes would never hear of a queue."""
+
     async def serve():
         async def open_or_refer(*_):
             await has_waited.wait()
@@ -65,7 +68,7 @@ def test_in_a_backlog_a_sender_is_kept_waiting_for_its_answer(cluster, monkeypat
             return LEASE
 
         has_waited, app, routes = asyncio.Event(), web.Application(), Mock(_decode=AsyncMock())
-        routes._node.ingest.open_or_refer, routes._node.ingest.funnel.has_queue = open_or_refer, True
+        routes._node.ingest.open_or_refer, routes._node.ingest.funnel.has_queue = open_or_refer, has_queue
         app.router.add_post("/", partial(Routes._open_upload, routes))
         async with test_utils.TestClient(test_utils.TestServer(app)) as http, http.post("/") as response:
             sign_of_life = await response.content.readany()
@@ -73,7 +76,7 @@ def test_in_a_backlog_a_sender_is_kept_waiting_for_its_answer(cluster, monkeypat
             return sign_of_life, await response.content.read()
 
     monkeypatch.setattr("hypersum.server.routes._grant", lambda _: b"")
-    with patch("hypersum.protocol.api.CALL_S", 0):
+    with patch("hypersum.protocol.api.CALL_S", 0.001):
         chunks = asyncio.run(serve())
     with connect(cluster) as client, pytest.raises(DiskFull) if is_full else nullcontext():
         monkeypatch.setattr(client._transport, "stream", lambda *_: iter(chunks))

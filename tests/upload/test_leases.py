@@ -94,6 +94,13 @@ def test_leases_that_nobody_renews_make_no_backlog(clock):
     assert len(held.open_ids()) == leases.BACKLOG_LEASES and not held.backlog
 
 
+def test_a_new_coordinator_knows_of_a_backlog_before_any_sender_has_reached_it(clock):
+    held = Leases(catalog := Catalog(), {})
+    for number in range(leases.BACKLOG_LEASES):
+        opened(held, nonce=b"%d" % number)
+    assert Leases(catalog, catalog).backlog
+
+
 def test_a_new_coordinator_takes_an_upload_to_be_under_way_until_its_sender_could_have_asked(clock):
     opened(Leases(catalog := Catalog(), {}))
     successor = Leases(catalog, catalog)

@@ -6,7 +6,7 @@ committed, and none about data before that is on the nodes too.
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from time import monotonic
 from typing import Any, Protocol, TypeVar, cast
@@ -247,11 +247,15 @@ class Coordinator:
         """Calls of a kind start in order, a few in each turn of the loop, so commits and heartbeats go on."""
 
         async def answer(body: bytes) -> object:
-            async with self._begun[call.kind]:
-                async with self._starting[call.kind]:
-                    await asyncio.sleep(0)
-                return await self.answer(records.decode(body, BATCHED[call.kind]))
+            if kind is Place:
+                await gate.wait()
+            with gate.answering() if kind is Admit else nullcontext():
+                async with self._begun[call.kind]:
+                    async with self._starting[call.kind]:
+                        await asyncio.sleep(0)
+                    return await self.answer(records.decode(body, BATCHED[call.kind]))
 
+        kind, gate = BATCHED.get(call.kind), self.term.leases.gate
         for node in sorted((call.callers & self.state.quiet) - self.state.down):
             self.term.handle(Late(node))
         return await asyncio.gather(*(outcome(partial(answer, body)) for body in call.bodies))
@@ -391,7 +395,7 @@ class Coordinator:
                 self.term.appended_s = monotonic()
             self.rounds.wake.set()
         if verdict.ack or verdict.searches:  # A search may end in that refusal too.
-            await self.journal.secure()
+            await self.journal.secure(patiently=True)
         return Admitted(verdict, self.term.witness, proof=self.term.follower.signing.proof(self.term.witness))
 
     async def _sign_off(self, call: api.SignOff) -> None:

@@ -29,6 +29,7 @@ from hypersum.protocol.tls_names import key_host
 from hypersum.protocol.tokens import token_digest
 from hypersum.protocol.view import Grant, View, revocations_in
 from hypersum.protocol.witness import Proof, Witness
+from hypersum.store.gaps import Gaps
 from hypersum.work.site import all_of
 
 T = TypeVar("T")
@@ -93,6 +94,7 @@ class Follower:
         self._team = TeamHeartbeats(peers)
         self._crowds: dict[str, int] = {}  # How many nodes each control node last said were asking.
         self._denied: set[str] = set()  # The control nodes that refuse its secret.
+        self._gaps = Gaps(TRUST_VIEW_S)  # Between heartbeats.
         self._stagger = random.uniform(1, 2)  # All nodes lose the heartbeats at the same moment.
 
     def has_followed(self, within_s: float) -> bool:
@@ -246,6 +248,8 @@ class Follower:
                 frozenset(self.layout.members[node].address for node in nodes) - up
                 for nodes in (self.down, quiet)
             )
+        if self.term_id == heartbeat.witness.term_id:
+            self._gaps.note(min(REJOIN_S, monotonic() - self.heard_s), monotonic())
         self.view, self.heartbeat, self.heard_s = view, heartbeat, monotonic()
         if heartbeat.follows_s <= running_s():  # Or it is from before the machine's last boot.
             self._current_s = max(self._current_s, heartbeat.follows_s)
@@ -317,11 +321,10 @@ class Follower:
         """A few workers never hold back, so that a catalog which has been emptied soon hears of its past."""
         workers = (m.id for m in self.view.members if m.state == "in" and not m.control) if self.view else ()
         size = self.cluster_size()
-        return (
-            min(size, PROMPT_NODES)
-            if size > PROMPT_NODES and self.me.id in nsmallest(PROMPT_NODES, workers)
-            else size
-        )
+        if size <= PROMPT_NODES or self.me.id in nsmallest(PROMPT_NODES, workers):
+            return min(size, PROMPT_NODES)
+        # A coordinator whose heartbeats have been slow has time for as many times fewer joins.
+        return round(size * max(1, self._gaps.patience_s(monotonic())))
 
     def _is_adrift(self) -> bool:
         return self._is_forgotten() and not self.is_hung()  # A join would put it back into service.

@@ -27,7 +27,7 @@ from hypersum.errors import (
     Stale,
     Unavailable,
 )
-from hypersum.node import assembly
+from hypersum.node import assembly, steps
 from hypersum.node.captures import Captures
 from hypersum.node.compacting import Joined, joined
 from hypersum.node.counting import Counting
@@ -99,7 +99,8 @@ class Ingest:
     async def open_or_refer(self, call: uploads.OpenUpload, grant: bytes) -> uploads.Lease:
         """Senders start at the control nodes. In a crowd, each costs those only one prompt reply."""
         follower, layout = self.follower, self.follower.layout
-        crowded = self._opening >= FEW_SENDERS or (follower.heartbeat and follower.heartbeat.pause_s)
+        is_backlog = follower.heartbeat and follower.heartbeat.pause_s
+        crowded = self._opening >= FEW_SENDERS or is_backlog or self.funnel.has_queue
         spared = follower.me.control and len(layout.members) >= SPARE_CONTROL_FROM
         if crowded and spared and (others := follower.some_workers(REFERRALS)):
             return uploads.Lease("", (), frozenset(), ask={member.id: member.address for member in others})
@@ -176,6 +177,7 @@ class Ingest:
                 break
             await holders.confirm(admitted.restarted)
         await self.follower.remember(admitted.witness, admitted.proof)
+        steps.note()
         equals = admitted.verdict.equals
         if staying := {one.upload: True for one in equals if await holders.are_no_safer_than(one)}:
             return await self._offer(replace(offer, whole={**offer.whole, **staying}), ticket, holders)

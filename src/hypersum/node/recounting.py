@@ -18,6 +18,7 @@ from hypersum.capture.sample import Query
 from hypersum.capture.searching import search
 from hypersum.capture.streams import StoredPiece
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
+from hypersum.node import steps
 from hypersum.node.captures import Captures
 from hypersum.node.carries import is_carry
 from hypersum.node.counting import Counting
@@ -331,7 +332,9 @@ class NodePieces:
     async def search(self, segment: Segment, index: int, query: Query) -> bytes:
         sample = segment.pieces[index].census.sample
         call = SearchPiece(source_of(segment, index), query, bool(sample and sample.is_ordered))
-        return await self._ask_holder(call, call.source)
+        found = await self._ask_holder(call, call.source)
+        steps.note()
+        return found
 
     async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
         assert segment.stored

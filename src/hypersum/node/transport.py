@@ -24,11 +24,12 @@ from aiohttp import web
 
 from hypersum.client.net.transport import least_round_trip_s
 from hypersum.errors import Corrupt, Denied, DiskFull, HypersumError, NotFound, Unavailable, from_status
+from hypersum.node import steps
 from hypersum.node.pool import Pool
 from hypersum.plan import records
 from hypersum.protocol.api import DISK_HEADER, Call
 from hypersum.protocol.messages import PROTOCOL
-from hypersum.protocol.uploads import PAD, unwrap
+from hypersum.protocol.uploads import GAP_SHARE, unwrap
 
 T = TypeVar("T")
 R = TypeVar("R", bound=web.StreamResponse)
@@ -39,6 +40,7 @@ KEEPALIVE_S = 0.5
 SILENCE_S = 10.0
 SILENCE_IF_DOWN_S = 1.5
 SUSPECT_S = 3.0
+QUEUED_GAP_S = SUSPECT_S / 2  # For calls of which hundreds may wait on one node, just when it is busy.
 KEEP_ADDRESS_S = 10  # A machine that replaces another under its name may have a new one.
 BUFFER_BYTES = 2**19  # aiohttp holds up to twice this for each stream.
 POOLED_BYTES = 2**19  # Moving this much costs more than a new handshake.
@@ -218,12 +220,21 @@ def unpooled_if_large(request: web.Request, response: R) -> R:
 
 
 async def keep_alive(
-    request: web.Request, work: Awaitable[bytes], *, pad: bytes, content_type: str
+    request: web.Request,
+    work: Awaitable[bytes],
+    *,
+    pad: bytes | Callable[[], bytes],
+    content_type: str,
+    silent_s: float | None = None,
+    longest_gap_s: float = 0,
 ) -> web.StreamResponse:
-    """Respond with what `work` returns, and send `pad` now and then until it does."""
-    task = asyncio.ensure_future(work)
+    """Respond with what `work` returns. From `silent_s` on, send `pad` now and then until it does.
+
+    The gaps grow with the wait, up to `longest_gap_s`, or a long queue would take all of a node's time.
+    """
+    task, began_s = asyncio.ensure_future(work), monotonic()
     try:
-        await asyncio.wait([task], timeout=KEEPALIVE_S)
+        await asyncio.wait([task], timeout=silent_s or KEEPALIVE_S)
         if task.done() and len(task.result()) <= WRITE_BYTES:
             return unpooled_if_large(request, web.Response(body=task.result(), content_type=content_type))
         response = unpooled_if_large(request, web.StreamResponse(headers={"Content-Type": content_type}))
@@ -232,8 +243,9 @@ async def keep_alive(
         while not task.done():
             if IS_STUCK in request.app and request.app[IS_STUCK]():
                 raise Unavailable("this node's disk hangs, or it can call no other")
-            await response.write(pad)
-            await asyncio.wait([task], timeout=KEEPALIVE_S)
+            await response.write(pad() if callable(pad) else pad)
+            gap_s = min(longest_gap_s, GAP_SHARE * (monotonic() - began_s))
+            await asyncio.wait([task], timeout=max(KEEPALIVE_S, gap_s))
         body = memoryview(task.result())
         for start in range(0, len(body), WRITE_BYTES):
             await response.write(body[start : start + WRITE_BYTES])
@@ -252,9 +264,14 @@ async def outcome(work: Callable[[], Awaitable[object]]) -> bytes:
         return records.encode((failure.status, str(failure)))
 
 
-async def respond(request: web.Request, work: Callable[[], Awaitable[object]]) -> web.StreamResponse:
+async def respond(
+    request: web.Request, work: Callable[[], Awaitable[object]], longest_gap_s: float = 0
+) -> web.StreamResponse:
     """Answer a peer. The status is in the body, since an error may come after the headers."""
-    return await keep_alive(request, outcome(work), pad=PAD, content_type="application/msgpack")
+    with steps.counted() as pad:
+        return await keep_alive(
+            request, outcome(work), pad=pad, content_type="application/msgpack", longest_gap_s=longest_gap_s
+        )
 
 
 async def first_answer(attempts: Iterable[Callable[[], Awaitable[T]]], patience_s: float | None) -> T:

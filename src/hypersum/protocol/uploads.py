@@ -24,6 +24,9 @@ MAX_PLACED = 16  # Stripes in one call.
 # An upload that isn't heard of for this long is given up. Until then its blobs stay, and a drain waits.
 LEASE_S, RESUMABLE_LEASE_S = 30.0, 120.0
 PAD = b"\xc1"  # The one byte that starts no MessagePack value. A node sends it while it works on a reply.
+STEP = b"\xc0"  # In its place, one for each step that the work has got further. No reply starts with it.
+# The padding of `EndUpload` may have gaps of this share of the wait so far, and of up to so long.
+GAP_SHARE, ENDING_GAP_S = 0.2, 4.0
 
 Index = Annotated[int, Meta(ge=0, lt=2**20)]
 ShardSize = Annotated[int, Meta(ge=1, le=MAX_SHARD_BYTES)]
@@ -35,7 +38,7 @@ def stripe_blob(upload: str, first_piece: int, pieces: int) -> str:
 
 def unwrap(reply: bytes) -> msgspec.Raw:
     """Return a padded reply's value, or raise its error."""
-    status, value = msgspec.msgpack.decode(reply.lstrip(PAD), type=tuple[int, msgspec.Raw])
+    status, value = msgspec.msgpack.decode(reply.lstrip(PAD + STEP), type=tuple[int, msgspec.Raw])
     if status != 200:
         raise from_status(status, msgspec.msgpack.decode(value, type=str))
     return value

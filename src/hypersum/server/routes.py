@@ -21,6 +21,7 @@ from hypersum.node.seals import Ticket
 from hypersum.node.transport import (
     POOLED_BYTES,
     PROTOCOL_HEADER,
+    QUEUED_GAP_S,
     STAYS_POOLED,
     as_error,
     keep_alive,
@@ -35,7 +36,17 @@ from hypersum.plan import records
 from hypersum.plan.stored import CAPTURES, Ref, Stored, quoted_bytes
 from hypersum.protocol import api, uploads
 from hypersum.protocol.jobs import TOKEN_DIGITS
-from hypersum.protocol.messages import PROTOCOL, PassCarry, Read, ReserveFrom, SaveBlob, WantRoom
+from hypersum.protocol.messages import (
+    PROTOCOL,
+    AskAll,
+    Forward,
+    Join,
+    PassCarry,
+    Read,
+    ReserveFrom,
+    SaveBlob,
+    WantRoom,
+)
 from hypersum.protocol.tokens import LIMITED, token_digest
 from hypersum.server import access_log, budget, door, metrics
 from hypersum.server.bodies import read_body
@@ -246,11 +257,13 @@ class Routes:
             call = records.decode(await self._body(request), kind)
         self._rights.check(request, call)
         self._check_ticket(request, getattr(call, "ticket", b""))
+        gap_s = QUEUED_GAP_S if kind in (Forward, AskAll, Join) else 0
         if isinstance(call, uploads.EndUpload | uploads.SendBundle) and request[_TOKEN].role != "node":
             seals = self._node.ingest.seals  # A resumed upload's ticket may be from an earlier token.
             ticket = replace(seals.open(call.ticket, Ticket), grant=_grant(request))
             call = replace(call, ticket=seals.seal(ticket))
-        return await respond(request, partial(handler, call))
+            gap_s = uploads.ENDING_GAP_S * (kind is uploads.EndUpload)
+        return await respond(request, partial(handler, call), gap_s)
 
     async def _put_blob(self, request: web.Request) -> web.StreamResponse:
         async with self._node.storage.receiving(blob := _blob(request), request.content.iter_any()) as draft:
@@ -320,7 +333,7 @@ class Routes:
         return await self._ask(ReserveFrom((await self._decode(request, api.Reserve)).avoid))
 
     async def _open_upload(self, request: web.Request) -> web.StreamResponse:
-        """In a backlog the sender keeps its place. Were it to ask again, each answer would come too late."""
+        """The sender keeps its place. Were it to ask again, each answer might come too late."""
         self._check_tap(request, (call := await self._decode(request, uploads.OpenUpload)).tap)
         opening = partial(self._node.ingest.open_or_refer, call, _grant(request))
 
@@ -332,9 +345,9 @@ class Routes:
                     raise
                 return door.failure_json(error)  # It is too late for a status.
 
-        if self._node.ingest.funnel.has_queue:
-            return await keep_alive(request, in_turn(), pad=b" ", content_type=JSON)
-        return await _in_time(opening())
+        # With no known queue the fault may be this node's, and its silence has the sender ask another too.
+        silent_s = None if self._node.ingest.funnel.has_queue else api.CALL_S
+        return await keep_alive(request, in_turn(), pad=b" ", content_type=JSON, silent_s=silent_s)
 
     async def _drop_upload(self, request: web.Request) -> web.Response:
         self._check_ticket(request, (call := await self._decode(request, uploads.DropUpload)).ticket)

@@ -125,15 +125,21 @@ class Journal:
         if changes := _journalled(puts, deletes):
             self._unwritten, self._changed = self._unwritten.then(changes), commit
 
-    async def secure(self) -> None:
-        """Return once all staged changes are committed and on the nodes."""
+    async def secure(self, *, patiently: bool = False) -> None:
+        """Return once all staged changes are committed and on the nodes.
+
+        It waits `patiently` for as long as a write is under way and none has failed.
+        """
         await self._commits.flush()
-        if (wanted := self._changed) > self.written:
+        wanted = self._changed
+        while wanted > self.written:
             self._wanted.set()
             try:
                 async with asyncio.timeout(PATIENCE_S), self._progressed:
                     await self._progressed.wait_for(lambda: self.written >= wanted)
             except TimeoutError:
+                if patiently and self._writing and not self._failure:
+                    continue
                 cause = self._failure or "the nodes are slow to answer"
                 raise Unavailable(
                     f"the catalog's last changes are not yet copied to the nodes: {cause}"

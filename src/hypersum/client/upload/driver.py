@@ -96,7 +96,9 @@ class Upload:
         self._threads = 0  # One for each running job, and for each cancelled one that has yet to end.
         self._sent: dict[tuple[int, int], int] = {}  # Of each shard, at the furthest.
         self._file_bytes: dict[int, int] = {}  # The same of each piece.
-        self._failure: HypersumError = Unavailable(f"the upload has got no further for {self.timeout_s:g} s")
+        self._steps = 0  # And of a node's work on it. To do them again is to get no further.
+        self._timed_out = Unavailable(f"the upload has got no further for {self.timeout_s:g} s")
+        self._failure: HypersumError = self._timed_out
         self._advanced_s, self._settled, self._told = monotonic(), 0, 0
         self._reaching = threading.Lock()
         self._spool: Growing | None = None
@@ -252,12 +254,12 @@ class Upload:
                 self.on_sent(sent)
             if spreading.progress.settled > self._settled or any(map(self._may_take_long, self._running)):
                 self._settled, self._advanced_s = max(self._settled, spreading.progress.settled), monotonic()
-            # A call for a lease ends in time by itself, and knows the cause.
-            if (
-                not self._left_s()
-                and not spreading.ack
-                and not any(isinstance(j, OpenUpload) for j in self._running)
-            ):
+            for exchange in (attempt.exchange for attempt in self._running.values()):
+                if exchange and exchange.steps > self._steps:
+                    self._steps, self._advanced_s = exchange.steps, monotonic()
+            # A call for a lease knows the cause, and soon ends by itself unless it is kept in a queue.
+            grace_s = self.patience_s * any(isinstance(job, OpenUpload) for job in self._running)
+            if not (spreading.ack or self._left_s(grace_s)):
                 raise self._failure
             if bookmark:
                 bookmark.save_if_due(spreading.progress)
@@ -289,8 +291,8 @@ class Upload:
         self._failure = outcome
         self.on_retry(outcome)
 
-    def _left_s(self) -> float:
-        return max(0, self._advanced_s + self.timeout_s - monotonic())
+    def _left_s(self, grace_s: float = 0) -> float:
+        return max(0, self._advanced_s + self.timeout_s + grace_s - monotonic())
 
     def _start(self, job: Job) -> None:
         def perform() -> None:
@@ -357,6 +359,10 @@ class Upload:
                 try:
                     lease = self.call(call, patience_s=patience_s, busy_s=left_s, via=via)
                 except Unreachable as error:
+                    if 2 * patience_s < min(
+                        self.patience_s, self.timeout_s
+                    ):  # So short a call shows nothing.
+                        raise self._timed_out from error
                     self.transport.unanswered = error
                     raise
                 link.note_lease(lease, call.doubted, monotonic() - began_s)

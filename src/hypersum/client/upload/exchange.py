@@ -20,7 +20,7 @@ from hypersum.client.net.transport import Transport, Unreachable, check, network
 from hypersum.client.upload.turns import Turn
 from hypersum.protocol.api import DISK_HEADER
 from hypersum.protocol.stripes import Bytes
-from hypersum.protocol.uploads import unwrap
+from hypersum.protocol.uploads import ENDING_GAP_S, GAP_SHARE, PAD, STEP, EndUpload, unwrap
 
 LISTEN_S = 0.25
 
@@ -33,6 +33,7 @@ class Exchange:
         self._disk, _, self._address = endpoint.rpartition("@")
         self._connection: HTTPSConnection | None = None
         self._cancelled = False
+        self.steps = 0  # That its node has told of.
 
     def cancel(self) -> None:
         """Make `run` fail soon. Any thread may call this."""
@@ -64,14 +65,21 @@ class Exchange:
             finally:
                 self._turn.stand_aside()
             with network_errors(self._address):
-                connection.sock.settimeout(self._silence_s)
+                (sock := connection.sock).settimeout(self._silence_s)
                 connection.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
-                heard_s, parts = monotonic(), []
+                heard_s, parts = monotonic(), list[bytes]()
+                began_s, gap_s = heard_s, 0.0  # A silence that the node may keep on purpose.
                 check(response := connection.getresponse())
                 for part in read_body(response):
-                    link.note_gap(monotonic() - heard_s, heard_s := monotonic())
+                    link.note_gap(monotonic() - heard_s - gap_s, heard_s := monotonic())
                     link.heard_s = heard_s
-                    parts.append(part)
+                    reply = part if parts else part.lstrip(PAD + STEP)
+                    self.steps += part.count(STEP, 0, len(part) - len(reply))
+                    if reply:
+                        parts.append(reply)
+                    elif path == EndUpload.route():
+                        gap_s = min(ENDING_GAP_S, GAP_SHARE * (heard_s - began_s))
+                        sock.settimeout(self._silence_s + gap_s)
                 value = unwrap(b"".join(parts))
         except BaseException as error:
             if isinstance(error.__cause__, TimeoutError):  # The next to fall silent gets a little longer.

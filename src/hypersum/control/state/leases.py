@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from math import inf
 from time import monotonic
 
+from hypersum.control.state.offer_gate import OfferGate
 from hypersum.plan import records
 from hypersum.protocol.api import Upload
 from hypersum.protocol.uploads import COMPACTION, LEASE_S, RESUMABLE_LEASE_S, OpenUpload
@@ -41,7 +42,9 @@ class Leases:
         self._by_nonce: dict[tuple[str, bytes], str] = {}
         self._ended: OrderedDict[str, None] = OrderedDict()  # A renewal may come after the end.
         self._unsaved: set[str] = set()
-        self._changed_s = self.large_ended_s = -inf
+        # A backlog outlasts its coordinator, and its senders may take long to reach the next.
+        self._changed_s, self.large_ended_s = monotonic() + LEASE_S, -inf
+        self.gate = OfferGate()
         for key in (key for key in entries if key.startswith(LEASES)):
             tap, term_s = records.decode(entries[key], tuple[str, float])
             asked_s = monotonic() + FINDING_S  # It may be a close's, and its sender can't yet say so.
@@ -59,7 +62,8 @@ class Leases:
     def backlog(self) -> bool:
         """Whether so many uploads are under way that none gains from a prompt answer."""
         least = BACKLOG_LEASES * max(1, len(self._by_tap) / BACKLOG_TAPS)
-        return len(self._leases) >= least and monotonic() - self._changed_s < LEASE_S / 3
+        are_many = len(self._leases) >= least and monotonic() - self._changed_s < LEASE_S / 3
+        return are_many or bool(self.gate.waiting)
 
     @property
     def has_large_file(self) -> bool:
