@@ -52,6 +52,7 @@ def test_a_copy_that_comes_meanwhile_counts_once_and_wastes_no_work(judged):
 @pytest.mark.parametrize("expires", [False, True])
 def test_it_is_judged_afresh_if_one_of_its_days_goes_meanwhile(judged, expires):
     async def scenario(days):
+        days.listed_taps = "a", "b"  # So its first offer is its last.
         await days.send(capture(1000, slice(3)), tap="b")
         judged.clear()
         sending = asyncio.ensure_future(days.send(capture(0)))
