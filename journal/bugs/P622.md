@@ -1,0 +1,8 @@
+# P622: A time or counter straight after an interface's name passes for another interface
+
+- **Found by** an independent tester of the fixes to counting.
+- **How it showed:** `tcpdump -w eth0%Y%m%d%H%M%S.pcap` was restarted with a short overlap. One of its two files was refused, and the day had 34 of 50 packets. A long overlap is refused too if each writer stamps its own packets, as in the script. The names `eth0`, `eth01` and `eth02` of `tcpdump -C -w eth0` fall under the same rule, as do `eth0run1` and `eth0run2`. The code before [telling writers apart](../telling-writers-apart.md) was exact, and release 0.7.0 refuses such files too.
+- **Promise:** A restarted writer's overlapping files count once (docs/captures.md).
+- **Cause:** `_SOURCE` in `plan/writers.py` takes all the digits and letters that follow for the interface's name, and `NAMED_APART` overrules all else.
+- **Suggested fix:** Let an interface's number have at most five digits and no leading zero.
+- **Test:** `tests/finds/core/p622_a_counter_after_an_interface_names_another.py`.
