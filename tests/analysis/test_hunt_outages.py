@@ -42,5 +42,5 @@ def test_a_tap_that_was_back_before_midnight_has_another_outage():
 
 
 def test_an_outsider_that_came_by_for_some_days_has_no_lasting_outage():
-    store = store_of(lambda day, _: [cells("198.51.100.7", HOST, 500)] * (day in DAYS[2:5]), DAYS[1:7])
+    store = store_of(lambda day, _: [cells("198.51.100.7", "10.8.0.1", 500)] * (day in DAYS[2:5]), DAYS[1:7])
     assert news(store, THIRD, baseline_days=4) == []
