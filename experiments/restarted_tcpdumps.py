@@ -1,6 +1,6 @@
 """Restarts a real tcpdump with an overlap while several cores send, and counts its files with `build`.
 
-    unshare -n python -m experiments.restarted_tcpdumps record FOLDER RUNS
+    unshare -n sh -c 'ip link set lo up; python -m experiments.restarted_tcpdumps record FOLDER RUNS'
     python -m experiments.restarted_tcpdumps count FOLDER
 
 Each packet is numbered, so the right count is that of the distinct frames. See journal/overlapping-files.md.

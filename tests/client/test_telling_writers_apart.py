@@ -47,13 +47,25 @@ def test_unicast_frames_between_two_rotations_count_for_each(names, order, reque
     count_named([quiet_links(*names)[at] for at in order])
 
 
+def build_as(folder, files, packets):
+    for name, own in files:
+        write(folder / "east" / name, wire.pcap(own))
+    run("build", folder / "east", "--out", folder / "store", "--jobs", "1")
+    assert cells_of(folder / "store", day_of(NOON_US // HOUR_US)) == wire.cells(packets)
+
+
 def test_build_waits_for_the_files_that_tell(tmp_path):
     """It begins with the largest, which are the two that look like a restart."""
-    for name, own in (files := quiet_links("red-", "blue-")):
-        write(tmp_path / "east" / name, wire.pcap(own))
-    run("build", tmp_path / "east", "--out", tmp_path / "store", "--jobs", "1")
-    packets = [one for _, own in files for one in own]
-    assert cells_of(tmp_path / "store", day_of(NOON_US // HOUR_US)) == wire.cells(packets)
+    files = quiet_links("red-", "blue-")
+    files[0] = files[0][0], files[0][1][50:]
+    build_as(tmp_path, files, [one for _, own in files for one in own])
+
+
+@pytest.mark.parametrize("common", [6, 30])
+def test_build_waits_for_the_files_before_a_rotation_at_one_packet(tmp_path, common):
+    old = later(new := numbered(300, 300_000), 2)
+    files = {"1.pcap": old[:5], "2.pcap": new[2:5], "3.pcap": old[5 : 5 + common], "4.pcap": new[5:]}
+    build_as(tmp_path, files.items(), new)
 
 
 def busy_links():
@@ -89,6 +101,12 @@ def test_a_short_restart_of_two_interfaces_counts_once(names):
         count_named(files, packets)
 
 
+def test_an_interface_that_was_restarted_earlier_is_no_predecessor():
+    packets = numbered(800, 150_000)
+    files = {"eth1-old": packets[1:390:2], "eth0-old": packets[:406:2], "eth0-new": later(packets[400::2], 1)}
+    count_named(files.items(), packets[::2] + files["eth1-old"])
+
+
 @either_order
 def test_named_threads_that_each_get_every_packet_are_no_restart(order):
     packets = numbered(1500)
@@ -102,8 +120,30 @@ def test_a_restart_does_not_last_from_file_to_file_but_slices_may():
 
     packets = numbered(1350, US)
     count_named(files(0), packets)
+    for order in 1, -1:
+        with pytest.raises(Refused, match="--separate"):
+            count_named(files(2)[::order])
+
+
+def test_nor_does_it_go_through_many_files_under_two_names():
+    packets, names = numbered(800, 1000), ("red", "blue")
+    files = [(f"{names[at % 2]}-{at}", later(packets[50 * at : 50 * at + 100], at % 2)) for at in range(15)]
+    count_named(files[:12], packets[:650])
     with pytest.raises(Refused, match="--separate"):
-        count_named(files(2))
+        count_named(files)
+
+
+def test_one_interfaces_restart_does_not_make_the_other_its_successor():
+    before, (one, other) = later(numbered(300, 1000), -US), busy_links()
+    files = [("red-1", before), ("red-2", later(before[200:], 1)), ("red-3", one), ("blue-3", other)]
+    count_named(files, before + one + other)
+
+
+@pytest.mark.xfail(strict=True, reason="P525: copies before the overlap pair with copies within it")
+@either_order
+def test_slices_may_overlap_amid_a_mirrors_copies(order):
+    packets = mirrored(numbered(100, 1000), 6)
+    count_as([packets[:304], packets[302:]][::order], packets)
 
 
 @either_order
@@ -127,5 +167,5 @@ def test_time_slices_of_a_file_whose_interfaces_take_turns_count_once(order):
 
 @either_order
 def test_a_floods_frames_before_an_overlap_are_not_those_after_it(order):
-    packets = numbered(400, 500, lambda n: 0 if n in (198, 210) else n)
+    packets = numbered(400, 500, lambda n: 0 if n in (199, 208) else n)
     count_as([packets[:208], later(packets[200:], 1)][::order], packets)

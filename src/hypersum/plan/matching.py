@@ -303,6 +303,9 @@ class Matching:
         """An earlier append of the other may have ended with that file's first packet."""
         return any(not side.first and side.unpaired()[0] <= 1 for side in self._sides)
 
+    def is_short(self) -> bool:
+        return self._pairs < FEED
+
     def is_long(self) -> bool:
         ours, theirs = (own["time_us"] for own in self._first_pairs)
         return len(np.unique(ours[ours == theirs])) >= ENOUGH_MARKS

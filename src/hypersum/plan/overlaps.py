@@ -52,6 +52,7 @@ class Collated(Struct, frozen=True):
     is_shared: bool = False  # They have packets in common that can't be left out.
     is_apart: bool = False  # All their common time was read, and no header is in both.
     writers: Writers = Writers.UNKNOWN  # What was known of them.
+    is_doubtful: bool = False  # Their tap's other files could change the answer.
 
     def answers(self, collation: Collation) -> bool:
         return self.is_apart or self.was_known or (not collation.known and self.writers == collation.writers)

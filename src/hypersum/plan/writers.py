@@ -5,9 +5,10 @@ some of the same frames. Two files alone can't always tell these apart. See jour
 """
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from enum import IntEnum
 from functools import lru_cache
+from itertools import chain, islice
 
 from hypersum.capture.sample import US
 from hypersum.plan.ledger import Ledger
@@ -17,7 +18,10 @@ from hypersum.plan.spans import HOUR_US, Span, meet, own_span
 SKEW_US = 10_000  # At worst. Linux reads the clock anew for each writer.
 PAUSE = 8  # A writer goes on if its pause is at most so many times as long as it was seen beside the other.
 LEAD = 4  # Two files keep in step if their common time is so many times as long as the elder's lead.
-RESTART_US = 600 * US
+RESTART_US, RESTART_FILES = (
+    600 * US,
+    12,
+)  # The most that a restart's overlap takes, if it goes through several.
 DATE_DIGITS = 6
 _SOURCE = re.compile(
     r"(?<![a-z0-9])(?:v?eth|en[ops]|em|bond|br|[vw]lan|igb|ixl?|port|if|iface|thread)\d+(?:[a-z]+\d+)*"
@@ -47,6 +51,10 @@ def _are_named_apart(*names: str) -> bool:
     return bool(ours - theirs and theirs - ours)
 
 
+def _is_dated(name: str) -> bool:
+    return sum(map(str.isdigit, name)) >= DATE_DIGITS
+
+
 def _length(span: Span) -> int:
     """It is negative for the pause between two that don't meet."""
     return span[1] - span[0]
@@ -67,8 +75,9 @@ class _File:
         self.name, self.pattern, self._tap, self._ledger = own.name, _pattern(own.name), own.tap, ledger
 
     def _may_have_written(self, name: str, other: "_File") -> bool:
-        """A short number may be a counter too, unless the other's pattern has it."""
-        if other.pattern in (self.pattern, pattern := _pattern(name)):
+        """In a name without a time, any number may be the counter, unless the other's pattern has it."""
+        pattern = _pattern(name)
+        if _is_dated(name) or other.pattern in (self.pattern, pattern) or _are_named_apart(name, self.name):
             return pattern == self.pattern
         return re.split(r"\d+", pattern[0]) == re.split(r"\d+", self.pattern[0])
 
@@ -95,35 +104,48 @@ class _File:
     def is_rotated(self) -> bool:
         """Whether its name has a time, or its pattern has other files."""
         others = (one.name for one in reversed(self._ledger.receipts) if one.tap == self._tap)
-        is_dated = sum(map(str.isdigit, self.name)) >= DATE_DIGITS
-        return is_dated or any(name != self.name and _pattern(name) == self.pattern for name in others)
+        return _is_dated(self.name) or any(
+            name != self.name and _pattern(name) == self.pattern for name in others
+        )
 
-    def follows_a_run(self) -> bool:
-        """Whether two of its tap's files ended with one run, within the hour before it."""
+    def rotates_with(self, other: "_File") -> bool:
+        """Whether they begin together, and their writers' files ended with one run in the hour before."""
 
-        def ends_before(key: str, end: int) -> bool:
+        def ends_before(key: str, end: int, own: _File, its: _File) -> bool:
             if (index := self._ledger.index_of(key)) is None:
                 return False
             one = self._ledger.receipts[index]
-            is_its_end = one.tap == self._tap and end == one.segment.end
-            return is_its_end and 0 <= self.span[0] - own_span(one, HOUR_US)[1] <= HOUR_US
+            return (
+                (one.tap, one.segment.end) == (self._tap, end)
+                and 0 <= self.span[0] - own_span(one, HOUR_US)[1] <= HOUR_US
+                and own._may_have_written(one.name, its)
+                and self._ledger.sequel(one.segment) is None
+            )
 
-        return any(
-            ends_before(key, one.ours[-1][1]) and ends_before(one.other, one.theirs[-1][1])
+        return abs(self.span[0] - other.span[0]) <= SKEW_US and any(
+            ends_before(key, one.ours[-1][1], self, other)
+            and ends_before(one.other, one.theirs[-1][1], other, self)
             for key, commons in self._ledger.commons.items()
             for one in commons
         )
 
 
+def _along(one: _File, other: _File, reach: Callable[[_File], int]) -> Iterator[Span]:
+    """Yield the common time of each further pair of files that their run goes through, in one direction."""
+    while True:
+        short, one = sorted((one, other), key=reach)
+        if not (further := [own for own in short.joined_with(one) if reach(own) > reach(short)]):
+            return
+        yield meet(one.span, (other := further[0]).span)
+
+
 def _is_lasting(one: _File, other: _File) -> bool:
     """Whether their writers have had the same packets, from file to file, for longer than a restart takes."""
-    end_us = min(one.span[1], other.span[1])
-    while True:
-        one, later = sorted((one, other), key=lambda own: own.span)
-        if not (before := [own for own in later.joined_with(one) if own.span[0] < later.span[0]]):
-            return False
-        if end_us - max(one.span[0], (other := before[0]).span[0]) > RESTART_US:
-            return True
+    ways = _along(one, other, lambda own: -own.span[0]), _along(one, other, lambda own: own.span[1])
+    further = list(islice(chain(*ways), RESTART_FILES - 1))
+    times_us = [*meet(one.span, other.span), *chain(*further)]
+    are_many = len(further) + 2 > RESTART_FILES and one.pattern != other.pattern
+    return bool(further) and (are_many or max(times_us) - min(times_us) > RESTART_US)
 
 
 def writers_of(new: Receipt, earlier: Receipt, ledger: Ledger) -> Writers:
@@ -131,8 +153,7 @@ def writers_of(new: Receipt, earlier: Receipt, ledger: Ledger) -> Writers:
         return Writers.NAMED_APART
     one, other = _File(new, ledger), _File(earlier, ledger)
     lead_us, common_us = abs(one.span[0] - other.span[0]), _length(meet(one.span, other.span))
-    rotate_together = lead_us <= SKEW_US and one.follows_a_run()  # As `tcpdump -G` may on a quiet link.
-    if rotate_together or one.joined_with(other) or other.joined_with(one):
+    if one.rotates_with(other) or one.joined_with(other) or other.joined_with(one):
         return Writers.LASTING if _is_lasting(one, other) else Writers.RESTARTED
     if one.goes_on_beside(other) or other.goes_on_beside(one):
         return Writers.BESIDE

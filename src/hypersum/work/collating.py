@@ -15,7 +15,7 @@ from hypersum.capture.holes import Holes, joined
 from hypersum.capture.prints import PRINT
 from hypersum.capture.sample import US, Query
 from hypersum.errors import NotFound
-from hypersum.plan.matching import FEED, Matching, Side, alignment, are_shared, share_a_stray
+from hypersum.plan.matching import Matching, Side, alignment, are_shared, share_a_stray
 from hypersum.plan.overlaps import Collated, Collation, known_between, paired_elsewhere
 from hypersum.plan.receipt import Common, Segment
 from hypersum.plan.sharing import Doubtful, MayRepeat, refusal
@@ -50,18 +50,13 @@ async def collate(
             if job.sign_us is not None and not restored:
                 raise refusal(job.other) from error.__cause__
             found.append(replace(_nothing(job), is_shared=job.sign_us is not None))
-        if insists and _is_doubtful(found[-1]):
+        if insists and job.writers < Writers.BESIDE and (found[-1].is_doubtful or found[-1].is_shared):
             raise Doubtful(f"it has packets in common with {job.other.origin}")
     return found
 
 
 def _nothing(job: Collation) -> Collated:
     return Collated(job.other.upload, bool(job.known), writers=job.writers)
-
-
-def _is_doubtful(found: Collated) -> bool:
-    is_short = bool(found.common and sum(end - first for first, end in found.common.ours) < FEED)
-    return found.writers < Writers.BESIDE and not found.was_known and (is_short or found.is_shared)
 
 
 class _Reader(Side):
@@ -166,6 +161,7 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
         holds = await _follow(matching := Matching(own, other, starts, job), own, other)
         is_known = bool(job.known and own.common)
         if is_known or (holds and matching.is_whole()):
+            nothing = replace(nothing, is_doubtful=not is_known and matching.is_short())
             is_proven = is_known or await asyncio.to_thread(matching.is_telling)
             common = Common(job.other.key, job.other.sure_file, own.common, other.common)
             if not is_proven and matching.is_one_packet():
