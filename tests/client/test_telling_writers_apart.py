@@ -167,5 +167,5 @@ def test_time_slices_of_a_file_whose_interfaces_take_turns_count_once(order):
 
 @either_order
 def test_a_floods_frames_before_an_overlap_are_not_those_after_it(order):
-    packets = numbered(400, 500, lambda n: 0 if n in (199, 208) else n)
-    count_as([packets[:208], later(packets[200:], 1)][::order], packets)
+    packets = numbered(400, 500, lambda n: 0 if n in (198, 202) else n)
+    count_as([packets[:202], later(packets[200:], 1)][::order], packets)

@@ -10,7 +10,7 @@ from enum import IntEnum
 from functools import lru_cache
 from itertools import chain, islice
 
-from hypersum.capture.sample import US
+from hypersum.capture.sample import US, read_marks
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.spans import HOUR_US, Span, meet, own_span
@@ -60,6 +60,16 @@ def _length(span: Span) -> int:
     return span[1] - span[0]
 
 
+def _sure_span(receipt: Receipt) -> Span:
+    """A stray leaves only the second of an end known, and a file's neighbours would seem to lie beside it."""
+    (first_us, last_us), sample = own_span(receipt, HOUR_US), receipt.segment.census.sample
+    if not (sample and receipt.strays):
+        return first_us, last_us
+    times_us = sample.first_us, sample.last_us, *(mark.time_us for mark in read_marks(sample.marks or b""))
+    within = [time_us for time_us in times_us if first_us <= time_us <= last_us]
+    return min(within, default=first_us), max(within, default=last_us)
+
+
 class _File:
     """A receipt with the others of its file, in one day."""
 
@@ -70,7 +80,7 @@ class _File:
         self.keys = {one.segment.key for one in self.parts}
         commons = *own.commons, *(one for key in self.keys for one in ledger.commons.get(key, ()))
         self.joined = {one.other for one in commons}  # The keys of those with which it has a run.
-        firsts_us, lasts_us = zip(*(own_span(one, HOUR_US) for one in self.parts), strict=True)
+        firsts_us, lasts_us = zip(*map(_sure_span, self.parts), strict=True)
         self.span: Span = min(firsts_us), max(lasts_us)
         self.name, self.pattern, self._tap, self._ledger = own.name, _pattern(own.name), own.tap, ledger
 
