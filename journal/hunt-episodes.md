@@ -70,3 +70,13 @@ With R521, R522, R524, R525 and R529 fixed, the campus gave the same again: 1.52
 An event that spans a scan and the replies to a flood was still dropped whole ([R523](bugs/R523.md)). So each hourly event that may be news carries the figures of all its hours, and `replies.py` takes out those in which the address only answered.
 It goes by the counts of both directions in each hour, and not by which of them stood out, since their least sizes differ.
 The same wave had one more cause: an even link was a beacon whatever had made it ([R529](bugs/R529.md), [R603](bugs/R603.md)). Now any flood or scan explains a crowd of them.
+
+| Network, with the benchmarks' seeds | Findings on a quiet day, before and after | Without `--home` | Incidents in the first ten |
+| --- | --- | --- | --- |
+| 1 office | 0.14, 0.14 | 0.14, 0.14 | 144, 144 |
+| 4 offices | 0.43, 0.43 | 0.43, 0.43 | 48, 48 |
+| Campus of 200 | 1.64, 1.64 | 2.40, 2.40 | 172, 172 |
+| Campus of 600 | 1.76, 1.76 | 2.19, and 2.26 while outsiders' silences lasted too | 174, 174 |
+| Company | 1.7, 1.7 | 4.3, 4.3 | 47, 47 |
+
+The 16 offices were measured only before these fixes, and the college not at all. Without `--home`, the company had once been measured at 1.5. Its seed 3 has a day of 24 findings, whose cause wasn't looked for.

@@ -224,6 +224,12 @@ def test_text_with_no_address_has_only_the_heading_that_the_choice_names(tmp_pat
     assert read(tmp_path, text, f":{first}=skip") == Addresses()
 
 
+@pytest.mark.parametrize("mark", ",;")
+def test_an_error_above_a_url_with_a_separator_is_no_empty_list(tmp_path, mark):
+    with pytest.raises(HypersumError, match="holds no address"):
+        read(tmp_path, f"Rate limit exceeded\nhttps://feed.example/help?on=limits{mark}keys\n", ":1=skip")
+
+
 @pytest.mark.parametrize(
     "line", ["a.example:443", "a.example/x.exe", "*.a.example", "a.xn--p1ai", "a.example b.example"]
 )

@@ -14,8 +14,7 @@ from hypersum.analysis.kept.jobs import Output, Run
 from hypersum.analysis.kept.keys import PacketKeys
 from hypersum.analysis.store import open_source
 from hypersum.errors import HypersumError
-from hypersum.periods import DAY_S, start_s
-from hypersum.protocol import api
+from hypersum.periods import start_s
 from tests.analysis.test_commands import read
 from tests.kept import traffic
 from tests.kept.test_order import built
@@ -49,7 +48,6 @@ def test_threads_on_a_cluster(threads, cluster, monkeypatch):
     with open_source(cluster.client_file) as client, patch("hypersum.protocol.cutting.PIECE_BYTES", 2**14):
         for name, own in files.items():
             client.upload("east", name, traffic.pcap(own))
-        client.call(api.SetTap("east", listed=False, silence_s=DAY_S))  # So the day has no caveat.
         client.publish(DAY)
     monkeypatch.setattr(merging, "SLICE_BYTES", 20_000)
     assert read(cluster.client_file, f"stats {DAY} --window 100,400 --degrees") == expected
