@@ -76,7 +76,7 @@ The same wave had one more cause: an even link was a beacon whatever had made it
 | 1 office | 0.14, 0.14 | 0.14, 0.14 | 144, 144 |
 | 4 offices | 0.43, 0.43 | 0.43, 0.43 | 48, 48 |
 | Campus of 200 | 1.64, 1.64 | 2.40, 2.40 | 172, 172 |
-| Campus of 600 | 1.76, 1.76 | 2.19, and 2.26 while outsiders' silences lasted too | 174, 174 |
+| Campus of 600 | 1.76, 1.76 | 2.19, 2.19 | 174, 174 |
 | Company | 1.7, 1.7 | 4.3, 4.3 | 47, 47 |
 
 The 16 offices were measured only before these fixes, and the college not at all. Without `--home`, the company had once been measured at 1.5. Its seed 3 has a day of 24 findings, whose cause wasn't looked for.
