@@ -8,6 +8,8 @@ JOBS ?= $(shell cores=$$(nproc); echo $$((cores <= 4 ? 2 : cores >= 32 ? 16 : co
 # So one source always gets one order, and each change of it tries another.
 PYTHONHASHSEED ?= $(firstword $(shell find src -name '*.py' | LC_ALL=C sort | xargs cat | cksum))
 PYTEST := PYTHONHASHSEED=$(PYTHONHASHSEED) $(BIN)/pytest -n $(JOBS) --dist worksteal -ra $(TESTS)
+# SCRATCH is a folder for the files of the tests that aren't marked slow.
+IN_SCRATCH := $(if $(SCRATCH),PYTEST_DEBUG_TEMPROOT=$(SCRATCH) PYTEST_ADDOPTS="-o tmp_path_retention_policy=failed")
 # pytest ends with 5 if it finds no test, and TESTS may name some of one kind only.
 OR_NONE := $(if $(TESTS),|| [ $$? = 5 ])
 
@@ -20,11 +22,11 @@ demo: install
 	$(BIN)/hypersum demo
 
 test: lint
-	$(PYTEST) -m "not long and not slow"
+	$(IN_SCRATCH) $(PYTEST) -m "not long and not slow"
 
 # The tests that are marked slow start many nodes, so they run apart from all the others.
 test-slow: test-tools
-	$(PYTEST) -m "long and not slow" $(OR_NONE)
+	$(IN_SCRATCH) $(PYTEST) -m "long and not slow" $(OR_NONE)
 	$(PYTEST) -m slow $(OR_NONE)
 
 lint: test-tools
