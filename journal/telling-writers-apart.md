@@ -26,7 +26,7 @@
 ## Scores
 
 `experiments.overlap_rules` makes 200 taps of each family. A quarter each are sent as they close, by name, shuffled, or followed.
-Each cell is exact / refused / counted twice / lost. The last column was measured before the fix for strays, of which these taps have none.
+Each cell is exact / refused / counted twice / lost. The last column was measured before the fix for strays, of which these taps have none. Most of its rows also precede the correction of the first wrong guess.
 
 | Family | 0.7.0 | Two files alone | This rule |
 | --- | --- | --- | --- |
