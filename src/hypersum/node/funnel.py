@@ -31,6 +31,7 @@ T = TypeVar("T")
 
 BATCH_CALLS, BATCH_BYTES = 256, 2**20
 BATCHES_AT_ONCE = 3  # Of one kind. Each takes a connection.
+WORTH_A_BATCH = 16  # Calls. In a queue, fewer wait for the batch before. More would lose their places.
 SLOW_RELAY_S = 0.5  # Then a node tries some other team's too, unless there is a backlog.
 SLOW_LEASE_S = 2.0  # It waits for no commit, so only a queue explains that within one term.
 RETRY_S, MOST_RETRY_PAUSES = 0.1, 20
@@ -171,7 +172,7 @@ class Funnel:
 
     def _may_send(self, queue: _Queue) -> bool:
         """Each batch costs the coordinator far more than a call in it does."""
-        return not (self._is_slow and queue.under_way) or len(queue.waiting) >= BATCH_CALLS
+        return not (self._is_slow and queue.under_way) or len(queue.waiting) >= WORTH_A_BATCH
 
     async def _send(self, kind: str, queue: _Queue) -> None:
         while queue.waiting and self._may_send(queue):
