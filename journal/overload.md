@@ -53,7 +53,7 @@ Every finished run's answers were right. Each row is one run, and other work sha
 1. **Each lease came just after its caller had gone.** Outside a backlog a node cut a request for a lease after 5 s. A backlog needs 150 leases, and each of 120 senders asks for one at a time, so the count stayed near 125. In 30 s the coordinator answered 1,440 requests, and 70 shards were stored. A new coordinator also began by telling of no backlog.
    A request now keeps its place, and a backlog outlasts its term.
 2. **Slow calls were multiplied.** Each went through a second relay after 0.5 s, in batches of a few calls, and a failed one was repeated ten times a second. One late heartbeat brought a join from every node.
-   A node that has waited 2 s for a lease now takes no detour, and sends one batch of a kind at a time. Repeats wait longer until the next heartbeat comes. After slow heartbeats, joins are spread over up to six times as long.
+   A node that has waited 2 s for a lease now takes no detour, and sends a further batch of a kind only once 16 calls wait. The runs below had 256 there, which lost the order of the queue in a simulation. Repeats wait longer until the next heartbeat comes. After slow heartbeats, joins are spread over up to six times as long.
 3. **Nothing limited the uploads under way.** With 1,000 of them, nodes wrote over 3,000 signs of life a second, a heartbeat took up to 30 s, and about one file a second was acknowledged.
    No upload now begins while 32 offers are over 3 s old (`control/state/offer_gate.py`). The gaps between signs of life grow with the wait, to 1.5 s between nodes and 4 s for a sender.
 4. **Work was thrown away.** A call's 20 s of patience for a new coordinator ran out while it was still in the old one's queue, so a kill cost each waiting file its readings. That time now begins with the first failure. An offer also failed if the journal's write took over 4 s, and now waits while that write goes on.
@@ -67,6 +67,7 @@ Every finished run's answers were right. Each row is one run, and other work sha
 | With 2 and [J471](bugs/J471.md) too | 8, the same | No file in 90 s, since the disk had all but stopped. Stopped |
 | The same | 8, tmpfs | 231 files in 200 s. The first kill cost over 2,800 retries. Stopped |
 | With 3 too | 8, tmpfs | **Passed.** Sending took 583 s, with three kills and one new term with no fault. All 4,348,668 cells were right |
+| The same, with a newer rule for overlaps | 16, tmpfs | Every sender finished, in 334 s, with 24 retries and one new term with no fault. It **failed,** since [five packets counted twice](bugs/J473.md) |
 
 Each row is one run on a machine with other work. Those on eight cores had the counters. **No cause's gain was measured by itself,** and the code from before was not run again on tmpfs, where it had first failed.
 
