@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from hypersum.store.blob_names import new_owner
 from tests.placement.disks import kept_captures
@@ -32,5 +33,24 @@ def test_spared_blobs_outlast_a_coordinator_and_go_when_they_are_discarded(tmp_p
         await site.ask(api.Discard((kept.id,)))
         await asyncio.sleep(15)
         assert not kept_captures(site) and not await site.health()
+
+    run(scenario, tmp_path)
+
+
+def test_a_drain_does_not_free_their_holder_until_they_are_discarded(tmp_path):
+    async def scenario(site):
+        *_, other, holder = await site.found("aaaaa")
+        await site.fill([-1])
+        term, owner = (await site.coordinator()).host.node.election.coordinator.term, new_owner(1)
+        term.unexplained.add("a file of tap 7", [owner])
+        holder.host.node.blobs.put(f"captures/{owner}.piece-0", b"packets")
+        await asyncio.sleep(30)
+        await site.drain(other)
+        with pytest.raises(HypersumError, match=r"no day names.*hypersum discard"):
+            await site.drain(holder)
+
+        (kept,) = (await site.ask(api.GetStatus())).upkeep.unexplained
+        await site.ask(api.Discard((kept.id,)))
+        await site.drain(holder)
 
     run(scenario, tmp_path)

@@ -133,7 +133,7 @@ class Auditor:
         async for node in paced(stocks, self._rest_s, 10):
             audit.take_stock(node)
         count, unexplained = len(audit.unclaimed), self._term.unexplained
-        unexplained_sizes = defaultdict[str, Counter[str]](Counter)
+        unexplained_sizes, holders = defaultdict[str, Counter[str]](Counter), defaultdict[str, set[str]](set)
         for section in sections:
             async for kept in paced(holdings.kept([section], None), self._rest_s):
                 sizes[section][kept.days] += audit.add(kept)
@@ -150,6 +150,7 @@ class Auditor:
                 sizes[section_of(blob)][days] += size
             elif record := unexplained.keeping(blob):
                 unexplained_sizes[section_of(blob)][record] += size
+                holders[section_of(blob)].update(nodes)
             elif folder_of(blob) in unlisted or (
                 folder_of(blob) == JOURNAL and epoch_of(owner_of(blob)) < forkable
             ):
@@ -167,7 +168,7 @@ class Auditor:
         for section in sections:
             redundancy.record_section(section, sizes[section])
             redundancy.lacking_bytes[section] = audit.lacking_bytes[section]
-            unexplained.record_section(section, unexplained_sizes[section])
+            unexplained.record_section(section, unexplained_sizes[section], holders[section])
         return count, litter
 
     async def find_strays(self, nodes: Collection[str]) -> None:

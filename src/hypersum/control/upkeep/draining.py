@@ -45,7 +45,8 @@ class Draining:
             return False
         is_leaving = any(node in group.leaving for group in state.groups.values())
         is_unsearched = node in redundancy.nodes_to_audit or node in self._term.disturbed_nodes
-        return redundancy.has_seen_all and not is_leaving and not is_unsearched
+        holds_any = is_leaving or is_unsearched or self._term.unexplained.are_on(node)
+        return redundancy.has_seen_all and not holds_any
 
     def finish(self) -> None:
         """A dead node's drain may have returned while copies were missing, so nobody may ask again."""
@@ -101,7 +102,7 @@ class Draining:
             self._term.leases.end_files(up_to)
 
     def _obstacle(self, node: str, groups: Iterable[str]) -> str:
-        """Return why no waiting will empty a running node, if a damaged day is the cause."""
+        """Return why no waiting will empty a running node, if that is so."""
         redundancy = self._redundancy
         if days := redundancy.unlistable_days():
             return (
@@ -113,5 +114,10 @@ class Draining:
                 f"node {node} holds part of {days[0]}, of which too few copies can be read to make more: "
                 f"leave it on, check its disk, heal the day or run `hypersum delete {days[0]}`, "
                 "and drain it again"
+            )
+        if self._term.unexplained.are_on(node):
+            return (
+                f"node {node} holds data that no day names, which is never moved: leave it on, save what "
+                "you need (see `hypersum health`), run `hypersum discard`, and drain it again"
             )
         return ""
