@@ -4,6 +4,6 @@
 - **How it showed:** Two taps were listed, and east had sent nothing of a day. Its watcher then sent a file of three days later, with one packet dated in that day, and signed that day off. The day was published with half its packets and no caveat, neither `unsigned` nor a gap. It was the same if the day had already been published without east. Without the wrong time, readers were told "no sign-off from east". It takes no fault.
 - **Promise:** An incomplete matrix is never published as complete (the brief). "Whoever signs off, readers are told of each stretch that the tap's files don't cover" (docs/taps.md).
 - **Cause:** The watcher signs off every day of an acknowledgement, its `stray_days` too. `Coverage.adding` in `plan/coverage.py` passes over a receipt with only strays, and a tap with no other receipt gets no gap.
-- **Fix:** A tap that has only strays in a day has a gap of that whole day, whoever signs off. The watcher is unchanged, since a quiet link's few real packets are strays too, and its day would never be signed off.
-- **Cost:** A stray can still have such a day published before its hour is up, now with the caveat. A day of nothing but strays has it too. A version that release 0.7.0 published keeps the gaps that it stored.
-- **Test:** `test_a_stray_does_not_hide_that_a_day_lacks_all_of_its_tap` in `tests/client/test_stray_times.py`.
+- **Fix:** A tap that has only strays in a day has a gap of that whole day, whoever signs off. That alone still let a stray have the day published early, and lose its `unsigned` caveat. So a watcher also owes no sign-off for such a day. It still notes the file, since a deletion counts it.
+- **Cost:** A quiet link whose few real packets of a day all pass for strays needs `send --done`, like one with none. A version that release 0.7.0 published keeps the gaps that it stored.
+- **Tests:** `test_a_stray_does_not_hide_that_a_day_lacks_all_of_its_tap` in `tests/client/test_stray_times.py`, and `test_a_stray_packet_signs_no_day_off` in `tests/client/test_sign_off.py`.

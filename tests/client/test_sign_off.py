@@ -334,6 +334,20 @@ def test_a_stray_packet_in_a_backlog_does_not_show_that_the_tap_has_moved_on(tmp
     assert (spool.names(), spool.signed) == ([], [])
 
 
+def test_a_stray_packet_signs_no_day_off(tap):
+    tap.now_s += 3 * DAY_S
+    capture = Capture(tap.noon_s + 3 * DAY_S)
+    capture.packets[300] = (tap.noon_s - 7200, capture.packets[300][1])
+    write(tap.folder / "b.pcap", capture.data())
+    tap.wait(1000, steps=20)
+    day = tap.link.call(api.GetDay(tap.day))
+    assert day.packets == 1 and not day.signed_off
+    write(tap.folder / "a.pcap", Capture(tap.noon_s).data())
+    tap.wait(10, steps=10)
+    tap.wait(1000, steps=20)
+    assert "east" in tap.link.call(api.GetDay(tap.day)).signed_off
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("before", [0, 200])
 def test_a_stray_packet_at_an_open_files_end_does_not_let_its_day_go(tmp_path, before, restarts):

@@ -208,6 +208,7 @@ class SentLog:
     ) -> None:
         """Days that were sent something `anew` are signed off again, since they may have been deleted.
 
+        Stray times alone give a day no sign-off: they don't show that the tap was listening then.
         `seen` and `is_steady` are from the file's `Sight`, if that is known. The first is its head.
         """
         for day in ack.days:
@@ -216,7 +217,8 @@ class SentLog:
             is_news = bool(ack.head) and self._note_file(
                 tap, day, first_us or NO_TIME, ack, length, seen=seen, is_steady=is_steady
             )
-            if (tap, day) not in self._signed or (self._signed[tap, day] and (day in anew or is_news)):
+            signed = self._signed.get((tap, day))
+            if (signed is None and day not in ack.stray_days) or (signed and (day in anew or is_news)):
                 self._put_day(tap, day, signed=False)
 
     def _note_file(
@@ -331,8 +333,8 @@ class SentLog:
     def sign(self, tap: str, day: str) -> None:
         """Note that no sign-off is owed, until more of the day is sent."""
         self._put_day(tap, day, signed=True)
-        count = 0
-        for key in sorted(filter(self._signed.get, self._lives), key=lambda key: key[1], reverse=True):
+        count, unowed = 0, (key for key in self._lives if self._signed.get(key, True))
+        for key in sorted(unowed, key=lambda key: key[1], reverse=True):
             if (count := count + len(self._lives[key])) > KEPT_FILES:
                 del self._lives[key]
                 self._started.pop(key, None)
