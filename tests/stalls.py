@@ -31,8 +31,9 @@ def _turns(work):
 @contextmanager
 def waking_clock():
     """Yield a clock that stands still whenever this process does."""
+    began_s = time.monotonic()
     with _turns(lambda: None) as taken_s:
-        yield lambda: TICK_S * len(taken_s)
+        yield lambda: began_s + TICK_S * len(taken_s)
 
 
 @contextmanager

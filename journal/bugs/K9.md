@@ -3,7 +3,7 @@
 - **Found by** CI, on commits that had passed the same run before. [K8](K8.md) has the first two cases.
 - **How it showed:** Each run failed in one or two different tests. The last was a test of `hunt --follow` whose tiny hunt apparently took over 5 s.
 - **Cause:** Tests relied on the machine never standing still for seconds. After a stall the product rightly does more than they allowed for: a node answers 503 or 429 for a while, a new coordinator takes over, a late task or shard is repeated elsewhere, and `health` reports nodes that were silent.
-- **How the others were found:** by reading, and by running the tests under a preloaded library that moved the monotonic clock of a test's processes on by 8 s, several times in each test. That costs no time, but leaves out etcd and the wall clock.
+- **How the others were found:** by reading, and by running the tests under a preloaded library that moved the monotonic clock of a test's processes on by 8 s, several times in each test. That costs no time, but leaves out etcd and the wall clock. After the fixes, 182 tests of real clusters passed under a real stall of 7 s at a random moment, of every sync or of the test's process. So did the three fault runs, with all their processes stopped for 8 s.
 
 | What a test relied on | Fix |
 |---|---|
@@ -16,5 +16,6 @@
 | 399 publications take under 120 s | They may take 500 s |
 
 - **In the product:** `Cluster.metrics` gave up after 1.25 s of silence, though no other node can answer for the one asked. It now has the client's whole patience.
+- **Not changed:** A read whose blob has moved says that it is not found, if a stall uses up the 2 s in which it asks for a newer roster.
 - **Cost:** In a run whose machine stalls, the tests that use `stalled_s` check less.
 - **Test:** `test_a_node_s_metrics_are_waited_for_since_no_other_has_them`.

@@ -25,6 +25,7 @@ from tests.client.fakes import Request, answer, fail, in_turn
 
 DAYS = [DayInfo("2027-01-04", 1, 5)]
 DATA = random.Random(1).randbytes(3_000_000)
+pytestmark = pytest.mark.usefixtures("waking_patience")
 
 
 @pytest.fixture
@@ -79,7 +80,6 @@ def test_a_definite_error_is_not_retried(fakes, status, kind):
     assert len(node.asked) == 1
 
 
-@pytest.mark.usefixtures("waking_patience")
 def test_an_unreachable_cluster_gives_one_error_that_names_each_node(fakes):
     paused, dead = fakes.node(), fakes.dead_address()
     paused.pause()
@@ -122,7 +122,6 @@ def test_a_read_takes_the_one_good_copy(fakes, fault, unshuffled):
     assert fakes.client(nodes[2]).part(Part(held_by(*nodes), records.digest(DATA))) == DATA
 
 
-@pytest.mark.usefixtures("waking_patience")
 def test_a_cut_reply_is_never_returned(fakes):
     node = fakes.node(blobs=lambda request: request.reply(DATA, cut_at=999))
     with pytest.raises(Unavailable):
@@ -163,21 +162,18 @@ def test_publish_waits_for_both_the_cutoff_and_the_version(fakes):
     assert fakes.client(node).publish("2027-01-04") == day_status(3, 2)
 
 
-@pytest.mark.usefixtures("waking_patience")
 def test_a_publication_that_times_out_says_what_it_waits_for(fakes):
     node = fakes.node(publish=answer(api.Goal(3, 1)), get_day=answer(day_status(0, 0, "east/7.pcap is lost")))
     with pytest.raises(Unavailable, match=r"2027-01-04 is not published .*east/7\.pcap is lost"):
         fakes.client(node).publish("2027-01-04", 2)
 
 
-@pytest.mark.usefixtures("waking_patience")
 def test_a_roster_that_names_no_holder_is_fetched_again():
     rosters = iter([[], [], ["holder:1"]])
     race = Race("tile", lambda address, _: address, Suspects())
     assert race.run(lambda _: next(rosters), silence_s=1, patience_s=5) == "holder:1"
 
 
-@pytest.mark.usefixtures("waking_patience")
 def test_many_silent_nodes_are_asked_ever_more_slowly():
     asked, answer = [], threading.Event()
 
