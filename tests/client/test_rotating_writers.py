@@ -1,5 +1,7 @@
 """A restart's overlap counts once though its writers rotate within it, or a mirror multiplies it."""
 
+from itertools import permutations
+
 import pytest
 
 from tests.capture import wire
@@ -10,6 +12,17 @@ from tests.client.test_shared_packets import NOON_US, merged
 
 def mirrored(packets, copies):
     return merged(*(later(packets, 5 * copy) for copy in range(copies)))
+
+
+@pytest.mark.parametrize("skew_us", [0, 2])
+@pytest.mark.parametrize("before, after", [(2, 2), (3, 5), (7, 7)])
+def test_a_short_overlap_may_cross_a_rotation(before, after, skew_us):
+    packets = numbered(400, 400_000)
+    first, turn, end = 200 - before, 200, 200 + after
+    old_rotates = packets[:turn], packets[turn:end], later(packets[first:], skew_us)
+    new_rotates = later(packets[:end], skew_us), packets[first:turn], packets[turn:]
+    for files in (*permutations(old_rotates), *permutations(new_rotates)):
+        count_as(files, packets)
 
 
 @either_order

@@ -101,6 +101,30 @@ def test_a_short_restart_of_two_interfaces_counts_once(names):
         count_named(files, packets)
 
 
+AMBIGUOUS = pytest.mark.xfail(strict=True, reason="P622: two interfaces may have these names")
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("eth020270105010000.pcap", "eth020270105010002.pcap"),
+        ("ens1f1095959.pcap", "ens1f1100001.pcap"),
+        ("vlan2020270105-0100.pcap", "vlan2020270106-0100.pcap"),
+        ("eth02", "eth0"),
+        pytest.param(("eth12", "eth1"), marks=AMBIGUOUS),
+        pytest.param(("eth0run1", "eth0run2"), marks=AMBIGUOUS),
+    ],
+)
+def test_a_time_or_a_counter_after_an_interface_names_no_other(names):
+    packets = numbered(1500)
+    count_named(zip(names, (packets[:1000], later(packets[700:], 2)), strict=True), packets)
+
+
+@pytest.mark.parametrize("names", [("eth1-", "eth12-"), ("port01-", "port02-"), ("enp0s3-", "enp0s8-")])
+def test_longer_numbers_name_two_interfaces(names):
+    count_named(quiet_links(*names)[1:3])
+
+
 def test_an_interface_that_was_restarted_earlier_is_no_predecessor():
     packets = numbered(800, 150_000)
     files = {"eth1-old": packets[1:390:2], "eth0-old": packets[:406:2], "eth0-new": later(packets[400::2], 1)}

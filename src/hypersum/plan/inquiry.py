@@ -4,7 +4,7 @@
 `scattered.py` judge it against the rest.
 """
 
-from collections.abc import Collection, Generator, Iterator, Mapping, Sequence
+from collections.abc import Collection, Generator, Iterable, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -63,6 +63,17 @@ def _neighbour(own: Segment, other: Segment, day: Day, ledger: Ledger) -> dict[s
     return {} if index is None else {field: as_kept(day, ledger, index)}
 
 
+def _early_copies(keys: Iterable[str], ledger: Ledger) -> Iterator[str]:
+    """Yield the keys of a day's captures and appends that are wholly within a longer one of these."""
+    for index in (at for key in keys if (at := ledger.index_of(key)) is not None):
+        longer = ledger.receipts[index].segment
+        shared = dict(ledger.shared_with(longer.key))
+        for one in (ledger.receipts[at].segment for at in (ledger.relatives(longer) if shared else ())):
+            is_within = longer.first <= one.first and one.end <= shared.get(one.key, 0)
+            if is_within and (one.first, one.end) != (longer.first, longer.end) and not one.separate:
+                yield one.key
+
+
 class Inquiry:
     """The questions about one offer, which has the runs of `commons` in common with other captures."""
 
@@ -71,9 +82,12 @@ class Inquiry:
     ) -> None:
         self._offer, self._commons, self._around, self._listed_taps = offer, commons, around, listed_taps
         self._shared = {fact.other: fact.shared for fact in offer.segment.comparisons}
-        self._settled = {one.other for one in commons}
+        joined = {one.other for one in commons}
+        # By day. A run with a file has all that is common with its early copies, which may be gone.
+        self._settled = {name: {*joined, *_early_copies(joined, own)} for name, (_, own) in around.items()}
         self._overlapping = [ledger for _, ledger in around.values() if ledger.between]
         self._collated = {one.upload: one for one in offer.collated}
+        self._alike = {one.upload for one in offer.collated if one.is_doubtful}
         key = offer.segment.key
         pairs = [(one, {one.sought, one.holder}) for one in offer.sightings]
         self._suspects = {
@@ -83,7 +97,8 @@ class Inquiry:
             for at in keys
         }
         self._copies = {at for one, keys in pairs if one.is_copy for at in keys}
-        self._sightings = [one for one, keys in pairs if key not in keys or self._settled.isdisjoint(keys)]
+        settled = joined.union(*self._settled.values())
+        self._sightings = [one for one, keys in pairs if key not in keys or settled.isdisjoint(keys)]
 
     def collations(self, receipts: Mapping[str, Receipt]) -> Generator[None, None, tuple[Collation, ...]]:
         """Return the readings that its receipts in some days still need. It yields before each day."""
@@ -92,7 +107,10 @@ class Inquiry:
             yield
             asked += self._collations(name, new)
         jobs, done = one_for_each(asked), self._collated
-        return tuple(job for job in jobs if not ((one := done.get(job.other.upload)) and one.answers(job)))
+        unread = [job for job in jobs if not ((one := done.get(job.other.upload)) and one.answers(job))]
+        keys = [job.other.key for job in unread]
+        may_wait = {key for name in receipts for key in _early_copies(keys, self._around[name][1])}
+        return tuple(job for job in unread if job.other.key not in may_wait)
 
     def _collations(self, name: str, new: Receipt) -> Iterator[Collation]:
         (day, ledger), own = self._around[name], new.segment
@@ -103,7 +121,7 @@ class Inquiry:
             key = (other := (earlier := ledger.receipts[index]).segment).key
             if (
                 other.tap != own.tap
-                or key in self._settled
+                or key in self._settled[name]
                 or self._shared.get(key)
                 or are_one_file(own, other)
             ):
@@ -112,7 +130,7 @@ class Inquiry:
             job = collation(new, earlier, known, is_suspect=key in self._suspects)
             if job and not ((done := self._collated.get(other.upload)) and done.is_apart):
                 if not (known or new.is_stray):
-                    job = replace(job, writers=writers_of(new, earlier, ledger))
+                    job = replace(job, writers=writers_of(new, earlier, ledger, self._alike))
                 yield replace(job, other=as_kept(day, ledger, index), **_neighbour(own, other, day, ledger))
 
     def readings(self, name: str, new: Receipt) -> tuple[Receipt, list[Search], list[Lookup]]:
@@ -141,7 +159,7 @@ class Inquiry:
         ):
             for index in (at for at in indexes if ledger.receipts[at].tap not in observers):
                 try:
-                    own = self._searches(new, ledger.receipts[index])
+                    own = self._searches(name, new, ledger.receipts[index])
                 except Refused as error:
                     refusals.append(error)
                 else:
@@ -149,9 +167,9 @@ class Inquiry:
         if refusals:
             raise refusals[0]
 
-    def _searches(self, new: Receipt, earlier: Receipt) -> list[Search]:
+    def _searches(self, name: str, new: Receipt, earlier: Receipt) -> list[Search]:
         key, done = (other := earlier.segment).key, self._collated.get(earlier.segment.upload)
-        if key in self._settled or key in self._offer.companions:
+        if key in self._settled[name] or key in self._offer.companions:
             return []
         if key in self._copies or (done and done.is_shared):
             raise refusal(other)
@@ -164,7 +182,7 @@ class Inquiry:
         day, ledger = self._around[name]
 
         def other_files(one: Receipt, indexes: list[int]) -> list[Receipt]:
-            settled = self._settled if one is new else set()
+            settled = self._settled[name] if one is new else set()
             others = (other for at in indexes if (other := ledger.receipts[at]).segment.key not in settled)
             return [other for other in others if not are_one_file(one.segment, other.segment)]
 

@@ -23,6 +23,7 @@ from hypersum.capture.holes import Holes
 from hypersum.capture.sample import SAMPLE_MARKS, US, Mark, read_marks
 from hypersum.plan.ledger import ROTATION_S, Ledger
 from hypersum.plan.receipt import Common, Receipt, Segment
+from hypersum.plan.sharing import share_a_header
 from hypersum.plan.spans import HOUR_US, NO_TIME, Span, common_span, meet, own_span
 from hypersum.plan.writers import SKEW_US, Writers
 
@@ -52,7 +53,7 @@ class Collated(Struct, frozen=True):
     is_shared: bool = False  # They have packets in common that can't be left out.
     is_apart: bool = False  # All their common time was read, and no header is in both.
     writers: Writers = Writers.UNKNOWN  # What was known of them.
-    is_doubtful: bool = False  # Their tap's other files could change the answer.
+    is_doubtful: bool = False  # They match, but so briefly that their tap's other files have a say.
 
     def answers(self, collation: Collation) -> bool:
         return self.is_apart or self.was_known or (not collation.known and self.writers == collation.writers)
@@ -103,16 +104,11 @@ def _lies_in(inner: Span, outer: Span, margin_us: int = 0) -> bool:
     return outer[0] + margin_us <= inner[0] and inner[1] <= outer[1] - margin_us
 
 
-@lru_cache(256)
-def _ranks(marks: bytes) -> frozenset[int]:
-    return frozenset(mark.rank for mark in read_marks(marks))
-
-
 def _are_marked_apart(*segments: Segment) -> bool:
-    """Whether their samples have all their packets, and no header is in both. A reading would say no more."""
-    samples = [one.census.sample for one in segments]
-    ranks = [_ranks(one.marks) for one in samples if one and one.marks and one.is_complete]
-    return len(ranks) == len(segments) and not frozenset.intersection(*ranks)
+    """Whether two samples have all their packets, and no header is in both. A reading would say no more."""
+    samples = (one.census.sample for one in segments)
+    marks = [one.marks for one in samples if one and one.marks and one.is_complete]
+    return len(marks) == len(segments) and not share_a_header(*marks)
 
 
 def collation(

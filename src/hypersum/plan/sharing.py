@@ -117,11 +117,16 @@ def _ranks_and_seconds(marks: bytes) -> tuple[set[int], set[tuple[int, int]]]:
     return {rank for rank, _ in pairs}, pairs
 
 
+def share_a_header(ours: bytes, theirs: bytes) -> bool:
+    """Whether two samples mark one header at any time. Only the first is parsed, and it is remembered."""
+    return not _ranks_and_seconds(ours)[0].isdisjoint(memoryview(theirs).cast("I")[:: MARK.size // 4])
+
+
 def share_ranks(ours: bytes, theirs: bytes) -> bool:
     """Whether two samples mark one header in one second. Low ranks alone are often equal by chance."""
-    ranks, pairs = _ranks_and_seconds(ours)
-    if ranks.isdisjoint(memoryview(theirs).cast("I")[:: MARK.size // 4]):
+    if not share_a_header(ours, theirs):
         return False
+    _, pairs = _ranks_and_seconds(ours)
     return any((rank, time_us // US) in pairs for rank, _, _, time_us in MARK.iter_unpack(theirs))
 
 

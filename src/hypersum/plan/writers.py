@@ -5,7 +5,7 @@ some of the same frames. Two files alone can't always tell these apart. See jour
 """
 
 import re
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Set
 from enum import IntEnum
 from functools import lru_cache
 from itertools import chain, islice
@@ -23,9 +23,11 @@ RESTART_US, RESTART_FILES = (
     12,
 )  # The most that a restart's overlap takes, if it goes through several.
 DATE_DIGITS = 6
-_SOURCE = re.compile(
-    r"(?<![a-z0-9])(?:v?eth|en[ops]|em|bond|br|[vw]lan|igb|ixl?|port|if|iface|thread)\d+(?:[a-z]+\d+)*"
-)
+_NUMBER = rf"(?:\d(?=\d{{{DATE_DIGITS}}})|\d+)"  # A time may follow it at once.
+# So may a counter, as with `tcpdump -C -w eth0`. A kernel pads no number with zeros, but an operator may.
+_INTERFACE = rf"(?:v?eth|en[ops]|em|bond|br|wlan|igb|ixl?)(?:0|{_NUMBER})(?:[a-z]+(?:0|{_NUMBER}))*"
+_LABEL = rf"(?:vlan|port|if|iface|thread){_NUMBER}(?:[a-z]+{_NUMBER})*"
+_SOURCE = re.compile(rf"(?<![a-z0-9])(?:{_INTERFACE}|{_LABEL})")
 _COUNTER = re.compile(r"\d{3,}(?:\D?\d\d+)*|\d+(?=(?:\.[a-z][a-z0-9]*)*$)")  # A time, or the last number.
 
 
@@ -100,11 +102,17 @@ class _File:
             if seen_us > 0 and -min(SKEW_US, seen_us / PAUSE) <= pause_us <= PAUSE * seen_us:
                 yield third
 
-    def goes_on_beside(self, other: "_File") -> bool:
+    def goes_on_beside(self, other: "_File", alike: Set[str]) -> bool:
         """Whether its writer has a file before or after it, in the other's time but with other packets."""
         indexes = {at for one in other.parts for at in self._ledger.at_same_time(one, (), self._tap)}
         found = self._neighbours((self._ledger.receipts[at] for at in sorted(indexes)), other)
-        return any(third.keys.isdisjoint(self.joined | other.joined) for third in found)
+        unjoined = (third for third in found if third.keys.isdisjoint(self.joined | other.joined))
+        return any(not third._has_only(alike, other.span) for third in unjoined)
+
+    def _has_only(self, uploads: Set[str], span: Span) -> bool:
+        """Whether it has parts in some time, and all are of these uploads."""
+        timely = {one.segment.upload for one in self.parts if _length(meet(_sure_span(one), span)) >= 0}
+        return bool(timely) and timely <= uploads
 
     def joined_with(self, other: "_File") -> list["_File"]:
         """Return its writer's files before and after it, if the other has a run with them."""
@@ -158,14 +166,15 @@ def _is_lasting(one: _File, other: _File) -> bool:
     return bool(further) and (are_many or max(times_us) - min(times_us) > RESTART_US)
 
 
-def writers_of(new: Receipt, earlier: Receipt, ledger: Ledger) -> Writers:
+def writers_of(new: Receipt, earlier: Receipt, ledger: Ledger, alike: Set[str]) -> Writers:
+    """The uploads that are `alike` have the new one's packets in its time, though too few to prove a run."""
     if _are_named_apart(new.name, earlier.name):
         return Writers.NAMED_APART
     one, other = _File(new, ledger), _File(earlier, ledger)
     lead_us, common_us = abs(one.span[0] - other.span[0]), _length(meet(one.span, other.span))
     if one.rotates_with(other) or one.joined_with(other) or other.joined_with(one):
         return Writers.LASTING if _is_lasting(one, other) else Writers.RESTARTED
-    if one.goes_on_beside(other) or other.goes_on_beside(one):
+    if one.goes_on_beside(other, frozenset()) or other.goes_on_beside(one, alike):
         return Writers.BESIDE
     have_two_patterns = one.pattern != other.pattern and (one.is_rotated() or other.is_rotated())
     return Writers.ABREAST if LEAD * lead_us <= common_us or have_two_patterns else Writers.UNKNOWN
