@@ -12,7 +12,7 @@ from tests.client.copies import with_days
 from tests.client.test_overlaps import HOUR_US, US, count_as, either_order, later, require
 from tests.client.test_real_writers import numbered
 from tests.client.test_rotating_writers import mirrored
-from tests.client.test_shared_packets import NOON_US, merged
+from tests.client.test_shared_packets import NOON_US, merged, snapped
 
 
 def count_named(files, packets=None):
@@ -193,3 +193,21 @@ def test_time_slices_of_a_file_whose_interfaces_take_turns_count_once(order):
 def test_a_floods_frames_before_an_overlap_are_not_those_after_it(order):
     packets = numbered(400, 500, lambda n: 0 if n in (198, 202) else n)
     count_as([packets[:202], later(packets[200:], 1)][::order], packets)
+
+
+@pytest.mark.parametrize("wrong_s", [-1, -40_000, 1])
+def test_a_wrong_time_puts_no_file_beside_its_neighbours(wrong_s):
+    midnight_us = NOON_US - NOON_US % (24 * HOUR_US)
+    packets = later(numbered(3000, 400_500), midnight_us - NOON_US)
+    wrong = wire.packet(midnight_us + wrong_s * US)
+    middle = [*packets[1000:1500], wrong, *packets[1500:2005]]
+    count_as([packets[:1000], packets[2000:], middle], [*packets, wrong])
+
+
+@either_order
+def test_a_restart_with_a_longer_link_header_and_one_snap_length_is_refused(order):
+    packets = [wire.packet(NOON_US + 1000 * n, n.to_bytes(200, "big")) for n in range(1000)]
+    tagged = [one._replace(frame=one.frame[:12] + b"\x81\0\0\7" + one.frame[12:]) for one in packets]
+    files = snapped(packets[:600], 96), snapped(later(tagged[500:], 2), 96)
+    with pytest.raises(Refused, match="--separate"):
+        count_named([("", own) for own in files][::order])

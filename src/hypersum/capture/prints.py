@@ -21,7 +21,7 @@ PRINT = np.dtype(
         ("rank", "<u4"),  # This and the next are a mark's.
         ("content", "<u4"),
         ("interface", "<u4"),  # From 1, or 0 if its file describes only one.
-        ("size", "<u2"),  # The last 16 bits of the captured length.
+        ("size", "<u2"),  # The last 16 bits of the captured length from the IP header on.
         ("is_broadcast", "?"),  # Or multicast.
         ("padding", "V1"),
     ]
@@ -66,7 +66,7 @@ def _prints(records: Records, details: Prints, first: int, marks: Prints, query:
     prints["frame"] = _hashes(data, details, prints["interface"].clip(min=1).astype(np.int64))
     _, own, marked = np.intersect1d(prints["number"], marks["number"], return_indices=True)
     prints["rank"][own], prints["content"][own] = marks["rank"][marked], marks["content"][marked]
-    prints["size"] = details["captured"]
+    prints["size"] = details["frame"] + details["captured"] - details["ip"]
     prints["is_broadcast"] = _are_broadcasts(data, details, prints["content"] != 0)
     return prints[prints["number"] >= query.first]
 

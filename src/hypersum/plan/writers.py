@@ -23,6 +23,7 @@ RESTART_US, RESTART_FILES = (
     12,
 )  # The most that a restart's overlap takes, if it goes through several.
 DATE_DIGITS = 6
+WRONG_TIMES = 1 / 16  # At most, as a share of a file's marks.
 _NUMBER = rf"(?:\d(?=\d{{{DATE_DIGITS}}})|\d+)"  # A time may follow it at once.
 # So may a counter, as with `tcpdump -C -w eth0`. A kernel pads no number with zeros, but an operator may.
 _INTERFACE = rf"(?:v?eth|en[ops]|em|bond|br|wlan|igb|ixl?)(?:0|{_NUMBER})(?:[a-z]+(?:0|{_NUMBER}))*"
@@ -72,6 +73,14 @@ def _sure_span(receipt: Receipt) -> Span:
     return min(within, default=first_us), max(within, default=last_us)
 
 
+def _lies_in(receipt: Receipt, span: Span) -> bool:
+    """Whether its marks do. One wrong time that is too near for a stray stretches it over other files."""
+    sample = receipt.segment.census.sample
+    times_us = [mark.time_us for mark in read_marks(sample.marks or b"")] if sample else []
+    outside = sum(not span[0] <= time_us <= span[1] for time_us in times_us)
+    return outside < WRONG_TIMES * len(times_us)
+
+
 class _File:
     """A receipt with the others of its file, in one day."""
 
@@ -107,7 +116,10 @@ class _File:
         indexes = {at for one in other.parts for at in self._ledger.at_same_time(one, (), self._tap)}
         found = self._neighbours((self._ledger.receipts[at] for at in sorted(indexes)), other)
         unjoined = (third for third in found if third.keys.isdisjoint(self.joined | other.joined))
-        return any(not third._has_only(alike, other.span) for third in unjoined)
+        return not all(one._has_only(alike, other.span) or other._lies_between(one, self) for one in unjoined)
+
+    def _lies_between(self, one: "_File", other: "_File") -> bool:
+        return all(_lies_in(part, meet(one.span, other.span)[::-1]) for part in self.parts)
 
     def _has_only(self, uploads: Set[str], span: Span) -> bool:
         """Whether it has parts in some time, and all are of these uploads."""
