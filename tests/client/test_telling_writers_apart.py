@@ -211,3 +211,15 @@ def test_a_restart_with_a_longer_link_header_and_one_snap_length_is_refused(orde
     files = snapped(packets[:600], 96), snapped(later(tagged[500:], 2), 96)
     with pytest.raises(Refused, match="--separate"):
         count_named([("", own) for own in files][::order])
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="P522: a name's last number passes for a counter")
+def test_a_number_after_the_time_may_name_an_interface():
+    one, other = busy_links()
+    count_named([("20270104-120000-1.pcap", one[:700]), ("20270104-120004-2.pcap", other[500:])])
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="P622: a service's port passes for a switch's")
+def test_a_tiny_extract_that_is_named_for_a_port_counts_once():
+    packets = numbered(1000)
+    count_named([("port443.pcap", packets[500:505]), ("eth0-1.pcap", packets)], packets)
