@@ -114,7 +114,10 @@ def test_health_follows_a_cluster_down(start_cluster, monkeypatch):
     monkeypatch.setenv("HYPERSUM_STORE", str(cluster.client_file))
     assert (done := health()).out == "ok\n" and "counted by name and size" in done.err
     os.kill(cluster.nodes[3].pid, signal.SIGKILL)
-    wait_for(lambda: Cluster(cluster.client_file).call(api.GetStatus()).roster.down, "the loss")
+    with Cluster(cluster.client_file) as client:
+        lost = wait_for(lambda: "3" in (now := client.call(api.GetStatus())).roster.down and now, "the loss")
+        # Only a new coordinator may not know of it yet.
+        assert run("health", code=None).returncode or client.call(api.GetStatus()).term != lost.term
     health(
         "--json",
         code=1,

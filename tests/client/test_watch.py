@@ -290,7 +290,7 @@ def test_appends_go_on_while_a_closed_file_is_being_sent(tap, goes):
         if name == "closed.pcap":
             if goes:
                 (tap.folder / name).unlink()
-            for wait_s in [0.02] * 100 + [1] * 60:
+            for wait_s in [0.02] * 40 + [1] * 60:
                 tap.now_s += not appended.wait(wait_s)
         ack = upload(own, name, body, **options)
         appended.set()
