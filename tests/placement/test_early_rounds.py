@@ -49,6 +49,7 @@ def test_copies_are_shown_beside_a_round_and_again_after_a_long_one(tmp_path, ro
         await site.found("aaa")
         await site.fill([-1])
         await asyncio.sleep(30)
+        asyncio.get_running_loop().thread_delay_s = lambda: 0.003  # A stalled thread would make it long.
         steps = []
         with noting(runner.Runner, "_lead", steps, round_s), noting(runner, "require_whole", steps):
             await site.fill([-1], sizes=[20])
