@@ -4,5 +4,6 @@
 - **How it showed:** A tap sent 08:00 to 16:00, then a merge of its day until 16:00, and then one of its whole day. Readers were told of gaps in the other 16 hours, though the day had every packet. Without the first merge they were told of none.
 - **Promise:** A gap is a stretch that no file covers, or that has fewer files than the tap has writers (docs/caveats.md).
 - **Cause:** `_parts_inside` in `plan/coverage.py` joins a part with a file only if that file's own `commons` name it for an inner hole. In the first merge, the hole is at the end. The second inherits the hole, but isn't read against the part, so it has no such fact. The part then passes for a second writer's file.
-- **Suggested fix:** Also use the `commons` of the shorter copies from which a file has inherited its holes.
-- **Test:** `tests/finds/core/h605_a_growing_merge_invents_gaps.py`.
+- **Fix:** `Coverage` remembers the parts at a file's end, and joins them with it once a longer copy or an append goes past them. An append had the same fault, and so had a first merge that added nothing.
+- **Cost:** None.
+- **Test:** `test_a_merge_that_grows_past_a_part_makes_no_gap` in `tests/client/test_odd_overlaps.py`.

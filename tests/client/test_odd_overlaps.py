@@ -77,6 +77,23 @@ def test_a_part_before_its_whole_file_makes_no_gap(step_s):
     with_days(scenario)
 
 
+@pytest.mark.parametrize("is_followed", [False, True])
+@pytest.mark.parametrize("parts", [[(400, 1600)], [(0, 400), (400, 1600)], [(400, 900), (900, 1600)]])
+def test_a_merge_that_grows_past_a_part_makes_no_gap(parts, is_followed):
+    async def scenario(days):
+        for first, end in *parts, (0, 1600):
+            parent = await days.send(wire.pcap(packets[first:end]))
+        await days.send(*(wire.pcap(packets[1600:]), parent) if is_followed else (wire.pcap(packets),))
+        receipts, by_one = (await days.index.ledger(day)).receipts, Coverage()
+        for receipt in receipts:
+            by_one = by_one.adding(day, [receipt])
+        for found in by_one, Coverage().adding(day, receipts):
+            assert [(gap.start_s, gap.end_s) for gap in found.gaps["a"]] == [(0, 43_200), (83_181, 86_400)]
+
+    packets, day = numbered(2000, 20 * US), day_of(NOON_US // HOUR_US)
+    with_days(scenario)
+
+
 @pytest.mark.parametrize(
     "parts", [[(610, 890)], [(603, 690), (695, 790), (800, 897)], [(500, 700), (650, 895)], [(605, 900)]]
 )

@@ -334,6 +334,14 @@ def test_a_stray_packet_in_a_backlog_does_not_show_that_the_tap_has_moved_on(tmp
     assert (spool.names(), spool.signed) == ([], [])
 
 
+def test_a_stray_packet_hides_no_lag(tap):
+    capture, name = Capture(tap.noon_s), f"lagging-{tap.day}"
+    capture.packets[300] = (tap.noon_s + 5 * 3600, capture.packets[300][1])
+    tap.link.upload(name, "a.pcap", capture.data())
+    [newest_s] = [one.newest_packet_s for one in tap.link.call(api.ListTaps()) if one.name == name]
+    assert tap.noon_s <= newest_s < tap.noon_s + 3600
+
+
 def test_a_stray_packet_signs_no_day_off(tap):
     tap.now_s += 3 * DAY_S
     capture = Capture(tap.noon_s + 3 * DAY_S)

@@ -58,12 +58,16 @@ def test_an_append_may_follow_a_filler():
     with_days(scenario)
 
 
+async def gaps_in(days):
+    gaps = Coverage().adding(DAY, (await days.index.ledger(DAY)).receipts).gaps
+    return [(round(gap.start_s / 3600), round(gap.end_s / 3600)) for gap in gaps.get("a", ())]
+
+
 def gaps_of(files):
     async def scenario(days):
         for packets in files:
             await days.send(wire.pcap(packets))
-        gaps = Coverage().adding(DAY, (await days.index.ledger(DAY)).receipts).gaps
-        found.extend((round(gap.start_s / 3600), round(gap.end_s / 3600)) for gap in gaps.get("a", ()))
+        found.extend(await gaps_in(days))
 
     found = []
     with_days(scenario)
@@ -96,6 +100,48 @@ def test_a_stray_does_not_hide_that_a_day_lacks_all_of_its_tap():
     later.append(later[9]._replace(time_us=NOON_US))
     assert gaps_of([later]) == [(0, 24)]
     assert gaps_of([later, *hours()]) == gaps_of([*hours(), later]) == []
+
+
+@pytest.mark.parametrize(
+    "own, stray, gaps",
+    [
+        ((20, 23.1), 36, [(0, 20), (23, 24)]),
+        ((0.9, 4), -12, [(0, 1), (4, 24)]),
+        ((-2, 4), 36, [(4, 24)]),
+        ((20, 26), -12, [(0, 20)]),
+        ((34, 38), 23.5, [(0, 24)]),
+        ((-14, -10), 0.5, [(0, 24)]),
+    ],
+)
+def test_a_stray_beyond_a_midnight_takes_no_file_across_it(own, stray, gaps):
+    packets = link(3000, 0, MIDNIGHT_US + int(own[0] * HOUR_US), int((own[1] - own[0]) * 3600))
+    packets[1500] = packets[1500]._replace(time_us=MIDNIGHT_US + int(stray * HOUR_US))
+    assert gaps_of([packets]) == gaps
+
+
+@pytest.mark.parametrize(
+    "begins, stray, gaps",
+    [
+        (-1, 36, [(1, 24)]),
+        pytest.param(
+            30,
+            None,
+            [(0, 24)],
+            marks=pytest.mark.xfail(strict=True, reason="H606: an append is judged alone"),
+        ),
+    ],
+)
+def test_a_followed_files_stray_hides_no_gap(begins, stray, gaps):
+    async def scenario(days):
+        await days.send(wire.pcap(second), await days.send(wire.pcap(first)))
+        assert await gaps_in(days) == gaps
+
+    first, second = link(600, 0, MIDNIGHT_US + begins * HOUR_US, 3600), link(600, 1, MIDNIGHT_US, 3600)
+    if stray:
+        first[300] = first[300]._replace(time_us=MIDNIGHT_US + stray * HOUR_US)
+    else:
+        second = second[-1:]  # The append has nothing but the stray.
+    with_days(scenario)
 
 
 @pytest.mark.parametrize("count", [60, 120])

@@ -10,7 +10,7 @@ steps that they can change, so a round's work follows its own receipts, and thei
 
 from bisect import bisect_left, insort
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from operator import attrgetter, itemgetter
 from typing import TypeVar
@@ -21,7 +21,7 @@ from hypersum.capture.census import SHARED_START
 from hypersum.capture.holes import within
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.manifest import Gap
-from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.receipt import Common, Receipt, Segment
 from hypersum.plan.strays import ELSEWHERE, number_of
 from hypersum.plan.stretches import BEGINS, Edge, File, Habits, Pace, Run, Sweep, edges_of, mirrored
 
@@ -29,6 +29,7 @@ WRITERS_S = 3 * 3600  # More than a restart, or a clock that is set back by an h
 STEP_S = 600
 ROTATION_BITS = 4  # The usual file's length is rounded down to so many, since a change repeats every step.
 
+Part = tuple[int, Common]  # The end of a hole, and a file that has some of its packets.
 Sortable = TypeVar("Sortable", int, Run, File, tuple[int, File])
 
 
@@ -150,15 +151,21 @@ def _whole(name: bytes, grown: Mapping[bytes, bytes]) -> bytes:
     return name
 
 
-def _parts_inside(segment: Segment, grown: Mapping[bytes, bytes]) -> Iterator[bytes]:
-    """Name the files that have packets from its middle.
+def _parts_inside(segment: Segment, last_parts: dict[bytes, tuple[Part, ...]]) -> list[Common]:
+    """Return what it shares with the files that have packets from its middle.
 
     They are one file with it. Otherwise they would pass for a second writer, and it for a quiet one.
+    Those at its end wait in `last_parts`, since a longer copy or an append isn't compared with them again.
     """
-    inner = tuple((lo, hi) for lo, hi in segment.holes if lo and (hi < segment.end or segment.parent))
-    for common in segment.commons if inner else ():
-        if any(within(inner, lo, hi) for lo, hi in common.ours):
-            yield grown.get(common.other.encode(), common.file)
+    parts = list(last_parts.pop(segment.sure_file, ())) if last_parts else []
+    for lo, hi in (hole for hole in segment.holes if hole[0]):
+        parts += ((hi, common) for common in segment.commons if within(common.ours, lo, hi))
+    if not parts:
+        return []
+    end = segment.end + bool(segment.parent)
+    if waiting := tuple(part for part in parts if part[0] >= end):
+        last_parts[segment.sure_file] = waiting
+    return [common for hi, common in parts if hi < end]
 
 
 @dataclass(frozen=True)
@@ -168,6 +175,7 @@ class Coverage:
     taps: Mapping[str, _Tap] = field(default_factory=dict)
     gaps: Mapping[str, tuple[Gap, ...]] = field(default_factory=dict)  # Only of the taps that have some.
     grown: Mapping[bytes, bytes] = field(default_factory=dict)  # See `_file_of` and `_whole`.
+    last_parts: Mapping[bytes, tuple[Part, ...]] = field(default_factory=dict)  # See `_parts_inside`.
 
     def adding(self, day: str, receipts: Iterable[Receipt]) -> "Coverage":
         midnight = start_s(day)
@@ -175,16 +183,18 @@ class Coverage:
         arrived: dict[str, list[tuple[bytes, File]]] = defaultdict(list)
         grown, gone = dict(self.grown), defaultdict[str, list[bytes]](list)
         unheard = dict[str, tuple[Gap, ...]]()  # The taps that have only strays, unless a file follows.
+        last_parts = dict(self.last_parts)
         for receipt in receipts:
+            inside = _parts_inside(segment := receipt.segment, last_parts)
             if not (main := receipt.main_hours):
                 if receipt.hours and receipt.segment.tap not in self.taps:
                     unheard[receipt.segment.tap] = (Gap(0, DAY_S, 1, 1),)
                 continue
-            segment, days = receipt.segment, () if ELSEWHERE in receipt.strays else receipt.other_days
-            # Only its first append in a day goes on from another. That may have had only a stray otherwise.
-            if segment.parent and day not in (earlier := dict(segment.parent.days)):
-                days += tuple(earlier)
+            days = () if ELSEWHERE in receipt.strays else segment.strays.real(receipt.other_days)
             others, name = set(map(number_of, days)), _whole(_file_of(receipt, grown), grown)
+            # Only its first append in a day goes on from the day before. Others may have had only a stray.
+            if segment.parent and day not in (earlier := dict(segment.parent.days)):
+                others |= {before}.intersection(map(number_of, earlier))
             if segment.holes:  # At a midnight in a hole, the other file is open.
                 own = [hour for hour in segment.census.hours if hour.epoch_hour not in receipt.strays]
                 others -= {before} if own[0].first_s < main[0].first_s else set()
@@ -194,7 +204,7 @@ class Coverage:
             arrived[tap := segment.tap].append(
                 (name, File(*times_s, sum([run[2] for run in hours]), tuple(hours)))
             )
-            for part in {_whole(one, grown) for one in _parts_inside(segment, grown)} - {name}:
+            for part in {_whole(grown.get(one.other.encode(), one.file), grown) for one in inside} - {name}:
                 grown[part] = name
                 if tap in self.taps and part in self.taps[tap].files:
                     gone[tap].append(part)
@@ -207,4 +217,4 @@ class Coverage:
         }
         gaps = {**self.gaps, **unheard, **{tap: own.sweeps[-1].gaps() for tap, own in changed.items()}}
         gaps = {tap: gaps[tap] for tap in sorted(gaps) if gaps[tap]}
-        return Coverage({**self.taps, **changed}, gaps, grown)
+        return Coverage({**self.taps, **changed}, gaps, grown, last_parts)

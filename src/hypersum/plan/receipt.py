@@ -15,7 +15,7 @@ from hypersum.capture.holes import Holes, within
 from hypersum.capture.sample import NEVER_US, US
 from hypersum.periods import day_of
 from hypersum.plan.stored import PackedPieces, Piece, Stored, join_hours, pack, unpack
-from hypersum.plan.strays import may_be_burst, stray_hours
+from hypersum.plan.strays import Strays, may_be_burst, number_of, stray_hours, strays_by_day
 
 
 class Comparison(Struct, frozen=True, array_like=True, gc=False):
@@ -79,6 +79,7 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     separate: bool | None = None  # Whether it came with `--separate`. Releases before 0.8.0 didn't note that.
     commons: tuple[Common, ...] = ()
     holes: Holes = ()  # Only in a day's own copy: the packets that the day has from other files.
+    strays: Strays = Strays()  # Only in a day's own copy too. Releases before 0.8.0 noted none.
 
     @property
     def is_readable(self) -> bool:
@@ -161,6 +162,11 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         return tuple(hour for hour in self.census.hours if hour.epoch_hour not in strays)
 
     @property
+    def elsewhere(self) -> int:
+        """How many of its packets are in days that this copy lacks."""
+        return self.end - self.first - sum(hour.packets for hour in self.census.hours)
+
+    @property
     def cut_short(self) -> bool:
         return self.census.cut_short
 
@@ -207,7 +213,10 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
 
     def by_day(self) -> Iterator[tuple[str, "Segment"]]:
         days = self.days
-        return ((day, self._part(day) if len(days) > 1 else self.within(day)) for day in days)
+        if len(days) < 2 or self.elsewhere:  # A restore may offer only some of its days.
+            return ((day, self._part(day) if len(days) > 1 else self.within(day)) for day in days)
+        strays = strays_by_day(self.census.hours, before=self.first)
+        return ((day, replace(self._part(day), strays=strays[number_of(day)])) for day in days)
 
     def _part(self, day: str) -> "Segment":
         return replace(
@@ -271,12 +280,14 @@ class Receipt(Struct, frozen=True, gc=False):
     def strays(self) -> frozenset[int]:
         """The epoch hours in which its file has only stray times, and `ELSEWHERE` if its other days have."""
         own = self.segment
-        elsewhere = own.end - own.first - sum(hour.packets for hour in own.census.hours)
-        days = self.other_days
+        elsewhere, days = own.elsewhere, self.other_days
         if elsewhere and not days and (sample := own.census.sample):  # A restore offers each day by itself.
             ends = {day_of(at // US // 3600) for at in (sample.first_us, sample.last_us) if at != NEVER_US}
             days = tuple(ends - {*own.days})
-        return stray_hours(own.census.hours, before=own.first, elsewhere=elsewhere, other_days=days)
+        found = stray_hours(
+            own.census.hours, before=own.first, elsewhere=elsewhere, other_days=days, apart=own.strays.days
+        )
+        return found.union(own.strays.hours) if own.strays.hours else found
 
     @property
     def lone_strays(self) -> frozenset[int]:
@@ -309,7 +320,9 @@ class Receipt(Struct, frozen=True, gc=False):
         labels = {"tap": own.tap, "name": own.name, "received_s": own.received_s, "old": own.old}
         # An equal capture is never counted with a skip, and a folder may have no bytes to do that later.
         trimmed = copy.trimmed if copy.stored else own.trimmed
-        facts = {name: getattr(own, name) for name in ("comparisons", "separate", "commons", "holes")}
+        facts = {
+            name: getattr(own, name) for name in ("comparisons", "separate", "commons", "holes", "strays")
+        }
         segment = replace(copy, trimmed=trimmed, **labels, **facts)
         return replace(self, segment=segment, resent=True)
 

@@ -78,7 +78,8 @@ def own_span(receipt: Receipt, margin_us: int = 0) -> Span:
         return meet((min(elsewhere) - margin_us, max(elsewhere) + margin_us), times_us(census))
     span = of_seconds(hours[0].first_s, hours[-1].last_s)
     if receipt.other_days and ELSEWHERE not in strays:
-        span = _past_midnights(span, days_of(receipt))
+        days, apart = days_of(receipt), receipt.segment.strays.days
+        span = _past_midnights(span, days.difference(apart) if apart else days)
     return span if margin_us and not census.sample else meet(span, times_us(census))
 
 

@@ -10,6 +10,8 @@ from collections.abc import Iterable
 from functools import lru_cache
 from itertools import chain, groupby
 
+from msgspec import Struct
+
 from hypersum.capture.census import HourCount
 from hypersum.periods import DAY_S, start_s
 
@@ -39,18 +41,25 @@ def consecutive(rising: Iterable[int]) -> list[list[int]]:
 
 @lru_cache(4096)  # Each comparison of two receipts asks several times, and a file may have 400 receipts.
 def stray_hours(
-    hours: tuple[HourCount, ...], *, before: int = 0, elsewhere: int = 0, other_days: tuple[str, ...] = ()
+    hours: tuple[HourCount, ...],
+    *,
+    before: int = 0,
+    elsewhere: int = 0,
+    other_days: tuple[str, ...] = (),
+    apart: tuple[int, ...] = (),
 ) -> frozenset[int]:
     """Return the epoch hours of a file's stray runs. An append has so many packets `before` it.
 
     A receipt has only one day's hours. The packets `elsewhere`, in `other_days`, are taken for one run.
+    No run goes on into the days that are known to be `apart`.
     """
     if len(hours) + bool(other_days) < 2:
         return frozenset()
     packets = {hour.epoch_hour: hour.packets for hour in hours}
     runs = consecutive(packets)
     if days := numbers_of(other_days):
-        crossing = [run for run in runs if days & {(run[0] - 1) // 24, (run[-1] + 1) // 24}]
+        near = days.difference(apart)
+        crossing = [run for run in runs if near & {(run[0] - 1) // 24, (run[-1] + 1) // 24}]
         runs = [*(run for run in runs if run not in crossing), [ELSEWHERE, *chain(*crossing)]]
         packets[ELSEWHERE] = elsewhere
 
@@ -64,3 +73,24 @@ def stray_hours(
         return own[0] != has_clock or (own[1] < most and SMALLER * own[1] <= most + before)
 
     return frozenset(hour for run in runs if is_stray(weight(run)) for hour in run)
+
+
+class Strays(Struct, frozen=True, array_like=True, gc=False):
+    """What a whole file shows, and its part in one day can't."""
+
+    hours: tuple[int, ...] = ()  # The stray epoch hours of that day.
+    days: tuple[int, ...] = ()  # The numbers of the days next to it that have only strays.
+
+    def real(self, days: tuple[str, ...]) -> tuple[str, ...]:
+        return tuple(day for day in days if number_of(day) not in self.days) if self.days else days
+
+
+def strays_by_day(hours: tuple[HourCount, ...], *, before: int) -> dict[int, Strays]:
+    """Judge a whole file or append, for the number of each of its days."""
+    strays = stray_hours(hours, before=before)
+    days = {day: list(own) for day, own in groupby((h.epoch_hour for h in hours), lambda hour: hour // 24)}
+    only_strays = {day for day, own in days.items() if strays.issuperset(own)}
+    return {
+        day: Strays(tuple(sorted(strays.intersection(own))), tuple(sorted(only_strays & {day - 1, day + 1})))
+        for day, own in days.items()
+    }

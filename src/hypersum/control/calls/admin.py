@@ -33,7 +33,7 @@ class Admin:
             raise Denied("the token was revoked or expired while the request was under way")
 
     def heard(self, name: str, acknowledged: Segment | None = None) -> None:
-        hours = acknowledged.census.hours if acknowledged else ()
+        hours = acknowledged.main_hours if acknowledged else ()
         live = bool(acknowledged and acknowledged.parent)
         self._term.handle(events.TapHeard(name, [hour.last_s for hour in hours], live))
 

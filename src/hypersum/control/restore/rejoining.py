@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from hypersum.plan.receipt import Segment
 from hypersum.plan.stored import Piece, join_hours, pack
+from hypersum.plan.strays import Strays
 
 
 def rejoined(parts: Sequence[Segment]) -> Segment:
@@ -22,6 +23,10 @@ def rejoined(parts: Sequence[Segment]) -> Segment:
         trimmed=tuple(_piece([own[how] for own in recounts]) for how in in_all),
         comparisons=tuple(dict.fromkeys(fact for part in parts for fact in part.comparisons)),
         commons=tuple(dict.fromkeys(fact for part in parts for fact in part.commons)),
+        strays=Strays(
+            tuple(sorted({hour for part in parts for hour in part.strays.hours})),
+            tuple(sorted({day for part in parts for day in part.strays.days})),
+        ),
     )
 
 
