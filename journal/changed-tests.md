@@ -452,3 +452,40 @@ The limits, workloads and seeds in `faults/` are unchanged. A verdict comes from
 | The made-up files' hours have their samples' times (0101072d) | So have real files' |
 
 `test_a_file_that_only_its_small_node_cannot_hold_costs_no_capture` failed once a schedule had shifted. The small node's captures were moved to emptier disks, after which it rightly took the file. Its padding alone now leaves it too little room, and the assertions stand. A second reader found the old test wrong and the new one as strict.
+
+## The last changes for 0.8.0
+
+A reader who wrote none of them checked every change to an existing test, the Makefile and `.ci/run` from 1413a7aa to f2e84f36. No benchmark changed, and nothing in `faults/`. Changes that only add cases, take off an expected failure, or follow a name are left out.
+
+### Weaker
+
+All but the last three rows belong to [K9](bugs/K9.md). Those tests were wrong, since they failed on right answers after a stall.
+
+| Change | Verdict |
+| --- | --- |
+| Plain requests are repeated after 429 or 503, for up to 60 s | A needless refusal now passes, unless it names a node's limit. The final status is checked as before |
+| Four tests wait for the answer of `health`, `status` or the metrics | A wrong first answer passes. One check was put back: `health` must tell at once of a node that its coordinator calls down |
+| `stalled_s` excuses a new coordinator, a repeated request or walk, or a use of the client file | As strict in a run without a stall of a second. After one, three of the five tests drop that check. Counts are always compared |
+| A revoked token's upload may get the 503 of a node that stood still | Slightly weaker. It must still leave no receipt |
+| Two tests of connections call `get-roster`, and compare only the status | The limits stand, but those calls no longer reach the coordinator |
+| Longer limits: 500 s for 399 publications (was 120), 60 s for idle connections to close (10), an answer's time for a page (60), and 600 s for a follower's hunt (5) | A slowdown within them passes. None is a promised time |
+| CI keeps the files of tests that aren't marked slow in memory | They no longer meet a real disk's syncs or reused inodes. The slow tests do, and so does a plain `make test` |
+| Rounds in memory run on virtual time | The assertions stand, but the machine no longer varies their schedule |
+| [P443](bugs/P443.md)'s expected failure demanded that an overlap count once unaided | Its replacement demands a stop, and the exact frames after a re-send or `--separate`. That asks less, but the old records can't say which is right |
+| `silent_links` and `but_gaps` hide a partial folder's gaps | Those gaps are true, so the old tests were wrong. A false gap would pass there. `test_caveats.py` compares gaps exactly |
+| A file with a stray time in an expired day is counted in its other days | The test follows a changed promise: the file used to be refused whole. It still demands no acknowledgement and exact counts, and now that the file is kept |
+
+### As strict, or stricter
+
+| Change | Why |
+| --- | --- |
+| `test_appends_go_on…` may wait a minute | It had also gained 60 of the watcher's seconds. The limit is 100 again |
+| `waking_patience`, and virtual time in `test_cancelling.py` | The limits stand, on a clock that leaves stalls out |
+| tcpdump has a larger buffer, and is asked for its count | Every packet must still count once |
+| Tests of shards hide a spare's copy too | The fault is the same or harder |
+| Another folder takes its own tap's holds | The old test asserted [J651](bugs/J651.md). Both outcomes are checked now |
+| A list's unnamed heading is refused | Two inputs that passed as empty must now fail |
+| Tests of partial folders expect their gaps | They compare the lines or the kinds whole |
+| The scripts of H602, O526, O529, P522, P523, P526, P528, P621 to P623, R523 and R530 gave way to tests | Each test has its script's case, but only O526's uses real nodes. The old scripts of P522 to P528, R523 and R530 still pass |
+
+One new test depended on the order. `test_a_stray_packet_signs_no_day_off` sends a file three days after its own day, which was the next test's day on the same cluster. `past_day` now leaves each test four days.

@@ -23,8 +23,8 @@ def day(days=count()):  # noqa: B008
 
 @pytest.fixture
 def past_day(days=count()):  # noqa: B008
-    """The same, for a test that signs its day off."""
-    return day_of(24 * (18000 + 3 * next(days)))
+    """The same, for a test that signs its day off. The next three are its own too."""
+    return day_of(24 * (18000 + 4 * next(days)))
 
 
 @pytest.fixture(autouse=True)
