@@ -229,7 +229,7 @@ class Fleet:
         relay = random.choice([relay for relay in self._relays.values() if relay.id not in self.dead])
         if relay not in self._funnels:
             peers = MemoryPeers(self.network, relay.address, handlers := {})
-            follower = SimpleNamespace(me=relay, peers=peers, way=Way(peers, list))
+            follower = SimpleNamespace(me=relay, peers=peers, way=Way(peers, list), term_id="")
             follower.has_followed = lambda _: True
             self._funnels[relay] = follower, Funnel(follower)
             handlers[messages.Forward] = self._funnels[relay][1].on_forward

@@ -53,7 +53,7 @@ Every finished run's answers were right. Each row is one run, and other work sha
 1. **Each lease came just after its caller had gone.** Outside a backlog a node cut a request for a lease after 5 s. A backlog needs 150 leases, and each of 120 senders asks for one at a time, so the count stayed near 125. In 30 s the coordinator answered 1,440 requests, and 70 shards were stored. A new coordinator also began by telling of no backlog.
    A request now keeps its place, and a backlog outlasts its term.
 2. **Slow calls were multiplied.** Each went through a second relay after 0.5 s, in batches of a few calls, and a failed one was repeated ten times a second. One late heartbeat brought a join from every node.
-   A node that has waited 2 s for a lease now takes no detour, and sends a further batch of a kind only once 16 calls wait. The runs below had 256 there, which lost the order of the queue in a simulation. Repeats wait longer until the next heartbeat comes. After slow heartbeats, joins are spread over up to six times as long.
+   A node that has waited 2 s for a lease now takes no detour, and sends a further batch of a kind only once 16 calls wait. The runs below had 256 there, which lost the order of the queue in a simulation. With 16, a small team's calls still lost up to 394 places of 1,000. So none is held back once the coordinator tells of a backlog, since it then paces the batches itself. Repeats wait longer until the next heartbeat comes. After slow heartbeats, joins are spread over up to six times as long.
 3. **Nothing limited the uploads under way.** With 1,000 of them, nodes wrote over 3,000 signs of life a second, a heartbeat took up to 30 s, and about one file a second was acknowledged.
    No upload now begins while 32 offers are over 3 s old (`control/state/offer_gate.py`). The gaps between signs of life grow with the wait, to 1.5 s between nodes and 4 s for a sender.
 4. **Work was thrown away.** A call's 20 s of patience for a new coordinator ran out while it was still in the old one's queue, so a kill cost each waiting file its readings. That time now begins with the first failure. An offer also failed if the journal's write took over 4 s, and now waits while that write goes on.

@@ -171,8 +171,9 @@ class Funnel:
         return await reply
 
     def _may_send(self, queue: _Queue) -> bool:
-        """Each batch costs the coordinator far more than a call in it does."""
-        return not (self._is_slow and queue.under_way) or len(queue.waiting) >= WORTH_A_BATCH
+        """Each batch costs the coordinator far more than a call in it. In a backlog it sets their pace."""
+        holds_back = self._is_slow and queue.under_way and not self._heartbeat().pause_s
+        return not holds_back or len(queue.waiting) >= WORTH_A_BATCH
 
     async def _send(self, kind: str, queue: _Queue) -> None:
         while queue.waiting and self._may_send(queue):
