@@ -6,7 +6,7 @@ import ssl
 import threading
 import time
 from functools import partial
-from unittest.mock import Mock, patch
+from unittest.mock import ANY, DEFAULT, AsyncMock, MagicMock, Mock, patch
 
 import msgspec
 import pytest
@@ -20,7 +20,10 @@ from hypersum.client.upload.exchange import Exchange
 from hypersum.errors import Denied, DiskFull
 from hypersum.node import steps
 from hypersum.node.transport import KEEPALIVE_S, respond
-from hypersum.protocol.uploads import ENDING_GAP_S, GAP_SHARE, PAD, EndUpload
+from hypersum.plan import records
+from hypersum.protocol.uploads import ENDING_GAP_S, GAP_SHARE, PAD, STEPS_HEADER, EndUpload
+from hypersum.server.links import PASSED_HEADERS
+from hypersum.server.routes import Routes
 from tests.client.conftest import fakes  # noqa: F401
 from tests.client.fakes import fail
 
@@ -63,7 +66,7 @@ def test_a_node_that_takes_nothing_but_shows_signs_of_life_is_waited_for(put):
     assert put(dawdle, silence_s=2) == b"kept"
 
 
-def test_the_steps_of_a_nodes_work_reach_its_sender(put):
+def reply_with_three_steps(headers):
     async def serve():
         async def work():
             for _ in range(3):
@@ -72,14 +75,35 @@ def test_the_steps_of_a_nodes_work_reach_its_sender(put):
 
         has_told, app = asyncio.Event(), web.Application()
         app.router.add_post("/", partial(respond, work=work))
-        async with test_utils.TestClient(test_utils.TestServer(app)) as http, http.post("/") as response:
+        async with test_utils.TestClient(test_utils.TestServer(app)) as http:
+            response = await http.post("/", headers=headers)
             padding = await response.content.readany()
             has_told.set()
             return padding + await response.content.read()
 
-    answer, exchanges = asyncio.run(serve()), []
-    assert put(lambda request: (request.read(), request.reply(answer)), on_exchange=exchanges.append) is None
+    return asyncio.run(serve())
+
+
+def test_the_steps_of_a_nodes_work_reach_its_sender(put):
+    def pass_on(request):
+        request.read()
+        headers = {name: request.headers[name] for name in PASSED_HEADERS if name in request.headers}
+        request.reply(reply_with_three_steps(headers))
+
+    assert put(pass_on, on_exchange=(exchanges := []).append) is None
     assert exchanges[0].steps == 3
+
+
+def test_a_sender_of_an_earlier_release_gets_only_the_padding_that_it_knows():
+    assert reply_with_three_steps({}).lstrip(b"\xc1") == msgspec.msgpack.encode((200, None))
+
+
+@pytest.mark.parametrize(("headers", "gap_s"), [({}, 0), ({STEPS_HEADER: "1"}, ENDING_GAP_S)])
+def test_only_a_sender_that_asks_for_steps_gets_longer_gaps(headers, gap_s):
+    routes = Mock(_body=AsyncMock(return_value=records.encode(EndUpload(b"", "file", (), ()))))
+    with patch.multiple("hypersum.server.routes", respond=DEFAULT, replace=DEFAULT, _grant=DEFAULT) as mocks:
+        asyncio.run(Routes._peer_call(routes, EndUpload, Mock(), MagicMock(headers=headers)))
+    mocks["respond"].assert_awaited_once_with(ANY, ANY, gap_s)
 
 
 def test_a_call_that_has_waited_long_gets_fewer_signs_of_life(monkeypatch):

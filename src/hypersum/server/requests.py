@@ -70,7 +70,7 @@ async def unless_stripped(upload: Callable[[Read], Awaitable[Ack]], read: Read) 
         ack = await upload(watched)
     except Refused as error:
         if stripped:
-            raise Refused(f"{error}; {_STRIPPED}") from error
+            raise type(error)(f"{error}; {_STRIPPED}") from error
         raise
     if stripped and ack.cut_short and not ack.packets:
         raise Refused(f"not one packet can be read, and {_STRIPPED}")

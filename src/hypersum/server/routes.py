@@ -262,7 +262,8 @@ class Routes:
             seals = self._node.ingest.seals  # A resumed upload's ticket may be from an earlier token.
             ticket = replace(seals.open(call.ticket, Ticket), grant=_grant(request))
             call = replace(call, ticket=seals.seal(ticket))
-            gap_s = uploads.ENDING_GAP_S * (kind is uploads.EndUpload)
+        if kind is uploads.EndUpload and uploads.STEPS_HEADER in request.headers:
+            gap_s = uploads.ENDING_GAP_S
         return await respond(request, partial(handler, call), gap_s)
 
     async def _put_blob(self, request: web.Request) -> web.StreamResponse:
@@ -426,7 +427,7 @@ class Routes:
             )
             return unpooled_if_large(request, _json(await unless_stripped(upload, request.content.readany)))
         except Refused as error:
-            raise Refused(f"{name}: {error}") from error
+            raise type(error)(f"{name}: {error}") from error
 
     async def _download(self, request: web.Request) -> web.StreamResponse:
         stored = decode_call(await self._body(request), Stored)
