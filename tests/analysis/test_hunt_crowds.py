@@ -55,3 +55,23 @@ def test_a_repeated_scans_links_are_no_beacons(scanner, is_answered):
 def test_a_busy_hour_beside_a_silent_one_hides_no_beacon(hours):
     talks = {hour: [cells(HOST, PEER, 420 if hour == 12 else 20)] for hour in hours}
     assert named(news(on_the_last_day(talks, DAYS[-2:]), site=HOME)) == [("beacon", HOST, PEER)]
+
+
+@pytest.mark.parametrize("is_answered", [True, False])
+@pytest.mark.parametrize("hourly", [5, 200])
+def test_a_scan_of_other_hosts_hides_no_beacons_to_the_scanner(hourly, is_answered):
+    callers = ip("10.2.0.1") + 256 * np.arange(12)
+    calls = [cells(callers, PEER, 12), *[cells(PEER, callers, 12)] * is_answered]
+    talks = {
+        hour: [*calls, cells(PEER, ip(f"10.{50 + hour}.0.9") + 256 * np.arange(hourly), 1)]
+        for hour in range(24)
+    }
+    found = news(on_the_last_day(talks, DAYS[-2:]), site=HOME)
+    assert named(found) == sorted([("scan", PEER), *(("beacon", f"10.2.{n}.1", PEER) for n in range(12))])
+
+
+@pytest.mark.xfail(strict=True, reason="R623: a light crowd hides two uploads of one size")
+def test_single_packets_from_a_crowd_hide_no_two_transfers():
+    senders, crowd = ip("10.2.0.1") + 256 * np.arange(2), ip("10.50.0.1") + 256 * np.arange(150)
+    store = on_the_last_day({9: [cells(senders, PEER, 40_000), cells(crowd, PEER, 1)]}, DAYS[-2:])
+    assert max(f.value for f in news(store, site=HOME)) >= 40_000

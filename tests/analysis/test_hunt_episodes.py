@@ -247,6 +247,21 @@ def test_a_slow_sweep_explains_no_packets_to_the_internet(is_outward):
     assert [f.address for f in found if f.kind == "scan"] == [HOST]
 
 
+def test_a_slow_sweep_explains_no_packets_to_old_peers():
+    def traffic(day, hour):
+        is_burst = (day, hour) == (FEW_DAYS[-1], 17)
+        if is_burst or hour == 3:
+            yield cells(HOST, ip("10.60.0.1") + 256 * np.arange(20), 1000 if is_burst else 5)
+        if day == FEW_DAYS[-1]:
+            yield cells(HOST, ip(f"10.9.{hour}.1") + np.arange(2), 1)
+
+    found = news(store_of(traffic, FEW_DAYS), site=HOME)
+    assert sorted((f.kind, f.address, f.value) for f in found) == [
+        ("change", HOST, 20_002),
+        ("scan", HOST, 48),
+    ]
+
+
 @pytest.mark.parametrize("counts", [(20, 20, 20), (20, 20, 20, 4), (15, 15, 15, 15)], ids=str)
 def test_small_sweeps_are_not_listed_again_as_their_sum(counts):
     sweeps = dict(zip((2, 8, 14, 20), counts, strict=False))

@@ -47,3 +47,17 @@ def test_only_what_nobody_asked_for_is_a_small_scan_beside_a_flood(days):
     assert told({6: FLOOD, 7: answered(outside(90, 7), HOST)}, days) == [("flood", [6], 3000)]
     scan = [("scan", [7], 90)] * (len(days) > 1)
     assert told({6: FLOOD, 7: [cells(HOST, outside(90, 7), 1)]}, days) == [("flood", [6], 3000), *scan]
+
+
+@pytest.mark.parametrize("answers", [1500, 5000, 10_000])
+def test_a_flood_keeps_the_hours_in_which_its_victim_still_answered(days, answers):
+    bots = outside(20, 6)
+    talks = {10: answered(bots, HOST, 5000, answers), 11: [cells(bots, HOST, 700)]}
+    found = news(on_the_last_day(talks, days), site=HOME)
+    assert [(f.kind, f.address, f.hours, f.value) for f in found] == [("flood", HOST, [10, 11], 100_000)]
+
+
+def test_replies_that_outweigh_a_flood_are_given_and_hide_no_burst(days):
+    talks = {3: [cells(HOST, outside(20, 3), 500)], 6: answered(outside(20, 6), HOST, 1000, 3000)}
+    assert told(talks, days) == [("change", [3], 10_000), ("flood", [6], 20_000)]
+    assert any("60,000" in f.why for f in news(on_the_last_day(talks, days), site=HOME))

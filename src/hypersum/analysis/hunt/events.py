@@ -111,6 +111,7 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
     is_stranger: bool = False  # It was there on none.
     is_steady: bool = False  # It is busy around the clock.
     has_inside_peers: bool = False  # Its `peer` is inside, or most of its new peers or sent packets.
+    has_old_peers: bool = False  # The day's new links can't hold half of an inside host's rise in packets.
     run: int = 0  # The days just before, through which it has gone on.
     is_recurring: bool = False  # It stands out in its day, but the address's history has the like.
     peer: bytes | None = None

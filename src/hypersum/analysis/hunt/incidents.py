@@ -12,7 +12,14 @@ from hypersum.analysis.hunt.beacons import KNOWN_CALLERS
 from hypersum.analysis.hunt.events import PEER_RULES, Event
 from hypersum.analysis.hunt.findings import Kind, kind_of
 from hypersum.analysis.hunt.history import History, between, in_batches, look_up, section_of
-from hypersum.analysis.hunt.rules import CARPET_LINKS, MIN_NEW_NEIGHBOURS, SHARED_TIMES, SUBNET, WIDER
+from hypersum.analysis.hunt.rules import (
+    CARPET_LINKS,
+    MIN_NEW_NEIGHBOURS,
+    MIN_PEERS,
+    SHARED_TIMES,
+    SUBNET,
+    WIDER,
+)
 from hypersum.analysis.notation import prefix_range
 from hypersum.analysis.reductions import Compare, Tabulate
 from hypersum.analysis.rows import Rows, column_of, concatenate, distinct, joined
@@ -60,7 +67,8 @@ def _by_time(events: Sequence[Event]) -> list[list[Event]]:
 
     def accounts_for(lead: Event, event: Event) -> bool:
         # These two count peers with a few packets each. A new neighbour may get any number.
-        is_light = lead.peak == WHOLE_DAY != event.peak and lead.rule in ("new-peers", "thin")
+        is_light = lead.rule in ("new-peers", "thin") or (lead.is_sweep and event.has_old_peers)
+        is_light &= lead.peak == WHOLE_DAY != event.peak
         is_more = is_light and event.rule == "packets" and event.excess > REPLY_TIMES * lead.value
         return event.is_during(lead) and not is_more
 
@@ -144,7 +152,7 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
         *floods,
         *_without_strays([event for event in scans if event not in settling]),
         *transfers,
-        *_beacons(kinds["beacon"], [*carpets, *floods, *scans, *scanners]),
+        *_beacons(kinds["beacon"], [*carpets, *floods, *_repeated([*scans, *scanners], kinds["beacon"])]),
         *senders,
         *_unexplained(history, others, senders),
         *_silences(history, kinds["silence"]),
@@ -153,6 +161,14 @@ def causes(history: History, events: Sequence[Event], scanners: Sequence[Event],
 
 def _both_ends(links: Sequence[Event]) -> list[Event]:
     return [*links, *(replace(link, address=link.peer) for link in links)]
+
+
+def _repeated(scans: Sequence[Event], beacons: Sequence[Event]) -> list[Event]:
+    """Return the scans that have enough even links to consist of them."""
+    scans = [scan for scan in scans if scan.rule != "new-peers"]  # Its peers got less than any beacon sends.
+    ends = product(_both_ends(beacons), {scan.bits for scan in scans})
+    links = Counter(prefix_range(end.address, bits) for end, bits in ends if bits <= end.bits)
+    return [scan for scan in scans if links[scan.range] >= min(scan.excess / 2, MIN_PEERS)]
 
 
 def _beacons(events: Sequence[Event], causes: Sequence[Event]) -> list[Event]:

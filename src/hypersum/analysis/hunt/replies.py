@@ -65,8 +65,9 @@ def _is_reply(
     event: Event, hour: int, events: Sequence[Event], sent: Rows, got: Rows, has_home: bool
 ) -> bool:
     own, other = (got, sent) if event.by_destination else (sent, got)
-    if event.rule == "packets":  # One request may get many.
-        return int(own.packets[0, hour]) <= ANSWER_TIMES * int(other.packets[0, hour])
+    if event.rule == "packets":  # One request may get many, so a flood may be the smaller direction.
+        is_sender = int(sent.packets[0, hour]) > ANSWER_TIMES * int(got.packets[0, hour])
+        return event.by_destination == is_sender
     mine, theirs = int(own.degree[0, hour]), int(other.degree[0, hour])
     if min(mine, theirs) < EVEN * max(mine, theirs):
         return mine < theirs

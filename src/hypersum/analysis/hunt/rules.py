@@ -249,7 +249,9 @@ class _Rows:
             event = self._event(rule, day, at, hours, peak, value, usual, score, manner, **more)
             if rule == "packets" and event.is_inside and not (event.by_destination or event.is_prefix):
                 event = replace(
-                    event, has_inside_peers=bool(2 * grown[Measure.INSIDE_PACKETS] >= event.excess)
+                    event,
+                    has_inside_peers=bool(2 * grown[Measure.INSIDE_PACKETS] >= event.excess),
+                    has_old_peers=2 * int(self._table.new[New.PACKETS, day, at]) < event.excess,
                 )
             yield event
 

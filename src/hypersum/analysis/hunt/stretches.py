@@ -34,6 +34,8 @@ def in_stretches(history: History, events: Sequence[Event]) -> list[Event]:
         event = whole.without(hours) if 0 < len(hours.intersection(whole.hours)) < len(whole.hours) else whole
         if whole.rule in PEER_RULES:
             answering[_side(whole)] |= hours
+        elif event is not whole:  # The replies may be the larger direction, whose size a flood must give.
+            kept.append(whole.without(event.hours))
         is_flood = event.rule == "packets" and event.by_destination and not event.peer
         if event.day or event.is_recurring or not (is_flood or event.rule in PEER_RULES):
             kept.append(event)
