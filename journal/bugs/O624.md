@@ -1,0 +1,9 @@
+# O624: A sorted copy counts a file's strays twice
+
+- **Found by** an independent tester of stray times.
+- **How it showed:** A file of 3,000 packets has three more with stray times. Its tap then sends a copy from `reordercap`. That is acknowledged with 3 new packets, so the strays count twice. So did 1 stray, and 30 in 1970. With 30 or more in other days the copy was refused. Release 0.7.0 refuses all of these.
+- **Promise:** docs/captures.md says that a sorted copy is caught.
+- **Cause:** By reading, the main packets pass for an exact run, from which the copy has dropped the strays. Sorting has put those outside the run. `Inquiry` in `plan/inquiry.py` asks nothing more about two files that have a run in common.
+- **Suggested fix:** Seek a file's strays in the other even then.
+- **Fix:** None yet.
+- **Test:** `tests/finds/core/o624_a_sorted_copy_counts_strays_twice.py`.
