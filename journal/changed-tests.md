@@ -455,7 +455,7 @@ The limits, workloads and seeds in `faults/` are unchanged. A verdict comes from
 
 ## The last changes for 0.8.0
 
-A reader who wrote none of them checked every change to an existing test, the Makefile and `.ci/run` from 1413a7aa to f2e84f36. No benchmark changed, and nothing in `faults/`. Changes that only add cases, take off an expected failure, or follow a name are left out.
+A reader who wrote none of them checked every change to an existing test, the Makefile and `.ci/run` from 1413a7aa to 083b3a15. Nothing in `faults/` changed, and the benchmarks' stand-ins only gained a field. Changes that only add cases, take off an expected failure, or follow a name are left out.
 
 ### Weaker
 
@@ -480,12 +480,13 @@ All but the last three rows belong to [K9](bugs/K9.md). Those tests were wrong, 
 | Change | Why |
 | --- | --- |
 | `test_appends_go_on…` may wait a minute | It had also gained 60 of the watcher's seconds. The limit is 100 again |
+| `test_copies_are_shown_beside_a_round…` gives its simulated threads their mean delay, with no random stalls | Its timing changed after a failure, but the old test was wrong. A stall of up to 1.5 s could take its round of 1 s past the 2 s after which copies must be shown again. Both cases and their assertion stand |
 | `waking_patience`, and virtual time in `test_cancelling.py` | The limits stand, on a clock that leaves stalls out |
 | tcpdump has a larger buffer, and is asked for its count | Every packet must still count once |
 | Tests of shards hide a spare's copy too | The fault is the same or harder |
 | Another folder takes its own tap's holds | The old test asserted [J651](bugs/J651.md). Both outcomes are checked now |
 | A list's unnamed heading is refused | Two inputs that passed as empty must now fail |
 | Tests of partial folders expect their gaps | They compare the lines or the kinds whole |
-| The scripts of H602, O526, O529, P522, P523, P526, P528, P621 to P623, R523 and R530 gave way to tests | Each test has its script's case, but only O526's uses real nodes. The old scripts of P522 to P528, R523 and R530 still pass |
+| The scripts of H602, H605, H607, O526, O529, O621, O622, P522, P523, P526, P528, P621 to P623, R523, R530 and R605 gave way to tests | Each test has its script's case, but only those of O526 and O621 use real nodes, and O622's doesn't run the old sender. The old scripts of P522 to P528, R523 and R530 still pass |
 
 One new test depended on the order. `test_a_stray_packet_signs_no_day_off` sends a file three days after its own day, which was the next test's day on the same cluster. `past_day` now leaves each test four days.

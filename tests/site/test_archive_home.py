@@ -16,7 +16,7 @@ from tests.client.commands import Traffic, cells_of, run, wait_for, write
 from tests.client.test_live import Tap
 from tests.client.test_overlaps import HOUR_US
 from tests.client.test_shared_packets import NOON_US, link
-from tests.ops.test_access import ask
+from tests.cluster.plain import reply_to
 from tests.site.archives import Site, is_sound
 
 OLD, FIRST, SECOND = "2026-01-01", "2026-03-01", "2026-03-02"
@@ -184,9 +184,8 @@ def test_an_expired_day_keeps_only_its_strays_out_and_acknowledges_none_until_it
 
 def test_a_plain_put_of_such_a_file_is_not_told_that_nothing_was_counted(site, tmp_path):
     file = with_a_time_in_an_expired_day(site, tmp_path / "archive").pcap()
-    node, token = site.cluster.nodes[0], site.client.config.token
-    status, text = ask(site.cluster, node, "PUT /v1/captures/east/file", token, file)
-    assert status == 424 and "file: it is counted" in text
+    status, text = reply_to(site.cluster, "PUT", "/v1/captures/east/file", file)
+    assert status == 424 and b"file: it is counted" in text
     assert site.client.publish(FIRST).packets == 299
 
 
