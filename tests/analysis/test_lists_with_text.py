@@ -235,3 +235,9 @@ def test_an_error_above_a_url_with_a_separator_is_no_empty_list(tmp_path, mark):
 )
 def test_a_name_in_any_form_that_passes_for_a_heading_is_told(line):
     assert "for a heading" in "".join(passed_over(f"{line}\n10.0.0.1\n"))
+
+
+@pytest.mark.xfail(strict=True, reason="R624: a name above the first address hides the chosen heading")
+def test_a_chosen_heading_may_have_names_before_its_first_address(tmp_path):
+    feed = "indicator\nbad.example\n192.0.2.1\n"
+    assert read(tmp_path, feed, ":indicator=skip") == Addresses.parse(["192.0.2.1"])
