@@ -4,5 +4,10 @@
 - **How it showed:** A copy of a file was sent from a folder named `backup`, without `--tap`. The tap `east` then sent that file and the next, which had 0.3 s in common. The day had 400,300 packets for 400,000. It was exact if the copy came last. With both names listed as taps, an overlap of 10 s counted twice as well: 50,000 packets for 40,000.
 - **Promise:** The same capture from another tap counts once, a tap's overlapping files count each packet once, and a day doesn't depend on the order of its captures (docs/taps.md). Unlike in [J302](J302.md), one tap has sent both files.
 - **Cause:** A duplicate leaves no record of its tap. `Inquiry.collations` in `plan/inquiry.py` reads only the receipts that are credited to the upload's own tap.
-- **Suggested fix:** Record the other taps that have sent a capture, and treat it as theirs too when overlaps are sought. If the duplicate comes last and overlaps a counted file of its tap, at least tell its sender.
-- **Test:** `tests/finds/core/h604_a_copy_under_another_tap_hides_an_overlap.py`.
+- **Attempt, which was dropped:** Five lines gave `Segment` a list of `senders`, recorded a duplicate's tap there as a relocation, and let `Inquiry` read those receipts too. With the order copy, first file, second file, a cluster then had 400,000 packets. With the order copy, second file, first file, it still had 400,300: both files are counted before anything shows that one tap has both, and holes never change. The code shows three more faults of that attempt, which weren't run:
+  - `writers_of` seeks the earlier file's neighbours under the tap that is credited with it. Some guards against a false match would see none, and a false match loses packets.
+  - A relocation marks its receipt as `resent`, so a retry of the first upload would be told that it added nothing.
+  - A later relocation replaces the list, and the catalog drops relocations when the day's captures expire.
+- **Why the ledger alone can't settle it:** It is the same whether or not `east` has sent the duplicate. So any rule without a new record also joins or refuses the files of two real taps.
+- **Suggested fix:** Give the other senders of a capture a record of their own, which archives and backups keep. Go by it wherever `inquiry.py`, `writers.py` and `Ledger.at_same_time` compare taps. If the duplicate comes last and overlaps a counted file of its tap, refuse it and say that the day must be deleted and sent again.
+- **Test:** `tests/client/test_overlaps_under_other_names.py` has both orders as expected failures. `tests/finds/core/h604_a_copy_under_another_tap_hides_an_overlap.py` shows the first on a cluster.
