@@ -5,5 +5,6 @@
 - **Promise:** docs/captures.md says that a sorted copy is caught.
 - **Cause:** By reading, the main packets pass for an exact run, from which the copy has dropped the strays. Sorting has put those outside the run. `Inquiry` in `plan/inquiry.py` asks nothing more about two files that have a run in common.
 - **Suggested fix:** Seek a file's strays in the other even then.
-- **Fix:** None yet.
-- **Test:** `tests/finds/core/o624_a_sorted_copy_counts_strays_twice.py`.
+- **Fix:** Two files that begin together have no run if a stray is in both at different places. So the copy is refused.
+- **Still open:** A copy that differs only in the order of its last few packets shares its beginning with the file, and those few count twice.
+- **Test:** `test_a_sorted_copy_counts_no_stray_again` in `tests/client/test_overlaps.py`.

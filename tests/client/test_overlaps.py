@@ -3,7 +3,7 @@
 import random
 from collections import Counter
 from contextlib import suppress
-from itertools import pairwise, permutations
+from itertools import pairwise, permutations, product
 
 import pytest
 from msgspec.structs import replace
@@ -170,6 +170,34 @@ INEXACT = {
 @pytest.mark.parametrize("name", INEXACT)
 def test_any_other_overlap_is_refused(name, order):
     need_separate(*INEXACT[name]()[::order])
+
+
+EARLY_US, LATE_US = NOON_US - 96 * HOUR_US, NOON_US + 96 * HOUR_US
+FORK = pytest.mark.xfail(strict=True, reason="O624: too few packets follow the shared beginning")
+
+
+@either_order
+@pytest.mark.parametrize(
+    ("stray_us", "place"),
+    [
+        *product([5 * US, EARLY_US], [1, 300, 599]),
+        *product([LATE_US], [1, 300]),
+        pytest.param(LATE_US, 599, marks=FORK),
+    ],
+)
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_sorted_copy_counts_no_stray_again(count, stray_us, place, order):
+    strays = [one._replace(time_us=stray_us + at) for at, one in enumerate(link(seed=1)[:count])]
+    packets = [*link()[:place], *strays, *link()[place:600]]
+    first, second = [packets, sorted(packets, key=lambda one: one.time_us)][::order]
+
+    async def scenario(days):
+        await days.send(wire.pcap(first))
+        with suppress(Refused):
+            await days.send(wire.pcap(second))
+        await require(days, packets)
+
+    with_days(scenario)
 
 
 def test_nothing_is_left_to_a_file_that_was_called_separate():

@@ -276,7 +276,9 @@ class Matching:
         gaps, pairs = self._gaps(), self._pairs
         count = sum(map(len, gaps))
         if self._begin_together() and self._writers != Writers.RESTARTED:
-            return self._is_in_order and not count  # A sorted copy may begin so, or an unrelated file.
+            # A sorted copy may begin so, or an unrelated file. Sorting may have moved only the strays.
+            moved, _ = paired(self._sides[0].strays, self._sides[1].strays, 0)
+            return self._is_in_order and not count and not len(moved)
         are_few = count <= min(pairs / PAIRS_FOR_FEW, FEW_GAPS + pairs / PAIRS_FOR_MORE)
         return are_few and all(pairs >= SHARE * (pairs + own.sum()) for own in gaps)
 
