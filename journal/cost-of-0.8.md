@@ -49,7 +49,7 @@ All 4,348,668 hourly cells are compared with a plain count of the streams. The r
 So nothing was lost or counted twice, but **the day never went through in one attempt.** No livelock was seen: files kept coming, and in one process no file of 160 that came together needed over five offers.
 The coordinator had a sixth of a core, and spent a quarter to a third of its samples on offers, [which strays make dearer](bugs/J471.md). Acknowledgements nearly stopped for over three minutes after the first kill, and fell to one a second after the second. Most senders then [named the wrong cause](bugs/J470.md).
 With listed taps it was no quicker after a kill, so comparisons are not the whole cause. In one profile then, the coordinator had a ninth of a core, and over a third of its samples were in writing signs of life to waiting calls.
-The causes were [traced and fixed](overload.md#restarted-writers-on-240-nodes) afterwards, and the day then went through.
+The causes were [traced and fixed](overload.md#restarted-writers-on-240-nodes) afterwards. One run of d72afb67, on 16 cores and the disk, then **passed:** all senders finished in 140 s with three kills, the coordinator changed only at those, and every cell was right. The older code had also passed once on 16 cores.
 
 - Two nodes logged a traceback for a reset handshake while the cluster was being stopped. That wasn't traced.
 - `make demo` passed on two other cores. A first try, on the cores of the 240 nodes, was still publishing when it was stopped after five minutes.

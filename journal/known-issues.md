@@ -4,39 +4,39 @@ The worst come first. Each link gives the cause, and what was tried.
 
 | Effect | When | Bugs |
 | --- | --- | --- |
-| Too few packets | Two quiet interfaces of one tap both get a few unicast frames between their rotations. Release 0.7.0 counted both | [P528](bugs/P528.md) |
+| Too few packets | Two quiet interfaces of one tap both get a few unicast frames between their rotations, their files' names give no interface, and the two files reach a cluster before their neighbours. Release 0.7.0 counted both | [P528](bugs/P528.md) |
 | A double count | Two filters of one capture come under two taps' names. An overlap has one packet, or lasts up to 2 s with a file that has gone. A common burst among empty hours has under eight packets, or lies in one second | [J302](bugs/J302.md), [T428](bugs/T428.md), [J301](bugs/J301.md), [H505](bugs/H505.md) |
-| A double count | A writer's short last file lies within its successor's, and its earlier file comes after both | [P521](bugs/P521.md) |
-| A double count | A mirror gives each packet of an overlap five times, or three times over more than 50 µs | [P525](bugs/P525.md) |
-| A double count | A brief overlap has only a few broadcasts, or dumpcap restarts with its interfaces in another order. Threads are dealt a multicast feed anew at a restart | [P528](bugs/P528.md), [P527](bugs/P527.md), [P522](bugs/P522.md) |
-| A double count | An overlap has only one packet and its mirrored copy | [P526](bugs/P526.md) |
+| A double count | One of a tap's two overlapping files first came under another tap's name | [H604](bugs/H604.md) |
+| A double count | Overlapping writers stamp a few packets on different sides of midnight, and one rotates there. After a deletion those can count in neither day | [H601](bugs/H601.md) |
+| A double count | A brief overlap comes while the other file is lost, and that file then heals the day | [H603](bugs/H603.md) |
+| A double count | A copy differs only in the order of its last few packets | [O624](bugs/O624.md) |
+| A double count | A brief overlap has only a few broadcasts, or dumpcap restarts with its interfaces in another order. Threads are dealt a multicast feed anew at a restart, or a restart changes both its names' pattern and its filter | [P528](bugs/P528.md), [P527](bugs/P527.md), [P522](bugs/P522.md) |
 | A double count | After a deletion, a file's first packet counts again if a release before 0.7.0 took a converted copy that dates it in another day | [J305](bugs/J305.md) |
-| A double count | A restore joins two histories whose overlapping files a release before 0.8.0 took | [P443](bugs/P443.md) |
-| Too few packets | A tap's threads or interfaces each get all but about 3% of the same packets within 50 µs, their files begin apart or have equal stamps, and they are sent without `--separate`. A rotation parts a mirror's two copies, and the new file is sent with only that packet. Release 0.7.0 refused these | [J501](bugs/J501.md), [overlapping-files](overlapping-files.md) |
+| Too few packets | A tap's threads or interfaces each get all but about 3% of the same packets within 50 µs, their files' names give no thread or interface, and they are sent without `--separate`. The refusal comes only after ten minutes or 12 files. Release 0.7.0 refused these at once | [J501](bugs/J501.md), [telling-writers-apart](telling-writers-apart.md) |
+| Too few packets | A rotation or an overlap lies amid one packet's mirrored copies | [P525](bugs/P525.md) |
 | A miscount | Overlapping writers drop identical frames within 10 ms of each other, or reorder them across the overlap's edge | [P442](bugs/P442.md) |
 | A loss | Under a file server that leaves no sign, `--remove-sent` removes a silent writer's file when a second writer begins | [J303](bugs/J303.md) |
-| Lost bytes and services | A day loses a tile of its bytes and a capture, but not its leaves. `archive --from` doesn't mend it, and the archive then has them only under the older `--version` | [O526](bugs/O526.md) |
-| A missing caveat | No scan ever saw a lost file, and its neighbours are quiet. A spool's files are moved elsewhere while their folder stays, so its holds don't follow | [J304](bugs/J304.md), [debts](debts.md) |
-| A missing caveat | A gap in a `build` folder's day reaches a midnight. `days` tells of no gaps | [W3](bugs/W3.md) |
+| A missing caveat | An append to a followed file has nothing but a stray time. That day is signed off, and may show no gap. A stray beyond midnight also hides a gap if a release before 0.8.0 took its file | [H606](bugs/H606.md), [T621](bugs/T621.md), [H607](bugs/H607.md) |
+| A missing caveat | No scan ever saw a lost file, and its neighbours are quiet. A folder that is moved to a running watcher brings its holds only at the next start | [J304](bugs/J304.md), [debts](debts.md) |
 | A missing caveat | A site goes back to between two withdrawals of one tap under 0.7.0, and publishes past the archived version before any run | [O421](bugs/O421.md) |
-| A refusal that can cost a day a file | Two interfaces of one tap get eight of the same unicast frames. A restart's overlap has only broadcasts, and under 100 | [P522](bugs/P522.md) |
-| A refusal that can cost a day a file | Two writers' files begin at the same packet, and come before the files that they follow | [P524](bugs/P524.md) |
-| A refusal that can cost a day a file | Time slices of a file with two interfaces overlap | [P523](bugs/P523.md) |
-| A missing note | A one-word error above a URL passes for an empty list under `=skip` | [R526](bugs/R526.md) |
-| A missing finding | A host's scan and a flood that it answers hide each other | [R523](bugs/R523.md) |
-| A missing finding | Three busy hours hide a beacon that lasts all day | [R525](bugs/R525.md) |
-| A missing finding | A server's outage through midnight gets no finding the next day, and a tap's is listed twice | [R530](bugs/R530.md) |
-| A misleading finding | A long flood's inside sources, and those of a flood of a subnet, are also listed as beacons | [R529](bugs/R529.md) |
+| A refusal that can cost a day a file | Two interfaces of one tap get eight of the same unicast frames, and their files begin far apart and have one pattern of names. A restart's overlap has only broadcasts, and under 100 | [P522](bugs/P522.md) |
+| A refusal that can cost a day a file | One writer's names, such as `eth1` and `eth12`, pass for two interfaces. An old writer is left beside its successor for over ten minutes | [P622](bugs/P622.md), [P624](bugs/P624.md) |
+| A refusal that can cost a day a file | Two writers' files begin at the same packet, and reach a cluster before the files that they follow | [P524](bugs/P524.md) |
+| A missing finding | A light crowd of 100 or more sources hides two uploads of one size to that address | [R623](bugs/R623.md) |
+| A missing finding | By reading, a sweep hides a burst if its host has large new links in another hour, and a fast scanner hides 100 or more of its callers | [R605](bugs/R605.md), [R622](bugs/R622.md) |
 | A misleading finding | A flood whose victim answers with over ten times the packets is listed as transfers | [J307](bugs/J307.md) |
 | Too much access | Until it is revoked, a stolen worker can read data, miscount, and have published captures go early by filling disks. It can halt the cluster with a key that has never followed a catalog of 0.8.0, or with a second stolen machine | [J309](bugs/J309.md), [machine-keys](machine-keys.md) |
 | Too much access | A key that no catalog of 0.8.0 has seen is dated ahead of both the cluster's clock and the caller's | [O313](bugs/O313.md) |
 | Too much access | A node whose pause a hypervisor hides from every clock may take a revoked token for a minute | [D10](bugs/D10.md) |
-| A refusal | A clock has whole seconds, and packets differ only in their payloads. A filler has the time of its recorder's first file | [J431](bugs/J431.md), [J432](bugs/J432.md) |
-| A refusal | An exact overlap follows 100 equal fillers. A wrong time falls in a real day that has expired, or wrong times span over 2 s of a capture that is no longer kept | [J314](bugs/J314.md), [P303](bugs/P303.md) |
+| A refusal | A filler has the time of its recorder's first file | [J432](bugs/J432.md) |
+| A refusal | A feed of one column has a heading, and on some days no address or a name before the first. No one choice reads it on every day | [R624](bugs/R624.md) |
+| A refusal | An exact overlap follows 100 equal fillers | [J314](bugs/J314.md) |
+| A wait | A wrong time falls in a real day that has expired, or wrong times span over 2 s of a capture that is no longer kept. The file counts in its other days, but isn't acknowledged. If it also overlaps another, taking the day back may not suffice | [P303](bugs/P303.md), [O623](bugs/O623.md) |
+| A wrong error | A reader stalls for over 2 s just as a blob has moved, and is told that it is not found | [K9](bugs/K9.md) |
 | A refusal | Two unlisted taps see little but the same broadcasts, or a file must be compared with one that is no longer kept. List the taps, or give `--separate` | [shared-packets](shared-packets.md) |
 | Overload | With 20 or more nodes on a core, a cluster crawls and may change its coordinator. No run of 2,000 nodes has reached its close since release 0.6.0, and none has been tried with this one | [J17](bugs/J17.md) |
-| Overload | Files with stray times are dearer to judge beside unlisted taps, so a backlog on starved nodes can outlast `send --timeout`. Several files with packets in hundreds of days stall the coordinator for a second | [J471](bugs/J471.md), [overlapping-files](overlapping-files.md) |
-| Overload | On a busy machine, a zone that returns with old disks may not be seen to be whole within 180 s | [J312](bugs/J312.md) |
+| Overload | Each upload is judged against all its tap's files of the same time. With 2,100 of them, `send` took over two minutes on a busy machine | [overlapping-files](overlapping-files.md) |
+| Overload | On a busy machine, a zone that returns with old disks may not be seen to be whole within 180 s. Under many uploads, a filling day's bytes and services can take minutes | [J312](bugs/J312.md) |
 | A wait | A merge of hundreds of counted rotations takes minutes to send | [H504](bugs/H504.md) |
 | A wait | A cluster of three with a node off can't migrate from 0.4.0 | [O24](bugs/O24.md) |
 | A wait | A restore drops a sign-off that followed a withdrawal, if 0.5.0 had served from both the lost catalog and the old one. An open file of under 100 packets is sent up to five minutes late | [O48](bugs/O48.md), [T72](bugs/T72.md) |
@@ -45,8 +45,7 @@ The worst come first. Each link gives the cause, and what was tried.
 | A wait | Disks were full before the oldest day was published, and its bytes need more than the reserve. Uploads are refused until there is more room | [J316](bugs/J316.md) |
 | A wait | A file that must be compared with counted ones comes by `PUT` to a node that can't hold it. No room is made for it, as it is for `send` | [J450](bugs/J450.md) |
 | A needless halt | In a cluster that can serve without workers, such as one of three nodes, a lagging control node and one with an old disk can restart without the third, so that a restore is needed. After a power cut, a restore can ask for `--without` though every disk is sound | [J4](bugs/J4.md), [J26](bugs/J26.md) |
-| A wrong message | An upload whose `--timeout` runs out may say that no node answered | [J470](bugs/J470.md) |
-| A false alarm | For a minute after a file has been refused as a copy, `health` still calls for room for it. A sound node was once reported on a busy machine | [O529](bugs/O529.md), [K3](bugs/K3.md) |
+| A false alarm | A sound node was once reported on a busy machine | [K3](bugs/K3.md) |
 | A crash | A simulation once crashed in a library. That could not be repeated, so it has no test | [J25](bugs/J25.md) |
 | Slowness | The coordinator is nearly saturated at 2,000 simulated nodes | [J19](bugs/J19.md) |
 | Slowness | A close straight after a day's backlog takes 22 s. Small late files cause far larger writes. With 300 live taps and one-core control nodes, `--so-far` was over a minute old, and the close took 42 s | [large-site](large-site.md), [thousand-machines](thousand-machines.md), [J28](bugs/J28.md), [J31](bugs/J31.md) |

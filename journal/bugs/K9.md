@@ -13,6 +13,8 @@
 | The coordinator keeps its term, or a request is made once | The fixture `stalled_s` measures stalls of over a second, of the machine or its disk. Only such a stall excuses the event |
 | One look at `health` or the metrics gives the lasting state | The test waits for that state |
 | tcpdump takes each packet within milliseconds | Its buffer holds a whole test's packets, and the test asks it for its count |
+| A hunt ends within a follower's 5 s of patience | In the tests a turn waits for its hunt. With a hunt of 6 s, the test that had failed did so in the same way before, and passes now |
+| The disk keeps up with eighteen workers | CI keeps the files of all but the slow tests on tmpfs. What stalled it is not known |
 | 399 publications take under 120 s | They may take 500 s |
 
 - **In the product:** `Cluster.metrics` gave up after 1.25 s of silence, though no other node can answer for the one asked. It now has the client's whole patience.
