@@ -1,26 +1,27 @@
 # What the fixes of 0.8.0 cost in time
 
 Each bug's file names the cost of its own fix. This is their sum on ordinary work, with no overlapping files and no faults.
-`bench/release.py DIR build cluster` ran three times each for e8b2c505 and d54e8d0e, in turn, on 32 cores of an AMD EPYC that ran nothing else. All answers agreed.
+`bench/release.py DIR build cluster` ran three times each for e8b2c505 and 63c30431, in turn, on 32 cores of an AMD EPYC that ran nothing else. All answers agreed.
 The figures are seconds: the median, and the worst of the three.
 
 | Step | 0.7.0 | With the fixes |
 | --- | --- | --- |
-| `build` of 40 million packets in zstd, on one core | 19.96, 28.58 | 17.49, 21.05 |
-| The same, uncompressed | 17.91, 22.66 | 14.28, 15.27 |
-| `build` of one large file in zstd | 8.53, 10.70 | 7.86, 8.29 |
-| The same, uncompressed | 5.18, 7.65 | 4.42, 4.72 |
-| `send` of the day to six nodes | 3.47, 4.22 | 3.89, 3.90 |
-| `publish` | 0.35, 0.72 | 0.28, 0.35 |
-| `send` of a late file | 0.70, 0.74 | 0.88, 0.89 |
-| Its `publish` | 0.95, 0.98 | 1.08, 1.16 |
-| `rebuild` | 1.88, 2.14 | 1.85, 1.91 |
-| `hunt` | 1.52, 2.22 | 1.48, 2.11 |
-| `export` | 1.50, 2.50 | 1.37, 1.42 |
-| `send` of 200 tiny files | 16.58, 17.07 | 18.82, 26.07 |
+| `build` of 40 million packets in zstd, on one core | 18.11, 22.31 | 18.02, 18.68 |
+| The same, uncompressed | 14.63, 18.93 | 15.91, 16.58 |
+| `build` of one large file in zstd | 7.04, 9.44 | 6.78, 7.00 |
+| The same, uncompressed | 4.46, 6.61 | 4.34, 4.53 |
+| `send` of the day to six nodes | 4.20, 8.64 | 3.65, 4.41 |
+| `publish` | 0.41, 0.46 | 0.48, 0.66 |
+| `send` of a late file | 0.68, 0.74 | 0.78, 0.82 |
+| Its `publish` | 1.02, 1.20 | 1.11, 1.21 |
+| `rebuild` | 2.14, 2.19 | 2.00, 2.06 |
+| `hunt` | 2.20, 2.67 | 1.45, 2.02 |
+| `export` | 1.65, 1.75 | 1.49, 1.57 |
+| `send` of 200 tiny files | 20.80, 24.09 | 20.16, 21.06 |
 
-Sending is slower: by 12% for the day, 26% for a late file and 14% for tiny files, in the median. The last two were slower in every run. Most of 0.7.0's worst figures are from the first run, which also generated the captures, and its `build` varied too much to show a gain.
-The same comparison with the earlier c21059bd had shown no median over a tenth worse.
+In the median, a late file's `send` is 15% slower, its `publish` 9%, the day's `publish` 17%, and the uncompressed `build` 9%. The runs vary by as much, so no gain is shown. Most of 0.7.0's worst figures are from the first run, which also generated the captures.
+With the earlier d54e8d0e, sending had been slower by 12% for the day, 26% for a late file and 14% for tiny files. With c21059bd no median had been over a tenth worse.
+An upload is judged against each of its tap's files of the same time. 700 tiny ones took 18.4 s against 5.2 s, in one run each on a busy machine. That step has since been made cheaper, but 2,100 still took over 120 s there.
 Files that do overlap cost more: see [overlapping files](overlapping-files.md).
 
 ## A backlog on 240 starved nodes
