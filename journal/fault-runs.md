@@ -652,3 +652,10 @@ Each run had a new seed, on a machine that other work often saturated. The code 
 | --- | --- |
 | The wait for a day's bytes in `test_monitoring.py` | As strict as before, since it waits for a state and drops no assertion. But a node that was slow for a moment could have raised one more alert, so a scrape now also waits for such moments to pass |
 | More senders than the coordinator can answer, in `test_backlogs.py` | Strict: it times out without `MOST_PLACES`. It runs on virtual time, but varies with the hash seed. In five runs it took 15 to 16 s of its 36, and 2,867 to 3,014 calls of its 4,000 |
+
+## The recorded check of 209ef3ee
+
+An independent tester's load and checker ran four times for 270 s, with seeds 700 to 703. Each run had seven nodes on four cores and tmpfs. They made 68 faults, and showed no lost data and no wrong cell. **Three of the four failed:**
+
+- Seeds 700 and 702 each had two reads of bytes that the checker stopped after 150 s. The manual allows ten minutes. They weren't traced, but look like [J312](bugs/J312.md).
+- Seed 703 had a sound file refused, which is [P624](bugs/P624.md). It repeats with no fault.
