@@ -7,13 +7,14 @@ import resource
 import signal
 import subprocess
 import termios
+import threading
 from contextlib import contextmanager
 from functools import partial
 
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.client.send import pipes
+from hypersum.client.send import pipes, workers
 from hypersum.protocol import api
 from tests.client.commands import COMMAND, Traffic, cells_of, run, wait_for
 
@@ -108,3 +109,19 @@ def test_a_pipe_that_outgrows_its_room_is_counted_or_kept_as_far_as_it_was_read(
             status = link.publish(past_day)
         assert 20_000 <= status.packets < 40_000 and not status.signed_off and str(folder) in done.err
         assert cells_of(cluster.client_file, past_day) == traffic.cells(status.packets)
+
+
+def test_a_signal_that_reaches_a_working_thread_is_acted_on():
+    """Only the main thread runs a handler, and such a signal doesn't end its wait."""
+
+    def attempt(_):
+        handled.wait(0.3)  # So that the main thread is waiting.
+        signal.pthread_kill(threading.get_ident(), signal.SIGUSR1)
+        return handled.wait(60)
+
+    handled = threading.Event()
+    usual = signal.signal(signal.SIGUSR1, lambda *_: handled.set())
+    try:
+        assert list(workers.each(attempt, [0], 1)) == [True]
+    finally:
+        signal.signal(signal.SIGUSR1, usual)

@@ -11,13 +11,14 @@ from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
 from itertools import takewhile
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import TypeVar
 
 from hypersum.client.net.threads import settle
 
 J = TypeVar("J")
 T = TypeVar("T")
+SIGNAL_S = 0.1
 
 
 def in_background(items: Iterator[T], stop: threading.Event) -> SimpleQueue[T | Exception | None]:
@@ -37,6 +38,13 @@ def in_background(items: Iterator[T], stop: threading.Event) -> SimpleQueue[T | 
     return queue
 
 
+def _next_of(queue: SimpleQueue[T]) -> T:
+    """Only the main thread runs a signal's handler, and one that reaches another thread doesn't wake it."""
+    while True:
+        with suppress(Empty):
+            return queue.get(timeout=SIGNAL_S)
+
+
 def each(attempt: Callable[[J], T], jobs: Sequence[J], threads: int) -> Iterator[T]:
     """Yield the results as they come. Once the caller stops asking, no more jobs are begun."""
     waiting, done = deque(jobs), SimpleQueue[Future[T]]()
@@ -51,6 +59,6 @@ def each(attempt: Callable[[J], T], jobs: Sequence[J], threads: int) -> Iterator
         for _ in range(min(threads, len(jobs))):
             threading.Thread(target=work, daemon=True).start()
         for _ in jobs:
-            yield done.get().result()
+            yield _next_of(done).result()
     finally:
         waiting.clear()
