@@ -237,7 +237,14 @@ def test_a_name_in_any_form_that_passes_for_a_heading_is_told(line):
     assert "for a heading" in "".join(passed_over(f"{line}\n10.0.0.1\n"))
 
 
-@pytest.mark.xfail(strict=True, reason="R624: a name above the first address hides the chosen heading")
-def test_a_chosen_heading_may_have_names_before_its_first_address(tmp_path):
-    feed = "indicator\nbad.example\n192.0.2.1\n"
-    assert read(tmp_path, feed, ":indicator=skip") == Addresses.parse(["192.0.2.1"])
+@pytest.mark.parametrize("title", ["", "Today's feed\n\n"])
+@pytest.mark.parametrize("names", ["", "bad.example\n", "bad.example\nhttps://worse.example/a\n"])
+@pytest.mark.parametrize("addresses", [[], ["192.0.2.1"]], ids=len)
+def test_a_chosen_heading_reads_a_feed_of_one_column_on_every_day(tmp_path, title, names, addresses):
+    feed = f"{title}indicator\n{names}" + "\n".join(addresses)
+    assert read(tmp_path, feed, ":indicator=skip") == Addresses.parse(addresses)
+
+
+def test_a_name_below_the_chosen_heading_is_data(tmp_path):
+    with pytest.raises(HypersumError, match=r"line 2: 'bad.example' is not an address.*indicator=skip"):
+        read(tmp_path, "indicator\nbad.example\n192.0.2.1\n", ":indicator")

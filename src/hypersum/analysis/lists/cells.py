@@ -59,6 +59,7 @@ class Grid:
     headings: list[str] = field(default_factory=list)
     early_rows: list[Row] = field(default_factory=list)  # Above the first address, but no title or headings.
     text_rows: list[Row] = field(default_factory=list)  # All its rows, if none has an address.
+    titles: list[Row] = field(default_factory=list)  # In one column, all the rows above the first address.
     doubtful_titles: list[Row] = field(default_factory=list)  # Each may as well be a host name, as `ip.src`.
 
 

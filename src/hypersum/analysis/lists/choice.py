@@ -71,7 +71,7 @@ class Choice:
 
     def text(self, grid: Grid) -> str:
         """Return what `parse` reads as this choice."""
-        names = ",".join(_name(at, grid) for at in self.places) or ALL
+        names = ",".join(_name(at, grid, is_named=self.is_named) for at in self.places) or ALL
         names += self.joint + _name(self.extent, grid) if self.joint else ""
         return "=".join(filter(None, [names, self.meaning, self.skips]))
 
@@ -145,10 +145,12 @@ def _offers(row: list[str], grid: Grid) -> Iterator[tuple[str, str]]:
         yield ALL, "every address by itself"
 
 
-def _name(at: int, grid: Grid) -> str:
-    """Return a column's heading if that is safe to type, and else its number."""
+def _name(at: int, grid: Grid, *, is_named: bool = False) -> str:
+    """Return a column's heading if that is sure to be one and safe to type, and else its number."""
     heading = "".join(grid.headings[at : at + 1])
-    is_usable = grid.form != SPACES and _PLAIN_NAME.fullmatch(heading) and _place(heading, grid) == at
+    is_usable = (
+        (is_named or grid.form != SPACES) and _PLAIN_NAME.fullmatch(heading) and _place(heading, grid) == at
+    )
     return heading if is_usable else str(at + 1)
 
 

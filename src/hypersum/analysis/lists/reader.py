@@ -121,6 +121,8 @@ class Table:
             self.grid: Grid = grid_of_json(text) if is_json(text) else grid_of_text(text)
             if self.grid.text_rows:
                 self.grid = _empty_table(self.grid, choice)
+            elif choice:
+                self.grid = _under_chosen_title(self.grid, choice)
             first = next(self.grid.rows(), (0, []))[1]
             is_empty = not (first or self.grid.headings)
             self.choice = (
@@ -389,6 +391,16 @@ def _empty_table(grid: Grid, choice: str | None) -> Grid:
                     table, early_rows=[r for r in grid.text_rows[at + 1 :] if UNADDRESSED not in r[1]]
                 )
     raise _no_list(grid.text_rows[0][1])
+
+
+def _under_chosen_title(grid: Grid, choice: str) -> Grid:
+    """In one column, the line that the choice names is the heading, and the lines below it are data."""
+    for line, cells in reversed(grid.titles):
+        table = replace(grid, headings=[" ".join(cells)])
+        with suppress(Undecided):
+            Choice.parse(choice, table)
+            return replace(table, early_rows=[r for r in grid.titles if r[0] > line or r in grid.early_rows])
+    return grid
 
 
 def _no_list(cells: list[str]) -> Unreadable:

@@ -73,9 +73,8 @@ def grid_of_text(text: str) -> Grid:
     if not separator:
         mistyped = [row for row in above if _NUMERIC(" ".join(row[1]))]
         names = [row for row in above if row not in mistyped and all(map(_may_be_name, row[1]))]
-        return Grid(
-            rows, SPACES, [" ".join(cells) for _, cells in above][-1:], mistyped, doubtful_titles=names
-        )
+        heading = [" ".join(cells) for _, cells in above][-1:]
+        return Grid(rows, SPACES, heading, mistyped, titles=list(above), doubtful_titles=names)
     remarks = [
         _uncommented(line, separator) for line in islice(_lines(text), start - 1) if _REMARK.match(line)
     ]
