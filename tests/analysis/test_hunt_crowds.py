@@ -70,8 +70,15 @@ def test_a_scan_of_other_hosts_hides_no_beacons_to_the_scanner(hourly, is_answer
     assert named(found) == sorted([("scan", PEER), *(("beacon", f"10.2.{n}.1", PEER) for n in range(12))])
 
 
-@pytest.mark.xfail(strict=True, reason="R623: a light crowd hides two uploads of one size")
-def test_single_packets_from_a_crowd_hide_no_two_transfers():
-    senders, crowd = ip("10.2.0.1") + 256 * np.arange(2), ip("10.50.0.1") + 256 * np.arange(150)
+@pytest.mark.parametrize("count", [2, 3, 10])
+def test_single_packets_from_a_crowd_hide_no_few_transfers(count):
+    senders, crowd = ip("10.2.0.1") + 256 * np.arange(count), ip("10.50.0.1") + 256 * np.arange(150)
     store = on_the_last_day({9: [cells(senders, PEER, 40_000), cells(crowd, PEER, 1)]}, DAYS[-2:])
-    assert max(f.value for f in news(store, site=HOME)) >= 40_000
+    found = [(f.address, f.value) for f in news(store, site=HOME) if f.kind == "transfer"]
+    assert sorted(found) == [(f"10.2.{n}.1", 40_000) for n in range(count)]
+
+
+@pytest.mark.parametrize("count", [15, 120])
+def test_a_floods_many_heavy_sources_are_no_transfers(count):
+    talks = {9: [cells(many(count, 40), HOST, 40_000), cells(many(150, 130), HOST, 1)]}
+    assert named(news(on_the_last_day(talks, DAYS[-2:]), site=HOME)) == [("flood", HOST)]

@@ -350,18 +350,25 @@ def _transfers(events: Sequence[Event], floods: Sequence[Event], beacons: Sequen
     for flood in floods:
         victims[flood.address, flood.bits].append(flood)
     lengths = {bits for _, bits in victims}
+    inbound = defaultdict[Hashable, list[int]](list)
+    for event in sorted(events, key=lambda event: -event.packets):
+        inbound[event.peer, event.peak].append(event.packets)
     for event in events:
         beacon = calls.get(ends := frozenset((event.address, event.peer or b"")))
         most = 2 * (beacon.packets if event.peak == WHOLE_DAY else beacon.value) if beacon else 0
         if beacon and event.packets <= most and event.is_during(beacon):
             continue
         keys = ((prefix_range(end, bits)[0], bits) for end in ends for bits in lengths if bits <= event.bits)
-        if not any(_is_of_flood(event, flood) for key in keys for flood in victims.get(key, ())):
+        heaviest = sum(inbound[event.peer, event.peak][:KNOWN_CALLERS])
+        if not any(_is_of_flood(event, flood, heaviest) for key in keys for flood in victims.get(key, ())):
             yield event
 
 
-def _is_of_flood(transfer: Event, flood: Event) -> bool:
-    """Whether a transfer, one of whose ends was flooded, may be the flood's packets or the replies."""
+def _is_of_flood(transfer: Event, flood: Event, heaviest: int) -> bool:
+    """Whether a transfer, one of whose ends was flooded, may be the flood's packets or the replies.
+
+    `heaviest` is the sum of the few largest transfers to its peer at the same time.
+    """
     if 2 * len(set(transfer.hours) & set(flood.hours)) < len(transfer.hours):
         return False
     if flood.is_lopsided and 2 * transfer.packets > flood.excess:
@@ -369,8 +376,9 @@ def _is_of_flood(transfer: Event, flood: Event) -> bool:
     packets = flood.packets * (len(flood.hours) if transfer.peak == WHOLE_DAY else 1)
     if transfer.address == flood.address and transfer.manner != "two-way" and flood.rule in PEER_RULES:
         return transfer.packets * flood.links <= REPLY_TIMES * packets  # A crowd must not cover an upload.
-    if flood.rule in PEER_RULES and not flood.is_prefix:  # Its packets include the transfer's.
-        return 2 * transfer.packets <= (flood.packets if flood.peak == WHOLE_DAY else packets)
+    if flood.rule in PEER_RULES and not flood.is_prefix:  # Its packets include the transfers'.
+        rest = (flood.packets if flood.peak == WHOLE_DAY else packets) - heaviest
+        return heaviest <= rest or transfer.packets * flood.links <= REPLY_TIMES * rest
     return transfer.packets * max(flood.hosts, 1) <= SHARED_TIMES * packets
 
 
