@@ -71,6 +71,32 @@ def test_a_drain_that_waits_for_a_lost_day_names_it(tmp_path):
     run(scenario, tmp_path)
 
 
+@pytest.mark.parametrize("lost", ["a capture", "a manifest of bytes"])
+def test_a_drain_advises_no_deletion_of_a_whole_matrix(tmp_path, lost):
+    async def scenario(site):
+        machines = await site.found("aaaaaa")
+        await site.fill([-2])
+        await asyncio.sleep(30)
+        if lost == "a capture":
+            holder = next(m for m in machines[::-1] if any(".stripe" in name for name in m.blobs()))
+            lose(site, lambda name: ".stripe" in name and name not in holder.blobs())
+        else:
+            await site.ask(api.Delete(OLD, captures_only=True))
+            (day,) = await site.ask(api.ListVersions())
+            owner = day.measured.roots[0].ref.blob.partition(".")[0]
+            holder = next(m for m in machines[::-1] if any(f"{owner}.tile" in name for name in m.blobs()))
+            lose(site, lambda name: name.startswith(f"{owner}.manifest"))
+        site.stop(*machines)
+        await site.start(*machines)
+        with pytest.raises(HypersumError, match=f"`hypersum delete {OLD} --captures`"):
+            await site.drain(holder, patience_s=90)
+        await site.ask(api.Delete(OLD, captures_only=True))
+        await site.drain(holder, patience_s=90)
+        assert (await site.ask(api.ListVersions()))[0].version
+
+    run(scenario, tmp_path)
+
+
 def test_a_deletion_says_when_no_audit_has_measured_the_day(tmp_path):
     async def scenario(site):
         await site.found("aaa")

@@ -114,7 +114,7 @@ def test_a_day_with_a_lost_tile_is_mended_and_keeps_its_late_file(site, tmp_path
     site.restart(lose_the_tiles)
     site.client.upload("tap3", "late", (late := Traffic(day, seed=3)).pcap())
     wait_for(lambda: any(one.is_lost for one in site.call(api.ListVersions())), "the loss is known")
-    with pytest.raises(HypersumError, match="lost part of its version 2"):
+    with pytest.raises(HypersumError, match=f"lost part of its version 2.* version 1 .*delete {day}`"):
         site.take_back(day, older)
     assert site.take_back(day, place).copied_bytes
     site.send(day, 1)
@@ -213,6 +213,25 @@ def test_lost_bytes_are_mended_though_they_lack_a_late_file(site, tmp_path):
     wait_for(lambda: site.take_back(day, tmp_path).copied_bytes, "the mending")
     wait_for(lambda: site.client.manifest(day).is_measured, "the late file's bytes")
     assert bytes_in(site.store, day) > total
+
+
+@pytest.mark.parametrize("lost", ["bytes", "bytes that were given up", "packets"])
+def test_a_failed_mending_advises_no_deletion_that_gains_nothing(start_cluster, tmp_path, lost):
+    site, day = Site(start_cluster), "2026-04-24"
+    site.send(day, 1)
+    site.archive(day, place := tmp_path / "archive")
+    site.drop_captures(day)
+    lose(site, day, blobs := (tile_blobs if lost == "packets" else blobs_of_bytes)(site, day))
+    (place / "days" / min(blobs)).unlink()
+    if lost != "packets":
+        wait_for(lambda: site.call(api.ListVersions())[0].lost_only_bytes, "the packets' listing")
+    if "given up" in lost:
+        site.drop_captures(day)
+    with pytest.raises(HypersumError, match="another archive") as failure:
+        site.take_back(day, place)
+    assert f"delete {day}`" not in (text := str(failure.value))
+    assert ("bytes and services" in text) == (lost != "packets")
+    assert (f"delete {day} --captures" in text) == (lost == "bytes")
 
 
 def test_a_day_that_has_lost_tiles_together_with_a_kept_capture_is_mended(site, tmp_path):

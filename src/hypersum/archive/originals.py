@@ -47,6 +47,10 @@ def _places(manifest: Manifest) -> dict[Part, tuple[object, ...]]:
     return {part: (_first_name_hash(part.ref.blob), place) for part, place in found if part}
 
 
+class NotLeft(NotFound):
+    """Neither has a blob. The text ends a sentence, in which the caller says what that was part of."""
+
+
 class Originals:
     """The archive is asked first, since the cluster waits for a blob's holders before it gives up."""
 
@@ -99,9 +103,6 @@ class Originals:
         try:
             yield
         except (Corrupt, NotFound, Unavailable) as error:
-            raise NotFound(
-                f"the cluster has lost part of its version {self._version.snapshot.version}, which this "
-                f"archive lacks ({error}). Start any node that is down, or try another archive. To have an "
-                "older version instead, without the later files, "
-                f"first run `hypersum delete {self._version.day}`"
+            raise NotLeft(
+                f"which this archive lacks ({error}). Start any node that is down, or try another archive"
             ) from error

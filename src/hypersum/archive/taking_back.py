@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from hypersum.archive.lives import branches_beside, own_lives
 from hypersum.archive.measures import fitting_measures
-from hypersum.archive.originals import Originals, copy_name
+from hypersum.archive.originals import NotLeft, Originals, copy_name
 from hypersum.archive.reading import (
     Archive,
     Entry,
@@ -138,11 +138,29 @@ def _mended_bytes(writer: "_Writer", day: api.HeldDay, archived: Iterable[Measur
     for measured in chain(own, archived) if is_enough else chain(archived, own * day.is_lost):
         try:
             return writer.measures(measured)
-        except NotFound as error:
+        except NotLeft as error:
             failures.append(error)
-    if failures and (day.lost_only_bytes or not day.is_lost):  # Otherwise its packets come first.
-        raise failures[0]
+    if failures and not _has_lost_packets(day):  # Otherwise those come first.
+        text = f"its packets are whole, but it has lost part of its bytes and services, {failures[0]}"
+        remedy = f". `hypersum delete {day.day} --captures` does without them, and keeps the packets' matrix"
+        raise NotFound(text + remedy * day.is_lost) from failures[0]
     return None
+
+
+def _has_lost_packets(day: api.HeldDay) -> bool:
+    return day.is_lost and not day.lost_only_bytes
+
+
+def _replacing_text(archive: Archive, pool: Executor, day: api.HeldDay) -> str:
+    """A deletion takes all that is left, so it is named only if a whole entry can replace lost packets."""
+    for entry in archive.newest(day.day) if _has_lost_packets(day) else ():
+        with suppress(Corrupt, NotFound):
+            archive.read_back(entry, pool.map)
+            return (
+                f". To have this archive's version {entry.version} instead, first run `hypersum delete "
+                f"{day.day}`. That deletes any later files too, so first see that the taps still have them"
+            )
+    return ""
 
 
 def _mend(cluster: Cluster, archive: Archive, pool: Executor, day: api.HeldDay, outcome: Outcome) -> None:
@@ -153,7 +171,12 @@ def _mend(cluster: Cluster, archive: Archive, pool: Executor, day: api.HeldDay, 
         source = Originals(cluster, archive, day.version)
         writer = _Writer(cluster, source, pool, day.day, owner, is_own=is_own)
         snapshot = replace(snapshot, version=day.last_version + 1, withdrawn=own.withdrawn, measured=None)
-        snapshot = writer.snapshot(snapshot, day.version.signed_off)
+        try:
+            snapshot = writer.snapshot(snapshot, day.version.signed_off)
+        except NotLeft as error:
+            fate = "has lost" if _has_lost_packets(day) else "can't read"
+            text = f"the cluster {fate} part of its version {own.version}, {error}"
+            raise NotFound(text + _replacing_text(archive, pool, day)) from error
         archived = _archived_bytes(archive, day, receipts_of(snapshot, cluster.part))
         snapshot = replace(snapshot, measured=_mended_bytes(writer, day, archived))
         call = api.TakeBack(day.day, replace(day.version, snapshot=snapshot), day.last_version, "")

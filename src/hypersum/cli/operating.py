@@ -246,7 +246,10 @@ def salvage(day: Day, store: Store, as_json: Json = False) -> None:
             f"{day} is incomplete, and is not published. --so-far reads its other {result.included:,} files."
         )
     if result.left_out:
-        note(f"Have the taps send these again, or end the wait with `hypersum delete {day} --give-up`.")
+        note(
+            f"Have the taps send these again. `hypersum delete {day} --give-up` ends the wait too, "
+            "but deletes the whole day, so export it first."
+        )
 
 
 def discard(

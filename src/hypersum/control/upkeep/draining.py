@@ -10,14 +10,16 @@ from hypersum.control.state import events
 from hypersum.control.state.term import Term
 from hypersum.errors import Busy, HypersumError, NotFound
 from hypersum.protocol import api
+from hypersum.store.index import DayIndex
 
 SETTLE_S = 15.0  # In this time the audits let go of a node whose copies have all moved.
 UPLOADS_S = 180.0  # A pipe may never end. Then the uploads that a drain still waits for start afresh.
 
 
 class Draining:
-    def __init__(self, term: Term, heartbeats: Heartbeats, redundancy: Redundancy) -> None:
+    def __init__(self, term: Term, index: DayIndex, heartbeats: Heartbeats, redundancy: Redundancy) -> None:
         self._term, self._state, self._heartbeats, self._redundancy = term, term.state, heartbeats, redundancy
+        self._index = index
         self._dead: set[str] = set()  # Silent ever since their drains began.
         self._waits: dict[str, float] = {}  # Since when each has had nothing but a lost day to wait for.
         # By node and drain: when its copies had all moved, and a commit of that time.
@@ -101,19 +103,27 @@ class Draining:
             self._moved[drain] = inf, commit
             self._term.leases.end_files(up_to)
 
+    def _remedy(self, name: str) -> str:
+        """Name the step that gives up the least."""
+        day = self._index.day(name)
+        if day.published < day.receipts:
+            return f"heal the day or see what `hypersum salvage {name}` can save"
+        if (usage := self._redundancy.usage(day)).needs_archive and not usage.only_bytes:
+            return f"heal the day, mend it from an archive or run `hypersum delete {name}`"
+        return f"heal the day or run `hypersum delete {name} --captures`, which keeps the packets' matrix"
+
     def _obstacle(self, node: str, groups: Iterable[str]) -> str:
         """Return why no waiting will empty a running node, if that is so."""
         redundancy = self._redundancy
         if days := redundancy.unlistable_days():
             return (
                 f"node {node} may hold parts of {days[0]}, whose list of them is lost: leave it on, "
-                f"heal the day or run `hypersum delete {days[0]}`, and drain it again"
+                f"{self._remedy(days[0])}, and drain it again"
             )
         if days := sorted(filter(None, (redundancy.last_holders.get(g, {}).get(node) for g in groups))):
             return (
                 f"node {node} holds part of {days[0]}, of which too few copies can be read to make more: "
-                f"leave it on, check its disk, heal the day or run `hypersum delete {days[0]}`, "
-                "and drain it again"
+                f"leave it on, check its disk, {self._remedy(days[0])}, and drain it again"
             )
         if self._term.unexplained.are_on(node):
             return (
