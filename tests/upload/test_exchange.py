@@ -100,8 +100,10 @@ def test_a_sender_of_an_earlier_release_gets_only_the_padding_that_it_knows():
 
 @pytest.mark.parametrize(("headers", "gap_s"), [({}, 0), ({STEPS_HEADER: "1"}, ENDING_GAP_S)])
 def test_only_a_sender_that_asks_for_steps_gets_longer_gaps(headers, gap_s):
-    routes = Mock(_body=AsyncMock(return_value=records.encode(EndUpload(b"", "file", (), ()))))
-    with patch.multiple("hypersum.server.routes", respond=DEFAULT, replace=DEFAULT, _grant=DEFAULT) as mocks:
+    routes = Mock(_guard=Mock(body=AsyncMock(return_value=records.encode(EndUpload(b"", "file", (), ())))))
+    with patch.multiple(
+        "hypersum.server.routes", respond=DEFAULT, replace=DEFAULT, grant_of=DEFAULT
+    ) as mocks:
         asyncio.run(Routes._peer_call(routes, EndUpload, Mock(), MagicMock(headers=headers)))
     mocks["respond"].assert_awaited_once_with(ANY, ANY, gap_s)
 

@@ -14,7 +14,7 @@ from aiohttp import test_utils, web
 from hypersum.client.upload.driver import Upload
 from hypersum.errors import DiskFull
 from hypersum.protocol.uploads import Lease, OpenUpload
-from hypersum.server.routes import Routes
+from hypersum.server.upload_routes import UploadRoutes
 from tests.ops.days import connect
 
 LEASE = Lease("1", (), frozenset())
@@ -67,15 +67,15 @@ def test_a_sender_is_kept_waiting_for_its_answer(cluster, monkeypatch, is_full, 
                 raise DiskFull("too many disks are full")
             return LEASE
 
-        has_waited, app, routes = asyncio.Event(), web.Application(), Mock(_decode=AsyncMock())
+        has_waited, app, routes = asyncio.Event(), web.Application(), Mock(_guard=Mock(decode=AsyncMock()))
         routes._node.ingest.open_or_refer, routes._node.ingest.funnel.has_queue = open_or_refer, has_queue
-        app.router.add_post("/", partial(Routes._open_upload, routes))
+        app.router.add_post("/", partial(UploadRoutes.open_upload, routes))
         async with test_utils.TestClient(test_utils.TestServer(app)) as http, http.post("/") as response:
             sign_of_life = await response.content.readany()
             has_waited.set()
             return sign_of_life, await response.content.read()
 
-    monkeypatch.setattr("hypersum.server.routes._grant", lambda _: b"")
+    monkeypatch.setattr("hypersum.server.upload_routes.grant_of", lambda _: b"")
     with patch("hypersum.protocol.api.CALL_S", 0.001):
         chunks = asyncio.run(serve())
     with connect(cluster) as client, pytest.raises(DiskFull) if is_full else nullcontext():

@@ -150,7 +150,7 @@ class _ChildRoutes(Routes):
     def _guarded(self, role: api.Role, handler: Handler) -> Handler:
         async def either(request: web.Request) -> web.StreamResponse:
             if request.path in self._fronts:
-                return await self._front.pass_on(request, await self._body(request))
+                return await self._front.pass_on(request, await self._guard.body(request))
             return await handler(request)
 
         return super()._guarded(role, either)
@@ -159,5 +159,5 @@ class _ChildRoutes(Routes):
         """Scans name a core, so that all get some, and the same go to the one that may remember them."""
         if (core := request.query.get("core")) is None:
             return await super()._peer_job(request)
-        body, children = await self._body(request), awake(self._children)
+        body, children = await self._guard.body(request), awake(self._children)
         return await children[int(core) % len(children)].link.pass_on(request, body)
