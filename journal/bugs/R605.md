@@ -5,5 +5,6 @@
 - **Promise:** docs/hunting.md reports a change from 2,000 packets in an hour. This is a variant of [R524](R524.md).
 - **Cause:** `accounts_for` in `analysis/hunt/incidents.py` lets a sweep take in any number of inside packets, since a new neighbour may get many. It doesn't ask whether they went to new ones.
 - **Fix:** A rise in an inside host's packets notes whether the day's new links can hold half of it. If they can't, a sweep explains no more of it than a scan of the internet would.
-- **Cost:** None is known. New links are counted by the day, so large ones in another hour still let the sweep take the burst in.
+- **Cost:** None is known.
+- **Still open:** New links are counted by the day, so large ones in another hour still let the sweep take the burst in. Counting them by the hour would fix it, but changes the native loop and every hunt's tables. That wasn't tried. `tests/analysis/test_hunt_open_cases.py` has its expected failure.
 - **Test:** `test_a_slow_sweep_explains_no_packets_to_old_peers` in `tests/analysis/test_hunt_episodes.py`.
