@@ -10,7 +10,7 @@ from tests.client.test_rotations import bring, spool  # noqa: F401
 from tests.client.test_unseen_files import FILE_S, end_the_day, file_at
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J303: it looks like one writer's next file")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J303: no closed file was seen to grow")
 def test_a_silent_writers_file_stays_when_a_second_writer_begins_behind_the_same_file_server(spool):
     bring(spool, "first-writer.pcap", 0, 300)
     bring(spool, "second-writer.pcap", 310, 600)

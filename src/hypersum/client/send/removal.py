@@ -11,6 +11,7 @@ from pathlib import Path
 
 from hypersum.capture.files import uncompressed_name
 from hypersum.client.send.open_files import Following
+from hypersum.client.send.reopening import Reopening
 from hypersum.client.send.sending import Sender
 from hypersum.client.spool import files as tapfiles
 from hypersum.client.spool.files import LATE_S, RETRY_S, SETTLE_S, Stamp
@@ -82,10 +83,16 @@ def _is_next(file: WatchedFile) -> bool:
 
 class Removal:
     def __init__(
-        self, sender: Sender, log: SentLog, owed: Owed, following: Following, clock: Callable[[], float]
+        self,
+        sender: Sender,
+        log: SentLog,
+        owed: Owed,
+        following: Following,
+        reopening: Reopening,
+        clock: Callable[[], float],
     ) -> None:
         self._sender, self._log, self._owed, self._following = sender, log, owed, following
-        self._clock = clock
+        self._reopening, self._clock = reopening, clock
 
     def remove_due(self, files: dict[Path, WatchedFile]) -> None:
         """Remove what may go, from its folder and from `files`."""
@@ -99,7 +106,7 @@ class Removal:
         ]
         if not due:
             return
-        latest = latest_files(files, now_s)
+        latest = latest_files(files, now_s) | self._reopening.may_grow(files.values(), now_s)
         being_compressed = {uncompressed_name(path) for path, file in files.items() if not file.closed}
         self._log.sync()
         for path in due:

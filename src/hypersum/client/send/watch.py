@@ -28,6 +28,7 @@ from hypersum.client.net.transport import Untrusted
 from hypersum.client.send.compressed import Compressing
 from hypersum.client.send.open_files import Following, Unsent
 from hypersum.client.send.removal import Removal
+from hypersum.client.send.reopening import Reopening
 from hypersum.client.send.reports import heedless
 from hypersum.client.send.sending import Outcome, Sender, Vanished
 from hypersum.client.send.workers import in_background
@@ -87,7 +88,8 @@ class Watcher:
         self._moving, self._owed = MovingOn(clock()), Owed(self._log)
         self._by_hand = SentByHand(sender.cluster.config.ca_certificate)
         self._following = Following(sender, self._log, self._moving, self._owed, clock, self._wait_for)
-        self._removal = Removal(sender, self._log, self._owed, self._following, clock)
+        self._reopening = Reopening(self._log)
+        self._removal = Removal(sender, self._log, self._owed, self._following, self._reopening, clock)
         self._rotations = Rotations(self._log)
         self._files: dict[Path, WatchedFile] = {}
         self._unfinished: list[Unfinished] = []
@@ -202,6 +204,8 @@ class Watcher:
         for path, stamp in stamps.items():
             if not (file := before.get(path)) or file.stamp != stamp:
                 file = self._meet(path, stamp, inodes.get(stamp.inode))
+                if path in before:
+                    self._reopening.note(before[path], file, self._clock())
                 forms = ((*file.sight.key, head) for head in forms_of(file.sight.head))
                 file.begun_at = next((begun_at[one] for one in forms if one in begun_at), self._scans)
                 arriving.add((self._sender.tap_of(path), path.parent))
@@ -249,6 +253,7 @@ class Watcher:
             file = self._files[path]
             try:
                 writing = tapfiles.is_being_written(path)
+                file.was_seen_closed |= writing is False and Stamp.of(path.stat()) == file.stamp
             except OSError as error:
                 if not (file.is_unreadable or isinstance(error, FileNotFoundError)):
                     self._sender.on_note(f"sign-offs wait for {path}, which can't be read: {error.strerror}")

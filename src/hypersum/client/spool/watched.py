@@ -22,6 +22,7 @@ class WatchedFile:
     sight: Sight
     begun_at: int = 0  # The number of the scan that first found its first packet, in any file.
     closed: bool = False
+    was_seen_closed: bool = False  # It still had this stamp after Linux had said that it had no writer.
     is_guessed: bool = False  # Linux won't say, so `closed` only means that its folder has a newer file.
     is_unreadable: bool = False  # That has been reported.
     is_named: bool = False  # As one that holds a sign-off up.
