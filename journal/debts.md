@@ -50,4 +50,4 @@ A copy that is acknowledged under any tap that it holds pays it, since the clust
 | Every debt holds every watcher of its user | Each running watcher owes its open file, so each restart would hold its neighbours' day |
 | Choose one tap for each debt | The notes may owe a sign-off under the old name too, and would give it for a short day |
 
-One limit remains. Other notes are read only at a start, so a folder that is moved from one watcher to another that is running brings its holds at that one's next start.
+Other notes are read at a start, and again before a sign-off if the watcher has a folder that it didn't have then. So a folder that is moved to a running watcher brings its holds ([J651](bugs/J651.md)).

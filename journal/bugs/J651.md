@@ -6,5 +6,6 @@
 - **Fix:** A sign-off speaks for a tap, so a stopped watcher's debts hold its tap's next watcher on that host and cluster. If that one has run before, it takes only those whose files are missing.
 - **An option that failed on paper:** Taking all of them at every start. After a reboot, each of a tap's two watchers could wait for the other's open file.
 - **Cost:** A tap's second watcher that first starts while the other is stopped holds the days of that one's open file. The other still signs them off. A new folder under a new tap's name takes nothing, and the old tap then stays unsigned.
-- **An untried lead:** Two watchers of one tap that restart together, after their files were compressed, may take each other's holds.
-- **Test:** `test_a_hold_stays_with_its_tap_when_the_files_leave_their_folder` and the two tests after it, in `tests/client/test_joined_notes.py`.
+- **The same mistake elsewhere:** A folder that was moved to a running watcher brought its holds only at the next start, so its short day was signed off. A watcher now walks its folders before each sign-off, and reads the other notes again if one is new.
+- **A fault of the first fix:** Two watchers of one tap that restarted together took each other's holds, if their files had been compressed meanwhile. A file now counts as there in any form.
+- **Test:** `test_a_hold_stays_with_its_tap_when_the_files_leave_their_folder` and the tests after it, in `tests/client/test_joined_notes.py`.

@@ -1,5 +1,6 @@
 """What holds a sign-off outlasts any change of a watcher's folders or `--tap`, until its file is back."""
 
+import gzip
 import json
 import shutil
 import sqlite3
@@ -330,3 +331,28 @@ def test_a_reboot_makes_no_watcher_wait_for_the_files_of_another_of_its_tap(site
     leave_unsent(site)
     site.watch("west", tap="both")
     assert site.signs_off("both")
+
+
+def test_nor_for_those_that_were_compressed_meanwhile(site):
+    site.watch("west", tap="both")
+    leave_unsent(site)
+    (site.folder / "east/b.pcap").unlink()
+    site.add("east/b.pcap.gz", gzip.compress(LOST))
+    site.watch("west", tap="both")
+    assert site.signs_off("both")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("to_another_disk", [False, True])
+def test_a_folder_that_is_moved_to_a_running_watcher_brings_its_holds(site, to_another_disk, restarts):
+    site.watch("west")
+    site.watch("east")
+    site.lose_a_file()
+    site.watch("west")
+    site.move("west/east", to_another_disk=to_another_disk)
+    assert not site.signs_off()
+    if restarts:
+        site.watch("west")
+    site.require_held_until_it_is_back()
+    site.watch("west")
+    assert site.signs_off()

@@ -394,6 +394,9 @@ class Watcher:
         agreed, self._finished = finished & self._finished, finished
         self._finished -= (waiting := {p for p, one in self._refusals.items() if self._clock() < one.retry_s})
         if agreed := agreed - waiting:
+            if self._log.join_new_folders(today):
+                self._owed.load_debts()
+                return
             self._ask_writers(list(self._files))  # One may have been opened again, and not yet written.
         for tap, day in (pair for pair in sorted(agreed) if self._is_finished(*pair)):
             try:

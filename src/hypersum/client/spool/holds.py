@@ -1,4 +1,5 @@
 """At each start, a watcher takes what holds sign-offs in its folders from all the other notes of them.
+It does so again before a sign-off, if its folders have changed.
 
 A debt goes with its folder, however that is named or reached, and holds every tap that it may be of. If
 nothing shows where the folder is now, it holds each watcher that may have it. If its folder has been
@@ -20,6 +21,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from hypersum.capture.files import uncompressed_name
 from hypersum.client.spool.files import ANY_TAP, day_at
 from hypersum.client.spool.folders import Folder, Folders
 from hypersum.client.spool.notes_file import (
@@ -81,7 +83,7 @@ class _Placing:
         if debt.fields.get("is_corrected"):
             return False
         if self._is_in_place(debt):  # Its watcher may only be slower to start, if both have run before.
-            is_missing = debt.fields.get("gone_on") or not os.path.lexists(debt.path)
+            is_missing = debt.fields.get("gone_on") or not _is_there(debt.path)
             return bool(is_idle and (is_first or is_missing) and debt.taps & self._folders.taps)
         may_have_moved = is_first and is_idle and bool(self._folder_of(debt))
         return is_shared or bool(debt.taps & self._folders.names) or may_have_moved
@@ -104,7 +106,7 @@ class _Placing:
         return _Debt((tap, debt.key[1]), debt.inode, path, msgspec.to_builtins(fields))
 
 
-def join_holds(file: NotesFile, entries: Entries, today: str) -> list[Any]:
+def join_holds(file: NotesFile, entries: Entries, today: str, *, is_start: bool) -> list[Any]:
     """Add other notes' holds to `entries`, and return the rows of their disks."""
     is_first, is_upgrade = (OWNER, b"") not in entries, (OWNER, b"") in entries and (NAME, b"") not in entries
     # Hosts that share a home folder may have the same paths. But a container may have been made anew.
@@ -114,8 +116,9 @@ def join_holds(file: NotesFile, entries: Entries, today: str) -> list[Any]:
     same_cluster = (one for one in others if _is_local(file, one) and file.owner.has_cluster_of(one.owner))
     taken = {key for one in same_cluster for key in one.entries if key[0] == TAKEN}
     name, own = entries.setdefault((NAME, b""), file.path.name.encode()), list(_debts_in(entries))
-    placing, given_up = _Placing(file.folders), {one.content: one for one in own if one.mark(name) in taken}
-    debts = [placing.as_own(one) for one in own if one.mark(name) not in taken]
+    placing, gone = _Placing(file.folders), taken if is_start else set()
+    given_up = {one.content: one for one in own if one.mark(name) in gone}
+    debts = [placing.as_own(one) for one in own if one.mark(name) not in gone]
     if given_up:
         entries[NAME, b""] = secrets.token_hex(8).encode()  # Those that come back are not taken.
     disks = list[Any]()
@@ -153,6 +156,13 @@ def join_holds(file: NotesFile, entries: Entries, today: str) -> list[Any]:
 
 def _is_local(file: NotesFile, other: OtherNotes) -> bool:
     return bool(other.owner and other.owner.host == file.owner.host) or file.shares_a_folder(other.owner)
+
+
+def _is_there(path: Path) -> bool:
+    """In any form, since a compressor may have run while no watcher did."""
+    with suppress(OSError):
+        return os.path.lexists(path) or path in map(uncompressed_name, path.parent.iterdir())
+    return False
 
 
 def _path_in(field: str) -> Path:

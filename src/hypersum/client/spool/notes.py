@@ -92,15 +92,28 @@ class SentLog:
             held = "" if is_whole else f", and days up to {today} need `send --done`"
             self._fail(error, f"files are sent again{held}")
         self._load(defaultdict(list, rows))
-        saved = dict(self.entries), dict(self._disks)
-        self._load(defaultdict(list, disks=join_holds(file, self.entries, today)))
-        self._place_disks()
-        self._is_saved &= saved == (self.entries, self._disks)
+        self._join_holds(today, is_start=True)
         self.entries[OWNER, b""] = msgspec.json.encode(file.owner)
         if not is_whole:
             self.entries[UNREAD, b""] = today.encode()
         self.catch_up()
         self.sync()
+
+    def _join_holds(self, today: str, *, is_start: bool) -> bool:
+        """Return whether that has changed them."""
+        saved = dict(self.entries), dict(self._disks)
+        self._load(defaultdict(list, disks=join_holds(self._file, self.entries, today, is_start=is_start)))
+        self._place_disks()
+        self._is_saved &= (is_same := saved == (self.entries, self._disks))
+        return not is_same
+
+    def join_new_folders(self, today: str) -> bool:
+        """Take the holds of folders that have been moved here. Return whether there were any."""
+        if has_changed := self._file.find_folders() and self._join_holds(today, is_start=False):
+            self._retry_s = 0
+            self.catch_up()
+            self.sync()
+        return has_changed
 
     def _place_disks(self) -> None:
         """A disk holds the taps of the folders on it, whatever they were called when it was noted."""
@@ -345,13 +358,16 @@ class Table(Mapping[K, V], Generic[K, V]):
     """A mapping that is kept in the notes. It is JSON, since a damaged time may not fit in 64 bits."""
 
     def __init__(self, log: SentLog, kind: str, key_type: type[K], value_type: type[V]) -> None:
-        self._log, self._kind = log, kind
+        self._log, self._kind, self._key_type, self._value_type = log, kind, key_type, value_type
+        self.load()
+
+    def load(self) -> None:
         self._values: dict[K, V] = {}
-        for (other, key), value in log.entries.items():
-            if other == kind:
+        for (other, key), value in self._log.entries.items():
+            if other == self._kind:
                 with suppress(msgspec.DecodeError, TypeError, ValueError):
-                    decoded = msgspec.json.decode(value, type=value_type)
-                    self._values[msgspec.convert(json.loads(key), key_type)] = decoded
+                    decoded = msgspec.json.decode(value, type=self._value_type)
+                    self._values[msgspec.convert(json.loads(key), self._key_type)] = decoded
 
     def __getitem__(self, key: K) -> V:
         return self._values[key]

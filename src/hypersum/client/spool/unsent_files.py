@@ -144,6 +144,10 @@ class Owed:
         }
         self._sights: list[Sight] = []  # At the last look.
 
+    def load_debts(self) -> None:
+        """Call this once the notes have taken others' holds. The next `look` tells which are lost."""
+        self._debts.load()
+
     def recall(self, tap: str, path: Path, stamp: Stamp) -> Sight:
         """Meet a file that was sent before this start, and read it only if the notes lack its length."""
         if noted := self._noted.pop((tap, stamp.size, stamp.modified_ns), None):
