@@ -111,7 +111,7 @@ def test_a_doubt_that_has_ended_ends_in_an_archive_too():
         await stop(cluster, cluster.members, 5)
         await start(cluster, cluster.members)
         [held] = await cluster.ask(api.ListVersions())
-        assert archived.version.doubtful and not held.version.after(archived.version, held.marks).doubtful
+        assert archived.version.doubtful and not held.version.after(archived.version, 0, held.marks).doubtful
 
     simulate(scenario(), 0)
 

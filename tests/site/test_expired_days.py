@@ -12,7 +12,7 @@ from hypersum.archive.reading import Archive
 from hypersum.build import build
 from hypersum.errors import HypersumError, NotFound
 from hypersum.protocol import api
-from tests.client.commands import Traffic, cells_of, run, write
+from tests.client.commands import Traffic, cells_of, run, wait_for, write
 from tests.site.archives import Site, view
 
 NUMBERS = itertools.count(1)
@@ -150,19 +150,83 @@ def test_a_site_that_went_back_erases_no_caveat_that_has_no_id(site, day, tmp_pa
     assert not manifest(tmp_path, day).unsigned_taps
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O421: it looks like the one that has ended")
-def test_a_site_that_went_back_to_between_two_withdrawals_of_0_7_keeps_the_second(site, day, tmp_path):
+def archive_a_withdrawal_as_0_7_did(place, day):
+    version = (archive := Archive(place)).version(entry := archive.entry(day))
+    snapshot = replace(version.snapshot, withdrawn=("tap1",))
+    version = replace(version, signed_off=(), withdrawals={}, ended={}, snapshot=snapshot)
+    return archive.put_entry(version, entry.life, [entry])
+
+
+@pytest.mark.parametrize("publishes", [True, False])
+def test_a_site_that_went_back_to_between_two_withdrawals_of_0_7_keeps_the_second(
+    site, day, tmp_path, publishes
+):
+    send_and_sign(site, day)
+    site.call(api.WithdrawSignOff("tap1", day))
+    site.call(api.SignOff("tap1", day))
+    site.send(day, 3) if publishes else None
+    site.archive(day, tmp_path)
+    archive_a_withdrawal_as_0_7_did(tmp_path, day)
+    site.send(day, 4) if publishes else None
+    site.archive(day, tmp_path)
+    assert manifest(tmp_path, day).unsigned_taps == ("tap1",)
+    assert site.take_back(day, tmp_path).took_caveats
+    site.call(api.SignOff("tap1", day))
+    site.archive(day, tmp_path)
+    assert not manifest(tmp_path, day).unsigned_taps
+
+
+def test_a_sign_off_that_came_back_with_the_day_ends_no_withdrawal_of_0_7(site, day, tmp_path):
+    send_and_sign(site, day)
+    site.archive(day, older := tmp_path / "older")
+    site.call(api.Delete(day))
+    site.take_back(day, older)
+    site.archive(day, place := tmp_path / "archive")
+    archive_a_withdrawal_as_0_7_did(place, day)
+    site.send(day, 3)
+    site.archive(day, place)
+    assert manifest(place, day).unsigned_taps == ("tap1",)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O421: it seems older than the sign-off")
+def test_nor_does_one_that_only_seems_later_since_a_slow_clock_dated_the_entry(site, day, tmp_path):
     send_and_sign(site, day)
     site.call(api.WithdrawSignOff("tap1", day))
     site.call(api.SignOff("tap1", day))
     site.send(day, 3)
     site.archive(day, tmp_path)
-    version = (archive := Archive(tmp_path)).version(entry := archive.entry(day))
-    snapshot = replace(version.snapshot, withdrawn=("tap1",))
-    archive.put_entry(replace(version, signed_off=(), ended={}, snapshot=snapshot), entry.life, [entry])
+    entry = archive_a_withdrawal_as_0_7_did(tmp_path, day)
+    first, second = sorted((tmp_path / "versions").glob(f"{day}_*"))
+    first.unlink()
+    second.rename(second.with_name(entry._replace(written_ms=entry.written_ms - 3600_000).name))
     site.send(day, 4)
     site.archive(day, tmp_path)
     assert manifest(tmp_path, day).unsigned_taps == ("tap1",)
+
+
+@pytest.mark.parametrize("publishes", [True, False])
+def test_a_later_sign_off_ends_a_withdrawal_that_0_7_archived(site, day, tmp_path, publishes):
+    send_and_sign(site, day)
+    site.call(api.WithdrawSignOff("tap1", day))
+    site.archive(day, tmp_path)
+    entry = archive_a_withdrawal_as_0_7_did(tmp_path, day)
+    wait_for(lambda: site.call(api.ListVersions())[0].at_ms > entry.written_ms + 1000, "a later second")
+    site.call(api.SignOff("tap1", day))
+    site.send(day, 3) if publishes else None
+    site.archive(day, tmp_path)
+    assert not manifest(tmp_path, day).unsigned_taps
+
+
+def test_an_entry_that_awaited_a_late_file_brings_back_no_ended_withdrawal(site, day, tmp_path):
+    send_and_sign(site, day)
+    site.call(api.WithdrawSignOff("tap1", day))
+    site.call(api.SignOff("tap1", day))
+    site.archive(day, tmp_path)
+    version = (archive := Archive(tmp_path)).version(entry := archive.entry(day))
+    archive.put_entry(replace(version, signed_off=()), entry.life, [entry])
+    site.send(day, 3)
+    site.archive(day, tmp_path)
+    assert not manifest(tmp_path, day).unsigned_taps
 
 
 def test_an_expiry_hides_no_file_that_a_deletion_took(site, day, tmp_path):

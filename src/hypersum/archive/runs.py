@@ -68,7 +68,7 @@ def with_latest_origin(archive: Archive, day: api.HeldDay, entries: list[Entry])
         return day
     last = max((entry for entry in entries if entry.has_matrix_of(origin)), default=origin)
     with suppress(Corrupt, NotFound):
-        if not origin.covers(last) and own.after(archive.version(last), day.marks) == own:
+        if not origin.covers(last) and own.after(archive.version(last), last.written_ms, day.marks) == own:
             return replace(day, version=replace(own, taken_from=last.name), same_as=day.same_as and last.name)
     return day
 
@@ -81,5 +81,5 @@ def with_archived_caveats(archive: Archive, day: api.HeldDay, entries: list[Entr
     newest = {entry.life: entry for entry in entries if entry.life in lives}
     for entry in (entry for entry in newest.values() if entry.digest != digest):
         with suppress(Corrupt, NotFound):
-            version = version.after(archive.version(entry), day.marks)
+            version = version.after(archive.version(entry), entry.written_ms, day.marks)
     return version

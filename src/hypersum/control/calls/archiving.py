@@ -60,6 +60,7 @@ class Archiving:
     def _marks(self, day: Day) -> api.Marks:
         # Nobody is told of an unlisted tap that never signed. Of an empty day, only its archive may know.
         expected = day.expected_taps(self._term.state.listed_taps) if day.withdrawals else ()
+        signed_s = dict(day.signed_s)
         return api.Marks(
             signed_off=day.signed_off,
             withdrawn=tuple(tap for tap in day.withdrawn_taps if tap in expected or not day.receipts),
@@ -69,6 +70,7 @@ class Archiving:
             until_heard=self._doubts.until_heard(day),
             heard=self._doubts.ended,
             silences=allowed_silences(day, self._term.state.taps),
+            signed_s={tap: signed_s.get(tap, 0) for tap in day.signed_off},
         )
 
     def _held(self, day: Day) -> api.HeldDay:

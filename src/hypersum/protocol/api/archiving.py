@@ -22,6 +22,7 @@ class Marks(Struct, frozen=True, omit_defaults=True):
     until_heard: tuple[str, ...] = ()  # Its doubts' ids, if all end when nodes that were given up return.
     heard: tuple[str, ...] = ()  # The ids of those that have ended so.
     silences: dict[str, int] = {}  # A 0 undoes an archive's.
+    signed_s: dict[str, int] = {}  # When each signed off. It is 0 if that came with the day, or before 0.7.0.
 
 
 class Version(Struct, frozen=True, omit_defaults=True):
@@ -54,16 +55,23 @@ class Version(Struct, frozen=True, omit_defaults=True):
         """Whether a cluster with these marks can't see its doubt end, as when it has forgotten that."""
         return self.has_lasting_doubt or not {*self.until_heard} <= {*marks.until_heard, *marks.heard}
 
-    def _forgotten_without_ids(self, earlier: "Version", marks: Marks) -> dict[str, str]:
-        """Release 0.7.0 archived no ids. Make some up for the withdrawals that this has shown no sign of."""
+    def _forgotten_without_ids(self, earlier: "Version", written_ms: int, marks: Marks) -> dict[str, str]:
+        """Release 0.7.0 archived no ids. Make some up for the withdrawals that this has shown no sign of.
+
+        A sign-off from before the entry was written can only have ended an earlier one.
+        """
         old, id_ = earlier.snapshot, f"0-{earlier.snapshot.manifest.digest[:8].hex()}"
         known = marks.ever_withdrawn if self.snapshot.version > old.version else self.snapshot.withdrawn
-        taps = {*old.withdrawn}.difference(earlier.signed_off, earlier.withdrawals, known)
+        stale = {tap for tap, at_s in marks.signed_s.items() if at_s * 1000 < written_ms}
+        seen = {*known} - stale.difference(earlier.ended)
+        taps = {*old.withdrawn}.difference(earlier.signed_off, earlier.withdrawals, seen)
         return {tap: id_ for tap in taps if (tap, id_) not in marks.withdrawal_ids}
 
-    def after(self, earlier: "Version", marks: Marks) -> "Version":
+    def after(self, earlier: "Version", written_ms: int, marks: Marks) -> "Version":
         """Return it with the caveats of an earlier entry that a cluster with these marks has forgotten."""
-        unseen = earlier.withdrawals_unseen_by(marks) | self._forgotten_without_ids(earlier, marks)
+        unseen = earlier.withdrawals_unseen_by(marks) | self._forgotten_without_ids(
+            earlier, written_ms, marks
+        )
         will_last = earlier._doubt_outlasts(marks)
         return replace(
             self,
