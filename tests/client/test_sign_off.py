@@ -577,7 +577,6 @@ def test_a_followed_file_that_crosses_midnight_may_come_back_whole_after_a_delet
     assert signs_off(tap)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T142: the day keeps no length of each file")
 def test_a_whole_file_makes_up_for_itself_though_the_watcher_knew_only_its_early_copy(tap):
     write(tap.folder / "a.pcap", (capture := Capture(tap.noon_s)).data(300))
     tap.wait(10, steps=10)
@@ -587,6 +586,20 @@ def test_a_whole_file_makes_up_for_itself_though_the_watcher_knew_only_its_early
     write(tap.folder / "a.pcap", capture.data())
     write(tap.folder / "next.pcap", Capture(tap.now_s).data())
     assert signs_off(tap)
+
+
+def test_one_files_growth_does_not_make_up_for_what_the_watcher_never_saw_of_another(tap):
+    one, other = Capture(tap.noon_s), Capture(tap.noon_s + 60, seed=1)
+    write(tap.folder / "a.pcap", one.data(300))
+    write(tap.folder / "b.pcap", other.data(300))
+    tap.wait(10, steps=10)
+    tap.link.upload("east", "a.pcap", one.data())
+    delete_day(tap)
+    tap.now_s += DAY_S
+    write(tap.folder / "a.pcap", one.data(300))
+    write(tap.folder / "b.pcap", other.data())
+    write(tap.folder / "next.pcap", Capture(tap.now_s).data())
+    assert not signs_off(tap) and tap.link.signed
 
 
 @pytest.mark.parametrize("remove_sent", [False, True])

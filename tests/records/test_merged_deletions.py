@@ -18,7 +18,7 @@ DAY = "2027-01-04"
 
 
 def history(number, lost):
-    day = Day(DAY, deleted=20 + number, lost={"east": lost})
+    day = Day(DAY, deleted=20 + number, lost={"east": lost}, lost_digests={"east": number})
     past = Past(Lineage((Witness("shared", 10),)), Witness(f"term {number}", 30))
     return History({layout.day_key(DAY): records.encode(day)}, past)
 
@@ -31,6 +31,7 @@ def test_each_historys_count_of_deleted_files_is_added_once_in_any_order(losses,
     for order in permutations(losses):
         merged = merge([history(number, lost) for number, lost in enumerate(order)], 100)
         assert layout.days(merged)[DAY].lost == {"east": total}
+        assert not layout.days(merged)[DAY].lost_digests
 
 
 def test_files_that_all_three_histories_began_with_and_deleted_count_once():

@@ -148,6 +148,7 @@ OTHERS = {
     "withdrawals": ("west",),
     "withdrawal_ids": (("west", "3-a"),),
     "lost": {"east": (1, 5)},
+    "lost_digests": {"east": 7},
     "neighbours": (DAYS[1],),
     "first_close": FirstClose(1, 2, False, (), {}, {}),
 }

@@ -105,6 +105,9 @@ class Day(Struct, frozen=True, omit_defaults=True):
     taken_cutoff: int = 0  # The receipts that came back with `taken_from`.
     # The digests of manifests that have one matrix and one list of receipts. A mending made each later one.
     mended: tuple[bytes, ...] = ()
+    lost_digests: dict[
+        str, int
+    ] = {}  # Of the files of `lost`. A restore or an earlier release may omit some.
 
     @property
     def newest(self) -> Snapshot | None:
@@ -204,12 +207,13 @@ class Day(Struct, frozen=True, omit_defaults=True):
         """Those whose last word is a withdrawal."""
         return tuple(tap for tap in self.withdrawals if tap not in self.signed_off)
 
-    def lacks_files(self, tap: str, resent: int, packets: int | None) -> bool:
+    def lacks_files(self, tap: str, resent: int, packets: int | None, digest: int | None = None) -> bool:
         """Whether its deletions may have taken more of a tap's files, or longer ones, than it sent again."""
         if not self.last_deletion or self.lost is None:
             return bool(self.last_deletion)
         files, length = self.lost.get(tap, (0, 0))
-        return resent < files or (packets is not None and packets < length)
+        are_the_same = digest is not None and digest == self.lost_digests.get(tap)
+        return resent < files or (packets is not None and packets < length and not are_the_same)
 
     def info(self) -> DayInfo | None:
         found = self.publication
@@ -270,6 +274,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
             erased=self.last_deletion,
             off_site=entry,
             lost=self.lost,
+            lost_digests=self.lost_digests,
             neighbours=self.neighbours,
             signed_off=self.signed_off,
             signed_s=self.signed_s,

@@ -1,6 +1,8 @@
 """Tells a day's files apart, so that none can go missing behind another when the day is replaced."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+
+from xxhash import xxh3_64_intdigest
 
 from hypersum.plan.receipt import VOID, Receipt, Segment
 
@@ -10,7 +12,7 @@ def file_key(segment: Segment) -> bytes:
     return segment.head if segment.old else segment.sure_file
 
 
-def lost_with(before: dict[str, tuple[int, int]], receipts: Sequence[Receipt]) -> dict[str, tuple[int, int]]:
+def _longest_of_each(receipts: Sequence[Receipt]) -> Iterable[Segment]:
     """A file is as long as its longest receipt. One too short for a `start` is part of any that it begins."""
     segments = sorted((one.segment for one in receipts if one is not VOID), key=lambda segment: segment.end)
     by_key = {(segment.tap, segment.key): segment for segment in segments}
@@ -20,8 +22,24 @@ def lost_with(before: dict[str, tuple[int, int]], receipts: Sequence[Receipt]) -
                 short = min(segment, other, key=lambda one: one.end)
                 if not short.start and short.end <= fact.shared and segment.end != other.end:
                     by_key.pop((short.tap, short.key), None)
+    return {(one.tap, file_key(one)): one for one in by_key.values()}.values()
+
+
+def lost_with(before: dict[str, tuple[int, int]], receipts: Sequence[Receipt]) -> dict[str, tuple[int, int]]:
     lost = dict(before)
-    for (tap, _), length in {(one.tap, file_key(one)): one.end for one in by_key.values()}.items():
-        files, packets = lost.get(tap, (0, 0))
-        lost[tap] = files + 1, packets + length
+    for one in _longest_of_each(receipts):
+        files, packets = lost.get(one.tap, (0, 0))
+        lost[one.tap] = files + 1, packets + one.end
     return dict(sorted(lost.items()))
+
+
+def digest_with(before: int, beginning: str, length: int, times: int = 1) -> int:
+    """Add a file to a digest that no order changes. It begins with its `head` and its `start`, in hex."""
+    return (before + times * xxh3_64_intdigest(f"{beginning}+{length}".encode())) % 2**63
+
+
+def digests_with(before: dict[str, int], receipts: Sequence[Receipt]) -> dict[str, int]:
+    digests = dict(before)
+    for one in _longest_of_each(receipts):
+        digests[one.tap] = digest_with(digests.get(one.tap, 0), (one.head + one.start).hex(), one.end)
+    return dict(sorted(digests.items()))

@@ -20,7 +20,7 @@ from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge_by_day, require_parent
 from hypersum.plan.compaction import Compaction, compaction
 from hypersum.plan.day import Day, Share, Snapshot
-from hypersum.plan.deleted_files import lost_with
+from hypersum.plan.deleted_files import digests_with, lost_with
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part, ReceiptList
 from hypersum.plan.offers import stray_days
@@ -325,10 +325,11 @@ class DayIndex:
 
     def delete(self, name: str, now_s: float = 0) -> None:
         """Leave the tombstone, the last version's number and, if its ledger is loaded, what went with it."""
-        before, lost = self.day(name), None
+        day = (before := self.day(name)).after_deletion(self._tombstone(before), now_s)
         if self.loaded(name) and (before.lost is not None or not before.last_deletion):
-            lost = lost_with(before.lost or {}, self._loaded_receipts(name))
-        self._empty(replace(before.after_deletion(self._tombstone(before), now_s), lost=lost))
+            lost = lost_with(before.lost or {}, receipts := self._loaded_receipts(name))
+            day = replace(day, lost=lost, lost_digests=digests_with(before.lost_digests, receipts))
+        self._empty(day)
 
     def expire(self, name: str, entry: str) -> None:
         """Let go of a day that an archive has as this entry."""

@@ -18,12 +18,14 @@ from typing import Generic, NamedTuple, TypeVar
 
 import msgspec
 
+from hypersum.capture.census import SHARED_START
 from hypersum.client.spool.files import ANY_TAP, Disk, Stamp
 from hypersum.client.spool.holds import join_holds
 from hypersum.client.spool.notes_file import HOLDS, OWNER, UNREAD, Entries, NotesFile, Rows
 from hypersum.client.spool.openings import IDENTITY_DIGITS, forms_of
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
+from hypersum.plan.deleted_files import digest_with
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import api
 
@@ -281,7 +283,13 @@ class SentLog:
         files = self._lives.get((tap, day), {}).values()
         since = min((held.life - 1 for held in files), default=None)
         resent, packets = sum(held.own_resent for held in files), sum(held.own_packets for held in files)
-        return api.SignOff(tap, day, ended=True, since=since, resent=resent, resent_packets=packets)
+        digest = 0
+        for name, held in self._lives.get((tap, day), {}).items():
+            beginning = name if held.length >= SHARED_START else str(name)[:IDENTITY_DIGITS]
+            digest = digest_with(digest, beginning, held.length, held.own_resent)
+        return api.SignOff(
+            tap, day, ended=True, since=since, resent=resent, resent_packets=packets, resent_digest=digest
+        )
 
     def _put_day(self, tap: str, day: str, *, signed: bool) -> None:
         self._signed[tap, day] = signed

@@ -55,7 +55,7 @@ class Days:
         if (
             call.resent is not None
             and call.tap not in day.signed_off
-            and day.lacks_files(call.tap, call.resent, call.resent_packets)
+            and day.lacks_files(call.tap, call.resent, call.resent_packets, call.resent_digest)
         ):
             raise NotFound(f"{call.day} has been deleted with files that {call.tap} hasn't sent again")
         if call.ended and call.tap in day.withdrawn_taps and call.tap not in day.resumed:

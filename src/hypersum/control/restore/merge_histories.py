@@ -383,6 +383,7 @@ def _with_deletions(day: Day, base: _Version, rivals: Sequence[_Version]) -> Day
             lost[tap] = sum(files for files, _ in counts), sum(packets for _, packets in counts)
     deleted, erased = max(v.day.deleted for v in (base, *rivals)), max(d.last_deletion for d in (day, *days))
     later = replace(day, deleted=deleted, erased=erased if erased < deleted else None, lost=lost)
+    later = replace(later, lost_digests={}) if days else later  # They are of one history's files.
     doubts = under(base.history.entries, DOUBT, Doubt)
     is_lifted = any(doubt.covers(day) and not doubt.covers(later) for doubt in doubts)
     return replace(later, doubtful=day.doubtful or is_lifted)

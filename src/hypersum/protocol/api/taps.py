@@ -67,7 +67,8 @@ class SignOff(_TapsDay[None], frozen=True):
     ended: bool = False
     since: int | None = None  # It is refused if the day has been deleted since this commit.
     resent: int | None = None  # It is refused if the day's deletions took more of the tap's files than this.
-    resent_packets: int | None = None  # Or if their lengths sum to more than this.
+    resent_packets: int | None = None  # Or if their lengths sum to more than this,
+    resent_digest: int | None = None  # unless this shows that just those files are back.
 
 
 class WithdrawSignOff(_TapsDay[None], frozen=True):
