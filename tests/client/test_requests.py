@@ -136,12 +136,56 @@ def test_a_blob_that_no_holder_has_is_reported_without_waiting(fakes, second, ki
     assert [node.asked.count("blobs") for node in nodes] == [2, 2]
 
 
-def test_a_read_follows_a_slot_to_its_new_node(fakes):
+def moved_slot(fakes):
+    """Return the node that a slot has left, and the answers with the rosters from before and after that."""
     old, new = fakes.node(blobs=fail(404)), fakes.node(blobs=answer(DATA))
     members = api.Member("a", old.address, "z", 1), api.Member("b", new.address, "z", 1)
-    rosters = [api.Roster(members, frozenset(), groups=(api.Group("g", (node,)),)) for node in "ab"]
-    old.routes["get-roster"] = in_turn(*map(answer, rosters))
-    assert fakes.client(old).slice(Ref("2027-01-04/a.b", ("@g.0",), 0, 9), b"", b"\xff") == DATA
+    return old, *(answer(api.Roster(members, frozenset(), groups=(api.Group("g", (n,)),))) for n in "ab")
+
+
+def read_slot(client):
+    return client.slice(Ref("2027-01-04/a.b", ("@g.0",), 0, 9), b"", b"\xff")
+
+
+def test_a_read_follows_a_slot_to_its_new_node(fakes):
+    old, before, after = moved_slot(fakes)
+    old.routes["get-roster"] = in_turn(before, after)
+    assert read_slot(fakes.client(old)) == DATA
+
+
+@pytest.fixture
+def stall(monkeypatch):
+    """Return what moves the client's clock on by so many seconds."""
+    stalls_s, clock = [], hedged_call.monotonic
+    for module in requester, hedged_call:
+        monkeypatch.setattr(module, "monotonic", lambda: clock() + sum(stalls_s))
+    return stalls_s.append
+
+
+def test_a_reader_that_stalls_while_it_asks_for_the_roster_still_follows_a_slot(fakes, stall):
+    old, before, after = moved_slot(fakes)
+    old.routes["get-roster"] = in_turn(before, lambda request: stall(3) or request.hang(), after)
+    assert read_slot(fakes.client(old)) == DATA
+
+
+def test_a_reader_that_stalls_after_its_first_miss_still_follows_a_slot(fakes, stall, monkeypatch):
+    old, before, after = moved_slot(fakes)
+    old.routes["get-roster"] = in_turn(before, after)
+    (client := fakes.client(old)).node_of("a")
+    stall(1)
+    stalls_s = iter([100])
+    monkeypatch.setattr(hedged_call, "pause_s", lambda _: stall(next(stalls_s, 0)) or 0)
+    assert read_slot(client) == DATA
+
+
+def test_without_a_newer_roster_a_blob_is_not_called_absent(fakes, monkeypatch):
+    monkeypatch.setattr(requester, "ROSTER_PATIENCE_S", 0.1)
+    old, before, _ = moved_slot(fakes)
+    old.routes["get-roster"] = in_turn(before, fail(503))
+    client = fakes.client(old)
+    client.node_of("a")
+    with pytest.raises(Unavailable):
+        client.read(Ref("2027-01-04/a.b", ("@g.0",), 0, 9), patience_s=1)
 
 
 def test_a_capture_download_resumes_where_it_was_cut(fakes):

@@ -7,9 +7,9 @@ after a bounded wait.
 import random
 import threading
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from math import inf
 from pathlib import Path
-from time import monotonic
+from time import monotonic, sleep
 from typing import TYPE_CHECKING, NamedTuple, Self, TypeVar, cast
 
 import msgspec
@@ -54,12 +54,13 @@ class _Map(NamedTuple):
     layout: "Layout"
     down: frozenset[str]
     quiet: frozenset[str]  # These are asked last.
+    asked_s: float  # -inf once a newer roster has been asked for in vain.
 
     @classmethod
-    def of(cls, roster: api.Roster) -> "_Map":
+    def of(cls, asked_s: float, roster: api.Roster) -> "_Map":
         from hypersum.protocol.placement import Layout  # It brings NumPy, which a sender needn't wait for.
 
-        return cls(Layout(roster.members, roster.groups), roster.down, roster.quiet)
+        return cls(Layout(roster.members, roster.groups), roster.down, roster.quiet, asked_s)
 
 
 class Requester:
@@ -183,7 +184,7 @@ class Requester:
 
     def live_teams(self) -> list[dict[str, int]]:
         """Return the cores of each team's nodes that are up, and that do bulk work."""
-        layout, down, quiet = self._get_map(True)
+        layout, down, quiet, _ = self._get_map(True)
         return layout.working_teams(down | quiet) or layout.working_teams(down)
 
     def node_of(self, holder: str) -> str:
@@ -214,16 +215,29 @@ class Requester:
         patience_s: float | None = None,
         only_up: bool = False,
     ) -> T:
-        return Race(ref.blob, ask, self._suspects).run(
-            self._near(ref, any_node, only_up),
-            silence_s=silence_s,
-            patience_s=patience_s or self._patience_s,
-            local_errors=(NotFound, Corrupt, InvariantError),
-        )
+        """A blob that its holders lack may have moved. Only a roster from after that shows that it hasn't."""
+        find, patience_s = self._near(ref, any_node, only_up), patience_s or self._patience_s
+        missed_s = give_up_s = inf
+        while True:
+            race = Race(ref.blob, ask, self._suspects)
+            try:
+                local_errors = NotFound, Corrupt, InvariantError
+                return race.run(find, silence_s=silence_s, patience_s=patience_s, local_errors=local_errors)
+            except NotFound as error:
+                missed_s = min(missed_s, race.first_refused_s)
+                is_current = self._get_map(False).asked_s > missed_s - ROSTER_AGE_S
+                if is_current and race.has_heard_from(find(False)):
+                    raise
+                if monotonic() > (give_up_s := min(give_up_s, monotonic() + patience_s)):
+                    raise Unavailable(
+                        f"{ref.blob} is not where it was, and no node says whether it has moved: "
+                        "see `hypersum health`"
+                    ) from error
+            sleep(ROSTER_AGE_S)
 
     def _near(self, ref: Ref, any_node: bool, only_up: bool = False) -> Callable[[bool], list[str]]:
         def find(again: bool) -> list[str]:
-            layout, down, quiet = self._get_map(again or only_up)
+            layout, down, quiet, _ = self._get_map(again or only_up)
             members = sorted(layout.candidates(ref, quiet), key=lambda member: member.id in down)
             if only_up and all(member.id in down for member in members):
                 raise Unavailable(f"{ref.blob}: the node that has it is down: ask again")
@@ -237,11 +251,13 @@ class Requester:
             return self._map
         with self._map_lock:
             if self._map is None:
-                self._map = _Map.of(self.call(api.GetRoster()))
+                self._map = _Map.of(monotonic(), self.call(api.GetRoster()))
             elif fresh and monotonic() > self._map_asked_s + ROSTER_AGE_S:
                 # Reads need no coordinator, so they go on with the old roster while there is none.
-                with suppress(Unavailable):
-                    self._map = _Map.of(self.call(api.GetRoster(), patience_s=ROSTER_PATIENCE_S))
+                try:
+                    self._map = _Map.of(monotonic(), self.call(api.GetRoster(), patience_s=ROSTER_PATIENCE_S))
+                except Unavailable:
+                    self._map = self._map._replace(asked_s=-inf)
                 self._map_asked_s = monotonic()
             return self._map
 

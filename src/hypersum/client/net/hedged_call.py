@@ -61,6 +61,10 @@ class Race(Generic[T]):
         self._events: SimpleQueue[tuple[str, Sign | tuple[T] | Exception]] = SimpleQueue()
         self._running: set[str] = set()
         self._failures: dict[str, HypersumError] = {}
+        self.first_refused_s = inf
+
+    def has_heard_from(self, addresses: Iterable[str]) -> bool:
+        return self._failures.keys() >= set(addresses)
 
     def run(
         self,
@@ -85,7 +89,7 @@ class Race(Generic[T]):
         started = next_s = monotonic()
         give_up_s = started + patience_s
         passes = refusals = 0
-        first_refused_s, receiving, breaks = inf, set[str](), Counter[str]()
+        receiving, breaks = set[str](), Counter[str]()
         while (now := monotonic()) < give_up_s:
             if now >= next_s:
                 # With nobody to ask at all, the roster may be from before the holders joined.
@@ -131,8 +135,8 @@ class Race(Generic[T]):
             receiving.discard(address)
             if not isinstance(event, Unreachable) or breaks[address] > BREAKS:
                 # A job's refusal is received as an answer is, so each one has put `give_up_s` off.
-                first_refused_s = min(first_refused_s, now)
-                if not queue and now > first_refused_s + max(patience_s, busy_s):
+                self.first_refused_s = min(self.first_refused_s, now)
+                if not queue and now > self.first_refused_s + max(patience_s, busy_s):
                     if not self._running:
                         break
                     next_s = inf
