@@ -5,13 +5,15 @@ The judge checks their cells and copies here, as it does under every other sched
 
 import asyncio
 from collections import defaultdict
-from contextlib import closing
+from contextlib import closing, contextmanager
 from dataclasses import replace
 from unittest.mock import PropertyMock, patch
 
 import pytest
 
 from hypersum.control.rounds.runner import Runner
+from hypersum.control.rounds.scheduler import Rounds
+from hypersum.control.state.loads import Saturation
 from hypersum.errors import Unavailable
 from hypersum.node.follower import Follower
 from hypersum.node.precedence import Precedence
@@ -223,6 +225,65 @@ def test_a_pass_that_has_begun_stands_still_for_a_close():
             await asyncio.sleep(3)
         assert cluster.judge.day(DAY).newest.is_measured
         assert len(stored) == 3  # Bytes of the hour and of the day, and services. None was attempted twice.
+
+    simulate(scenario(), 0)
+
+
+async def wait_for_bytes(cluster):
+    """Return how long a reader waits for those of the first receipt."""
+    started_s = (clock := asyncio.get_running_loop().time)()
+    while (await cluster.ask(api.FindManifest(DAY, None, True, (0, 1)))).measured.cutoff < 1:
+        pass
+    return clock() - started_s
+
+
+@contextmanager
+def endless(load):
+    def stands_back(rounds):
+        return rounds._standing_back.holds(asyncio.get_running_loop().time(), is_awaited=rounds.closing)
+
+    with {
+        "uploads": patch.object(Precedence, "is_working", True),
+        "signs": patch.object(Rounds, "stands_back", stands_back),
+        "backlog": patch.object(Saturation, "has_lasted", return_value=True),
+        "closes": patch.object(Rounds, "closing", True),
+    }[load]:
+        yield
+
+
+async def filling():
+    file = file_of(1, start_s=0, packets=20)
+    cluster = Cluster([file], "abca", Settings())
+    await cluster.start_all()
+    await cluster.send(file)
+    await asyncio.sleep(35)
+    return cluster
+
+
+@pytest.mark.parametrize(("load", "least_s"), [("uploads", 0), ("signs", 0), ("backlog", 0), ("closes", 28)])
+def test_a_pass_that_a_reader_waits_for_gives_way_only_to_a_close_and_not_for_ever(load, least_s):
+    async def scenario():
+        cluster = await filling()
+        with endless(load):
+            await asyncio.sleep(1)
+            assert least_s <= await wait_for_bytes(cluster) < least_s + 5
+
+    simulate(scenario(), 0)
+
+
+def test_a_pass_gives_way_again_once_its_reader_has_gone():
+    async def scenario():
+        cluster, run = await filling(), Pass.run
+
+        async def late(pass_):
+            await asyncio.sleep(15)
+            return await run(pass_)
+
+        with endless("uploads"), patch.object(Pass, "run", late):
+            await cluster.ask(api.FindManifest(DAY, None, True, (0, 1)))
+            await asyncio.sleep(25)
+            assert not cluster.judge.day(DAY).newest.is_measured
+            assert await wait_for_bytes(cluster) < 5, "a pass that has begun is hurried too"
 
     simulate(scenario(), 0)
 

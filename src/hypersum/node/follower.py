@@ -130,6 +130,10 @@ class Follower:
         return bool(self.is_following and self.heartbeat and self.heartbeat.stands_back)
 
     @property
+    def hurries_pass(self) -> bool:
+        return bool(self.is_following and self.heartbeat and self.heartbeat.hurries_pass)
+
+    @property
     def follows_lost_catalog(self) -> bool:
         return bool(self.is_following and self.heartbeat and self.heartbeat.halted and not self.is_trusting)
 

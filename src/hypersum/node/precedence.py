@@ -80,14 +80,16 @@ class Precedence:
         while (self._tasks or monotonic() < self._added_s + BETWEEN_LEVELS_S) and monotonic() < until_s:
             await asyncio.sleep(2 * POLL_S)
 
-    async def after_work(self, stands_back: Callable[[], bool]) -> None:
+    async def after_work(
+        self, stands_back: Callable[[], bool], is_hurried: Callable[[], bool] = lambda: False
+    ) -> None:
         """Wait while the cluster stands back, and for a pause in this process's uploads and rounds.
 
         That pause may never come, so it is waited for only as long as has been spent in not waiting.
         """
         async with self._waiting:
             self._credit_s = min(MOST_CREDIT_S, self._credit_s + monotonic() - self._waited_s)
-            while stands_back() or (self._credit_s > 0 and self._is_busy()):
+            while not is_hurried() and (stands_back() or (self._credit_s > 0 and self._is_busy())):
                 self._credit_s -= 5 * POLL_S * (not stands_back())
                 await asyncio.sleep(5 * POLL_S)
             self._waited_s = monotonic()

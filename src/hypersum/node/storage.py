@@ -181,7 +181,7 @@ class Storage:
 
     async def give_way(self) -> None:
         """Wait until a pass over bytes and services may go on."""
-        await self.precedence.after_work(lambda: self.follower.stands_back)
+        await self.precedence.after_work(lambda: self.follower.stands_back, lambda: self.follower.hurries_pass)
 
     def read_local(self, call: Read) -> bytes:
         if call.verified:

@@ -78,6 +78,7 @@ class Heartbeat(Signed[Echo], frozen=True):
     repair_share: float = 0.0  # Of what a node holds, to be kept free: see `room_estimates.repair_share`.
     owed_share: float = 0.0  # The same, for `room_estimates.owed_share`.
     owes_audit: bool = False  # Its term has yet to count the copies, or is making lost ones.
+    hurries_pass: bool = False  # A reader waits for bytes or services, so passes give way to nothing now.
 
 
 class TeamEchoes(Struct, frozen=True):

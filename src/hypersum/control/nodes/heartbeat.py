@@ -160,6 +160,7 @@ class Heartbeats:
             state.rebuilding,
             trusted=trusted,
             stands_back=state.stands_back,
+            hurries_pass=state.hurries_pass,
             repair_share=self._term.repair_share,
             owed_share=self._term.owed_share,
             owes_audit=self._term.owes_audit,

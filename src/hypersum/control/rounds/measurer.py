@@ -45,6 +45,7 @@ TINY_PACKETS, TINY_DAYS_AT_ONCE = 100, 8  # Such days hold the stray packets of 
 RETRY_S, MAX_RETRY_S = 1.0, 300.0
 LATE_S = 300.0  # Without a step, if a day is published or wanted. That is half of a reader's patience.
 ANSWER_S = 1.0  # How long a reader's call is held.
+GONE_S = 5.0  # A reader that hasn't asked again for so long has gone.
 
 
 @dataclass
@@ -105,7 +106,9 @@ class Measurer:
         return bool(owed.lost) and owed.lost_at == day.published and all(map(is_lost, owed.lost))
 
     def want(self, name: str) -> None:
+        """One pass runs at a time, so those of other days are hurried too."""
         self._owed[name].is_wanted = True
+        self._rounds.pass_wanted_until_s = monotonic() + GONE_S
 
     async def first_whole(self, name: str, since: tuple[int, int]) -> Snapshot | None:
         """Wait a moment for a snapshot, of at least this version and cutoff, to have its bytes."""
@@ -168,6 +171,8 @@ class Measurer:
             owed.lost, owed.retry_s = (), 0
         if now_s < owed.retry_s or (self._term.is_crowded and not day.publication):
             return False
+        if owed.is_wanted and self._term.state.hurries_pass:
+            return True
         is_backlog = self._term.leases.backlog or self._term.saturation.has_lasted(0, now_s)
         if self._rounds.closing or self._term.state.stands_back or is_backlog:
             return bool(owed.is_wanted or day.publication) and now_s >= owed.since_s + MAX_REST_S

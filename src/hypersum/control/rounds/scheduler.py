@@ -62,6 +62,7 @@ class Rounds:
         self.runner = Runner(term, index, pieces, self._failures)
         self.compactor = self.runner.compactor
         self.is_measuring = False  # A pass is under way, whose leaves take room as a round's partials do.
+        self.pass_wanted_until_s = -inf
         self._running: dict[str, Running] = {}
         self.ended: set[str] = set()  # Days whose folders may have gained garbage, for the janitor to take.
         self._asked: set[str] = set()

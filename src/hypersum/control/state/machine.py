@@ -99,6 +99,7 @@ class State:
         self.short_of_room = self.crowded = False  # As in that.
         self.closing = False  # Someone is waiting for a publication.
         self.stands_back = False  # Work that can wait does so: see `control/rounds/standing_back.py`.
+        self.hurries_pass = False  # As in `Heartbeat`.
         self.rebuilding = self.adding_much = False  # As in `CloseAwaited`.
         self.bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # As in `Heartbeat`.
         self._grown: Layout | None = None
@@ -254,6 +255,7 @@ class State:
             case events.CloseAwaited():
                 self.closing, self.rebuilding = event.awaited, event.rebuilding
                 self.adding_much, self.stands_back = event.adding_much, event.stands_back
+                self.hurries_pass = event.pass_wanted and not (event.awaited and event.stands_back)
             case events.BandsCut():  # Around midnight, two days take files.
                 other = [pair for pair in self.bands if pair[0] != event.day][-1:]
                 self.bands = *other, (event.day, event.starts)

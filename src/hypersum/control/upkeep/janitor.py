@@ -171,7 +171,8 @@ class Janitor:
             rebuilt = [day for day in self._index.open_days.values() if day.rebuild > day.last_version]
             large = self._rounds.has_many_leaves or any(day.receipts >= LARGE_RECEIPTS for day in rebuilt)
             closing, stands_back = self._rounds.closing, self._rounds.stands_back()
-            self._term.handle(events.CloseAwaited(closing, bool(rebuilt), large, stands_back))
+            pass_wanted = monotonic() < self._rounds.pass_wanted_until_s
+            self._term.handle(events.CloseAwaited(closing, bool(rebuilt), large, stands_back, pass_wanted))
             self.room.watch()
             await asyncio.sleep(TICK_S)
 
