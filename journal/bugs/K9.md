@@ -18,6 +18,7 @@
 | 399 publications take under 120 s | They may take 500 s |
 
 - **In the product:** `Cluster.metrics` gave up after 1.25 s of silence, though no other node can answer for the one asked. It now has the client's whole patience.
-- **Not changed:** A read whose blob has moved says that it is not found, if a stall uses up the 2 s in which it asks for a newer roster.
-- **Cost:** In a run whose machine stalls, the tests that use `stalled_s` check less.
-- **Test:** `test_a_node_s_metrics_are_waited_for_since_no_other_has_them`.
+- **Also in the product:** A read whose blob had moved said that it was not found, if a stall or a change of coordinator used up the 2 s in which it asks for a newer roster. So did one that stalled past its patience before it asked.
+  Now a blob is absent only if every node that a roster from after the first miss names has said so (`Requester._read`). Readers still share a roster for half a second. This was found by reading, and has been shown only with mock nodes.
+- **Cost:** In a run whose machine stalls, the tests that use `stalled_s` check less. While no node gives a roster, a read of a blob that is really gone fails as unavailable after its patience of 30 s, where it failed as not found after 2 s.
+- **Test:** `test_a_node_s_metrics_are_waited_for_since_no_other_has_them`, the two `test_a_reader_that_stalls_…` and `test_without_a_newer_roster_a_blob_is_not_called_absent`, all in `tests/client/test_requests.py`.

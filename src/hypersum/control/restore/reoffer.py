@@ -7,11 +7,13 @@ import asyncio
 import logging
 from collections import defaultdict
 from collections.abc import Mapping
+from itertools import product
 from time import monotonic
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from hypersum.capture.holes import within
 from hypersum.control.restore.rejoining import rejoined
 from hypersum.control.state.catalog_proof import names_text
 from hypersum.control.state.term import Term
@@ -19,8 +21,9 @@ from hypersum.errors import HypersumError, NotFound
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge
 from hypersum.plan.day import Day
+from hypersum.plan.offers import as_kept
 from hypersum.plan.overlaps import Collated
-from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.receipt import Common, Receipt, Segment
 from hypersum.plan.sharing import MayRepeat, refusal
 from hypersum.store import layout
 from hypersum.store.blob_names import epoch_of
@@ -67,6 +70,8 @@ class Orphans:
         self._parts = defaultdict[str, dict[str, _Orphan]](dict)  # By upload, and by day.
         # By `_side_of`: the keys of the captures that were acknowledged beside each other.
         self._companions = defaultdict[tuple[str, str], frozenset[str]](frozenset)
+        # By `sure_file`: the runs that later captures had in common with it, each with the key that had them.
+        self._runs = defaultdict[bytes, dict[tuple[str, Common], None]](dict)
         self._suspects: dict[str, str] = {}  # By key, the origins of the captures that may repeat others.
         self._named, self._separate = set[str](), set[str]()  # Those told to an operator, and vouched for.
 
@@ -153,6 +158,8 @@ class Orphans:
             self._companions[side] |= more
         for orphan in orphans:
             self._parts[orphan.segment.upload].setdefault(_day_of(orphan.record), orphan)
+            for one in orphan.segment.commons:
+                self._runs[one.file][one.other, one.seen_from(orphan.segment)] = None
         suspects, separate = dict[str, str](), self._separate
         for orphan in orphans:
             try:
@@ -231,6 +238,8 @@ class Orphans:
                 parts.append(part.segment)
                 companions |= self._companions[_side_of(part.record)]
         whole = rejoined(parts)
+        if at is None and not segment.separate:
+            whole = await self._with_later_runs(whole)
         for name in (
             whole.days if segment.key in self._separate else ()
         ):  # An exact overlap still counts once.
@@ -249,6 +258,27 @@ class Orphans:
             return await index.offer(one, listed_taps=listed_taps)
 
         await admit(whole, self._pieces, offer, restored=True)
+
+    async def _with_later_runs(self, own: Segment) -> Segment:
+        """Return a capture with the runs that later ones left to it, if a day has those without a hole.
+
+        Both histories may have taken such a file, and only the receipt that lost knows of the run.
+        Raises MayRepeat if that fact is about another copy of its file, and no reading will show it anew.
+        """
+        commons = {one.other: one for one in own.commons}
+        runs = [pair for pair in self._runs[own.sure_file] if within(pair[1].ours, own.first, own.end)]
+        for name, (key, run) in product(own.days, sorted(runs, key=lambda pair: pair[0] != own.key)):
+            ledger = await self._index.ledger(name)
+            if run.other in commons or (at := ledger.index_of(run.other)) is None:
+                continue
+            other, may_have_holes = as_kept(self._index.day(name), ledger, at), own.separate is False
+            if may_have_holes and key == own.key:
+                commons[run.other] = run
+            elif own.key not in self._separate and not (
+                may_have_holes and other.is_readable and await self._pieces.is_whole(other)
+            ):
+                raise refusal(other)
+        return replace(own, commons=(*own.commons, *(r for r in commons.values() if r not in own.commons)))
 
     async def _require_apart(
         self, segment: Segment, companions: frozenset[str], all_days: tuple[str, ...]
