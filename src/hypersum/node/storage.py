@@ -181,7 +181,8 @@ class Storage:
 
     async def give_way(self) -> None:
         """Wait until a pass over bytes and services may go on."""
-        await self.precedence.after_work(lambda: self.follower.stands_back, lambda: self.follower.hurries_pass)
+        follower = self.follower
+        await self.precedence.after_work(lambda: follower.stands_back, lambda: follower.hurries_pass)
 
     def read_local(self, call: Read) -> bytes:
         if call.verified:
