@@ -10,7 +10,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).parents[1] / "core"))
 from lib import CLEANUP, CONTROL, HYPERSUM, Cluster, command, last_line, need, run, until
 
-__all__ = ["CLEANUP", "CONTROL", "need", "run", "until"]
+__all__ = ["CLEANUP", "CONTROL", "HYPERSUM", "need", "run", "until"]
 
 HEADER = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101)
 TODAY_S = int(time.time()) // 86400 * 86400
