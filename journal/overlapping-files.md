@@ -83,4 +83,4 @@ On the same machine, `send` of 3 million packets with 20,000 in common took 2.4 
 
 ## What is left
 
-An overlap of one packet can count twice ([T428](bugs/T428.md)), and so does one of under eight with over a quarter dropped. An unsampled overlap of up to 2 s with a file that has gone counts twice. Keeping each file's first and last few marks in its receipt would let that be refused, and wasn't built.
+An overlap of one packet can count twice ([T428](bugs/T428.md)), and so does one of under eight with over a quarter dropped. An overlap with a file that has gone is [refused if it has that file's first or last packet](bugs/H603.md), and otherwise counts twice if it is unsampled.

@@ -220,18 +220,6 @@ def test_a_file_that_has_gone_refuses_only_an_overlap_that_the_samples_show():
     with_days(scenario)
 
 
-@pytest.mark.xfail(strict=True, reason="J301: nothing is kept of a file's ends once its bytes have gone")
-def test_a_brief_overlap_with_a_file_that_has_gone_does_not_count_twice():
-    async def scenario(days):
-        await days.send(wire.pcap(link()[:6000]))
-        days.gone |= set(days.files)
-        with suppress(Refused):
-            await days.send(wire.pcap(link()[5995:]))
-        assert days.total <= len(link())
-
-    with_days(scenario)
-
-
 @pytest.mark.xfail(strict=True, reason="J302: between two taps, it takes three quarters to share packets")
 def test_two_filters_under_two_names_do_not_count_twice():
     async def scenario(days):

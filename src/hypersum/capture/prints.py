@@ -6,6 +6,7 @@ import numpy.typing as npt
 from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.capture.compression import Chunk, Stream
 from hypersum.capture.cursor import Column, Cursor, describe
+from hypersum.capture.ends import places_of
 from hypersum.capture.formats import Format
 from hypersum.capture.framing import INTERFACE
 from hypersum.capture.records import DETAIL, Records
@@ -23,7 +24,7 @@ PRINT = np.dtype(
         ("interface", "<u4"),  # From 1, or 0 if its file describes only one.
         ("size", "<u2"),  # The last 16 bits of the captured length from the IP header on.
         ("is_broadcast", "?"),  # Or multicast.
-        ("padding", "V1"),
+        ("is_end", "?"),  # It is one of the query's `ends`.
     ]
 )
 _ETHERNET = 1
@@ -68,6 +69,8 @@ def _prints(records: Records, details: Prints, first: int, marks: Prints, query:
     prints["rank"][own], prints["content"][own] = marks["rank"][marked], marks["content"][marked]
     prints["size"] = details["frame"] + details["captured"] - details["ip"]
     prints["is_broadcast"] = _are_broadcasts(data, details, prints["content"] != 0)
+    for end in query.ends:
+        prints["is_end"][places_of(end, data, details, prints["time_us"])] = True
     return prints[prints["number"] >= query.first]
 
 

@@ -55,6 +55,15 @@ class Sample(Struct, frozen=True, array_like=True, gc=False):
         return self.marks is not None and len(self.marks) < SAMPLE_MARKS * MARK.size
 
 
+class End(Struct, frozen=True, array_like=True):
+    """A capture's first or last packet, as far as its receipt knows it. See `ends.py`."""
+
+    number: int
+    time_us: int  # The capture's earliest or latest.
+    before: bytes  # The identity before it,
+    after: bytes  # and after it.
+
+
 class Query(Struct, frozen=True):
     """Asks for the marks of a capture's first few packets within a time, from an index on."""
 
@@ -65,6 +74,7 @@ class Query(Struct, frozen=True):
     # In place of marks, it may ask for so many of `prints.py`: those within the time, and strays near them.
     prints: int = 0
     own_us: tuple[int, int] = 0, NEVER_US  # Packets outside this time are strays.
+    ends: tuple[End, ...] = ()  # Each print says whether it is one of these.
 
     def covers(self, mark: Mark) -> bool:
         return mark.number >= self.first and self.first_us <= mark.time_us <= self.last_us

@@ -16,7 +16,7 @@ from hypersum.plan.overlaps import Collation, collation, known_between, one_for_
 from hypersum.plan.receipt import Common, Receipt, Segment
 from hypersum.plan.scattered import Lookup, Tracing, are_one_file
 from hypersum.plan.screening import are_plainly_distinct
-from hypersum.plan.sharing import Search, refusal, searches
+from hypersum.plan.sharing import SEPARATE, MayRepeat, Search, refusal, searches
 from hypersum.plan.writers import writers_of
 
 
@@ -137,7 +137,7 @@ class Inquiry:
         """Also return it with its `repeats`. Raises Refused if it would count packets again."""
         if new.segment.holes and not new.segment.added_from(new.first):
             return new, [], []
-        ledger = self._around[name][1]
+        self._require_no_end(new, ledger := self._around[name][1])
         doubtful = _doubtful(self._offer, new, ledger, self._listed_taps)
         doubtful = [at for at in doubtful if ledger.receipts[at].segment.key not in self._offer.companions]
         wanted, tracing = list[Search](), Tracing(new, ledger.repeats, self._sightings)
@@ -150,6 +150,21 @@ class Inquiry:
                 raise
             return new, wanted, []
         return replace(new, repeats=tracing.repeats), wanted, lookups
+
+    def _require_no_end(self, new: Receipt, ledger: Ledger) -> None:
+        """Refuse it if it would add the first or last packet of a file that has gone."""
+        gone = {
+            one.upload
+            for one in self._collated.values()
+            if any(at >= new.first and new.segment.adds_any(at, at + 1) for at in one.ends)
+        }
+        for index in ledger.at_same_time(new, (), new.tap) if gone else ():
+            if (other := ledger.receipts[index].segment).upload in gone:
+                raise MayRepeat(
+                    f"it overlaps {other.origin} (receipt {other.id}), which is lost or no longer kept to "
+                    "compare with: if that is lost, send it again first. Or cut off the common time with "
+                    f"`editcap -A` or `-B`. {SEPARATE}"
+                )
 
     def _add_searches(self, name: str, new: Receipt, doubtful: list[int], wanted: list[Search]) -> None:
         observers, refusals = _other_observers(new.tap, self._listed_taps), list[Refused]()

@@ -20,7 +20,8 @@ from msgspec.structs import replace
 from hypersum.capture import holes
 from hypersum.capture.census import SHARED_START
 from hypersum.capture.holes import Holes
-from hypersum.capture.sample import SAMPLE_MARKS, US, Mark, read_marks
+from hypersum.capture.sample import SAMPLE_MARKS, US, End, Mark, read_marks
+from hypersum.capture.window import Position
 from hypersum.plan.ledger import ROTATION_S, Ledger
 from hypersum.plan.receipt import Common, Receipt, Segment
 from hypersum.plan.sharing import share_a_header
@@ -28,6 +29,7 @@ from hypersum.plan.spans import HOUR_US, NO_TIME, Span, common_span, meet, own_s
 from hypersum.plan.writers import SKEW_US, Writers
 
 USUAL_SKEW_US = 50  # Between two writers' stamps of one packet.
+DISORDER_US = 1000  # The queues of one interface seldom give a writer packets further out of order.
 EDGE_MARKS = 4  # A file may seem to reach further than so many of its marks, by one packet with a wrong time.
 
 
@@ -44,6 +46,7 @@ class Collation(Struct, frozen=True):
     prequel: Segment | None = None  # What the upload continues.
     writers: Writers = Writers.UNKNOWN
     is_mirrored: bool = False  # A sample has some packet twice.
+    ends: tuple[End, ...] = ()  # Those of the other that an overlap would have. They outlast its bytes.
 
 
 class Collated(Struct, frozen=True):
@@ -54,6 +57,7 @@ class Collated(Struct, frozen=True):
     is_apart: bool = False  # All their common time was read, and no header is in both.
     writers: Writers = Writers.UNKNOWN  # What was known of them.
     is_doubtful: bool = False  # They match, but so briefly that their tap's other files have a say.
+    ends: tuple[int, ...] = ()  # If the other has gone: the upload's packets that are its first or last.
 
     def answers(self, collation: Collation) -> bool:
         return self.is_apart or self.was_known or (not collation.known and self.writers == collation.writers)
@@ -154,8 +158,28 @@ def collation(
         or not (is_within or ours.lack_one_of(theirs) or theirs.lack_one_of(ours))
     ):
         job = Collation(other, common_us, own_us, other_us, min(signs, default=None), known)
-        return replace(job, is_mirrored=ours.has_duplicates or theirs.has_duplicates)
+        is_mirrored = ours.has_duplicates or theirs.has_duplicates
+        # A rotation's files may be a little out of order, and have a mirror's copies of one packet.
+        is_deep = gap[1] - gap[0] > (SKEW_US if is_mirrored else DISORDER_US)
+        # Unrelated files may begin with one packet.
+        ends = tuple(end for end in _ends(other, gap) if is_deep and end.after != own.head)
+        return replace(job, is_mirrored=is_mirrored, ends=ends)
     return None
+
+
+def _ends(segment: Segment, common_us: Span) -> tuple[End, ...]:
+    """Return its first and last packet, if they lie in some time and in the day that has this copy."""
+    if not (sample := (census := segment.census).sample):
+        return ()
+    first = End(0, sample.first_us, Position().identity, b"" if segment.parent else census.head)
+    last = End(census.end - 1, sample.last_us, census.before_last, census.identity)
+    hours = {hour.epoch_hour for hour in census.hours}
+    return tuple(
+        end
+        for end in (first, last)
+        if end.before and end.after and end.time_us // HOUR_US in hours
+        if common_us[0] <= end.time_us <= common_us[1]
+    )
 
 
 def _narrowed(span: Span, other: Span) -> Span:
@@ -171,8 +195,9 @@ def one_for_each(jobs: Iterable[Collation]) -> tuple[Collation, ...]:
         times_us = *before.common_us, *job.common_us
         own_us, other_us = _narrowed(job.own_us, before.own_us), _narrowed(job.other_us, before.other_us)
         common_us, writers = (min(times_us), max(times_us)), max(job.writers, before.writers)
+        ends = tuple(dict.fromkeys((*before.ends, *job.ends)))
         joined[job.other.key] = replace(
-            job, common_us=common_us, own_us=own_us, other_us=other_us, writers=writers
+            job, common_us=common_us, own_us=own_us, other_us=other_us, writers=writers, ends=ends
         )
     return tuple(joined.values())
 

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from hypersum.capture.holes import Holes, joined
 from hypersum.capture.prints import PRINT
-from hypersum.capture.sample import US, Query
+from hypersum.capture.sample import NEVER_US, US, End, Query
 from hypersum.errors import NotFound
 from hypersum.plan.matching import Matching, Side, alignment, are_shared, share_a_stray
 from hypersum.plan.overlaps import Collated, Collation, known_between, paired_elsewhere
@@ -49,10 +49,23 @@ async def collate(
                 raise
             if job.sign_us is not None and not restored:
                 raise refusal(job.other) from error.__cause__
-            found.append(replace(_nothing(job), is_shared=job.sign_us is not None))
+            ends = () if restored else await _find_ends(pieces, segment, job)
+            found.append(replace(_nothing(job), is_shared=job.sign_us is not None, ends=ends))
         if insists and job.writers < Writers.BESIDE and (found[-1].is_doubtful or found[-1].is_shared):
             raise Doubtful(f"it has packets in common with {job.other.origin}")
     return found
+
+
+async def _find_ends(pieces: Pieces, segment: Segment, job: Collation) -> tuple[int, ...]:
+    """Return where it has the other's first or last packet, unless a flood or a second link explains that."""
+    found = list[int]()
+    for end in job.ends if job.writers < Writers.BESIDE or job.writers == Writers.RESTARTED else ():
+        around_us = max(0, end.time_us - SKEW_US), end.time_us + SKEW_US
+        reader = _Reader(pieces, segment, segment, around_us, (0, NEVER_US), (), (end,))
+        await reader.fill()
+        own = reader.rare(reader.timely)
+        found += own["number"][own["is_end"] & (own["content"] != 0) & ~own["is_broadcast"]][:1].tolist()
+    return tuple(found)
 
 
 def _nothing(job: Collation) -> Collated:
@@ -61,12 +74,19 @@ def _nothing(job: Collation) -> Collated:
 
 class _Reader(Side):
     def __init__(
-        self, pieces: Pieces, segment: Segment, upload: Segment, common_us: Span, own_us: Span, taken: Holes
+        self,
+        pieces: Pieces,
+        segment: Segment,
+        upload: Segment,
+        common_us: Span,
+        own_us: Span,
+        taken: Holes,
+        ends: tuple[End, ...] = (),
     ) -> None:
         super().__init__(segment.first, segment.end, common_us, own_us, taken)
         self._pieces, self._segment, self._upload = pieces, segment, upload
         near_us = meet(own_us, _around(segment, common_us))
-        self._query = Query(*common_us, prints=min(FIRST_BATCH, BATCH), own_us=near_us)
+        self._query = Query(*common_us, prints=min(FIRST_BATCH, BATCH), own_us=near_us, ends=ends)
         self.unread = _pieces_for(segment, common_us, near_us)
 
     @property
