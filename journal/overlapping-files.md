@@ -15,7 +15,7 @@ A run of equal packets, from the beginning of one of a tap's files to the end of
 | Raise the receipt's `first` | Not built. Each round works that out again, and a file that comes early must lose its end |
 | One range `[first, stop)` | Not built. A new writer's first upload can lie wholly within the old writer's last, which then needs a hole in its middle |
 | Every packet that both have | Not built. It would drop a mirror's duplicates in two threads, floods and fillers |
-| **Ranges that never change** | Chosen. A hole always points to earlier receipts of the same day, so two followed writers can't leave a packet to each other. It names no key, so compaction can rename those |
+| **Ranges that never change** | Chosen. A hole always points to earlier receipts, of the same day but for [a few packets at midnight](bugs/H601.md), so two followed writers can't leave a packet to each other. It names no key, so compaction can rename those |
 
 A round may let a longer copy stand in for its lost beginning. So each copy inherits the holes of the beginning that it shares.
 The runs are stored too, as facts. They give a deleted day its holes again, and let a single packet of a later append count as common once the two files are known to overlap. A restore works holes out afresh against the history that won, unless the file was `separate` or an earlier release took it.

@@ -5,5 +5,8 @@
   With both files crossing midnight, the days were exact too. The first day was then deleted, and its files were sent again in the other order. The two days had 59,998 packets for 60,000.
 - **Promise:** A tap's overlapping files count each packet once, in any order, also if each writer stamps its own (docs/captures.md).
 - **Cause:** `holes_of` in `plan/overlaps.py` leaves out a common range if the other file has a receipt in the same day. It doesn't ask in which day the other file dates each packet. So a packet gets no hole if its pair's file ends before midnight. After a deletion, each day can leave a packet to the other.
-- **Suggested fix:** Note in the `Common` which pairs lie in different days. Leave such a packet out only if the other day's receipt adds it.
-- **Test:** `tests/finds/core/h601_an_overlap_at_a_midnight_rotation_counts_twice.py` shows the double count.
+- **Fix:** A `Common` notes the pairs that lie in different days, as its `crossings`. Such a packet is left out only if the other file's receipt in the other day adds its pair (`plan/crossings.py`).
+- **Wrong guess:** That the receipts which were read for it need alone keep the note. After both days had been deleted and filled in turn, neither had it. So a day that is filled again copies it.
+- **Cost:** An optional field in the receipts of such files. Overlaps that release 0.8.0 took have none, and are judged as before.
+- **Still open:** If both writers rotate at midnight, the two files that have those packets have no day in common, and aren't compared. So it is with two appends that end and begin there. Comparing them would load the day before for each file that begins at midnight, and a rotation between a mirror's copies looks the same. That wasn't built.
+- **Test:** `tests/client/test_overlaps_at_midnight.py`, whose last case is an expected failure.

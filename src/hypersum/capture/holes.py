@@ -24,6 +24,12 @@ def within(holes: Holes, first: int, end: int) -> Holes:
     )
 
 
+def without(ranges: Holes, holes: Holes) -> Holes:
+    edges = 0, *(edge for hole in holes for edge in hole), NO_END
+    gaps = zip(edges[::2], edges[1::2], strict=True)
+    return tuple(part for first, end in gaps for part in within(ranges, first, end))
+
+
 def stretch_at(holes: Holes, index: int) -> tuple[bool, int]:
     """Return whether a packet is in a hole, and the index at which that changes."""
     at = bisect_right(holes, index, key=itemgetter(1))

@@ -21,6 +21,7 @@ from hypersum.plan.ledger import Ledger
 from hypersum.plan.offers import Around, Offer, Verdict, as_kept, left_elsewhere
 from hypersum.plan.overlaps import holes_of, inherited
 from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
+from hypersum.plan.strays import number_of
 
 __all__ = [
     "Around",
@@ -211,9 +212,16 @@ def _settle(
     if jobs := (yield from inquiry.collations(asking)):
         return Verdict(collations=jobs)
     with_new_holes = []
+    ledgers = {number_of(name): ledger for name, (day, ledger) in around.items() if not day.off_site}
+    # Each side of a midnight keeps what is known of it, since the other may be deleted.
+    crossing = [one for one in commons if one.crossings and one not in segment.commons]
     for name, new in receipts.items():
         yield
-        if (holes := holes_of(new, commons, around[name][1])) != new.segment.holes:
+        if crossing:
+            receipts[name] = new = replace(
+                new, segment=replace(new.segment, commons=(*segment.commons, *crossing))
+            )
+        if (holes := holes_of(new, commons, number_of(name), ledgers)) != new.segment.holes:
             receipts[name] = replace(new, segment=replace(new.segment, holes=holes))
             with_new_holes.append(name)
         receipts[name], searches, lookups = inquiry.readings(name, receipts[name])

@@ -16,8 +16,10 @@ from hypersum.capture.census import SHARED_START
 from hypersum.capture.holes import Holes
 from hypersum.capture.prints import PRINT, Prints
 from hypersum.capture.sample import US
+from hypersum.plan.crossings import crossings_of
 from hypersum.plan.overlaps import USUAL_SKEW_US, Collation
 from hypersum.plan.pairing import Places, paired
+from hypersum.plan.receipt import Crossing
 from hypersum.plan.sharing import ENOUGH_MARKS, MIRRORED, SHARE
 from hypersum.plan.spans import DAY_US, Span
 from hypersum.plan.writers import SKEW_US, Writers
@@ -160,6 +162,7 @@ class Matching:
         self._rare = np.empty(0, PRINT)  # Those of them whose frames don't repeat.
         self._is_in_order, self._flood_skews_us = True, (USUAL_SKEW_US, SKEW_US)
         self.is_converted = False  # Some packet is in both, but with other bytes or a far other time.
+        self.crossings = list[Crossing]()
 
     def goes_on(self) -> bool:
         """Pair all that both have read. Return whether the two may still overlap."""
@@ -228,6 +231,7 @@ class Matching:
             here, there = here[is_seen], there[is_seen]
         for side, numbers in zip(self._sides, (ours["number"][here], theirs["number"][there]), strict=True):
             side.note(numbers)
+        self.crossings += crossings_of(ours[here], theirs[there])
         return ours[here], theirs[there]
 
     def _pair_strays(self, own: Side, other: Side, ours: Places, theirs: Places) -> None:

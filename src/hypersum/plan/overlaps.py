@@ -5,10 +5,10 @@
 
 A false match would lose packets, so only a reading shows a run (`work/collating.py`). Samples merely choose
 what to read. What a receipt leaves out are its *holes*. They never change, and earlier receipts of the same
-day have their packets. See journal/overlapping-files.md.
+day have their packets, but for `crossings.py`. See journal/overlapping-files.md.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache
 from itertools import groupby, pairwise
 from operator import attrgetter
@@ -22,6 +22,7 @@ from hypersum.capture.census import SHARED_START
 from hypersum.capture.holes import Holes
 from hypersum.capture.sample import SAMPLE_MARKS, US, End, Mark, read_marks
 from hypersum.capture.window import Position
+from hypersum.plan.crossings import left_to
 from hypersum.plan.ledger import ROTATION_S, Ledger
 from hypersum.plan.receipt import Common, Receipt, Segment
 from hypersum.plan.sharing import share_a_header
@@ -233,7 +234,7 @@ def inherited(segment: Segment, first: int, ledger: Ledger) -> Holes:
     return holes.joined(hole for theirs, end in own for hole in holes.within(theirs, segment.first, end))
 
 
-def holes_of(new: Receipt, commons: Sequence[Common], ledger: Ledger) -> Holes:
+def holes_of(new: Receipt, commons: Sequence[Common], day: int, ledgers: Mapping[int, Ledger]) -> Holes:
     """Return those that it has inherited, and the runs that it has in common with a day's receipts."""
-    own = holes.joined(hole for one in commons if ledger.index_of(one.other) is not None for hole in one.ours)
+    own = holes.joined(hole for one in commons for hole in left_to(one, day, ledgers))
     return holes.joined((*new.segment.holes, *holes.within(own, new.first, new.segment.end)))

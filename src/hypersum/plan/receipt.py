@@ -26,17 +26,29 @@ class Comparison(Struct, frozen=True, array_like=True, gc=False):
     rewritten: bool = False  # From release 0.6.0: they are the same packets, but with other identities.
 
 
-class Common(Struct, frozen=True, array_like=True, gc=False):
+class Crossing(Struct, frozen=True, array_like=True, gc=False):
+    """Consecutive packets that two files both have, but date in different days. See `crossings.py`."""
+
+    packets: int
+    ours: int  # The index of the first in each file,
+    theirs: int
+    our_day: int  # and the number of their day there.
+    their_day: int
+
+
+class Common(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     """Another such fact: the packets that it has in common with a file of its tap. See `overlaps.py`."""
 
     other: str  # That segment's key,
     file: bytes  # and its `sure_file`.
     ours: Holes  # The ranges of those packets in this capture,
     theirs: Holes  # and in the other.
+    crossings: tuple[Crossing, ...] = ()  # Releases before 0.8.1 noted none.
 
     def seen_from(self, own: "Segment") -> "Common":
         """Return it as a fact about the other, given the segment that has it."""
-        return Common(own.key, own.sure_file, self.theirs, self.ours)
+        crossings = (Crossing(x.packets, x.theirs, x.ours, x.their_day, x.our_day) for x in self.crossings)
+        return Common(own.key, own.sure_file, self.theirs, self.ours, tuple(crossings))
 
 
 class Parent(Struct, frozen=True, gc=False):

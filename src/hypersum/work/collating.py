@@ -183,7 +183,9 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
         if is_known or (holds and matching.is_whole()):
             nothing = replace(nothing, is_doubtful=not is_known and matching.is_short())
             is_proven = is_known or await asyncio.to_thread(matching.is_telling)
-            common = Common(job.other.key, job.other.sure_file, own.common, other.common)
+            common = Common(
+                job.other.key, job.other.sure_file, own.common, other.common, (*matching.crossings,)
+            )
             if not is_proven and matching.is_one_packet():
                 is_proven = await _goes_on_beside(pieces, segment, job, common)
             if holds and is_proven and not (matching.is_converted or job.other.separate):
