@@ -58,3 +58,19 @@ def test_the_benchmark_of_the_control_plane_runs_to_its_end():
     command = [sys.executable, "-m", "bench.control_plane", "--nodes=40", "--files=8", "--taps=3", "--days=3"]
     result = subprocess.run(command, capture_output=True, text=True, check=True)
     assert "A full garbage collection" in result.stdout and not result.stderr
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(3600)
+@pytest.mark.xfail(run=False, reason="J19: it misses its target, by an amount that depends on the processor")
+def test_a_backlog_on_2000_simulated_nodes_takes_under_a_third_of_the_coordinators_core():
+    command = [sys.executable, "-m", "bench.control_plane", "--nodes=2000", "--files=2880", "--taps=400"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as bench:
+        try:
+            rows = ([cell.strip() for cell in line.split("|")] for line in bench.stdout)
+            columns = next(rows)
+            backlog = next(row for row in rows if "A day's files are placed and recorded" in row)
+        finally:
+            bench.kill()
+    cost = dict(zip(columns, backlog, strict=True))
+    assert float(cost["Loop s"]) / float(cost["Virtual s"]) <= 0.3
