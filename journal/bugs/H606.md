@@ -8,4 +8,4 @@
 - **Cost:** A quiet link whose few real packets of a day all pass for strays needs `send --done`, like one with none. A version that release 0.7.0 published keeps the gaps that it stored.
 - **Tests:** `test_a_stray_does_not_hide_that_a_day_lacks_all_of_its_tap` in `tests/client/test_stray_times.py`, and `test_a_stray_packet_signs_no_day_off` in `tests/client/test_sign_off.py`.
 - **The same mistake elsewhere:** A stray could pass for a tap's newest packet, and hide its lag. It no longer does: see `test_a_stray_packet_hides_no_lag`.
-- **Still open:** An append is judged by itself. If a followed file grows by nothing but a stray, that passes for real time, so its day has no gap and, by reading, is signed off. Its parent's `latest_s` can't settle it, since that may be the stray. `test_a_followed_files_stray_hides_no_gap` has the expected failure.
+- **A later find:** An append of nothing but a stray still passed for real time ([T621](T621.md)).

@@ -70,11 +70,12 @@ class Days(World):
             piece = replace(piece, census=replace(piece.census, sample=None))
         segment = Segment(upload, tap, name or upload, 1.0, pack([piece]), Stored(()), parent=parent)
         offer = partial(self.index.offer, listed_taps=self.listed_taps)
-        self.total += (await admit(segment, Pieces(self), offer, separate=separate)).new_packets
+        self.ack = await admit(segment, Pieces(self), offer, separate=separate)
+        self.total += self.ack.new_packets
         *_, last = read_packets(io.BytesIO(data), carry, last=True, skip=0, end=segment.end)
         days = dict(parent.days if parent else ()) | dict.fromkeys(segment.days, segment.identity)
-        latest_s = int(last.details["second"][-1])
-        return Parent(segment.head, segment.start, segment.end, segment.identity, latest_s, (*days.items(),))
+        end = segment.end, segment.identity, int(last.details["second"][-1])
+        return Parent(segment.head, segment.start, *end, (*days.items(),), runs=self.ack.runs)
 
     async def forget(self, day):
         self.total -= sum(receipt.packets for receipt in (await self.index.ledger(day)).receipts)

@@ -357,6 +357,23 @@ def test_a_stray_packet_signs_no_day_off(tap):
 
 
 @pytest.mark.parametrize("restarts", [False, True])
+def test_nor_does_one_that_is_alone_in_an_append(tap, restarts):
+    tap.now_s += DAY_S
+    capture = Capture(tap.now_s)
+    capture.packets[300] = (tap.noon_s - 7200, capture.packets[300][1])
+    tap.follow(capture, [300])
+    if restarts:
+        tap.restart()
+    for count in 301, 600:
+        tap.grow(capture.data(count))
+        tap.wait(10, steps=10)
+    tap.close()
+    tap.wait(1000, steps=20)
+    day = tap.link.call(api.GetDay(tap.day))
+    assert ("a.pcap", 300, 301) in tap.link.sent and day.packets == 1 and not day.signed_off
+
+
+@pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("before", [0, 200])
 def test_a_stray_packet_at_an_open_files_end_does_not_let_its_day_go(tmp_path, before, restarts):
     spool, capture = test_watch.Tap(tmp_path / "east"), Capture(start_s(MONDAY), 300)

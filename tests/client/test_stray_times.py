@@ -4,6 +4,7 @@ import pytest
 
 from hypersum.periods import day_of
 from hypersum.plan.coverage import Coverage
+from hypersum.plan.file_runs import MOST_RUNS
 from tests.capture import wire
 from tests.client.copies import Pieces, with_days
 from tests.client.test_shared_packets import ARP, NOON_US, link
@@ -119,18 +120,7 @@ def test_a_stray_beyond_a_midnight_takes_no_file_across_it(own, stray, gaps):
     assert gaps_of([packets]) == gaps
 
 
-@pytest.mark.parametrize(
-    "begins, stray, gaps",
-    [
-        (-1, 36, [(1, 24)]),
-        pytest.param(
-            30,
-            None,
-            [(0, 24)],
-            marks=pytest.mark.xfail(strict=True, reason="H606: an append is judged alone"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("begins, stray, gaps", [(-1, 36, [(1, 24)]), (30, None, [(0, 24)])])
 def test_a_followed_files_stray_hides_no_gap(begins, stray, gaps):
     async def scenario(days):
         await days.send(wire.pcap(second), await days.send(wire.pcap(first)))
@@ -142,6 +132,58 @@ def test_a_followed_files_stray_hides_no_gap(begins, stray, gaps):
     else:
         second = second[-1:]  # The append has nothing but the stray.
     with_days(scenario)
+
+
+def at(hour, count=1, span_s=1):
+    return link(count, abs(int(100 * hour)), MIDNIGHT_US + int(hour * HOUR_US), span_s)
+
+
+def gaps_of_appends(appends):
+    """Also return whether an acknowledgement lets a watcher sign the day off."""
+
+    async def scenario(days):
+        parent, is_real = None, False
+        for packets in appends:
+            parent = await days.send(wire.pcap(packets), parent)
+            is_real |= DAY in {*days.ack.days} - {*days.ack.stray_days}
+        found.extend((await gaps_in(days), is_real))
+
+    found = []
+    with_days(scenario)
+    return tuple(found)
+
+
+@pytest.mark.parametrize("own, stray", [(34, 0.01), (34, 23.99), (-14, 23.99), (-14, 0.01)])
+@pytest.mark.parametrize("shape", ["s", "sss", "srs", "m"])
+def test_appends_of_strays_cover_no_day(own, stray, shape):
+    appends = [at(own, 2000, 1000)]
+    for number, kind in enumerate(shape):
+        real, wrong = at(own + 0.3 + number / 10), at(stray + number / 3600)
+        appends.append({"s": wrong, "r": real, "m": real + wrong}[kind])
+    assert gaps_of_appends(appends) == ([(0, 24)], False)
+
+
+@pytest.mark.parametrize(
+    "appends, gaps",
+    [
+        ([at(10, 2000, 3600), at(20)], [(0, 10), (11, 24)]),
+        ([at(3, 2000, 1800), at(-3), at(3.5, 2000, 1800)], [(0, 3), (4, 24)]),
+        # These are real: across a midnight, also with a stray just there, and after hours of silence.
+        ([at(-1, 2000, 3599), at(0.001), at(0.002, 20, 36)], [(0, 24)]),
+        ([at(-1, 2000, 3599), at(-10), at(0.001, 150, 3600)], [(1, 24)]),
+        ([at(-1, 2000, 3599), at(12), at(0.7, 150, 1000)], [(1, 24)]),
+        ([at(-3, 2000, 3600), *(at(2 + number / 4, 80, 900) for number in range(4))], [(3, 24)]),
+    ],
+)
+def test_a_followed_file_covers_what_it_would_if_it_came_whole(appends, gaps):
+    assert gaps_of_appends(appends) == (gaps, True)
+    assert gaps_of([[packet for own in appends for packet in own]]) == gaps
+
+
+def test_a_real_run_grows_among_more_strays_than_are_remembered():
+    strays = [packet for number in range(2 * MOST_RUNS) for packet in at(100 + 2 * number, 30)]
+    appends = [at(-10, 2000, 3600) + strays + at(-9), *(at(number / 25, 10, 140) for number in range(25))]
+    assert gaps_of_appends(appends)[1]
 
 
 @pytest.mark.parametrize("count", [60, 120])

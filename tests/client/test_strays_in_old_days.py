@@ -54,6 +54,8 @@ def test_only_a_real_part_of_a_file_lets_a_watcher_end_a_withdrawal():
         days.index.put(day.withdrawn("a", "1-0"))
         late = link(300, start_us=NOON_US + HOUR_US, seed=1)
         await days.send(wire.pcap([*link(300, start_us=NOON_US + 240 * HOUR_US, seed=2), late[0]]))
+        parent = await days.send(wire.pcap(link(300, start_us=NOON_US + 24 * HOUR_US, seed=3)))
+        await days.send(wire.pcap(late[50:51]), parent)
         assert not days.index.day(day.day).resumed
         await days.send(wire.pcap(late[100:]))
         assert days.index.day(day.day).resumed == ("a",)

@@ -16,6 +16,7 @@ from hypersum.capture.holes import Holes
 from hypersum.errors import ChainEnded, Refused
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.day import Day
+from hypersum.plan.file_runs import are_sound
 from hypersum.plan.inquiry import Inquiry
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.offers import Around, Offer, Verdict, as_kept, left_elsewhere
@@ -55,6 +56,8 @@ def require_modest(parent: Parent | None) -> None:
     is_padded = max(map(len, digests)) > MAX_DIGEST_BYTES or len(parent.framing) > MAX_FRAMING_BYTES
     if is_padded or len({day for day, _ in parent.days if len(day) <= len("YYYY-MM-DD")}) < len(parent.days):
         raise Refused("the append's `parent` is malformed: it has a field that is too long, or a day twice")
+    if not are_sound(parent.runs, parent.packets):
+        raise Refused("the append's `parent` is malformed: no acknowledgement gave its runs")
 
 
 def _may_be_within_run(segment: Segment, ledger: Ledger) -> bool:

@@ -20,9 +20,10 @@ from msgspec import Struct
 from hypersum.capture.census import SHARED_START
 from hypersum.capture.holes import within
 from hypersum.periods import DAY_S, start_s
+from hypersum.plan.file_runs import real_days
 from hypersum.plan.manifest import Gap
-from hypersum.plan.receipt import Common, Receipt, Segment
-from hypersum.plan.strays import ELSEWHERE, number_of
+from hypersum.plan.receipt import Common, Parent, Receipt, Segment
+from hypersum.plan.strays import ELSEWHERE, number_of, numbers_of
 from hypersum.plan.stretches import BEGINS, Edge, File, Habits, Pace, Run, Sweep, edges_of, mirrored
 
 WRITERS_S = 3 * 3600  # More than a restart, or a clock that is set back by an hour, makes files overlap.
@@ -144,6 +145,13 @@ def _file_of(receipt: Receipt, grown: dict[bytes, bytes]) -> bytes:
     return name if _whole(name, grown) == known_as else grown.setdefault(known_as, name)
 
 
+def _goes_on_from(parent: Parent, day: int) -> bool:
+    """Whether an append is the first to take its file from that day into the next. Strays take it nowhere."""
+    both = day, day + 1
+    days = real_days(parent.runs, both) if parent.runs else numbers_of((*dict(parent.days),))
+    return days.intersection(both) == {day}
+
+
 def _whole(name: bytes, grown: Mapping[bytes, bytes]) -> bytes:
     """Return the name of the file that this one has become a part of, or its own."""
     while name in grown:
@@ -186,15 +194,14 @@ class Coverage:
         last_parts = dict(self.last_parts)
         for receipt in receipts:
             inside = _parts_inside(segment := receipt.segment, last_parts)
-            if not (main := receipt.main_hours):
+            if not (main := receipt.covered_hours):
                 if receipt.hours and receipt.segment.tap not in self.taps:
                     unheard[receipt.segment.tap] = (Gap(0, DAY_S, 1, 1),)
                 continue
             days = () if ELSEWHERE in receipt.strays else segment.strays.real(receipt.other_days)
             others, name = set(map(number_of, days)), _whole(_file_of(receipt, grown), grown)
-            # Only its first append in a day goes on from the day before. Others may have had only a stray.
-            if segment.parent and day not in (earlier := dict(segment.parent.days)):
-                others |= {before}.intersection(map(number_of, earlier))
+            if segment.parent and _goes_on_from(segment.parent, before):
+                others.add(before)
             if segment.holes:  # At a midnight in a hole, the other file is open.
                 own = [hour for hour in segment.census.hours if hour.epoch_hour not in receipt.strays]
                 others -= {before} if own[0].first_s < main[0].first_s else set()

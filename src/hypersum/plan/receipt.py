@@ -14,6 +14,7 @@ from hypersum.capture.census import ONLY_PACKETS, WINDOW_PACKETS, HourCount, Kin
 from hypersum.capture.holes import Holes, within
 from hypersum.capture.sample import NEVER_US, US
 from hypersum.periods import day_of
+from hypersum.plan.file_runs import Runs, kept_runs, strays_among
 from hypersum.plan.stored import PackedPieces, Piece, Stored, join_hours, pack, unpack
 from hypersum.plan.strays import Strays, may_be_burst, number_of, stray_hours, strays_by_day
 
@@ -62,6 +63,7 @@ class Parent(Struct, frozen=True, gc=False):
     # For each day that it has packets in, the identity at the end of its last segment there.
     days: tuple[tuple[str, bytes], ...]
     framing: bytes = b""  # What the file's headers said. Without it, the append has headers of its own.
+    runs: Runs = ()  # From the last acknowledgement. Releases before 0.8.1 gave none.
 
 
 class OldDigest(Struct, frozen=True, gc=False):
@@ -174,6 +176,13 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         return tuple(hour for hour in self.census.hours if hour.epoch_hour not in strays)
 
     @property
+    def strays_so_far(self) -> frozenset[int]:
+        """An append's hours that are stray in its file. If it has several days, `strays` has them."""
+        if not (self.parent and self.parent.runs) or self.elsewhere:
+            return frozenset()
+        return strays_among(self.parent.runs, self.census.hours)
+
+    @property
     def elsewhere(self) -> int:
         """How many of its packets are in days that this copy lacks."""
         return self.end - self.first - sum(hour.packets for hour in self.census.hours)
@@ -227,7 +236,7 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         days = self.days
         if len(days) < 2 or self.elsewhere:  # A restore may offer only some of its days.
             return ((day, self._part(day) if len(days) > 1 else self.within(day)) for day in days)
-        strays = strays_by_day(self.census.hours, before=self.first)
+        strays = strays_by_day(self.census.hours, before=self.first, known=self.strays_so_far)
         return ((day, replace(self._part(day), strays=strays[number_of(day)])) for day in days)
 
     def _part(self, day: str) -> "Segment":
@@ -314,6 +323,12 @@ class Receipt(Struct, frozen=True, gc=False):
         return tuple(hour for hour in self.hours if hour.epoch_hour not in strays) if strays else self.hours
 
     @property
+    def covered_hours(self) -> tuple[HourCount, ...]:
+        """Its `main_hours` that are no strays in its file so far. Overlaps are still sought in the others."""
+        main, strays = self.main_hours, self.segment.strays_so_far
+        return tuple(hour for hour in main if hour.epoch_hour not in strays) if strays else main
+
+    @property
     def is_stray(self) -> bool:
         """Whether its file has only stray times in this day."""
         return self.strays.issuperset(hour.epoch_hour for hour in self.segment.census.hours)
@@ -361,6 +376,7 @@ class Ack(Struct, frozen=True):
     span_s: tuple[int, int] | None = None  # The seconds of its first and last packet, without stray times.
     stray_days: tuple[str, ...] = ()  # Those of `days` in which it has only stray times.
     start: str = ""  # The identity of its first 100 packets. It tells apart files that have one `head`.
+    runs: Runs = ()  # For the `Parent` of an append to it.
 
     @classmethod
     def of(
@@ -371,7 +387,8 @@ class Ack(Struct, frozen=True):
         lives: Iterable[tuple[str, int]] = (),
     ) -> "Ack":
         main = segment.main_hours
-        main_days = {day_of(hour.epoch_hour) for hour in main}
+        strays, earlier = segment.strays_so_far, segment.parent.runs if segment.parent else ()
+        main_days = {day_of(hour.epoch_hour) for hour in main if hour.epoch_hour not in strays}
         return cls(
             file=segment.name,
             receipt=segment.id,
@@ -391,6 +408,7 @@ class Ack(Struct, frozen=True):
             span_s=(main[0].first_s, main[-1].last_s) if main else None,
             stray_days=tuple(day for day in segment.days if day not in main_days),
             start=segment.start.hex(),
+            runs=kept_runs(earlier, segment.census.hours) if earlier or not segment.parent else (),
         )
 
 

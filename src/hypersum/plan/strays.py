@@ -85,9 +85,9 @@ class Strays(Struct, frozen=True, array_like=True, gc=False):
         return tuple(day for day in days if number_of(day) not in self.days) if self.days else days
 
 
-def strays_by_day(hours: tuple[HourCount, ...], *, before: int) -> dict[int, Strays]:
-    """Judge a whole file or append, for the number of each of its days."""
-    strays = stray_hours(hours, before=before)
+def strays_by_day(hours: tuple[HourCount, ...], *, before: int, known: frozenset[int]) -> dict[int, Strays]:
+    """Judge a whole file or append, for the number of each of its days. Some strays may be `known`."""
+    strays = stray_hours(hours, before=before) | known
     days = {day: list(own) for day, own in groupby((h.epoch_hour for h in hours), lambda hour: hour // 24)}
     only_strays = {day for day, own in days.items() if strays.issuperset(own)}
     return {

@@ -262,7 +262,7 @@ class DayIndex:
             self._ledgers[name].append(receipt)
             day = self.day(name).received(receipt.packets, now_s or offer.segment.received_s)
             # What a restore offers again may have come before a withdrawal.
-            resumes = receipt.packets and not (offer.restored or receipt.is_stray)
+            resumes = receipt.covered_hours and not offer.restored
             self.remember(day.resumed_by(receipt.tap) if resumes else day)
             puts[layout.receipt_key(name, day.receipts)] = receipt
             self.edits[name] += 1

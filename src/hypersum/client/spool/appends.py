@@ -28,6 +28,7 @@ from hypersum.client.spool.files import IDLE_S, Stamp
 from hypersum.client.spool.notes import Mark
 from hypersum.client.spool.unsent_files import Sight
 from hypersum.errors import Corrupt, InvariantError, Refused
+from hypersum.plan.file_runs import Runs
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.work.pieces import first_carry
 
@@ -155,10 +156,10 @@ class Chain:
             return
         if digest.digest() != mark.digest:
             return
-        days = mark.parent.days  # The cluster checks these.
+        days, runs = mark.parent.days, mark.ack.runs  # The cluster checks these.
         if (
             records.position.packets < SHARED_START
-            or (mark.offset, mark.parent) != (records.offset, _parent_after(records, None, days))
+            or (mark.offset, mark.parent) != (records.offset, _parent_after(records, None, days, runs))
             or set(mark.ack.days) != dict(days).keys()
         ):
             raise Corrupt("the watcher's notes of it are damaged")
@@ -228,7 +229,7 @@ class Chain:
         """While an append is sent, begin the next on another thread, from the bytes that its `cut` left."""
         if self._ahead or not (read := self.reading) or not read.is_behind or cores < AHEAD_CORES:
             return
-        parent = _parent_after(append.records, append.parent, ())
+        parent = _parent_after(append.records, append.parent, (), ())
         cut = _Cut(parent, append.digest, read.size, cores, read.closed)
         self._ahead = cut, read, meanwhile(partial(cut.fill, self._chunks(cut.fed, read.size)))
 
@@ -251,7 +252,7 @@ class Chain:
         self.days, self.latest_s = self.ack.days, position.latest_s
         if position.packets >= SHARED_START:
             days = dict(before.days if before else ()) | dict.fromkeys(ack.days, position.identity)
-            parent = _parent_after(records, before, tuple(days.items()))
+            parent = _parent_after(records, before, tuple(days.items()), ack.runs)
             self.mark = Mark(parent, records.offset, append.digest.digest(), self.ack)
             self._digest, self._edges = append.digest, append.edges
 
@@ -265,11 +266,13 @@ class Chain:
 
 
 def _parent_after(
-    records: WholeRecords, before: Parent | None, days: tuple[tuple[str, bytes], ...]
+    records: WholeRecords, before: Parent | None, days: tuple[tuple[str, bytes], ...], runs: Runs
 ) -> Parent:
     head, start = (before.head, before.start) if before else records.identities.values()
     position = records.position
-    return Parent(head, start, position.packets, position.identity, position.latest_s, days, records.framing)
+    return Parent(
+        head, start, position.packets, position.identity, position.latest_s, days, records.framing, runs
+    )
 
 
 def _joined_span(earlier: Ack, ack: Ack) -> tuple[int, int] | None:

@@ -1,0 +1,54 @@
+"""A followed file's runs of consecutive hours, by which an append's times are judged as a whole file's are.
+
+An append alone can't show that it has nothing but strays. So each acknowledgement gives the file's runs so
+far, and the next append brings them back. See `strays.py` for the rule.
+"""
+
+from collections.abc import Sequence
+
+from hypersum.capture.census import HourCount
+from hypersum.plan.strays import stray_hours
+
+Runs = tuple[tuple[int, int, int], ...]  # Each one's first and last epoch hour, and its packets. They rise.
+MOST_RUNS = 16
+
+
+def runs_with(runs: Runs, hours: Sequence[HourCount]) -> Runs:
+    joined = list[tuple[int, int, int]]()
+    for first, last, packets in sorted((*runs, *((h.epoch_hour, h.epoch_hour, h.packets) for h in hours))):
+        if joined and first <= joined[-1][1] + 1:
+            earlier = joined.pop()
+            first, last, packets = earlier[0], max(last, earlier[1]), packets + earlier[2]
+        joined.append((first, last, packets))
+    return tuple(joined)
+
+
+def kept_runs(runs: Runs, hours: Sequence[HourCount]) -> Runs:
+    """Return the largest, and that of the busiest of the new `hours`, which may be only beginning."""
+    busiest = max(hours, key=lambda hour: hour.packets).epoch_hour if hours else -1
+    ranked = sorted(runs_with(runs, hours), key=lambda run: (run[0] <= busiest <= run[1], run[2], run))
+    return tuple(sorted(ranked[-MOST_RUNS:]))
+
+
+def real_runs(runs: Runs) -> Runs:
+    if len(runs) < 2:
+        return runs
+    strays = stray_hours(tuple(HourCount(last, packets, 0, (), 0, 0) for _, last, packets in runs))
+    return tuple(run for run in runs if run[1] not in strays)
+
+
+def strays_among(runs: Runs, hours: Sequence[HourCount]) -> frozenset[int]:
+    """Return those of an append's hours that are stray in its file so far."""
+    real = real_runs(runs_with(runs, hours))
+    return frozenset(h.epoch_hour for h in hours if not any(a <= h.epoch_hour <= b for a, b, _ in real))
+
+
+def real_days(runs: Runs, among: Sequence[int]) -> set[int]:
+    """Return those of some days' numbers in which a file has more than strays."""
+    return {day for first, last, _ in real_runs(runs) for day in among if first // 24 <= day <= last // 24}
+
+
+def are_sound(runs: Runs, packets: int) -> bool:
+    """Whether they may be what `kept_runs` gave for a file of so many packets."""
+    is_each = all(0 <= first <= last < 2**32 and count > 0 for first, last, count in runs[:MOST_RUNS])
+    return len(runs) <= MOST_RUNS and is_each and sum(run[2] for run in runs) <= packets
