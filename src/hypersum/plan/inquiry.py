@@ -15,7 +15,7 @@ from hypersum.plan.offers import Around, Offer, as_kept, left_elsewhere
 from hypersum.plan.overlaps import Collation, collation, known_between, one_for_each
 from hypersum.plan.receipt import Common, Receipt, Segment
 from hypersum.plan.scattered import Lookup, Tracing, are_one_file
-from hypersum.plan.screening import are_plainly_distinct
+from hypersum.plan.screening import are_marked_apart, are_plainly_distinct
 from hypersum.plan.sharing import SEPARATE, MayRepeat, Search, refusal, searches
 from hypersum.plan.writers import writers_of
 
@@ -112,9 +112,18 @@ class Inquiry:
         may_wait = {key for name in receipts for key in _early_copies(keys, self._around[name][1])}
         return tuple(job for job in unread if job.other.key not in may_wait)
 
+    def _unscreened(self, new: Receipt, ledger: Ledger) -> list[int]:
+        """Return the indexes of its tap's receipts of its time, less small ones that need no reading."""
+        indexes, file = ledger.at_same_time(new, (), new.tap), new.segment.sure_file
+        are_apart = are_marked_apart(new, [ledger.receipts[at] for at in indexes])
+        overlapping = (own for one in self._overlapping for own, _ in one.between)
+        if not any(are_apart) or self._commons or self._suspects or file in overlapping:
+            return indexes
+        return [at for at, is_apart in zip(indexes, are_apart, strict=True) if not is_apart]
+
     def _collations(self, name: str, new: Receipt) -> Iterator[Collation]:
         (day, ledger), own = self._around[name], new.segment
-        beside = [(day, ledger, ledger.at_same_time(new, (), own.tap))]
+        beside = [(day, ledger, self._unscreened(new, ledger))]
         beside += left_elsewhere(own, name, self._around) if day.neighbours and not new.is_stray else ()
         each = ((day, ledger, index) for day, ledger, indexes in beside for index in indexes)
         for day, ledger, index in each if new.hours else ():

@@ -12,7 +12,7 @@ import numpy as np
 from hypersum.capture.sample import MARK, NEVER_US, SAMPLE_MARKS
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.scattered import first_tracer
-from hypersum.plan.sharing import share_ranks
+from hypersum.plan.sharing import share_a_header, share_ranks
 from hypersum.plan.spans import own_span
 
 FEW = 8  # Fewer receipts than this are judged sooner one by one.
@@ -30,8 +30,33 @@ class _Outline(NamedTuple):
 _UNKNOWN = _Outline(b"", NEVER_US, 0, 0)
 
 
+def _all_marks(receipt: Receipt) -> bytes:
+    sample = receipt.segment.census.sample
+    return sample.marks or b"" if sample and sample.is_complete else b""
+
+
+def are_marked_apart(new: Receipt, others: Sequence[Receipt]) -> list[bool]:
+    """Whether both samples have all their packets, and no header is in both. False is no answer."""
+    if len(others) < FEW or not (marks := _all_marks(new)):
+        return [False] * len(others)
+    data = list(map(_all_marks, others))
+    ours, theirs = (np.frombuffer(one, _FIELDS)["rank"].astype(np.uint16) for one in (marks, b"".join(data)))
+    (is_ours := np.zeros(2**16, bool))[ours] = True
+    ends = np.cumsum(list(map(len, data))) // MARK.size
+    are_apart = list(map(bool, data))
+    for at in set(np.searchsorted(ends, np.flatnonzero(is_ours.take(theirs)), side="right").tolist()):
+        are_apart[at] = not share_a_header(marks, data[at])
+    return are_apart
+
+
 def are_plainly_distinct(new: Receipt, others: Sequence[Receipt]) -> Iterator[bool]:
     """Yield an answer for each of the others. False means only that it must be looked at."""
+    are_apart = are_marked_apart(new, others)
+    rest = _screened(new, [one for one, is_apart in zip(others, are_apart, strict=True) if not is_apart])
+    return (is_apart or next(rest) for is_apart in are_apart)
+
+
+def _screened(new: Receipt, others: Sequence[Receipt]) -> Iterator[bool]:
     if len(others) < FEW:
         yield from (False for _ in others)
         return
