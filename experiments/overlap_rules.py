@@ -86,6 +86,15 @@ def slices(scene: Scene) -> Tap:
     return {f"part{at // size}.pcap": packets[at : at + size + more] for at in starts}, len(packets)
 
 
+def cut_twice(scene: Scene) -> Tap:
+    """One capture is cut into files under two names."""
+    packets, files = link(scene, scene.rng.choice(["plain", "mirror"])), {}
+    for name in "first-", "second-":
+        size = len(packets) // scene.rng.choice([3, 4, 7]) + scene.rng.randrange(4)
+        files |= {f"{name}{at:06}.pcap": packets[at : at + size] for at in range(0, len(packets), size)}
+    return files, len(packets)
+
+
 def restart(scene: Scene, kind: str = "plain", links: tuple[str, ...] = ("",)) -> Tap:
     rng = scene.rng
     start, period = rng.uniform(150, 250), rng.choice([40, 130, 1000])
@@ -122,10 +131,19 @@ def interfaces(scene: Scene, names: tuple[str, str], shares: tuple[float, ...] =
     return together(taps)
 
 
+def coarse(scene: Scene) -> Tap:
+    """Two interfaces whose common frames have equal stamps."""
+    files, count = interfaces(scene, ("red-", "blue-"))
+    return {
+        name: [one._replace(time_us=one.time_us // 100 * 100) for one in own] for name, own in files.items()
+    }, count
+
+
 FAMILIES: dict[str, Callable[[Scene], Tap]] = {
     "rotations, mirror": partial(rotations, kind="mirror"),
     "rotations, flood": partial(rotations, kind="flood"),
     "slices": slices,
+    "cut twice": cut_twice,
     "restart": restart,
     "restart, mirror": partial(restart, kind="mirror"),
     "restart, flood": partial(restart, kind="flood"),
@@ -135,6 +153,7 @@ FAMILIES: dict[str, Callable[[Scene], Tap]] = {
     "interfaces eth0 and eth1": partial(interfaces, names=("eth0-", "eth1-")),
     "interfaces red and blue": partial(interfaces, names=("red-", "blue-")),
     "interfaces named alike": partial(interfaces, names=("", "")),
+    "coarse red and blue": coarse,
     "all packets on eth0 and eth1": partial(interfaces, names=("eth0-", "eth1-"), shares=(1,)),
     "all packets on red and blue": partial(interfaces, names=("red-", "blue-"), shares=(1,)),
 }

@@ -5,5 +5,7 @@
   The recorded check also met it at the restart after such a long overlap, though that restart's own overlap was ten seconds.
 - **Promise:** A restarted writer's overlapping files count each packet once (docs/taps.md). The limit of ten minutes is in docs/captures.md, under two interfaces.
 - **Cause:** `Writers.LASTING` in `plan/writers.py` lets only runs with equal times join, even if neither writer has a packet of its own in them.
-- **Suggested fix:** Join a lasting run that has no drops, or name the limit where docs/taps.md speaks of restarts.
-- **Test:** `tests/finds/core/p624_a_writer_that_is_stopped_late_costs_the_next_file.py`.
+  The next restart was refused because the files before and after the long overlap passed for one writer's rotations.
+- **Fix:** In part. A run ends where the other file has packets between two such files, so the next restart counts once.
+- **Still open:** The overlap of over ten minutes itself. When the file comes, the day has byte for byte the files of two threads that are named alike and each get every packet ([J501](J501.md)). Joining it would make those silently short for ever, so the refusal stays, and no fix is left to try.
+- **Tests:** `test_a_long_overlap_does_not_cost_the_next_restart_its_file` in `tests/client/test_telling_writers_apart.py`. `tests/finds/core/p624_a_writer_that_is_stopped_late_costs_the_next_file.py` is expected to fail.

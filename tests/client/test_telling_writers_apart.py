@@ -150,11 +150,69 @@ def test_a_restart_does_not_last_from_file_to_file_but_slices_may():
 
 
 def test_nor_does_it_go_through_many_files_under_two_names():
-    packets, names = numbered(800, 1000), ("red", "blue")
+    """The link pauses at each rotation, so only the run shows that a writer goes on."""
+    names, steady = ("red", "blue"), numbered(800, 1000)
+    packets = [one for at in range(16) for one in later(steady[50 * at : 50 * at + 50], 150_000 * at)]
     files = [(f"{names[at % 2]}-{at}", later(packets[50 * at : 50 * at + 100], at % 2)) for at in range(15)]
     count_named(files[:12], packets[:650])
     with pytest.raises(Refused, match="--separate"):
         count_named(files)
+
+
+def staggered(count, step_us, names=("red-", "blue-")):
+    """Each of two writers has every packet, and rotates in the middle of the other's files."""
+    packets = numbered(150 * count + 150, step_us)
+    own = (later(packets[150 * at : 150 * at + 300], at % 2) for at in range(count))
+    return [(f"{names[at % 2]}{at:06}.pcap", one) for at, one in enumerate(own)], packets
+
+
+@pytest.mark.parametrize("order", list(permutations(range(6)))[::65])
+def test_two_names_that_both_keep_rotating_are_no_restart(order):
+    files, _ = staggered(6, 1000)
+    with pytest.raises(Refused, match="--separate"):
+        count_named([files[at] for at in order])
+
+
+@either_order
+def test_a_restart_may_rotate_once_under_its_new_name_and_often_under_one(order):
+    for files, packets in staggered(5, 1000), staggered(9, 1000, ("", "")):
+        count_named(files[::order], packets)
+
+
+def test_two_names_that_keep_rotating_may_give_common_frames_one_stamp():
+    packets = numbered(1200, 1000)
+    ours, theirs = packets[::2], packets[1::2]
+    red = [ours[:150], ours[150:300], packets[600:602] + ours[301:450], ours[450:]]
+    blue = [theirs[:100], theirs[100:200], theirs[200:300] + packets[600:602], theirs[301:]]
+    named = (("red", red), ("blue", blue))
+    count_named([(f"{name}-{at:06}", one) for name, own in named for at, one in enumerate(own)])
+
+
+def test_two_names_may_take_turns():
+    packets = numbered(2500, 1000)
+    own = (later(packets[300 * at : 300 * at + 400], at % 2) for at in range(8))
+    count_named([(f"{('blue', 'green')[at % 2]}-{at:06}", one) for at, one in enumerate(own)], packets)
+
+
+@pytest.mark.parametrize("names, step_us", [(("red-", "blue-"), 1000), (("", ""), US)])
+def test_nor_are_writers_that_keep_rotating_together(names, step_us):
+    """Only their first files begin apart, as when both rotate by the clock."""
+    packets = numbered(1200, step_us)
+    files = [
+        (f"{name}{turn + at:06}.pcap", later(packets[max(turn, 100 * at) : turn + 300], at))
+        for turn in range(0, 1200, 300)
+        for at, name in enumerate(names)
+    ]
+    count_named(files[:4], packets[:600])
+    with pytest.raises(Refused, match="--separate"):
+        count_named(files)
+
+
+@pytest.mark.parametrize("order", list(permutations(range(3))))
+def test_a_long_overlap_does_not_cost_the_next_restart_its_file(order):
+    packets = numbered(10_150, 500_000)
+    files = later(packets[:4600], 7), later(packets[3200:6620], 2), packets[6600:]
+    count_as([files[at] for at in order], packets)
 
 
 def test_one_interfaces_restart_does_not_make_the_other_its_successor():
@@ -163,11 +221,16 @@ def test_one_interfaces_restart_does_not_make_the_other_its_successor():
     count_named(files, before + one + other)
 
 
-@pytest.mark.xfail(strict=True, reason="P525: copies before the overlap pair with copies within it")
+FEWER_COPIES = pytest.mark.xfail(
+    strict=True, reason="P525: four copies, stamped 9 µs apart, have these bytes"
+)
+
+
 @either_order
-def test_slices_may_overlap_amid_a_mirrors_copies(order):
+@pytest.mark.parametrize("skew_us", [0, pytest.param(-1, marks=FEWER_COPIES)])
+def test_files_may_overlap_amid_a_mirrors_copies(skew_us, order):
     packets = mirrored(numbered(100, 1000), 6)
-    count_as([packets[:304], packets[302:]][::order], packets)
+    count_as([packets[:304], later(packets[302:], skew_us)][::order], packets)
 
 
 @either_order

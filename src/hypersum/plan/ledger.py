@@ -171,6 +171,13 @@ class Ledger:
                     found.update(index for _, first_s, index in later if first_s <= hour.last_s)
         return sorted(index for index in found if self.receipts[index] is not VOID)
 
+    def of_tap(self, tap: str, first_s: int, last_s: int) -> list[Receipt]:
+        """Return a tap's receipts that have packets in some time."""
+        hours = (taps for (hour, _), taps in self._times.items() if first_s // 3600 <= hour <= last_s // 3600)
+        each = (times[bisect_left(times, (first_s,)) :] for taps in hours if (times := taps.get(tap)))
+        found = {index for later in each for _, own_s, index in later if own_s <= last_s}
+        return [one for index in sorted(found) if (one := self.receipts[index]) is not VOID]
+
     def first_new(self, segment: Segment) -> int:
         """Return where the own packets begin of a segment that comes after all these."""
         shared = {fact.other: fact.shared for fact in segment.comparisons}

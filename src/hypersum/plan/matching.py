@@ -160,6 +160,7 @@ class Matching:
         self._has_beginning = not (own if job.own_us > job.other_us else other).first  # Of the later file.
         self._first_pairs = np.empty(0, PRINT), np.empty(0, PRINT)  # Those of the first reading that had any.
         self._rare = np.empty(0, PRINT)  # Those of them whose frames don't repeat.
+        self._stamped_alike = np.empty(0, np.uint64)  # The rare frames, if all their pairs have equal stamps.
         self._is_in_order, self._flood_skews_us = True, (USUAL_SKEW_US, SKEW_US)
         self.is_converted = False  # Some packet is in both, but with other bytes or a far other time.
         self.crossings = list[Crossing]()
@@ -196,7 +197,9 @@ class Matching:
         """If both writers got each packet with its stamp, times tell a flood's frames apart."""
         if (ours["time_us"] != theirs["time_us"]).any():
             self._flood_skews_us = USUAL_SKEW_US, SKEW_US
-        elif len(np.unique(ours["time_us"] % 1000)) >= SAME_STAMPS:
+            return
+        self._stamped_alike = ours["frame"]
+        if len(np.unique(ours["time_us"] % 1000)) >= SAME_STAMPS:
             self._flood_skews_us = 0, 0
 
     def _ends(self, more: int) -> tuple[int, int]:
@@ -229,10 +232,22 @@ class Matching:
             # A flood's frames from before the later one began aren't those from after the earlier one ended.
             is_seen = _are_within(self._common_us, ours[here]) | _are_within(self._common_us, theirs[there])
             here, there = here[is_seen], there[is_seen]
+        if len(self._stamped_alike):
+            is_pair = ~self._are_other_copies(ours[here], theirs[there])
+            here, there = here[is_pair], there[is_pair]
         for side, numbers in zip(self._sides, (ours["number"][here], theirs["number"][there]), strict=True):
             side.note(numbers)
         self.crossings += crossings_of(ours[here], theirs[there])
         return ours[here], theirs[there]
+
+    def _are_other_copies(self, ours: Prints, theirs: Prints) -> npt.NDArray[np.bool_]:
+        """Whether one is a mirror's copy from before a run with equal stamps, and the other from after it."""
+        own, its = (
+            np.searchsorted([side.common[0][0], side.common[-1][1]], prints["number"], side="right") - 1
+            for side, prints in zip(self._sides, (ours, theirs), strict=True)
+        )
+        are_apart = (own * its < 0) & (ours["time_us"] != theirs["time_us"])
+        return np.asarray(are_apart & np.isin(ours["frame"], self._stamped_alike))
 
     def _pair_strays(self, own: Side, other: Side, ours: Places, theirs: Places) -> None:
         """Pair each stray that has its like as far from a pair beside it. `editcap` may have redated that."""

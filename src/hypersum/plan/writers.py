@@ -10,7 +10,7 @@ from enum import IntEnum
 from functools import lru_cache
 from itertools import chain, islice
 
-from hypersum.capture.sample import US, read_marks
+from hypersum.capture.sample import NEVER_US, US, Mark, read_marks
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.spans import HOUR_US, Span, meet, own_span
@@ -22,6 +22,9 @@ RESTART_US, RESTART_FILES = (
     600 * US,
     12,
 )  # The most that a restart's overlap takes, if it goes through several.
+RESTART_TURNS = 1  # Under two patterns of names, one of a restart's writers rotates at most so often in it.
+OWN_MARKS = 2  # More in the pause between two files show that their writer was off.
+NEAR_US = 5 * US  # A file's neighbour is sought at least so far from it.
 DATE_DIGITS = 6
 WRONG_TIMES = 1 / 16  # At most, as a share of a file's marks.
 _NUMBER = rf"(?:\d(?=\d{{{DATE_DIGITS}}})|\d+)"  # A time may follow it at once.
@@ -40,7 +43,7 @@ class Writers(IntEnum):
     BESIDE = 2  # They do: a third file of one has other packets than the other's, at the same time.
     RESTARTED = 3  # One takes over from the other: their files before or after have a run in common.
     LASTING = 4  # The same, but for longer than a restart takes.
-    NAMED_APART = 5  # The names give two interfaces or threads.
+    NAMED_APART = 5  # The names give two interfaces or threads, or two patterns that both keep rotating.
 
 
 @lru_cache(1024)
@@ -68,15 +71,18 @@ def _sure_span(receipt: Receipt) -> Span:
     (first_us, last_us), sample = own_span(receipt, HOUR_US), receipt.segment.census.sample
     if not (sample and receipt.strays):
         return first_us, last_us
-    times_us = sample.first_us, sample.last_us, *(mark.time_us for mark in read_marks(sample.marks or b""))
+    times_us = sample.first_us, sample.last_us, *(mark.time_us for mark in _marks(receipt))
     within = [time_us for time_us in times_us if first_us <= time_us <= last_us]
     return min(within, default=first_us), max(within, default=last_us)
 
 
+def _marks(receipt: Receipt) -> Iterable[Mark]:
+    return read_marks(sample.marks or b"") if (sample := receipt.segment.census.sample) else ()
+
+
 def _lies_in(receipt: Receipt, span: Span) -> bool:
     """Whether its marks do. One wrong time that is too near for a stray stretches it over other files."""
-    sample = receipt.segment.census.sample
-    times_us = [mark.time_us for mark in read_marks(sample.marks or b"")] if sample else []
+    times_us = [mark.time_us for mark in _marks(receipt)]
     outside = sum(not span[0] <= time_us <= span[1] for time_us in times_us)
     return outside < WRONG_TIMES * len(times_us)
 
@@ -133,40 +139,82 @@ class _File:
 
     def is_rotated(self) -> bool:
         """Whether its name has a time, or its pattern has other files."""
-        others = (one.name for one in reversed(self._ledger.receipts) if one.tap == self._tap)
         return _is_dated(self.name) or any(
-            name != self.name and _pattern(name) == self.pattern for name in others
+            one.name != self.name and _pattern(one.name) == self.pattern
+            for one in self._within((0, NEVER_US))
         )
 
-    def rotates_with(self, other: "_File") -> bool:
-        """Whether they begin together, and their writers' files ended with one run in the hour before."""
+    def _within(self, span: Span) -> list[Receipt]:
+        return self._ledger.of_tap(self._tap, span[0] // US, span[1] // US)
 
-        def ends_before(key: str, end: int, own: _File, its: _File) -> bool:
-            if (index := self._ledger.index_of(key)) is None:
-                return False
-            one = self._ledger.receipts[index]
-            return (
+    def has_packets_between(self, one: "_File", other: "_File") -> bool:
+        """Whether the writer of those two was off for a while, as between two restarts."""
+        last_us, first_us = meet(one.span, other.span)
+        marks = (mark for part in self.parts for mark in _marks(part))
+        between = {mark.rank for mark in marks if first_us + SKEW_US < mark.time_us < last_us - SKEW_US}
+        return len(between) > OWN_MARKS
+
+    def _row(self, way: int) -> Iterator[Span]:
+        """Yield the times of its pattern's files that follow each other closely, on (1) or back (-1)."""
+        span: Span | None = self.span
+        while span:
+            yield span
+            edge_us, reach_us = span[way > 0], NEAR_US + _length(span) // LEAD
+            near = self._within((edge_us - reach_us, edge_us + reach_us))
+            alike = {one.segment.file: one for one in near if _pattern(one.name) == self.pattern}
+            spans = sorted(_File(one, self._ledger).span for one in alike.values())[::way]
+            span = next((one for one in spans if _follows(*(span, one)[::way])), None)
+
+    def in_a_row(self) -> list[Span]:
+        return sorted({span for way in (-1, 1) for span in islice(self._row(way), RESTART_FILES // 2)})
+
+    def rotated_with(self, other: "_File") -> tuple["_File", "_File"] | None:
+        """If they begin together, return their writers' files that ended with one run in the hour before."""
+
+        def ending_before(key: str, end: int, own: _File, its: _File) -> Receipt | None:
+            if (index := ledger.index_of(key)) is None:
+                return None
+            one = ledger.receipts[index]
+            ends_before = (
                 (one.tap, one.segment.end) == (self._tap, end)
                 and 0 <= self.span[0] - own_span(one, HOUR_US)[1] <= HOUR_US
                 and own._may_have_written(one.name, its)
-                and self._ledger.sequel(one.segment) is None
+                and ledger.sequel(one.segment) is None
             )
+            return one if ends_before else None
 
-        return abs(self.span[0] - other.span[0]) <= SKEW_US and any(
-            ends_before(key, one.ours[-1][1], self, other)
-            and ends_before(one.other, one.theirs[-1][1], other, self)
-            for key, commons in self._ledger.commons.items()
-            for one in commons
-        )
+        if abs(self.span[0] - other.span[0]) > SKEW_US or not (ledger := self._ledger).commons:
+            return None
+        earlier = (one.segment for one in reversed(self._within((self.span[0] - HOUR_US, self.span[0]))))
+        for key in (key for one in earlier for run in one.commons for key in (one.key, run.other)):
+            for run in ledger.commons[key]:
+                ours = ending_before(key, run.ours[-1][1], self, other)
+                if ours and (theirs := ending_before(run.other, run.theirs[-1][1], other, self)):
+                    return _File(ours, ledger), _File(theirs, ledger)
+        return None
+
+
+def _follows(span: Span, later: Span) -> bool:
+    pause_us = later[0] - span[1]
+    return span[0] < later[0] and 0 <= LEAD * pause_us <= max(_length(span), _length(later))
 
 
 def _along(one: _File, other: _File, reach: Callable[[_File], int]) -> Iterator[Span]:
     """Yield the common time of each further pair of files that their run goes through, in one direction."""
     while True:
         short, one = sorted((one, other), key=reach)
-        if not (further := [own for own in short.joined_with(one) if reach(own) > reach(short)]):
+        further = (own for own in short.joined_with(one) if reach(own) > reach(short))
+        if third := next((own for own in further if not one.has_packets_between(short, own)), None):
+            other = third
+        elif (
+            (before := short.rotated_with(one))
+            and reach(before[0]) > reach(short)
+            and _follows(before[0].span, (short.span[0], one.span[1]))
+        ):
+            one, other = before
+        else:
             return
-        yield meet(one.span, (other := further[0]).span)
+        yield meet(one.span, other.span)
 
 
 def _is_lasting(one: _File, other: _File) -> bool:
@@ -178,14 +226,26 @@ def _is_lasting(one: _File, other: _File) -> bool:
     return bool(further) and (are_many or max(times_us) - min(times_us) > RESTART_US)
 
 
+def _both_keep_rotating(one: _File, other: _File) -> bool:
+    """Whether two patterns of names have each rotated beside the other more often than in a restart."""
+    if one.pattern == other.pattern:
+        return False
+    rows = one.in_a_row(), other.in_a_row()
+    both = meet(*((row[0][0], row[-1][1]) for row in rows))
+    return all(sum(_length(meet(span, both)) >= 0 for span in row) > RESTART_TURNS + 1 for row in rows)
+
+
 def writers_of(new: Receipt, earlier: Receipt, ledger: Ledger, alike: Set[str]) -> Writers:
     """The uploads that are `alike` have the new one's packets in its time, though too few to prove a run."""
     if _are_named_apart(new.name, earlier.name):
         return Writers.NAMED_APART
     one, other = _File(new, ledger), _File(earlier, ledger)
     lead_us, common_us = abs(one.span[0] - other.span[0]), _length(meet(one.span, other.span))
-    if one.rotates_with(other) or one.joined_with(other) or other.joined_with(one):
-        return Writers.LASTING if _is_lasting(one, other) else Writers.RESTARTED
+    if one.rotated_with(other) or one.joined_with(other) or other.joined_with(one):
+        is_lasting = _both_keep_rotating(one, other) or _is_lasting(one, other)
+        return Writers.LASTING if is_lasting else Writers.RESTARTED
+    if _both_keep_rotating(one, other):
+        return Writers.NAMED_APART
     if one.goes_on_beside(other, frozenset()) or other.goes_on_beside(one, alike):
         return Writers.BESIDE
     have_two_patterns = one.pattern != other.pattern and (one.is_rotated() or other.is_rotated())
