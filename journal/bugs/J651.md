@@ -7,5 +7,5 @@
 - **An option that failed on paper:** Taking all of them at every start. After a reboot, each of a tap's two watchers could wait for the other's open file.
 - **Cost:** A tap's second watcher that first starts while the other is stopped holds the days of that one's open file. The other still signs them off. A new folder under a new tap's name takes nothing, and the old tap then stays unsigned.
 - **The same mistake elsewhere:** A folder that was moved to a running watcher brought its holds only at the next start, so its short day was signed off. A watcher now walks its folders before each sign-off, and reads the other notes again if one is new.
-- **A fault of the first fix:** Two watchers of one tap that restarted together took each other's holds, if their files had been compressed meanwhile. A file now counts as there in any form.
+- **A fault of the first fix:** Two watchers of one tap that restarted together took each other's holds, if their files had been compressed meanwhile ([T704](T704.md)). A subfolder that was made late took none ([T702](T702.md)).
 - **Test:** `test_a_hold_stays_with_its_tap_when_the_files_leave_their_folder` and the tests after it, in `tests/client/test_joined_notes.py`.

@@ -333,7 +333,24 @@ def test_a_reboot_makes_no_watcher_wait_for_the_files_of_another_of_its_tap(site
     assert site.signs_off("both")
 
 
-def test_nor_for_those_that_were_compressed_meanwhile(site):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_abandoned_file_holds_its_tap_in_a_subfolder_that_is_made_late(site, restarts):
+    site.watch("east")
+    site.up = False
+    site.add("east/b.pcap", LOST)
+    site.wait()
+    (site.folder / "new").mkdir()
+    site.watch("new")
+    site.up, site.home = True, "new/east"
+    (site.folder / site.home).mkdir()
+    if restarts:
+        site.watch("new")
+    assert not site.signs_off() and "b.pcap is unsent in a folder that is not" in site.notes[-1]
+    (site.folder / "east/b.pcap").rename(site.folder / "new/east/b.pcap")
+    assert site.signs_off()
+
+
+def test_no_watcher_waits_for_anothers_files_that_were_compressed_while_both_were_stopped(site):
     site.watch("west", tap="both")
     leave_unsent(site)
     (site.folder / "east/b.pcap").unlink()

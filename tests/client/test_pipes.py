@@ -10,6 +10,8 @@ import termios
 import threading
 from contextlib import contextmanager
 from functools import partial
+from itertools import islice
+from types import SimpleNamespace
 
 import pytest
 
@@ -125,3 +127,21 @@ def test_a_signal_that_reaches_a_working_thread_is_acted_on():
         assert list(workers.each(attempt, [0], 1)) == [True]
     finally:
         signal.signal(signal.SIGUSR1, usual)
+
+
+def test_a_steady_writer_is_not_waited_for_once_its_time_is_up(monkeypatch):
+    class Poll:
+        """The writer's next packet always comes during a wait."""
+
+        def register(self, *_):
+            pass
+
+        def poll(self, wait_ms):
+            return wait_ms and feed.write(bytes(10))
+
+    monkeypatch.setattr(pipes, "GRACE_S", 0)
+    monkeypatch.setattr(pipes, "select", SimpleNamespace(poll=Poll, POLLIN=0))
+    (reading, writing), reader = os.pipe(), pipes.Pipes()
+    reader.stopped_by = signal.SIGTERM
+    with open(reading, "rb", 0) as pipe, open(writing, "wb", 0) as feed:  # noqa: PTH123
+        assert len(list(islice(reader.chunks(pipe, print), 100))) == 1

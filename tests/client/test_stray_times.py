@@ -180,6 +180,12 @@ def test_a_followed_file_covers_what_it_would_if_it_came_whole(appends, gaps):
     assert gaps_of([[packet for own in appends for packet in own]]) == gaps
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T703: only the later day hears of it")
+def test_a_followed_file_that_pauses_across_midnight_leaves_no_gap():
+    early, late = at(23, 2000, 3000), at(24.2, 2000, 3000)
+    assert gaps_of_appends([early, late])[0] == gaps_of([early + late])
+
+
 def test_a_real_run_grows_among_more_strays_than_are_remembered():
     strays = [packet for number in range(2 * MOST_RUNS) for packet in at(100 + 2 * number, 30)]
     appends = [at(-10, 2000, 3600) + strays + at(-9), *(at(number / 25, 10, 140) for number in range(25))]

@@ -57,9 +57,9 @@ class Pipes:
         waiting = select.poll()
         waiting.register(pipe, select.POLLIN)
         warn_s: float | None = time.monotonic() + WARN_S
-        end_s, late_bytes = None, 0
+        end_s, is_late, late_bytes = None, False, 0
         while True:
-            chunk = pipe.read(CHUNK_BYTES) if waiting.poll(POLL_MS) else None
+            chunk = pipe.read(CHUNK_BYTES) if waiting.poll(0 if is_late else POLL_MS) else None
             if chunk == b"":
                 return
             if chunk:
@@ -71,7 +71,7 @@ class Pipes:
                     "stopping once what has been read is acknowledged. "
                     f"A second signal leaves it in {tempfile.gettempdir()}/{PREFIX}*"
                 )
-            if end_s is not None and now_s >= end_s:
+            if is_late := end_s is not None and now_s >= end_s:
                 late_bytes += len(chunk or b"")
                 if not chunk or late_bytes >= LAST_BYTES:
                     return

@@ -43,6 +43,7 @@ CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (
 TABLES = "days", "lives", "disks", "entries", "sent", "marks"
 # Kinds of entries. UNREAD has the latest day on which holds may have been lost. See `holds.py` for the rest.
 HOLDS = OWNER, DEBTS, UNREAD, NAME, TAKEN = "owner", "debts", "unread", "name", "taken"
+TAPS = "taps"  # Those for which it has looked at other notes.
 LOCK_WAIT_S = 5.0  # For a watcher that is just ending.
 _MACHINE_ID = Path("/etc/machine-id")
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
