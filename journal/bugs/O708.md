@@ -1,0 +1,8 @@
+# O708: `cluster down` doesn't see a killed node that still holds its folder
+
+- **Found by** an independent tester of the operator's tools. It is what the fix of [O651](O651.md) leaves.
+- **How it showed:** A node's disk hangs during an upload, and the node is killed. `cluster down` exits 0 with "Stopped 0 nodes", while the node's threads still wait for the disk and hold the folder's lock.
+- **Promise:** docs/commands.md says that `cluster down` stops the cluster. O651's fix has it return only once each node's folder is free.
+- **Cause:** `find_nodes` in `deploy/local_processes.py` reads `/proc/PID/cmdline`, which is empty once the main thread has ended. So `has_ended` is never asked about that process.
+- **Suggested fix:** Also wait for the `lock` of each folder in `cluster.json`, and fail if one stays held.
+- **Test:** `tests/finds/operator/o708_cluster_down_misses_a_killed_node.py`.
