@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from hypersum.archive.objects import ArchiveFailure, BucketObjects, FolderObjects
 from hypersum.archive.reading import Archive
+from hypersum.capture.sample import US
 from hypersum.errors import PartlyCounted, Refused
-from hypersum.periods import day_of
+from hypersum.periods import day_of, start_s
 from hypersum.protocol import api
 from tests.capture import wire
 from tests.client.commands import Traffic, cells_of, run, wait_for, write
@@ -201,6 +202,20 @@ def test_strays_amid_a_capture_that_is_gone_keep_only_themselves_out(site):
     assert [site.client.publish(one).packets for one in days] == [len(old), 1000]
     assert site.client.upload("east", "file", file, separate=True).new_packets == 3
     assert [site.client.publish(one).packets for one in days] == [len(old) + 3, 1000]
+
+
+def test_an_early_copys_overlap_does_not_keep_its_files_strays_out(site, tmp_path):
+    with_a_time_in_an_expired_day(site, archive := tmp_path / "archive")
+    main = link(6000, start_us=start_s(FIRST) * US, span_s=3000)
+    stray = main[0]._replace(time_us=start_s(OLD) * US + 1)
+    for packets in main[:3300], main[2700:4000]:
+        site.client.upload("east", "file", wire.pcap(packets))
+    with pytest.raises(PartlyCounted):
+        site.client.upload("east", "file", file := wire.pcap([*main[2700:], stray]))
+    assert site.client.publish(FIRST).packets == 6000
+    site.drop_captures(FIRST)
+    site.take_back(OLD, archive)
+    assert site.client.upload("east", "file", file).new_packets == 1
 
 
 @pytest.mark.parametrize("first", [120, 200])

@@ -4,7 +4,7 @@ Each day decides from its own ledger alone, once an append has shown its parent.
 happen with no change in between, so two files are compared even when they arrive together.
 """
 
-from collections.abc import Collection, Generator, Iterable, Mapping, Sequence
+from collections.abc import Collection, Generator, Iterable, Iterator, Mapping, Sequence
 from typing import cast
 
 from msgspec import Struct
@@ -21,7 +21,7 @@ from hypersum.plan.inquiry import Inquiry
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.offers import Around, Offer, Verdict, as_kept, left_elsewhere
 from hypersum.plan.overlaps import holes_of, inherited
-from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
+from hypersum.plan.receipt import Ack, Common, Parent, Receipt, Segment
 from hypersum.plan.strays import number_of
 
 __all__ = [
@@ -196,6 +196,18 @@ def _counted_parts(segment: Segment, receipts: Mapping[str, Receipt], around: Ar
     return {name: replace(equal, hours=equal.segment.census.hours) for name, equal in equals.items()}
 
 
+def _of_early_copies(segment: Segment, day: Day, ledger: Ledger) -> Iterator[Common]:
+    """Yield the runs with files that have gone, which ended within a counted file's earlier copies.
+
+    Only those copies have recorded them, and they can't be read again.
+    """
+    for key, shared in ledger.shared_with(segment.key):
+        for one in (one for one in ledger.commons.get(key, ()) if one.ours and not one.crossings):
+            at = ledger.index_of(one.other)
+            if one.ours[-1][1] < shared and at is not None and not as_kept(day, ledger, at).is_readable:
+                yield one
+
+
 def _settle(
     offer: Offer, receipts: dict[str, Receipt], around: Around, listed_taps: Collection[str]
 ) -> Generator[None, None, Verdict | None]:
@@ -205,13 +217,15 @@ def _settle(
     if offer.separate or (offer.restored and segment.separate is not False):
         return None
     recorded = (one for _, ledger in around.values() for one in ledger.commons.get(segment.key, ()))
-    commons = list({one.other: one for one in (*recorded, *segment.commons)}.values())
+    counted = _counted_parts(segment, receipts, around)
+    early = (one for name in counted for one in _of_early_copies(segment, *around[name]))
+    commons = list({one.other: one for one in (*early, *recorded, *segment.commons)}.values())
     inquiry, verdict, recounts = (
         Inquiry(offer, commons, around, listed_taps),
         Verdict(),
         set[tuple[int, int, Holes]](),
     )
-    asking = {**_counted_parts(segment, receipts, around), **receipts}
+    asking = {**counted, **receipts}
     if jobs := (yield from inquiry.collations(asking)):
         return Verdict(collations=jobs)
     with_new_holes = []
