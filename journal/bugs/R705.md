@@ -1,0 +1,9 @@
+# R705: A returning flood's sources are listed as beacons, and crowd out a real one
+
+- **Found by** an independent tester of the clients and connectors.
+- **How it showed:** On two days in a row, 300 outside sources each send a new victim ten packets an hour from 04:00 to 18:00. The second day's `hunt` lists 200 of them as new beacons. That is the limit, so an inside host's real beacon of that day is left out. If the flood comes on only that day, the real beacon is the only one. Release 0.7.0 has it too. It is a gap in the fix of [R529](R529.md).
+- **Promise:** docs/hunting.md says that a flood's sources get no findings of their own, and that a beacon's `peer` has under 10 other callers.
+- **Cause:** The first day makes the second flood no news, so it never reaches `_beacons` in `analysis/hunt/incidents.py`. The links still count as new, since `_of_day` in `beacons.py` takes any days in a row for one run, and counts the victim's callers only before that.
+- **Suggested fix:** Let floods that are no news explain crowds of beacons, as such scans do. Or count a peer's callers in the run's earlier days too.
+- **Fix:** None yet.
+- **Test:** `tests/finds/readers/r705_a_returning_floods_sources_are_beacons.py`.
