@@ -8,9 +8,11 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from hypersum.analysis.hunt.follow import Follower
+from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.selection import Selection
+from hypersum.analysis.view import View
 from tests.analysis.test_hunt_episodes import HOST, PEER, many
-from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, named, news
+from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, named, news, store_of
 from tests.analysis.test_hunt_overlaps import on_the_last_day
 
 
@@ -82,3 +84,27 @@ def test_single_packets_from_a_crowd_hide_no_few_transfers(count):
 def test_a_floods_many_heavy_sources_are_no_transfers(count):
     talks = {9: [cells(many(count, 40), HOST, 40_000), cells(many(150, 130), HOST, 1)]}
     assert named(news(on_the_last_day(talks, DAYS[-2:]), site=HOME)) == [("flood", HOST)]
+
+
+@pytest.mark.parametrize("busy", [22, 23, 24])
+def test_a_busy_hour_at_midnight_hides_no_beacon(busy):
+    def traffic(day, hour):
+        if 19 <= (at := hour + 24 * (DAYS.index(day) - DAYS.index(DAYS[-2]))) < 29:
+            yield cells(HOST, PEER, 420 if at == busy else 20)
+
+    assert named(news(store_of(traffic), site=HOME)) == [("beacon", HOST, PEER)]
+
+
+def test_what_began_on_a_day_that_is_not_published_yet_keeps_its_id(monkeypatch):
+    def traffic(day, hour):
+        return [cells(many(1500), HOST, 3)] * ((day, hour) in {(DAYS[-2], 22), (DAYS[-2], 23), (DAYS[-1], 0)})
+
+    (began,) = news(store := store_of(traffic), DAYS[-2], site=HOME)
+    published, notes = store.days()[:-2], []
+    monkeypatch.setattr(store, "days", lambda: published)
+    for day in DAYS[-2:]:
+        store.published[day] = replace(store.published[day], version=0, created_s=2.0**31)
+    view = View.open(store, Selection((DAYS[-1],), so_far=True))
+    found = hunt(view, site=HOME, recurring=False, on_note=notes.append)
+    assert [(f.id, f.since) for f in found] == [(began.id, DAYS[-2])]
+    assert any(f"{DAYS[-2]} may be incomplete: it is not published" in note for note in notes)

@@ -44,3 +44,41 @@ def test_a_tap_that_was_back_before_midnight_has_another_outage():
 def test_an_outsider_that_came_by_for_some_days_has_no_lasting_outage():
     store = store_of(lambda day, _: [cells("198.51.100.7", "10.8.0.1", 500)] * (day in DAYS[2:5]), DAYS[1:7])
     assert news(store, THIRD, baseline_days=4) == []
+
+
+@pytest.mark.parametrize(
+    ("down", "since"), [({*range(20, 52)} - {36}, FIRST), ([*range(20, 28), *range(44, 52)], SECOND)]
+)
+def test_a_host_that_was_back_in_between_is_still_missed(down, since):
+    store = store_without(HOST, down)
+    (began,) = (found for found in news(store, since, site=HOME) if not found.since)
+    found = news(store, THIRD, site=HOME)
+    assert [(f.address, f.id, f.since, f.hours) for f in found] == [(HOST, began.id, since, [0, 1, 2, 3])]
+
+
+@pytest.mark.parametrize(("hourly", "is_listed"), [(150, True), (2000, False)])
+def test_a_quiet_tap_explains_only_a_silence_that_it_could_have_carried(hourly, is_listed):
+    store, notes = Memory(tile_cells=2000), []
+    for day in WEEKDAYS:
+        sent = [2000 * (day != THIRD or not 10 <= hour < 16) for hour in HOURS]
+        seen = [hourly * (day != THIRD or not 9 <= hour < 15) for hour in HOURS]
+        taps = {"west": TapHours((9000,) * 24, 1), "lab": TapHours((*seen,), 1)}
+        others, own = cells("10.0.1.1", "10.0.0.5", 9000), cells(HOST, "10.0.0.6", 2000)
+        store.publish(day, {hour: [others, *[own] * bool(sent[hour])] for hour in HOURS}, taps)
+    found = news(store, THIRD, site=HOME, on_baseline=notes.append)
+    assert {f.address for f in found} == {"lab", *[HOST] * is_listed}
+    assert any("put down to quiet taps" in note for note in notes) != is_listed
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="R704: the matrices don't say which tap saw a host"
+)
+def test_a_large_quiet_tap_hides_no_outage_behind_another():
+    store = Memory(tile_cells=2000)
+    for day in WEEKDAYS:
+        is_up = [day != THIRD or not 10 <= hour < 16 for hour in HOURS]
+        own, behind = cells(HOST, "10.0.0.6", 500), cells("10.7.0.1", "10.7.0.2", 9000)
+        hours = {hour: [cells("10.0.1.1", "10.0.0.5", 9000), *[own, behind] * is_up[hour]] for hour in HOURS}
+        west, lab = (tuple(base + more * up for up in is_up) for base, more in ((9000, 500), (0, 9000)))
+        store.publish(day, hours, {"west": TapHours(west, 1), "lab": TapHours(lab, 1)})
+    assert {f.address for f in news(store, THIRD, site=HOME)} == {"lab", HOST}

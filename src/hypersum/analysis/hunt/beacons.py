@@ -71,12 +71,12 @@ def _of_day(keys: Words, day: int, eve: Sequence[Cells], layers: Layers, frame: 
     keys, totals, runs, is_new = keys[kept], totals[kept], runs[kept], is_new[kept]
     packets, score = _counts(keys, layers.days[day][:WHOLE_DAY]), np.zeros(len(keys))
 
-    packets[is_new] = _without_bursts(packets[is_new])
     both = np.hstack([np.zeros_like(packets[is_new]), packets[is_new]])
-    both[runs[is_new] > 0, : len(HOURS)] = _without_bursts(_counts(keys[is_new & (runs > 0)], eve))
+    both[runs[is_new] > 0, : len(HOURS)] = _counts(keys[is_new & (runs > 0)], eve)
+    packets[is_new] = _without_bursts(packets[is_new])
     ends = len(HOURS) + HOURS[-1] - (packets[is_new, ::-1] > 0).argmax(axis=1)
     last_hours = np.take_along_axis(both, ends[:, None] + np.arange(-HOURS[-1], 1), axis=1)
-    score[is_new] = np.maximum(_evenness(packets[is_new]), _evenness(last_hours))
+    score[is_new] = np.maximum(_evenness(packets[is_new]), _evenness(_without_bursts(last_hours)))
     packets[is_new], alone = _even_stretches(packets[is_new])
     score[is_new] = np.maximum(score[is_new], alone)
     if day == 0 and len(frame.full_hours) >= EXACT_HOURS:

@@ -5,10 +5,12 @@ on this network. The nodes apply the rules, and so does the reader, to the rows 
 """
 
 from collections.abc import Iterator, Sequence
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from hypersum.analysis.addresses import Words, packed
@@ -16,6 +18,7 @@ from hypersum.analysis.hunt.events import (
     HOUR_RATIO,
     MIN_PACKETS,
     ONGOING_DAYS,
+    PAUSE_HOURS,
     Event,
     Floats,
     Frame,
@@ -351,15 +354,17 @@ class _Rows:
                 marks &= is_steady | ((lowest > 0) & (packets[day, :WHOLE_DAY] == 0))
             return marks, low, is_steady
 
-        # What has gone through midnights is judged against the days before it began.
-        lasting = [(0, run, [*self._days[run + 1 :]]) for run in self._days[1:-1][:ONGOING_DAYS]]
+        # A row that was silent at the last midnights is judged against the days before the first of them.
+        lasting = [(0, nights, [*self._days[nights + 1 :]]) for nights in self._days[1:-1][:ONGOING_DAYS]]
         is_told = np.zeros(len(self._table), bool)
-        for day, run, others in *lasting[::-1], *((day, 0, self._frame.others(day)) for day in self._days):
+        for day, nights, others in *lasting[::-1], *((day, 0, self._frame.others(day)) for day in self._days):
             marks, low, is_steady = against(day, others)
-            if run:  # So few days are left that an outsider who only came by would seem to be always on.
+            runs = np.zeros(len(self._table), np.int64)
+            if nights:  # So few days are left that an outsider who only came by would seem to be always on.
                 marks &= self._is_inside
-                before = [against(old, others)[0] for old in range(1, run + 1) if marks[0].any()]
-                marks &= self._midnights([marks, *before]) == run
+                each = [marks, *(against(old, others)[0] for old in range(1, nights + 1) if marks[0].any())]
+                marks &= np.sum([late[0] & early[HOURS[-1]] for late, early in pairwise(each)], 0) == nights
+                marks &= (runs := self._midnights(each)) > 0
             if not day:
                 marks &= ~is_told
                 is_told |= marks[0]
@@ -373,7 +378,7 @@ class _Rows:
                     if (2 * then[Measure.TOP_PACKETS] > then[Measure.PACKETS]).all():
                         continue
                 score = missing[list(hours), at].sum() / SILENT_TOTAL
-                more: dict[str, Any] = {"is_steady": bool(is_steady[at]), "run": run * (0 in hours)}
+                more: dict[str, Any] = {"is_steady": bool(is_steady[at]), "run": int(runs[at]) * (0 in hours)}
                 yield self._event("silence", day, at, hours, peak, value, usual, score, **more)
 
     def _around(self, values: Floats) -> tuple[Floats, Floats]:
@@ -391,7 +396,7 @@ class _Rows:
         for day in range(1, len(marks)):
             is_unbroken &= marks[day - 1][0] & marks[day][HOURS[-1]] & (self._frame.days[day].age == day)
             count += is_unbroken
-            is_unbroken &= marks[day][:WHOLE_DAY].all(axis=0)
+            is_unbroken &= sliding_window_view(marks[day][:WHOLE_DAY], PAUSE_HOURS, axis=0).any(-1).all(0)
         return count
 
     def _by_hour(

@@ -6,6 +6,7 @@ journal/hunt-rules.md states each rule.
 import re
 from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import date
 from functools import cache
@@ -32,7 +33,7 @@ from hypersum.analysis.hunt.incidents import causes, one_each
 from hypersum.analysis.hunt.ordinary import FULL_SHARE, day_growth, ordinary_hours
 from hypersum.analysis.hunt.site import Site
 from hypersum.analysis.hunt.stretches import in_stretches
-from hypersum.analysis.hunt.taps import tap_outages
+from hypersum.analysis.hunt.taps import may_hide, tap_outages
 from hypersum.analysis.hunt.transfers import transfers
 from hypersum.analysis.hunt.volumes import with_volumes
 from hypersum.analysis.kept.tap import OfTaps
@@ -41,8 +42,8 @@ from hypersum.analysis.selection import Filter, Rollup, Selection
 from hypersum.analysis.threads import each
 from hypersum.analysis.times import days_text, hours_text
 from hypersum.analysis.view import View
-from hypersum.errors import HypersumError
-from hypersum.periods import HOURS, WHOLE_DAY, start_s
+from hypersum.errors import HypersumError, NotFound
+from hypersum.periods import HOURS, WHOLE_DAY, day_of, start_s
 from hypersum.plan.manifest import Manifest
 
 MAX_FINDINGS = 200  # Of each kind and address family, among the new and among the recurring.
@@ -119,6 +120,10 @@ def hunt(
             on_note(f"{day}: {', '.join(gone)} can't be a baseline for a tap, since captures have expired")
             earlier = [old for old in earlier if old not in gone]
         opened = opened.beside(Selection(tuple(earlier), filter=chosen.filter, taps=chosen.taps))
+        if chosen.so_far and baseline_days and (eve := day_of(start_s(day) // 3600 - 1)) not in newest:
+            with suppress(NotFound):  # It may still wait for a tap, while its incidents go on.
+                days = *earlier[1 - MAX_EARLIER_DAYS :], eve
+                opened = opened.beside(Selection(days, so_far=True, filter=chosen.filter, taps=chosen.taps))
         for caveat in opened.caveats():
             on_note(caveat)
         lasting = _last_ids(found.values())
@@ -297,16 +302,14 @@ class _Search:
         if not self.is_glance:
             lookout.learn(history, bars(events, frame, writer.has_home))
 
-        unheard = {hour for found in quiet for hour in found.hours if not found.recurring}
-        lasting = {hour for found in quiet for hour in found.hours if found.since}
-
-        def counts(event: Event) -> bool:
-            """The internet's addresses come and go, and so does whatever is behind a quiet tap."""
-            hours = unheard | lasting if event.run else unheard
-            is_unheard = 2 * len(hours.intersection(event.hours)) >= len(event.hours)
-            return event.rule != "silence" or (not is_unheard and (event.is_inside or not writer.has_home))
-
-        today = [event for event in events if event.day == 0 and counts(event)]
+        # The internet's addresses come and go, and so does whatever is behind a quiet tap.
+        today = [
+            e for e in events if e.day == 0 and (e.rule != "silence" or e.is_inside or not writer.has_home)
+        ]
+        if unheard := {event for event in today if event.rule == "silence" and may_hide(quiet, event)}:
+            names = {event.range for event in unheard}
+            self.on_baseline(f"{history.name()}: silent addresses put down to quiet taps: {len(names):,}")
+        today = [event for event in today if event not in unheard]
         common = lookout.bars(history)
         judged = one_each(today, common)
         news, rest = ([event for event, is_new in judged if is_new == wanted] for wanted in (True, False))

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Words
-from hypersum.analysis.hunt.events import ONGOING_DAYS, Floats, Marks, episodes
+from hypersum.analysis.hunt.events import ONGOING_DAYS, Event, Floats, Marks, episodes
 from hypersum.analysis.hunt.findings import Finding, command, finding_id, numbered
 from hypersum.analysis.hunt.history import is_weekend, weekday
 from hypersum.analysis.hunt.ordinary import (
@@ -21,6 +21,7 @@ from hypersum.analysis.hunt.ordinary import (
     tap_usual,
     without_strays,
 )
+from hypersum.analysis.hunt.rules import SILENT_TOTAL
 from hypersum.analysis.times import hours_text
 from hypersum.periods import DAY_S, HOURS, WHOLE_DAY, start_s
 from hypersum.plan.manifest import Manifest
@@ -68,6 +69,18 @@ def tap_outages(
         return (start_s(manifest.day) - start_s(day)) // DAY_S
 
     return of_day(manifest, past)
+
+
+def may_hide(quiet: Sequence[Finding], silence: Event) -> bool:
+    """Whether quiet taps have half of a silence's hours, and lack half as many packets as it does."""
+    hours = set(silence.hours)
+    during = [tap for tap in quiet if not hours.isdisjoint(tap.hours)]
+    during = [tap for tap in during if not tap.recurring or (tap.since and silence.run)]
+    shared = hours.intersection(hour for tap in during for hour in tap.hours)
+    lacking = sum(tap.baseline - tap.value for tap in during)
+    return 2 * len(shared) >= len(hours) and 2 * lacking >= silence.score * SILENT_TOTAL * len(shared) / len(
+        hours
+    )
 
 
 def _for_taps(day: str, comparable: Sequence[str]) -> Sequence[str]:
