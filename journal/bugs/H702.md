@@ -1,0 +1,9 @@
+# H702: An early copy counts again the packets that another writer dates after midnight
+
+- **Found by** an independent tester of the core. It is a gap in the fix of [H601](H601.md). Release 0.7.0 refuses the overlapping file.
+- **How it showed:** Two writers overlapped through midnight, and stamped each packet 20 µs apart. One rotated at midnight. The days were exact. The first day was deleted and filled again, and an early copy of the other writer's file came before the whole one. The two days then had 60,002 packets for 60,000. Without the early copy they were exact.
+  Random orders showed one more case, with no deletion. Each writer's early copy ended just at its own midnight, and then the later stamper's whole file came. Three packets counted twice.
+- **Promise:** A tap's overlapping files count each packet once, in any order, also if each writer stamps its own (docs/captures.md). A growing file and its finished self count each packet once (docs/taps.md).
+- **Cause:** By reading, `_settle` in `plan/admission.py` looks recorded crossings up by the upload's own key, which an early copy doesn't have. `Inquiry._collations` reads nothing in a day to which the upload adds no hours. So the file that has the pairs, in the other day, is never compared.
+- **Suggested fix:** Take over the crossings of the copies that begin like the upload. Or compare an upload that adds packets just beside a midnight with the files on its other side too.
+- **Test:** `tests/finds/core/h702_an_early_copy_counts_midnight_twice.py`.
