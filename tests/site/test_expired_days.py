@@ -181,9 +181,10 @@ def test_a_sign_off_that_came_back_with_the_day_ends_no_withdrawal_of_0_7(site, 
     site.archive(day, older := tmp_path / "older")
     site.call(api.Delete(day))
     site.take_back(day, older)
+    site.send(day, 3)  # Its capture keeps the day from expiring.
     site.archive(day, place := tmp_path / "archive")
     archive_a_withdrawal_as_0_7_did(place, day)
-    site.send(day, 3)
+    site.send(day, 4)
     site.archive(day, place)
     assert manifest(place, day).unsigned_taps == ("tap1",)
 
