@@ -117,6 +117,51 @@ def test_an_overlap_with_a_file_that_has_gone_stops_the_restore(gone):
     with_days(scenario)
 
 
+def lose(days, *uploads):
+    async def is_whole(segment):
+        return segment.upload not in days.gone
+
+    days.gone.update(uploads)
+    days.pieces.is_whole = is_whole
+
+
+@pytest.mark.parametrize("overlap", [2000, 10])
+@pytest.mark.parametrize("start_us", [NOON_US, NOON_US + 12 * HOUR_US - 60 * US])
+def test_an_overlap_with_a_gone_file_that_both_histories_took_counts_once(overlap, start_us):
+    async def scenario(days):
+        first, second = packets[: 4000 + overlap], packets[4000:]
+        await fork(days, main=[second], side=[first, second])
+        lose(days, "1-0", "3-0")
+        await require_restored(days, packets)
+
+    packets = link(8000, start_us=start_us, span_s=110)
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_an_early_copy_of_the_other_file_is_read_beside_it_or_stops_the_restore(is_kept):
+    async def scenario(days):
+        side = [link()[:5000], link()[:6000], second := link()[4000:]]
+        await fork(days, main=[second], side=side)
+        lose(days, *() if is_kept else ("1-0", "4-0"))
+        assert await take_in(days, days.read) != is_kept
+        days.gone.clear()
+        assert await days.packets() == frames(link())
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("separate", [False, True])
+def test_so_does_one_that_an_earlier_release_took(separate):
+    async def scenario(days):
+        first, second = link()[:6000], link()[4000:]
+        await fork(days, main=[second], side=[by_old_release(days, first, "0.7.0"), second])
+        assert await take_in(days, days.read, separate=separate) != separate
+        assert await days.packets() == frames(second + first * separate)
+
+    with_days(scenario)
+
+
 @pytest.mark.parametrize("name", ["two filters", "a restart with another snap length"])
 def test_an_inexact_overlap_stops_the_restore(name):
     async def scenario(days):
