@@ -138,6 +138,17 @@ def test_an_overlap_with_a_gone_file_that_both_histories_took_counts_once(overla
     with_days(scenario)
 
 
+@pytest.mark.parametrize("seed", range(10))
+def test_random_slices_that_both_histories_took_count_as_the_stream(seed):
+    async def scenario(days):
+        await fork(days, main=rng.sample(files, 5), side=files)
+        await require_restored(days, packets)
+
+    packets = stream_of(rng := random.Random(seed), 900)
+    files = [packets[first:end] for first, end in slices_of(rng, len(packets), 6)]
+    with_days(scenario)
+
+
 @pytest.mark.parametrize("is_kept", [False, True])
 def test_an_early_copy_of_the_other_file_is_read_beside_it_or_stops_the_restore(is_kept):
     async def scenario(days):

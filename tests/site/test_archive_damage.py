@@ -298,12 +298,15 @@ def test_a_check_names_damage_to_bytes_that_only_the_archive_has(site, tmp_path)
     assert cells_of(tmp_path, day) == cells and is_sound(tmp_path, day)
 
 
-def test_a_day_whose_last_copy_of_a_tile_is_on_a_silent_node_is_not_said_to_be_there(start_cluster, tmp_path):
+@pytest.mark.parametrize("blobs_of", [tile_blobs, blobs_of_bytes])
+def test_a_day_whose_last_copy_of_a_tile_is_on_a_silent_node_is_not_said_to_be_there(
+    start_cluster, tmp_path, blobs_of
+):
     site, day = Site(lambda _, **settings: start_cluster(3, **settings)), "2026-04-23"
     site.send(day, 1)
     site.archive(day, tmp_path)
     site.drop_captures(day)
-    blob = min(tile_blobs(site, day))
+    blob = min(blobs_of(site, day))
     local_processes.stop([site.cluster.nodes[2].pid])
     for path in list(site.cluster.directory.rglob(blob)):
         path.unlink()

@@ -133,7 +133,7 @@ class Auditor:
         async for node in paced(stocks, self._rest_s, 10):
             audit.take_stock(node)
         count, unexplained = len(audit.unclaimed), self._term.unexplained
-        unexplained_sizes, holders = defaultdict[str, Counter[str]](Counter), defaultdict[str, set[str]](set)
+        unexplained_sizes = defaultdict[str, Counter[str]](Counter)
         for section in sections:
             async for kept in paced(holdings.kept([section], None), self._rest_s):
                 sizes[section][kept.days] += audit.add(kept)
@@ -150,7 +150,6 @@ class Auditor:
                 sizes[section_of(blob)][days] += size
             elif record := unexplained.keeping(blob):
                 unexplained_sizes[section_of(blob)][record] += size
-                holders[section_of(blob)].update(nodes)
             elif folder_of(blob) in unlisted or (
                 folder_of(blob) == JOURNAL and epoch_of(owner_of(blob)) < forkable
             ):
@@ -168,8 +167,21 @@ class Auditor:
         for section in sections:
             redundancy.record_section(section, sizes[section])
             redundancy.lacking_bytes[section] = audit.lacking_bytes[section]
-            unexplained.record_section(section, unexplained_sizes[section], holders[section])
+            unexplained.record_section(section, unexplained_sizes[section])
         return count, litter
+
+    async def holds_unexplained(self, node: str) -> bool | None:
+        """Ask the node, since audits may have missed it. An old journal has no packets, and doesn't count.
+
+        Returns None if it doesn't answer.
+        """
+        if not (unexplained := self._term.unexplained).may_exist:
+            return False
+        call = Survey(self._term.commits.head.term_id, "", None, {})  # With no ticket, it disturbs no audit.
+        if not (stock := (await ask_holders(self._term.follower, {node: call})).get(node)):
+            return None
+        blobs = (blob for blob in stock.sizes if folder_of(blob) != JOURNAL)
+        return any(unexplained.keeping(blob) and not self._holdings.days_keeping(blob) for blob in blobs)
 
     async def find_strays(self, nodes: Collection[str]) -> None:
         """Look on some nodes for copies that belong to groups in which they have no slot."""

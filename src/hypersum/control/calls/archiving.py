@@ -127,8 +127,11 @@ class Archiving:
         return owner
 
     async def require_matrix(self, call: api.RequireMatrix) -> None:
+        day, runner = self._index.day(call.day), self._rounds.runner
         try:
-            await self._rounds.runner.require_copies(self._index.day(call.day))
+            await runner.require_copies(day)
+            if day.newest and day.newest.measured:
+                await runner.require_measures(call.day, day.newest.measured, 1)
         except (Unavailable, NotFound, Corrupt) as error:
             self._redundancy.hurry(call.day)
             raise HypersumError(

@@ -47,7 +47,6 @@ class UnexplainedBlobs:
         self._commits, self._records = commits, dict[str, _Record]()
         self._named: set[str] = set()  # Owners that are explained, since the catalog has named them.
         self._sizes: dict[str, Counter[str]] = {}  # By section and record.
-        self._holders: dict[str, Collection[str]] = {}  # By section.
         self._take({key: value for key, value in entries.items() if key.startswith(UNEXPLAINED)})
 
     def _take(self, entries: Mapping[str, bytes]) -> None:
@@ -89,14 +88,14 @@ class UnexplainedBlobs:
         unread = ((id_, r) for id_, r in self._records.items() if r.unread is not None)
         return next((id_ for id_, r in unread if (r.unread or 0) <= epoch < r.below), None)
 
-    def record_section(self, section: str, sizes: Counter[str], holders: Collection[str]) -> None:
-        self._sizes[section], self._holders[section] = sizes, holders
+    def record_section(self, section: str, sizes: Counter[str]) -> None:
+        self._sizes[section] = sizes
         if not sizes:
-            del self._sizes[section], self._holders[section]
+            del self._sizes[section]
 
-    def are_on(self, node: str) -> bool:
-        """Whether the latest audits found some on the node, apart from an old journal's."""
-        return any(node in holders for section, holders in self._holders.items() if section != JOURNAL)
+    @property
+    def may_exist(self) -> bool:
+        return bool(self._records)
 
     def sections(self) -> Collection[str]:
         return self._sizes.keys()

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from math import inf
 from time import monotonic
 
+from hypersum.control.audit.auditor import Auditor
 from hypersum.control.audit.findings import Redundancy
 from hypersum.control.nodes.heartbeat import Heartbeats
 from hypersum.control.state import events
@@ -17,9 +18,11 @@ UPLOADS_S = 180.0  # A pipe may never end. Then the uploads that a drain still w
 
 
 class Draining:
-    def __init__(self, term: Term, index: DayIndex, heartbeats: Heartbeats, redundancy: Redundancy) -> None:
+    def __init__(
+        self, term: Term, index: DayIndex, heartbeats: Heartbeats, redundancy: Redundancy, auditor: Auditor
+    ) -> None:
         self._term, self._state, self._heartbeats, self._redundancy = term, term.state, heartbeats, redundancy
-        self._index = index
+        self._index, self._auditor = index, auditor
         self._dead: set[str] = set()  # Silent ever since their drains began.
         self._waits: dict[str, float] = {}  # Since when each has had nothing but a lost day to wait for.
         # By node and drain: when its copies had all moved, and a commit of that time.
@@ -47,8 +50,7 @@ class Draining:
             return False
         is_leaving = any(node in group.leaving for group in state.groups.values())
         is_unsearched = node in redundancy.nodes_to_audit or node in self._term.disturbed_nodes
-        holds_any = is_leaving or is_unsearched or self._term.unexplained.are_on(node)
-        return redundancy.has_seen_all and not holds_any
+        return redundancy.has_seen_all and not (is_leaving or is_unsearched)
 
     def finish(self) -> None:
         """A dead node's drain may have returned while copies were missing, so nobody may ask again."""
@@ -74,7 +76,8 @@ class Draining:
         if member.state != "draining" or state.layout.groups_of(node) or not redundancy.has_seen_all:
             return False
         groups = {group.id for group in state.groups.values() if node in group.leaving}
-        if self._is_empty(node):
+        unexplained = await self._unexplained_on(node)
+        if not unexplained and self._is_empty(node):
             self._term.handle(events.Emptied(node))
             return True
         # A dead node gives nothing, so waiting won't bring what others can't. One that fell silent
@@ -86,7 +89,7 @@ class Draining:
         is_moving = any(trouble.orders for trouble in redundancy.troubles.values())
         if not is_moving:
             self._outwait_uploads(member)
-        if is_moving or node in state.down or not (obstacle := self._obstacle(node, groups)):
+        if is_moving or node in state.down or not (obstacle := unexplained or self._obstacle(node, groups)):
             self._waits.pop(node, None)
         elif monotonic() > self._waits.setdefault(node, monotonic()) + SETTLE_S:
             del self._waits[node]
@@ -125,9 +128,16 @@ class Draining:
                 f"node {node} holds part of {days[0]}, of which too few copies can be read to make more: "
                 f"leave it on, check its disk, {self._remedy(days[0])}, and drain it again"
             )
-        if self._term.unexplained.are_on(node):
-            return (
-                f"node {node} holds data that no day names, which is never moved: leave it on, save what "
-                "you need (see `hypersum health`), run `hypersum discard`, and drain it again"
-            )
         return ""
+
+    async def _unexplained_on(self, node: str) -> str:
+        """Return why a running node must stay on, though it has nothing left that a day names."""
+        if node in self._state.down or not self._is_empty(node):
+            return ""
+        if (holds := await self._auditor.holds_unexplained(node)) is False:
+            return ""
+        fact = "holds" if holds else "can't list its disk, and may hold"
+        return (
+            f"node {node} {fact} data that no day names, which is never moved: leave it on, save what "
+            "you need (see `hypersum health`), run `hypersum discard`, and drain it again"
+        )

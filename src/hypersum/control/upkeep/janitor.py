@@ -80,7 +80,7 @@ class Janitor:
         rounds.runner.is_matrix_lost = lambda day: bool((loss := self.redundancy.loss(day)) and loss.snapshot)
         self._auditor = Auditor(term, journal, holdings, self._reader, self.redundancy, self._needs_room)
         self._balancer = Balancer(term, holdings, self._auditor.settled, self.redundancy)
-        self._draining = Draining(term, index, heartbeats, self.redundancy)
+        self._draining = Draining(term, index, heartbeats, self.redundancy, self._auditor)
         self.drain = self._draining.drain
         self.room = RoomMaker(term, index, journal, rounds, self._reader, self.redundancy)
         self._waiting: dict[str, _Waiting] = {}

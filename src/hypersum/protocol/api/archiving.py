@@ -173,7 +173,7 @@ class HoldBlobs(Call[str], frozen=True):
 
 
 class RequireMatrix(Call[None], frozen=True):
-    """Fail unless the nodes that are up show each blob of a day's matrix. Audits trust silent nodes."""
+    """Fail unless the nodes that are up show each blob of a day's matrices. Audits trust silent nodes."""
 
     day: Day
 
