@@ -10,6 +10,7 @@ from hypersum.analysis.measured import as_kind, lack_of
 from hypersum.analysis.query.verify import verify
 from hypersum.archive.objects import FolderObjects
 from hypersum.archive.reading import Archive
+from hypersum.archive.taking_back import take_days_back
 from hypersum.capture.census import Kind
 from hypersum.deploy import local_processes
 from hypersum.errors import HypersumError
@@ -202,6 +203,13 @@ def test_an_archive_keeps_the_bytes_that_the_cluster_gives_up(site, tmp_path):
     assert total and bytes_in(tmp_path, day) == bytes_in(site.store, day) == total
 
 
+def is_mended(site, day, place):
+    """Until an audit has found the loss, it fails and says so."""
+    [outcome] = take_days_back(site.client, day, Archive(place))
+    assert not outcome.error or "doesn't yet know it to be lost" in outcome.error
+    return outcome.copied_bytes
+
+
 def test_lost_bytes_are_mended_though_they_lack_a_late_file(site, tmp_path):
     site.send(day := "2026-04-16", 1)
     site.archive(day, tmp_path)
@@ -210,7 +218,7 @@ def test_lost_bytes_are_mended_though_they_lack_a_late_file(site, tmp_path):
     lose(site, day, blobs_of_bytes(site, day))
     site.client.upload("tap2", "late", Traffic(day, seed=2).pcap())
     site.client.publish(day)
-    wait_for(lambda: site.take_back(day, tmp_path).copied_bytes, "the mending")
+    wait_for(lambda: is_mended(site, day, tmp_path), "the mending")
     wait_for(lambda: site.client.manifest(day).is_measured, "the late file's bytes")
     assert bytes_in(site.store, day) > total
 
@@ -264,7 +272,7 @@ def test_bytes_that_were_lost_with_a_capture_are_mended(site, tmp_path, day, is_
         site.client.publish(day)
         cells += late.cells()
         total += sum(hour.bytes for hour in site.client.receipts(day)[1].hours)
-    wait_for(lambda: site.take_back(day, tmp_path).copied_bytes, "the mending")
+    wait_for(lambda: is_mended(site, day, tmp_path), "the mending")
     assert not site.take_back(day, tmp_path).copied_bytes
     site.drop_captures(day)
     site.archive(day, tmp_path)

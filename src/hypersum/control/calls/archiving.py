@@ -133,6 +133,8 @@ class Archiving:
             if day.newest and day.newest.measured:
                 await runner.require_measures(call.day, day.newest.measured, 1)
         except (Unavailable, NotFound, Corrupt) as error:
+            if self._index.day(call.day).newest != day.newest:  # What it has replaced may have gone.
+                raise Busy(f"{call.day} has just changed") from error
             self._redundancy.hurry(call.day)
             raise HypersumError(
                 f"the cluster can't read it, but doesn't yet know it to be lost ({error}). Start any silent "
