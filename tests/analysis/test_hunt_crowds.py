@@ -108,3 +108,26 @@ def test_what_began_on_a_day_that_is_not_published_yet_keeps_its_id(monkeypatch)
     found = hunt(view, site=HOME, recurring=False, on_note=notes.append)
     assert [(f.id, f.since) for f in found] == [(began.id, DAYS[-2])]
     assert any(f"{DAYS[-2]} may be incomplete: it is not published" in note for note in notes)
+
+
+@pytest.mark.parametrize("is_answered", [True, False])
+@pytest.mark.parametrize(("sources", "hourly"), [(300, 10), (30, 100)])
+def test_a_returning_floods_sources_are_no_beacons(sources, hourly, is_answered):
+    def traffic(day, hour):
+        if day in DAYS[-2:] and 4 <= hour < 18:
+            yield cells(many(sources), "10.7.0.1", hourly)
+            yield from [cells("10.7.0.1", many(sources), hourly)] * is_answered
+        if day == DAYS[-1] and 8 <= hour < 16:
+            yield cells(HOST, PEER, 20)
+
+    assert named(news(store_of(traffic), site=HOME)) == [("beacon", HOST, PEER)]
+
+
+@pytest.mark.parametrize("pause", [{23}, {24}, {22, 23}, {23, 24}, {24, 25}], ids=str)
+def test_a_short_pause_at_midnight_ends_no_flood(pause):
+    def traffic(day, hour):
+        at = hour + 24 * (DAYS.index(day) - DAYS.index(DAYS[-2]))
+        return [cells(many(250, 40 + at), HOST, 2)] if 10 <= at < 38 and at not in pause else []
+
+    (began,) = news(store := store_of(traffic), DAYS[-2], site=HOME)
+    assert [(f.kind, f.id, f.since) for f in news(store, site=HOME)] == [("flood", began.id, DAYS[-2])]

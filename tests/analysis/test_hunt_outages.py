@@ -82,3 +82,11 @@ def test_a_large_quiet_tap_hides_no_outage_behind_another():
         west, lab = (tuple(base + more * up for up in is_up) for base, more in ((9000, 500), (0, 9000)))
         store.publish(day, hours, {"west": TapHours(west, 1), "lab": TapHours(lab, 1)})
     assert {f.address for f in news(store, THIRD, site=HOME)} == {"lab", HOST}
+
+
+@pytest.mark.parametrize("what", [HOST, "east"])
+@pytest.mark.parametrize("pause", [{23}, {24}, {23, 24}], ids=str)
+def test_a_short_pause_at_midnight_ends_no_outage(what, pause):
+    store = store_without(what, {*range(14, 36)} - pause)
+    (began,) = news(store, FIRST, site=HOME)
+    assert [(f.address, f.id, f.since) for f in news(store, SECOND, site=HOME)] == [(what, began.id, FIRST)]

@@ -125,7 +125,7 @@ class Event(Struct, frozen=True, array_like=True, gc=False):
     def without(self, hours: Collection[int]) -> "Event":
         """Return what is left of it in its other hours, which `by_hour` must give."""
         left = {hour: own for hour, own in zip(self.hours, self.by_hour, strict=True) if hour not in hours}
-        event = replace(self, hours=(*left,), by_hour=(*left.values(),), run=self.run * (0 in left))
+        event = replace(self, hours=(*left,), by_hour=(*left.values(),), run=self.run * is_early(left))
         if self.peak in left:
             return event
         own = left[peak := max(left, key=lambda hour: left[hour].value)]
@@ -238,6 +238,17 @@ def episodes(hours: Iterable[int]) -> list[tuple[int, ...]]:
         goes_on = found and hour - found[-1][-1] <= PAUSE_HOURS
         found.append((*found.pop(), hour) if goes_on else (hour,))
     return found
+
+
+def is_early(hours: Iterable[int]) -> bool:
+    """Whether something in these hours may have gone on from the day before."""
+    return min(hours, default=PAUSE_HOURS) < PAUSE_HOURS
+
+
+def goes_on(eve: Marks, day: Marks) -> Marks:
+    """Say in which rows no pause parts two days' marked hours. The hours are the first axis."""
+    last, first = eve[:WHOLE_DAY][-PAUSE_HOURS:], day[:PAUSE_HOURS]
+    return np.asarray((np.logical_or.accumulate(first) & last).any(axis=0))
 
 
 def near(hours: Iterable[int]) -> set[int]:

@@ -24,7 +24,7 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import replace
 
-from hypersum.analysis.hunt.events import PAUSE_HOURS
+from hypersum.analysis.hunt.events import PAUSE_HOURS, is_early
 from hypersum.analysis.hunt.findings import first_id_of, numbered
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.threads import helpers
@@ -89,7 +89,7 @@ def _first_hours(finding: dict[str, Any]) -> set[int]:
     if finding.get("kind") not in EPISODIC:
         return set()
     if finding["since"]:
-        return set(HOURS[-PAUSE_HOURS:] if 0 in finding["hours"] else ())
+        return set(HOURS[-PAUSE_HOURS:] if is_early(finding["hours"]) else ())
     return set(finding["hours"])
 
 

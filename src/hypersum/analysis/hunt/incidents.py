@@ -3,13 +3,14 @@
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from itertools import compress, product
+from operator import attrgetter
 
 import numpy as np
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses, packed, words_of
 from hypersum.analysis.hunt.beacons import KNOWN_CALLERS
-from hypersum.analysis.hunt.events import PEER_RULES, Event
+from hypersum.analysis.hunt.events import MIN_PACKETS, PEER_RULES, Event
 from hypersum.analysis.hunt.findings import Kind, kind_of
 from hypersum.analysis.hunt.history import History, between, in_batches, look_up, section_of
 from hypersum.analysis.hunt.rules import (
@@ -172,7 +173,10 @@ def _repeated(scans: Sequence[Event], beacons: Sequence[Event]) -> list[Event]:
 
 
 def _beacons(events: Sequence[Event], causes: Sequence[Event]) -> list[Event]:
-    """Drop each crowd of even links to or from a host or a prefix, in the hours of its flood or its scan."""
+    """Drop each crowd of even links to or from a host or a prefix, in the hours of its flood or its scan.
+
+    One that has come back from the day before is no rise, and so has no such cause.
+    """
     busy, crowds = defaultdict[Hashable, set[int]](set), defaultdict[Hashable, list[Event]](list)
     for cause in causes:  # It may be too faint to stand out in its first hour and its last.
         busy[cause.range].update(hour + step for hour in cause.hours for step in (-1, 0, 1))
@@ -181,7 +185,17 @@ def _beacons(events: Sequence[Event], causes: Sequence[Event]) -> list[Event]:
             if busy[hub := prefix_range(end, bits)].issuperset(event.hours):
                 crowds[hub, way, event.is_inside, event.has_inside_peers].append(event)
     dropped = {event for crowd in crowds.values() if len(crowd) > KNOWN_CALLERS for event in crowd}
+    returned = defaultdict[Hashable, list[Event]](list)
+    for event in filter(attrgetter("run"), events):
+        returned[event.address, None].append(event)
+        returned[None, event.peer].append(event)
+    dropped.update(*filter(_is_flood_sized, returned.values()))
     return [event for event in events if event not in dropped]
+
+
+def _is_flood_sized(links: Sequence[Event]) -> bool:
+    is_heavy = len(links) > KNOWN_CALLERS and sum(link.value for link in links) >= MIN_PACKETS
+    return is_heavy or len(links) >= MIN_PEERS
 
 
 def _without_strays(scans: Sequence[Event]) -> list[Event]:

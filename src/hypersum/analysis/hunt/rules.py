@@ -28,7 +28,9 @@ from hypersum.analysis.hunt.events import (
     Rule,
     apart,
     episodes,
+    goes_on,
     hours_of,
+    is_early,
     near,
 )
 from hypersum.analysis.hunt.rises import DAY_TIMES, MEASURES, Rise, Stretch, rise, stretches_of
@@ -184,7 +186,7 @@ class _Rows:
             for length in range(1, ONGOING_DAYS + 1) if day == 0 else ():
                 if not (others := list(self._days[length + 1 :])):
                     break
-                if not (each := [against(0, others)[0]])[0].marks[0].any():
+                if not (each := [against(0, others)[0]])[0].marks[:PAUSE_HOURS].any():
                     continue
                 each += (against(earlier, others)[0] for earlier in range(1, length + 1))
                 longer = self._midnights([own.marks for own in each]) == length
@@ -241,7 +243,9 @@ class _Rows:
                 if not manner and (is_one_part or needs_carpet):
                     continue  # A host, a subnet or a scanner speaks for itself.
             more = {
-                name: column[at].item() for name, column in columns.items() if name != "run" or 0 in hours
+                name: column[at].item()
+                for name, column in columns.items()
+                if name != "run" or is_early(hours)
             }
             more["is_part"] = value != int(self._table.counts[measure, day, peak, at])
             if self._lengths != HOST and not manner:
@@ -362,12 +366,13 @@ class _Rows:
             runs = np.zeros(len(self._table), np.int64)
             if nights:  # So few days are left that an outsider who only came by would seem to be always on.
                 marks &= self._is_inside
-                each = [marks, *(against(old, others)[0] for old in range(1, nights + 1) if marks[0].any())]
-                marks &= np.sum([late[0] & early[HOURS[-1]] for late, early in pairwise(each)], 0) == nights
+                before = range(1, nights + 1) if marks[:PAUSE_HOURS].any() else ()
+                each = [marks, *(against(old, others)[0] for old in before)]
+                marks &= np.sum([goes_on(eve, own) for own, eve in pairwise(each)], axis=0) == nights
                 marks &= (runs := self._midnights(each)) > 0
             if not day:
                 marks &= ~is_told
-                is_told |= marks[0]
+                is_told |= marks.any(axis=0)
             missing = (low - packets[day, :WHOLE_DAY]) * marks
             rows = np.flatnonzero(missing.sum(axis=0) >= SILENT_TOTAL).tolist()
             for at, hours in [(row, own) for row in rows for own in _outages(missing[:, row])]:
@@ -378,7 +383,10 @@ class _Rows:
                     if (2 * then[Measure.TOP_PACKETS] > then[Measure.PACKETS]).all():
                         continue
                 score = missing[list(hours), at].sum() / SILENT_TOTAL
-                more: dict[str, Any] = {"is_steady": bool(is_steady[at]), "run": int(runs[at]) * (0 in hours)}
+                more: dict[str, Any] = {
+                    "is_steady": bool(is_steady[at]),
+                    "run": int(runs[at]) * is_early(hours),
+                }
                 yield self._event("silence", day, at, hours, peak, value, usual, score, **more)
 
     def _around(self, values: Floats) -> tuple[Floats, Floats]:
@@ -394,7 +402,7 @@ class _Rows:
         """Count the midnights that each row's event has gone through. The marks are the latest days'."""
         count, is_unbroken = np.zeros(len(self._table), np.int64), np.ones(len(self._table), bool)
         for day in range(1, len(marks)):
-            is_unbroken &= marks[day - 1][0] & marks[day][HOURS[-1]] & (self._frame.days[day].age == day)
+            is_unbroken &= goes_on(marks[day], marks[day - 1]) & (self._frame.days[day].age == day)
             count += is_unbroken
             is_unbroken &= sliding_window_view(marks[day][:WHOLE_DAY], PAUSE_HOURS, axis=0).any(-1).all(0)
         return count

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses, packed, words_of
-from hypersum.analysis.hunt.events import HOUR_RATIO, PAUSE_HOURS, PEER_RULES, Event, apart, episodes, near
+from hypersum.analysis.hunt.events import HOUR_RATIO, PEER_RULES, Event, apart, episodes, is_early, near
 from hypersum.analysis.hunt.history import History, between, look_up, section_of
 from hypersum.analysis.hunt.meetings import INSIDE, PROBED, Meet, Meetings
 from hypersum.analysis.hunt.replies import hours_of_replies
@@ -126,7 +126,7 @@ def _cut(
         return min(calm_too, peers.count(hours) + ordinary)
 
     def stands_out(hours: Sequence[int]) -> bool:
-        has_lasted = event.run and (len(hours) > BURST_HOURS or hours[0] < PAUSE_HOURS)
+        has_lasted = event.run and (len(hours) > BURST_HOURS or is_early(hours))
         return not has_lasted and is_rise(with_ordinary(hours), usual, event.low, least)
 
     def part(hours: Sequence[int], value: int, run: int) -> Event:

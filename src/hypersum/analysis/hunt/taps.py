@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Words
-from hypersum.analysis.hunt.events import ONGOING_DAYS, Event, Floats, Marks, episodes
+from hypersum.analysis.hunt.events import ONGOING_DAYS, Event, Floats, Marks, episodes, is_early, near
 from hypersum.analysis.hunt.findings import Finding, command, finding_id, numbered
 from hypersum.analysis.hunt.history import is_weekend, weekday
 from hypersum.analysis.hunt.ordinary import (
@@ -51,14 +51,15 @@ def tap_outages(
         if (
             latest
             and age(latest.day) - 1 == age(own.day) <= ONGOING_DAYS
-            and any(0 in f.hours for f in found)
+            and any(is_early(f.hours) for f in found)
         ):
-            lasting = {f.address: f for f in of_day(latest, before[:-1]) if HOURS[-1] in f.hours}
+            lasting = {f.address: f for f in of_day(latest, before[:-1])}  # Each tap's last.
         counts = Counter[str]()
 
         def named(one: Finding) -> Finding:
-            eve = lasting.get(one.address) if 0 in one.hours else None
-            if eve and age(since := eve.since or eve.day) - age(own.day) <= ONGOING_DAYS:
+            eve = lasting.get(one.address)
+            goes_on = eve and one.hours[0] + len(HOURS) in near(eve.hours)
+            if eve and goes_on and age(since := eve.since or eve.day) - age(own.day) <= ONGOING_DAYS:
                 return replace(one, id=eve.id, since=since, why=f"{one.why}; it began on {since}")
             counts[one.id] += 1
             return replace(one, id=numbered(one.id, counts[one.id]))
