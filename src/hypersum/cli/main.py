@@ -14,6 +14,7 @@ import typer
 from typer.core import TyperCommand, TyperOption
 
 from hypersum.cli.common import STORE_VARIABLE, note
+from hypersum.cli.waking import wake_at_signals
 from hypersum.errors import HypersumError
 
 # Each module has `register(app)`, which adds these commands. Help lists them in this order.
@@ -143,6 +144,8 @@ def main() -> None:
     command = next((word for word in words if not word.startswith("-")), None)
     if any(command in COMMANDS[module].split() for module in UNWINDING):
         _unwind_at_signals()
+    if command != "node":  # Its event loop does that.
+        wake_at_signals()
     try:
         try:
             make_app(command)(prog_name="hypersum")
