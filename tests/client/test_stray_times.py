@@ -1,10 +1,12 @@
 """A few packets with no time or a wrong one are counted, and cause no refusal, reading or gap."""
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.periods import day_of
 from hypersum.plan.coverage import Coverage
 from hypersum.plan.file_runs import MOST_RUNS
+from hypersum.plan.strays import Strays
 from tests.capture import wire
 from tests.client.copies import Pieces, with_days
 from tests.client.test_shared_packets import ARP, NOON_US, link
@@ -118,6 +120,36 @@ def test_a_stray_beyond_a_midnight_takes_no_file_across_it(own, stray, gaps):
     packets = link(3000, 0, MIDNIGHT_US + int(own[0] * HOUR_US), int((own[1] - own[0]) * 3600))
     packets[1500] = packets[1500]._replace(time_us=MIDNIGHT_US + int(stray * HOUR_US))
     assert gaps_of([packets]) == gaps
+
+
+@pytest.mark.parametrize(
+    "own, others, gaps",
+    [
+        ((20, 23.1), [36], [(0, 20), (23, 24)]),
+        ((0.9, 4), [-12], [(0, 1), (4, 24)]),
+        ((34, 38), [23.5], [(0, 24)]),
+        ((-14, -10), [0.5], [(0, 24)]),
+        ((20, 23.1), [24.5], [(0, 20)]),
+        ((0.9, 4), [-0.5], [(4, 24)]),
+        ((-20, 1), [], [(1, 24)]),
+        ((2, 26), [], [(0, 2)]),
+        pytest.param(
+            (-14, -10),
+            [number / 10 for number in range(1, 9)],
+            [(0, 24)],
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="H607: it may be a real end"),
+        ),
+    ],
+)
+def test_nor_in_a_receipt_that_noted_no_strays(own, others, gaps):
+    async def scenario(days):
+        await days.send(wire.pcap([*packets[:1500], *(at(hour)[0] for hour in others), *packets[1500:]]))
+        [new] = (ledger := await days.index.ledger(DAY)).receipts
+        ledger.receipts[0] = replace(new, segment=replace(new.segment, separate=None, strays=Strays()))
+        assert await gaps_in(days) == gaps
+
+    packets = link(3000, 0, MIDNIGHT_US + int(own[0] * HOUR_US), int((own[1] - own[0]) * 3600))
+    with_days(scenario)
 
 
 @pytest.mark.parametrize("begins, stray, gaps", [(-1, 36, [(1, 24)]), (30, None, [(0, 24)])])

@@ -23,7 +23,8 @@ from hypersum.periods import DAY_S, start_s
 from hypersum.plan.file_runs import real_days
 from hypersum.plan.manifest import Gap
 from hypersum.plan.receipt import Common, Parent, Receipt, Segment
-from hypersum.plan.strays import ELSEWHERE, number_of, numbers_of
+from hypersum.plan.spans import HOUR_US
+from hypersum.plan.strays import BURST, ELSEWHERE, SMALLER, number_of, numbers_of
 from hypersum.plan.stretches import BEGINS, Edge, File, Habits, Pace, Run, Sweep, edges_of, mirrored
 
 WRITERS_S = 3 * 3600  # More than a restart, or a clock that is set back by an hour, makes files overlap.
@@ -152,6 +153,27 @@ def _goes_on_from(parent: Parent, day: int) -> bool:
     return days.intersection(both) == {day}
 
 
+def _doubted_days(receipt: Receipt, before: int, after: int) -> set[int]:
+    """Return the days next to its own from which strays may part its file, unless its sample rules that out.
+
+    Releases before 0.8.0 didn't note strays. If the file does cross there, its packets reach midnight anyway.
+    """
+    own = receipt.segment
+    if own.separate is not None or own.parent or not receipt.other_days:
+        return set()
+    if SMALLER * min(sizes := (own.elsewhere, own.end - own.elsewhere)) > max(sizes):
+        return set()
+    days = {before, after}.intersection(numbers_of(receipt.other_days))
+    if sample := own.census.sample:
+        days -= {before} if sample.first_us // HOUR_US == 24 * before + 23 else set()
+        days -= {after} if sample.last_us // HOUR_US == 24 * after else set()
+    return days
+
+
+def _is_a_few_of_many(segment: Segment) -> bool:
+    return segment.end - segment.elsewhere < min(BURST, segment.elsewhere)
+
+
 def _whole(name: bytes, grown: Mapping[bytes, bytes]) -> bytes:
     """Return the name of the file that this one has become a part of, or its own."""
     while name in grown:
@@ -194,12 +216,14 @@ class Coverage:
         last_parts = dict(self.last_parts)
         for receipt in receipts:
             inside = _parts_inside(segment := receipt.segment, last_parts)
-            if not (main := receipt.covered_hours):
+            doubted = _doubted_days(receipt, before, after)
+            if not (main := receipt.covered_hours) or (doubted and _is_a_few_of_many(segment)):
                 if receipt.hours and receipt.segment.tap not in self.taps:
                     unheard[receipt.segment.tap] = (Gap(0, DAY_S, 1, 1),)
                 continue
             days = () if ELSEWHERE in receipt.strays else segment.strays.real(receipt.other_days)
             others, name = set(map(number_of, days)), _whole(_file_of(receipt, grown), grown)
+            others -= doubted
             if segment.parent and _goes_on_from(segment.parent, before):
                 others.add(before)
             if segment.holes:  # At a midnight in a hole, the other file is open.
